@@ -1,0 +1,1 @@
+//! Driftsum's protocol.
