@@ -1,1 +1,26 @@
-//! Driftsum's protocol.
+//! Driftsum's protocol, as state machines with no sockets, clock, threads or `unsafe`.
+//!
+//! A [`Node`] is one host's share of a job. Its driver (the agent, or the simulator) tells it what happened and what
+//! time it is, then calls [`Node::poll`] until there is nothing left to do. A node never touches a gradient's bytes:
+//! it only names them, through [`Memory`].
+#![forbid(unsafe_code)]
+
+pub mod commit;
+mod fault;
+pub mod grid;
+mod ids;
+pub mod local;
+pub mod membership;
+mod memory;
+mod node;
+mod settings;
+mod signature;
+pub mod view;
+pub mod wire;
+
+pub use fault::{Fault, Ranks};
+pub use ids::*;
+pub use memory::{Memory, Reduction, pairwise};
+pub use node::{Node, Output};
+pub use settings::{Config, Settings};
+pub use signature::{Collective, DataType, Op, Place, Signature};

@@ -1,0 +1,126 @@
+//! Why a call failed, in words that name the step, the ranks concerned and the remedy.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Rank, Signature, Step};
+
+/// Some of the job's ranks, ascending. Prints as `ranks 0-3, 9`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ranks(pub Vec<Rank>);
+
+impl FromIterator<Rank> for Ranks {
+    fn from_iter<I: IntoIterator<Item = Rank>>(ranks: I) -> Self {
+        let mut ranks = Vec::from_iter(ranks);
+        ranks.sort_unstable();
+        ranks.dedup();
+        Ranks(ranks)
+    }
+}
+
+impl fmt::Display for Ranks {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self.0.len() {
+            0 => "no ranks",
+            1 => "rank ",
+            _ => "ranks ",
+        })?;
+        for (i, run) in self.0.chunk_by(|a, b| a.wrapping_add(1) == *b).enumerate() {
+            write!(f, "{}{}", if i == 0 { "" } else { ", " }, run[0])?;
+            if let [_, .., last] = run {
+                write!(f, "-{last}")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An error that an agent reports to a rank. Ranks are numbered across the job, also in a group's errors.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Fault {
+    #[error(
+        "the job has not started: {absent} never came. Check that every rank was launched with \
+         the same DRIFTSUM_TOKEN and can reach a seed, or raise DRIFTSUM_TIMEOUT"
+    )]
+    NeverCame { absent: Ranks },
+
+    #[error("no seed answered (tried {seeds}). Check DRIFTSUM_SEEDS, DRIFTSUM_PORT and firewalls")]
+    NoSeed { seeds: String },
+
+    #[error(
+        "step {step} timed out{}. Its outcome is unknown: wait again on the same handle, call \
+         rejoin(), or raise DRIFTSUM_TIMEOUT",
+        waiting_for(absent, silent)
+    )]
+    Timeout {
+        step: Step,
+        /// Ranks that have not made the call.
+        absent: Ranks,
+        /// Ranks whose hosts do not answer.
+        silent: Ranks,
+    },
+
+    #[error(
+        "step {step} cannot complete without {missing}, since max_missing is {max_missing}. \
+         Restart what is missing, or raise DRIFTSUM_MAX_MISSING"
+    )]
+    TooManyMissing { step: Step, missing: Ranks, max_missing: u32 },
+
+    #[error(
+        "step {step} has no quorum: the hosts of {unreachable} do not answer. Repair the network; \
+         if half of the hosts are lost for good, restart the job"
+    )]
+    NoQuorum { step: Step, unreachable: Ranks },
+
+    #[error("step {step} cannot run: the group of {ranks} lost all its members. Restart the job")]
+    GroupLost { step: Step, ranks: Ranks },
+
+    #[error(
+        "step {step} completed without this rank, and its result is no longer kept. Call \
+         rejoin(), or raise DRIFTSUM_HISTORY"
+    )]
+    FellBehind { step: Step },
+
+    #[error(
+        "step {step} was skipped: rank {} called {}, but rank {} called {}. Make every rank \
+         issue the same calls in the same order",
+        one.0, one.1, other.0, other.1
+    )]
+    Mismatch { step: Step, one: (Rank, Signature), other: (Rank, Signature) },
+
+    #[error(
+        "step {step} was skipped: {signature} needs {missing}. Call it again once all are back"
+    )]
+    Incomplete { step: Step, signature: Signature, missing: Ranks },
+
+    #[error(
+        "step {step} was skipped: the host of rank {rank} has no memory for a result of {bytes} \
+         bytes. Use smaller buffers, or lower DRIFTSUM_HISTORY"
+    )]
+    OutOfMemory { step: Step, rank: Rank, bytes: u64 },
+
+    /// Ranks were started with different settings. The text says which.
+    #[error("{0}")]
+    SettingsDiffer(String),
+
+    /// Any other mistake in how the job was started or called. The text gives the remedy.
+    #[error("{0}")]
+    Config(String),
+
+    /// A peer does not hold the job's token.
+    #[error("{0}")]
+    Auth(String),
+}
+
+fn waiting_for(absent: &Ranks, silent: &Ranks) -> String {
+    match (absent.0.is_empty(), silent.0.is_empty()) {
+        (true, true) => " while its data was still on the way".into(),
+        (false, true) => format!(" waiting for {absent} to call it"),
+        (true, false) => format!(" waiting for the silent hosts of {silent}"),
+        (false, false) => {
+            format!(" waiting for {absent} to call it, and for the silent hosts of {silent}")
+        }
+    }
+}

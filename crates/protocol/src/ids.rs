@@ -1,0 +1,103 @@
+//! The names of things.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A moment on the driver's monotonic clock, from any fixed origin. Never compared between hosts.
+pub type Time = std::time::Duration;
+
+/// One of the user's processes, numbered across the whole job.
+pub type Rank = u32;
+
+/// A host's position in the job's layout. A replacement host takes over the same position.
+pub type Host = u32;
+
+/// One collective call of a group, counted from 0.
+pub type Step = u64;
+
+/// The number of a view. The first view has epoch 0.
+pub type Epoch = u32;
+
+/// Which of a host's NICs. Rail r reaches only rail r of other hosts.
+pub type Rail = usize;
+
+/// The most NICs that a host may use.
+pub const MAX_RAILS: usize = 32;
+
+/// The most ranks that a job may have. It bounds what a message can make a node allocate.
+pub const MAX_RANKS: u32 = 1 << 20;
+
+/// One life of a rank, drawn at random when its process starts or calls `rejoin`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// One life of an agent, drawn at random when its process starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AgentId(pub u64);
+
+/// One connection to another agent. The driver picks the number, and never uses it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LaneId(pub u64);
+
+/// Who an agent is, and how to reach it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Card {
+    /// The agent's incarnation.
+    pub id: AgentId,
+    /// Where it listens, in rail order.
+    pub rails: Arc<[SocketAddr]>,
+}
+
+/// A digest of a [`Group`], so that hosts name it alike without asking each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u64);
+
+impl GroupId {
+    /// The group of all ranks, which every job has from the start.
+    pub const WORLD: GroupId = GroupId(0);
+}
+
+/// Ranks that make their own sequence of steps.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Group {
+    /// The job's ranks that belong to it, ascending. The group numbers them from 0 in this order.
+    pub ranks: Arc<[Rank]>,
+    /// Tells apart groups of the same ranks. Only the world's is empty.
+    pub name: String,
+}
+
+impl Group {
+    /// The group of all ranks.
+    pub fn world(world_size: u32) -> Group {
+        Group { ranks: (0..world_size).collect(), name: String::new() }
+    }
+
+    /// The name that messages use for this group.
+    pub fn id(&self) -> GroupId {
+        if self.name.is_empty() {
+            return GroupId::WORLD;
+        }
+        GroupId(digest(self).max(1))
+    }
+
+    /// Whether this could be a group of a job with `world_size` ranks.
+    pub fn fits(&self, world_size: u32) -> bool {
+        self.ranks.is_sorted_by(|a, b| a < b)
+            && self.ranks.last().is_some_and(|&last| last < world_size)
+            && (!self.name.is_empty() || self.ranks.len() == world_size as usize)
+    }
+
+    /// The group's own number for one of the job's ranks.
+    pub fn index_of(&self, rank: Rank) -> Option<usize> {
+        self.ranks.binary_search(&rank).ok()
+    }
+}
+
+/// A 64-bit hash that is the same on every host.
+pub(crate) fn digest(value: &impl Serialize) -> u64 {
+    let bytes = postcard::to_stdvec(value).expect("plain data always encodes");
+    let hash = blake3::hash(&bytes);
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}

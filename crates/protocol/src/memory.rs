@@ -1,0 +1,92 @@
+//! The sum tree, and the node's only way to reach bytes.
+
+use std::ops::Range;
+
+use crate::{DataType, Op};
+
+/// The arithmetic of one slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reduction {
+    /// The type of the callers' elements. Partial sums may be wider: see [`DataType::widened`].
+    pub dtype: DataType,
+    /// How elements combine.
+    pub op: Op,
+    /// How many elements the slice has. Never 0.
+    pub elements: u64,
+}
+
+/// Storage and arithmetic, supplied by the driver.
+///
+/// Every method returns at once, but the work may be put off or done on other threads, as long as each `store`
+/// takes effect before any later `load` of those bytes, and before a rank sees any later notice.
+pub trait Memory {
+    /// The bytes that a rank handed over for one call.
+    type Input: Clone;
+    /// An immutable run of bytes, at most [`crate::wire::MAX_PAYLOAD_BYTES`]: what one frame carries.
+    type Value: Clone;
+    /// Room for a whole result, which ranks can read. It may be used again once every clone is dropped.
+    type Buffer: Clone;
+
+    /// Room for a result, if there is enough memory. `bytes` may be 0.
+    fn allocate(&mut self, bytes: u64) -> Option<Self::Buffer>;
+
+    /// The length of an input.
+    fn input_bytes(&self, input: &Self::Input) -> u64;
+
+    /// The length of a value. A partial sum's length tells whether its elements are widened.
+    fn value_bytes(&self, value: &Self::Value) -> u64;
+
+    /// Part of an input.
+    fn read(&mut self, input: &Self::Input, bytes: Range<u64>) -> Self::Value;
+
+    /// Combines two or more values by [`pairwise`], giving widened elements. Each may be widened or not.
+    fn combine(&mut self, how: Reduction, parts: Vec<(u32, Self::Value)>) -> Self::Value;
+
+    /// Turns the root of the sum tree, widened or not, into result bytes: divides by `members` for
+    /// [`Op::Avg`], rounds to the callers' type, and makes every NaN the canonical one (positive, quiet, no payload).
+    fn finish(&mut self, how: Reduction, root: Self::Value, members: u32) -> Self::Value;
+
+    /// Writes part of a result. Each part is written once.
+    fn store(&mut self, buffer: &Self::Buffer, offset: u64, value: &Self::Value);
+
+    /// Part of a result that has been stored.
+    fn load(&mut self, buffer: &Self::Buffer, bytes: Range<u64>) -> Self::Value;
+}
+
+/// The fixed order of additions: positions (0,1), (2,3), ... are added, then their sums, and so on.
+///
+/// `parts` is ascending by position. An absent position is skipped, and its sibling moves up unchanged.
+pub fn pairwise<P, T>(
+    parts: &[(u32, P)],
+    leaf: &mut impl FnMut(&P) -> T,
+    add: &mut impl FnMut(T, T) -> T,
+) -> Option<T> {
+    let ((first, part), (last, _)) = (parts.first()?, parts.last()?);
+    // The highest bit in which the outermost positions differ is where their subtree forks.
+    let Some(fork) = (first ^ last).checked_ilog2() else { return Some(leaf(part)) };
+    let (left, right) = parts.split_at(parts.partition_point(|(at, _)| at >> fork & 1 == 0));
+    let (left, right) = (pairwise(left, leaf, add)?, pairwise(right, leaf, add)?);
+    Some(add(left, right))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::pairwise;
+
+    fn shape(positions: &[u32]) -> Option<String> {
+        let parts: Vec<_> = positions.iter().map(|&at| (at, at)).collect();
+        pairwise(&parts, &mut u32::to_string, &mut |a, b| format!("({a}+{b})"))
+    }
+
+    #[test]
+    fn neighbours_are_added_first() {
+        assert_eq!(shape(&[0, 1, 2, 3, 4]).unwrap(), "(((0+1)+(2+3))+4)");
+    }
+
+    #[test]
+    fn the_sibling_of_an_absent_position_moves_up() {
+        assert_eq!(shape(&[1, 2, 3, 6]).unwrap(), "((1+(2+3))+6)");
+        assert_eq!(shape(&[5]).unwrap(), "5");
+        assert_eq!(shape(&[]), None);
+    }
+}

@@ -1,0 +1,36 @@
+//! What a node is told when it starts.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Card;
+
+/// The settings on which all ranks of a job must agree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many ranks the job has.
+    pub world_size: u32,
+    /// How many ranks a step may lack.
+    pub max_missing: u32,
+    /// How long an absent rank may hold up a step before it is dropped, if `max_missing` allows.
+    pub patience: Duration,
+    /// Go on without a host that makes steps this many times slower, if `max_missing` allows.
+    pub max_slowdown: Option<f64>,
+}
+
+/// Everything that one node needs to start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This agent.
+    pub me: Card,
+    /// Addresses of some or all hosts, in the user's order. This host may be among them.
+    pub seeds: Vec<SocketAddr>,
+    /// The job-wide settings.
+    pub settings: Settings,
+    /// The longest that any call waits. An agent whose ranks crashed keeps its vote for this long.
+    pub timeout: Duration,
+    /// How many bytes of past results to keep for ranks that fell behind.
+    pub history_bytes: u64,
+}
