@@ -1,0 +1,118 @@
+//! Which ranks run on this host, and what their environment tells them.
+
+use std::env;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+
+use anyhow::{Context, bail, ensure};
+use rustix::rand::{GetRandomFlags, getrandom};
+
+use super::hostfile::Host;
+
+/// Below the ports that the kernel hands to outgoing connections, so a free one stays free.
+const PORTS: Range<u16> = 17_000..32_000;
+
+/// torchrun's default.
+const TORCH_STORE_PORT: u16 = 29_500;
+
+/// This host's part of a job.
+pub struct Share {
+    /// The ranks that run here.
+    pub ranks: Range<u32>,
+    /// How many the whole job has.
+    pub world_size: u32,
+    variables: Vec<(&'static str, String)>,
+}
+
+impl Share {
+    /// A job on this machine alone. Its own token and ports keep it apart from other jobs.
+    pub fn whole_job(ranks: u32) -> anyhow::Result<Self> {
+        let token = random::<16>()?.map(|byte| format!("{byte:02x}")).concat();
+        let variables = unless_set([
+            ("DRIFTSUM_TOKEN", token),
+            ("DRIFTSUM_SEEDS", Ipv4Addr::LOCALHOST.to_string()),
+            ("DRIFTSUM_PORT", free_port()?.to_string()),
+            ("MASTER_ADDR", Ipv4Addr::LOCALHOST.to_string()),
+            ("MASTER_PORT", free_port()?.to_string()),
+        ]);
+        Ok(Share { ranks: 0..ranks, world_size: ranks, variables })
+    }
+
+    /// The share of one of `hosts`. Ranks are numbered host by host.
+    pub fn of_cluster(hosts: &[Host], index: Option<usize>) -> anyhow::Result<Self> {
+        ensure!(
+            env::var_os("DRIFTSUM_TOKEN").is_some(),
+            "the hosts of a job need one secret. Set DRIFTSUM_TOKEN to the same value on each of \
+             them, such as the output of `openssl rand -hex 16`"
+        );
+        let index = index.map_or_else(|| local_index(hosts), Ok)?;
+        let count = hosts.len();
+        let here = hosts.get(index).with_context(|| {
+            format!("--host-index is {index}, but the hostfile lists only {count} hosts")
+        })?;
+        let total = hosts.iter().map(|host| u64::from(host.ranks)).sum::<u64>();
+        let world_size = u32::try_from(total).context("the hostfile has too many slots")?;
+        let first = hosts[..index].iter().map(|host| host.ranks).sum();
+
+        let mut variables = unless_set([
+            ("DRIFTSUM_HOST", here.address.clone()),
+            ("MASTER_ADDR", hosts[0].name()),
+            ("MASTER_PORT", TORCH_STORE_PORT.to_string()),
+        ]);
+        let seeds = Vec::from_iter(hosts.iter().map(|host| host.address.as_str()));
+        variables.push(("DRIFTSUM_SEEDS", seeds.join(",")));
+        variables.extend(here.port().map(|port| ("DRIFTSUM_PORT", port.to_string())));
+        Ok(Share { ranks: first..first + here.ranks, world_size, variables })
+    }
+
+    /// What to add to a rank's environment. torchrun's names are there too, so that a script
+    /// written for torchrun runs unchanged.
+    pub fn environment(&self, rank: u32, restarts: u32) -> Vec<(&'static str, String)> {
+        let numbers = [
+            ("DRIFTSUM_RANK", rank),
+            ("DRIFTSUM_WORLD_SIZE", self.world_size),
+            ("DRIFTSUM_RESTARTS", restarts),
+            ("RANK", rank),
+            ("WORLD_SIZE", self.world_size),
+            ("LOCAL_RANK", rank - self.ranks.start),
+            ("LOCAL_WORLD_SIZE", self.ranks.end - self.ranks.start),
+        ];
+        let mut variables = self.variables.clone();
+        variables.extend(numbers.map(|(name, number)| (name, number.to_string())));
+        // Python holds back output to a pipe, and a rank that is killed would lose it.
+        variables.extend(unless_set([("PYTHONUNBUFFERED", "1".to_owned())]));
+        variables
+    }
+}
+
+fn local_index(hosts: &[Host]) -> anyhow::Result<usize> {
+    match Vec::from_iter((0..hosts.len()).filter(|&index| hosts[index].is_local()))[..] {
+        [index] => Ok(index),
+        [] => bail!("no line of the hostfile is an address of this machine. Give --host-index"),
+        _ => bail!("several lines of the hostfile are this machine. Give --host-index"),
+    }
+}
+
+fn unless_set<const N: usize>(
+    defaults: [(&'static str, String); N],
+) -> Vec<(&'static str, String)> {
+    defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()).collect()
+}
+
+/// Drawn at random, so that launchers that start together don't all find the same one.
+fn free_port() -> anyhow::Result<u16> {
+    for _ in 0..100 {
+        let port = PORTS.start + u16::from_ne_bytes(random()?) % (PORTS.end - PORTS.start);
+        if TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).is_ok() {
+            return Ok(port);
+        }
+    }
+    bail!("found no free port between {} and {}", PORTS.start, PORTS.end)
+}
+
+fn random<const N: usize>() -> anyhow::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    let filled = getrandom(&mut bytes, GetRandomFlags::empty())?;
+    ensure!(filled == N, "the kernel gave too few random bytes");
+    Ok(bytes)
+}
