@@ -1,0 +1,112 @@
+#!/usr/bin/env bash
+# Everything that a contributor runs. Needs bash, Rust and Python; the rest goes into .venv.
+# A task is a function named task_*, and the `##` line above it is its help.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")"
+
+export VIRTUAL_ENV=$PWD/.venv PIP_DISABLE_PIP_VERSION_CHECK=1
+export PATH=$VIRTUAL_ENV/bin:$PATH:/usr/sbin:/sbin
+
+## demo [ARGS]    install into .venv, and show what Driftsum does
+task_demo() {
+    task_install
+    driftsum demo "$@"
+}
+
+## test           every check: lints, then the Rust tests, then the Python tests
+task_test() {
+    task_lint
+    task_rust
+    task_python
+}
+
+## install        an optimised build in .venv, as `pip install .` makes it
+task_install() {
+    build_package .
+}
+
+## dev            a quick build in .venv, which follows edits to python/
+task_dev() {
+    build_package --editable .
+}
+
+## fmt            format all code
+task_fmt() {
+    install_tools
+    cargo fmt --all
+    ruff check --select I --fix --quiet
+    ruff format
+}
+
+## lint           rustfmt, clippy, rustdoc, cargo-deny, ruff and mypy
+task_lint() {
+    install_tools
+    step cargo fmt --all --check
+    step cargo clippy --locked --workspace --all-targets -- -D warnings
+    RUSTDOCFLAGS="-D warnings" step cargo doc --locked --workspace --no-deps
+    if command -v cargo-deny >/dev/null; then
+        step cargo deny --locked check bans licenses sources
+    else
+        echo "Skipping the check of dependencies. It needs: cargo install --locked cargo-deny"
+    fi
+    step ruff format --check
+    step ruff check
+    step python -m mypy
+}
+
+## rust [ARGS]    the Rust tests; ARGS go to cargo test
+task_rust() {
+    make_venv
+    step cargo build --locked --package driftsum-cli
+    step cargo test --locked --workspace "$@"
+}
+
+## python [ARGS]  the Python tests, against the installed package; ARGS go to pytest
+task_python() {
+    install_tools
+    task_install
+    # Each test starts several ranks of its own.
+    step python -m pytest --numprocesses $(($(nproc) / 4 + 1)) "$@"
+}
+
+## help           this list
+task_help() {
+    echo "usage: ./x TASK"
+    sed -n 's/^## /  /p' x
+}
+
+step() {
+    echo "==> $*" >&2
+    "$@"
+}
+
+die() {
+    echo "./x: $*" >&2
+    exit 1
+}
+
+make_venv() {
+    command -v cargo >/dev/null || die "Rust is missing: see https://rustup.rs"
+    [[ -x .venv/bin/pip ]] || step "${PYTHON:-python3}" -m venv .venv ||
+        die "cannot make .venv. On Debian and Ubuntu that needs the package python3-venv"
+    [[ -x .venv/bin/maturin ]] || step pip install --quiet --ignore-installed maturin
+}
+
+install_tools() {
+    make_venv
+    cmp --silent packaging/requirements-dev.txt .venv/requirements-dev.txt && return
+    echo "Installing the tools for tests. PyTorch is several GB, so this takes minutes, once."
+    step pip install --quiet --requirement packaging/requirements-dev.txt
+    cp packaging/requirements-dev.txt .venv/
+}
+
+# Without pip's throw-away build environment, cargo can reuse its last build.
+build_package() {
+    make_venv
+    echo "Building Driftsum. The first time takes a few minutes."
+    step pip install --quiet --no-build-isolation "$@"
+}
+
+task=task_${1:-help}
+declare -F "$task" >/dev/null || { task_help >&2; die "there is no task '$1'"; }
+"$task" "${@:2}"
