@@ -1,0 +1,214 @@
+//! How a rank finds its agent, or else starts it.
+//!
+//! Binding the socket's name is the election. The winner listens, connects like anybody else, and passes the listener
+//! to the agent that it starts, so the others queue up at once and only one agent is ever started.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use driftsum_protocol::{Fault, Incarnation, Rank};
+use rustix::io::Errno;
+use rustix::net::{self, SocketAddrUnix};
+use serde::de::DeserializeOwned;
+
+use crate::channel::socket_pair;
+use crate::greeting::{self, Answer, Challenge, Hello, Side, VERSION};
+use crate::{Options, Receiver, Sender, random, split};
+
+/// How many agents a rank starts before it concludes that the command is broken.
+const MAX_STARTS: u32 = 3;
+const RETRY_AFTER: Duration = Duration::from_millis(2);
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+
+/// A rank's line to an agent that has accepted it. The agent takes the end of either for the rank's death.
+#[derive(Debug)]
+pub struct Connection {
+    /// Takes [`crate::ToAgent`].
+    pub sender: Sender,
+    /// Gives [`crate::ToRank`].
+    pub receiver: Receiver,
+    /// The agent's process id.
+    pub agent_pid: u32,
+}
+
+/// Joins this host's agent as `rank`. If there is no agent, it runs `command` (a program and its arguments).
+///
+/// It waits up to `options.timeout` for an agent that is slow to answer, as long as `keep_waiting` agrees.
+pub fn connect(
+    options: &Options,
+    rank: Rank,
+    incarnation: Incarnation,
+    command: &[OsString],
+    keep_waiting: &mut dyn FnMut() -> bool,
+) -> Result<Connection, Box<Fault>> {
+    let began = Instant::now();
+    let mut caller = Caller { options, rank, incarnation, command, keep_waiting, began, starts: 0 };
+    loop {
+        match caller.attempt() {
+            Ok(verdict) => return verdict,
+            // The agent was just leaving, or another rank is just starting one.
+            Err(error) if is_transient(&error) && caller.check_patience().is_ok() => {
+                std::thread::sleep(RETRY_AFTER);
+            }
+            Err(error) => {
+                let text = format!("rank {rank} cannot reach its host's agent: {error}");
+                return Err(Fault::Config(text).into());
+            }
+        }
+    }
+}
+
+/// The agent's side of being started: its options, and the socket on which its ranks are already queueing.
+pub fn inherit() -> io::Result<(Options, OwnedFd)> {
+    let (_, mut receiver) = split(io::stdin().as_fd().try_clone_to_owned()?);
+    let options = receiver.receive(None)?.ok_or(io::ErrorKind::TimedOut)?;
+    Ok((options, receiver.take_descriptor()?))
+}
+
+/// Where the agent for these options listens. Abstract names belong to a network namespace.
+pub fn socket_address(options: &Options) -> SocketAddrUnix {
+    let identity = (rustix::process::geteuid().as_raw(), &options.host, options.port);
+    let identity = postcard::to_stdvec(&identity).expect("plain data always encodes");
+    let digest = blake3::keyed_hash(&options.token.key("driftsum 2027-01 socket name"), &identity);
+    let name = format!("driftsum-{}", &digest.to_hex()[..32]);
+    SocketAddrUnix::new_abstract_name(name.as_bytes()).expect("the name is short")
+}
+
+struct Caller<'a> {
+    options: &'a Options,
+    rank: Rank,
+    incarnation: Incarnation,
+    command: &'a [OsString],
+    keep_waiting: &'a mut dyn FnMut() -> bool,
+    began: Instant,
+    starts: u32,
+}
+
+impl Caller<'_> {
+    fn attempt(&mut self) -> io::Result<Result<Connection, Box<Fault>>> {
+        let refuse = |fault| Ok(Err(Box::new(fault)));
+        let socket = self.dial()?;
+        if !greeting::is_same_user(&socket)? {
+            return refuse(Fault::Auth(
+                "another user holds this job's local socket. Choose a new DRIFTSUM_TOKEN".into(),
+            ));
+        }
+        let (mut sender, mut receiver) = split(socket);
+        let challenge: Challenge = self.expect(&mut receiver)?;
+        if challenge.version != VERSION {
+            return refuse(Fault::Config(format!(
+                "this rank runs Driftsum {VERSION}, but its host's agent runs {}. Install one \
+                 version everywhere",
+                challenge.version
+            )));
+        }
+        let (nonce, options) = (random(), self.options);
+        let proof = |side| greeting::proof(&options.token, side, &challenge.nonce, &nonce);
+        let hello = Hello {
+            nonce,
+            proof: proof(Side::Rank).into(),
+            rank: self.rank,
+            incarnation: self.incarnation,
+            settings: options.settings.clone(),
+        };
+        let stderr = io::stderr().as_fd().try_clone_to_owned();
+        let log = stderr.or_else(|_| File::create("/dev/null").map(OwnedFd::from))?;
+        sender.push_descriptor(&hello, Arc::new(log));
+        sender.flush(None)?;
+        let answer: Answer = self.expect(&mut receiver)?;
+        if proof(Side::Agent) != answer.proof {
+            return refuse(Fault::Auth(
+                "this host's agent holds a different token. Check DRIFTSUM_TOKEN".into(),
+            ));
+        }
+        let connection = |agent_pid| Connection { sender, receiver, agent_pid };
+        Ok(answer.outcome.map(connection).map_err(Box::new))
+    }
+
+    fn dial(&mut self) -> io::Result<OwnedFd> {
+        let (address, socket) = (socket_address(self.options), new_socket()?);
+        match net::connect(&socket, &address) {
+            Err(Errno::CONNREFUSED) => {}
+            outcome => return Ok(outcome.map(|()| socket)?),
+        }
+        let listener = new_socket()?;
+        net::bind(&listener, &address)?;
+        net::listen(&listener, libc::SOMAXCONN)?;
+        net::connect(&socket, &address)?;
+        self.starts += 1;
+        let started = match self.starts {
+            ..=MAX_STARTS => start(self.command, self.options, listener),
+            _ => Err(io::Error::other("it keeps exiting before it answers")),
+        };
+        let explain = |error| io::Error::other(format!("running {:?}: {error}", self.command));
+        started.map(|()| socket).map_err(explain)
+    }
+
+    fn expect<T: DeserializeOwned>(&mut self, receiver: &mut Receiver) -> io::Result<T> {
+        loop {
+            if let Some(message) = receiver.receive(Some(CHECK_EVERY))? {
+                return Ok(message);
+            }
+            self.check_patience()?;
+        }
+    }
+
+    fn check_patience(&mut self) -> io::Result<()> {
+        if self.began.elapsed() < self.options.timeout && (self.keep_waiting)() {
+            return Ok(());
+        }
+        Err(io::Error::other("it does not answer. Is it stopped, or DRIFTSUM_TIMEOUT too short?"))
+    }
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    matches!(error.kind(), AddrInUse | WouldBlock | BrokenPipe | ConnectionReset | UnexpectedEof)
+}
+
+fn new_socket() -> io::Result<OwnedFd> {
+    let flags = net::SocketFlags::CLOEXEC | net::SocketFlags::NONBLOCK;
+    Ok(net::socket_with(net::AddressFamily::UNIX, net::SocketType::SEQPACKET, flags, None)?)
+}
+
+/// Runs the agent as nobody's child, in a session of its own. Its standard input brings the options and the listener.
+fn start(command: &[OsString], options: &Options, listener: OwnedFd) -> io::Result<()> {
+    let (program, arguments) = command.split_first().ok_or(io::ErrorKind::NotFound)?;
+    let (ours, theirs) = socket_pair()?;
+    let mut agent = Command::new(program);
+    agent.args(arguments).env_remove("DRIFTSUM_TOKEN").stdin(theirs).stdout(Stdio::null());
+    // SAFETY: `detach` makes only async-signal-safe system calls, and touches no lock or heap.
+    unsafe { agent.pre_exec(detach) };
+    // A rank that ignores SIGCHLD has no child to wait for, which is no failure.
+    let _ = agent.spawn()?.wait();
+    drop(agent);
+    let (mut sender, _) = split(ours);
+    sender.push_descriptor(options, Arc::new(listener));
+    match sender.flush(Some(options.timeout)) {
+        // An agent that has died already is noticed like one that dies a moment later.
+        Err(error) if is_transient(&error) => Ok(()),
+        outcome => outcome.map(drop),
+    }
+}
+
+fn detach() -> io::Result<()> {
+    rustix::process::setsid()?;
+    // SAFETY: none of these calls touches our memory. The raw `clone` is a fork that skips the handlers which
+    // libraries have registered, and the middle process leaves without running any either.
+    unsafe {
+        // Launchers pass pipes and wait for them to close. A kernel before 5.11 refuses this, and they stay open.
+        libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
+        match libc::syscall(libc::SYS_clone, libc::SIGCHLD as usize, 0usize, 0usize, 0usize, 0usize)
+        {
+            -1 => Err(io::Error::last_os_error()),
+            0 => Ok(()),
+            _ => libc::_exit(0),
+        }
+    }
+}

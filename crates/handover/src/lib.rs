@@ -1,0 +1,26 @@
+//! What a rank and its host's agent share: a Unix socket for control, and sealed shared memory for data.
+//!
+//! A rank calls [`connect`], which starts the agent if there is none. From then on it sends [`ToAgent`] and receives
+//! [`ToRank`]. Bytes are named by [`Span`]s of [`Segment`]s that their creator has attached. Nothing has a name in
+//! the file system, so the kernel cleans up after any kind of death.
+
+mod channel;
+pub mod greeting;
+mod headroom;
+mod launch;
+mod message;
+mod options;
+mod segment;
+
+pub use channel::{Receiver, Sender, split};
+pub use launch::{Connection, connect, inherit, socket_address};
+pub use message::{SegmentId, Span, ToAgent, ToRank};
+pub use options::{DEFAULT_PORT, FALLBACK_PORTS, Options, Token};
+pub use segment::Segment;
+
+/// Bytes from the kernel's generator: for nonces, incarnations and tokens.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("Linux always has randomness");
+    bytes
+}

@@ -1,0 +1,49 @@
+//! What follows the greeting.
+
+use driftsum_protocol::local::{Notice, Request};
+use serde::{Deserialize, Serialize};
+
+/// Names a segment among those of the process that created it. Never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(pub u64);
+
+/// Some bytes of a segment that the sender has attached. An empty span needs no segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Span {
+    /// Which segment.
+    pub segment: SegmentId,
+    /// Where the bytes start.
+    pub offset: u64,
+    /// How many there are.
+    pub len: u64,
+}
+
+impl Span {
+    /// No bytes.
+    pub const EMPTY: Span = Span { segment: SegmentId(0), offset: 0, len: 0 };
+}
+
+/// From a rank to its agent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToAgent {
+    /// Spans may name this segment from now on. Its descriptor comes along: see [`crate::Sender::push_segment`].
+    Attach(SegmentId),
+    /// No later span names this segment. Calls that are in flight keep it alive.
+    Detach(SegmentId),
+    /// The rank has finished reading a span that was lent to it. Owed once for each `Done` with a result and each
+    /// `Rejoined` with a state, unless the span is empty. It is in no hurry, and may wait for the next flush.
+    Release(Span),
+    /// For the node.
+    Request(Request<Span>),
+}
+
+/// From an agent to one of its ranks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToRank {
+    /// Spans may name this segment from now on. Its descriptor comes along: see [`crate::Receiver::take_segment`].
+    Attach(SegmentId),
+    /// No later span names this segment, and none of it is on loan. Unmapping it frees the memory.
+    Detach(SegmentId),
+    /// From the node. The span of a `Partial` is not on loan: if its attempt is given up, it may change at any time.
+    Notice(Notice<Span>),
+}
