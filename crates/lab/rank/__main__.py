@@ -1,0 +1,142 @@
+"""One rank: compute, contribute, and tell the lab what was sent and what came back."""
+
+from __future__ import annotations
+
+import json
+import os
+import socket
+import struct
+import sys
+import time
+import zlib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from . import data
+from .data import Floats
+from .libraries import LIBRARIES, Report
+
+# Slots of the board, a file that the lab keeps up to date. A delay for each rank follows them.
+STEPS, SETTLED, DELAYS_US = range(3)
+
+
+class Rank:
+    def __init__(self, folder: Path, rank: int, life: int) -> None:
+        self.plan = json.loads((folder / "plan.json").read_text())
+        self.rank, self.life = rank, life
+        self.board = os.open(folder / "board", os.O_RDONLY)
+        self.lab = socket.socket(socket.AF_UNIX)
+        self.lab.connect(str(folder / "socket"))
+        self.tell("hello", rank=rank, pid=os.getpid(), at=time.monotonic())
+
+        self.library = LIBRARIES[self.plan["library"]](self.plan, rank)
+        self.buckets: int = self.plan["buckets"]
+        self.compute_s: float = self.plan["compute_s"]
+        self.lateness = [late for late in self.plan["lateness"] if rank in late["ranks"]]
+        cycle = range(len(self.plan["elements"]))
+        self.storage = [
+            self.library.empty(max(self.elements(step * self.buckets + bucket) for step in cycle))
+            for bucket in range(self.buckets)
+        ]
+
+    def run(self) -> None:
+        idle_since = time.monotonic()
+        while (first := self.library.step()) // self.buckets < self.read(STEPS):
+            step, numbers = first // self.buckets, range(first, first + self.buckets)
+            buffers = [self.storage[n - first][: self.elements(n)] for n in numbers]
+            blocks, checksums = self.compute(numbers, buffers, idle_since + self.pause_s(step))
+
+            self.tell("call", life=self.life, first=first, sent=checksums, at=time.monotonic())
+            called = time.monotonic()
+            try:
+                reports = self.library.all_reduce(buffers)
+            except self.library.errors as error:
+                self.tell_failure(error, buffers, blocks)
+                if not self.library.recover(error):
+                    break
+                self.life += 1
+                idle_since = time.monotonic()
+                continue
+            returned = time.monotonic()
+            self.tell("returned", called=called, at=returned)
+
+            idle_since = self.let_others_finish(step, returned)
+            for report, buffer in zip(reports, buffers, strict=True):
+                self.tell_answer(report, buffer)
+        self.library.close()
+
+    def compute(
+        self, numbers: range, buffers: list[Floats], until: float
+    ) -> tuple[list[Floats], Sequence[int | None]]:
+        """Fills the buffers, and sleeps out the compute time unless the rank is behind."""
+        if not self.library.is_behind():
+            kind, seed = self.plan["data"], self.plan["seed"]
+            blocks = [
+                data.block(kind, seed, number, self.rank, self.life, self.elements(number))
+                for number in numbers
+            ]
+            for buffer, block in zip(buffers, blocks, strict=True):
+                data.fill(buffer, block)
+            checksums = [zlib.crc32(block.data) for block in blocks]
+            if (left := until - time.monotonic()) > 0:
+                time.sleep(left)
+            return blocks, checksums
+        for buffer in buffers:
+            data.fill(buffer, data.POISON)
+        return [data.POISON] * len(buffers), [None] * len(buffers)
+
+    def let_others_finish(self, step: int, returned: float) -> float:
+        """Keeps this rank off the processors while others are still in their call.
+
+        Checking and filling happen within the compute time, so up to half of it can be spent
+        waiting without delaying the next call. Returns when the compute time began.
+        """
+        in_lockstep = len(self.plan["groups"]) > 1
+        if in_lockstep:
+            limit_s = self.plan["timeout_s"]
+        elif step + 1 == self.read(STEPS):
+            limit_s = max(self.compute_s, 1.0)
+        else:
+            limit_s = self.compute_s / 2
+        while self.read(SETTLED) <= step and time.monotonic() < returned + limit_s:
+            if self.library.is_behind():
+                break
+            time.sleep(max(self.compute_s / 40, 0.001))
+        return time.monotonic() if in_lockstep else returned
+
+    def pause_s(self, step: int) -> float:
+        planned = [late["delay_s"] for late in self.lateness if late["from"] <= step < late["to"]]
+        return float(self.compute_s + max([self.read(DELAYS_US + self.rank) / 1e6, *planned]))
+
+    def elements(self, number: int) -> int:
+        return int(self.plan["elements"][number % len(self.plan["elements"])])
+
+    def read(self, slot: int) -> int:
+        return int(struct.unpack("Q", os.pread(self.board, 8, 8 * slot))[0])
+
+    def tell_answer(self, report: Report, buffer: Floats) -> None:
+        period = buffer[: data.PERIOD]
+        self.tell(
+            "answer",
+            period.tobytes(),
+            number=report.step,
+            members=list(report.members),
+            missing=list(report.missing),
+            included=report.included,
+            stray=data.stray(buffer),
+            elements=len(period),
+        )
+
+    def tell_failure(self, error: Exception, buffers: list[Floats], blocks: list[Floats]) -> None:
+        # Earlier buckets may have completed, but the last one can't have.
+        at, intact = time.monotonic(), data.holds(buffers[-1], blocks[-1])
+        self.tell("failed", at=at, error=type(error).__name__, message=str(error), intact=intact)
+
+    def tell(self, kind: str, payload: bytes = b"", **fields: Any) -> None:
+        self.lab.sendall(json.dumps({kind: fields}).encode() + b"\n" + payload)
+
+
+if __name__ == "__main__":
+    own_rank = os.environ.get("OMPI_COMM_WORLD_RANK") or os.environ["DRIFTSUM_RANK"]
+    Rank(Path(sys.argv[1]), int(own_rank), int(sys.argv[2])).run()

@@ -1,0 +1,154 @@
+"""The libraries that a rank can sum with, behind one small interface."""
+
+from __future__ import annotations
+
+import ctypes
+import ctypes.util
+import datetime
+import importlib
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from .data import Floats
+
+
+class Report(NamedTuple):
+    step: int
+    members: Sequence[int]
+    missing: Sequence[int]
+    included: bool
+
+
+class Library:
+    """What a library does if it has no notion of steps, members or falling behind."""
+
+    errors: type[Exception] = RuntimeError
+
+    def __init__(self, plan: dict[str, Any], rank: int) -> None:
+        self.plan, self.rank = plan, rank
+        self.group = next(n for n, ranks in enumerate(plan["groups"]) if rank in ranks)
+        self.ranks: list[int] = plan["groups"][self.group]
+        self.calls = 0
+
+    def step(self) -> int:
+        return self.calls
+
+    def is_behind(self) -> bool:
+        return False
+
+    def empty(self, elements: int) -> Floats:
+        return np.empty(elements, np.float32)
+
+    def all_reduce(self, buffers: list[Floats]) -> Sequence[Report]:
+        self.add_up(buffers)
+        first, self.calls = self.calls, self.calls + len(buffers)
+        return [Report(step, self.ranks, (), True) for step in range(first, self.calls)]
+
+    def add_up(self, buffers: list[Floats]) -> None:
+        raise NotImplementedError
+
+    def recover(self, error: Exception) -> bool:
+        """Makes the rank fit to go on after `error`, if that can be done."""
+        return False
+
+    def close(self) -> None:
+        pass
+
+
+class Driftsum(Library):
+    def __init__(self, plan: dict[str, Any], rank: int) -> None:
+        super().__init__(plan, rank)
+        self.driftsum = importlib.import_module("driftsum")
+        self.errors = self.driftsum.Error
+        self.world = self.driftsum.init()
+        self.comm = self.world.group(self.ranks) if len(plan["groups"]) > 1 else self.world
+
+    def step(self) -> int:
+        return int(self.comm.step)
+
+    def is_behind(self) -> bool:
+        return bool(self.comm.lag > 0)
+
+    def empty(self, elements: int) -> Floats:
+        allocate = self.comm.empty if self.plan["shared_buffers"] else np.empty
+        buffer: Floats = allocate(elements, np.float32)
+        return buffer
+
+    def all_reduce(self, buffers: list[Floats]) -> Sequence[Report]:
+        if len(buffers) == 1:
+            return [self.comm.all_reduce(buffers[0])]
+        with self.comm.iteration():
+            handles = [self.comm.all_reduce_async(buffer) for buffer in buffers]
+            return [handle.wait() for handle in handles]
+
+    def recover(self, error: Exception) -> bool:
+        if not (self.plan["persist"] or isinstance(error, self.driftsum.FellBehind)):
+            return False
+        self.comm.rejoin()
+        return True
+
+    def close(self) -> None:
+        self.world.close()
+
+
+class Gloo(Library):
+    """One process group for each rail, and an equal part of every buffer for each."""
+
+    def __init__(self, plan: dict[str, Any], rank: int) -> None:
+        super().__init__(plan, rank)
+        self.torch = importlib.import_module("torch")
+        self.rails = [self.connect(nic) for nic in plan["nics"]]
+
+    def connect(self, nic: str) -> Any:
+        distributed = self.torch.distributed
+        gloo = distributed.ProcessGroupGloo
+        options = gloo._Options()
+        options._devices = [gloo.create_device(interface=nic)]
+        options._timeout = datetime.timedelta(seconds=self.plan["timeout_s"])
+        store = distributed.FileStore(f"{self.plan['folder']}/gloo-{self.group}-{nic}", -1)
+        return gloo(store, self.ranks.index(self.rank), len(self.ranks), options)
+
+    def add_up(self, buffers: list[Floats]) -> None:
+        works = []
+        for buffer in buffers:
+            parts = self.torch.from_numpy(buffer).tensor_split(len(self.rails))
+            works += [rail.allreduce([p]) for rail, p in zip(self.rails, parts, strict=True)]
+        for work in works:
+            work.wait()
+
+
+class OpenMpi(Library):
+    """Calls the C library directly, so that no bindings have to be installed."""
+
+    IN_PLACE = ctypes.c_void_p(1)
+
+    def __init__(self, plan: dict[str, Any], rank: int) -> None:
+        super().__init__(plan, rank)
+        self.mpi = ctypes.CDLL(ctypes.util.find_library("mpi"), ctypes.RTLD_GLOBAL)
+        self.mpi.MPI_Init(None, None)
+        self.float, self.sum = self.handle("float"), self.handle("op_sum")
+        self.comm = ctypes.c_void_p()
+        self.mpi.MPI_Comm_split(self.handle("comm_world"), self.group, rank, ctypes.byref(self.comm))
+
+    def handle(self, name: str) -> ctypes.c_void_p:
+        symbol = ctypes.c_char.in_dll(self.mpi, f"ompi_mpi_{name}")
+        return ctypes.c_void_p(ctypes.addressof(symbol))
+
+    def add_up(self, buffers: list[Floats]) -> None:
+        # One after another: Open MPI's tuned algorithms serve only the blocking call.
+        for buffer in buffers:
+            start = ctypes.c_void_p(buffer.ctypes.data)
+            self.mpi.MPI_Allreduce(self.IN_PLACE, start, len(buffer), self.float, self.sum, self.comm)
+
+    def close(self) -> None:
+        self.mpi.MPI_Finalize()
+
+
+LIBRARIES: dict[str, type[Library]] = {
+    "driftsum": Driftsum,
+    "gloo": Gloo,
+    "mpi": OpenMpi,
+    "mpi-ring": OpenMpi,
+}

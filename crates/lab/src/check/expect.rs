@@ -1,0 +1,135 @@
+//! What a scenario's `expect` asks for, beyond the promises.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Checker, Round, Rule};
+use crate::record::Spell;
+use crate::scenario::Expect;
+use crate::show::list;
+
+/// A rank whose fault ended this long before the last step must be in that step.
+const COMEBACK_S: f64 = 5.0;
+
+/// A fault's hold on one rank. It lasts until the rank has been seen in a step again.
+struct Excuse<'a> {
+    rank: usize,
+    spell: &'a Spell,
+    back: bool,
+}
+
+impl<'a> Checker<'a> {
+    pub(super) fn expectations(&mut self, rounds: &[Round]) {
+        for incident in &self.record.incidents {
+            self.flag(Rule::Expected, incident.clone());
+        }
+        let mut excuses = self.excuses();
+        if self.scenario.expect == Expect::All {
+            excuses.clear();
+        }
+        let all = self.record.steps * self.scenario.buckets;
+        let due = if self.scenario.expect == Expect::Stall { self.stall(rounds) } else { all };
+        let touched = excuses.iter().map(|excuse| excuse.rank).collect();
+        self.completed(rounds, due, &touched);
+        self.members(rounds, &mut excuses);
+        if self.scenario.expect == Expect::Survivors {
+            self.came_back(rounds, &excuses);
+        }
+    }
+
+    fn excuses(&self) -> Vec<Excuse<'a>> {
+        let of = |spell: &'a Spell| {
+            let ranks = self.scenario.events[spell.event].fault.touches(self.scenario);
+            ranks.into_iter().map(move |rank| Excuse { rank, spell, back: false })
+        };
+        self.record.spells.iter().flat_map(of).collect()
+    }
+
+    /// The first `due` steps complete, on every rank that no fault touched and without an error.
+    fn completed(&mut self, rounds: &[Round], due: u64, touched: &BTreeSet<usize>) {
+        let done = rounds.iter().filter(|r| r.number < due && r.first_returned().is_finite());
+        let done = done.count() as u64 / self.scenario.groups as u64;
+        if done < due {
+            self.flag(Rule::Expected, format!("only {done} of {due} steps completed"));
+        }
+        let mut answered = vec![0; self.scenario.world_size()];
+        let mut errors = BTreeMap::<_, (&str, Vec<_>)>::new();
+        for call in self.record.calls.iter().filter(|call| call.number < due) {
+            answered[call.rank] += u64::from(call.answer.is_some());
+            if let Some(failure) = call.failure.as_ref().filter(|_| !touched.contains(&call.rank)) {
+                let alike = errors.entry((call.number, &failure.error));
+                alike.or_insert((&failure.message, Vec::new())).1.push(call.rank);
+            }
+        }
+        for ((number, error), (message, ranks)) in errors {
+            let detail = format!("step {number}, ranks {}: {error}: {message}", list(&ranks));
+            self.flag(Rule::Expected, detail);
+        }
+        let is_short = |rank: &usize| !touched.contains(rank) && answered[*rank] < done;
+        let short: Vec<_> = (0..answered.len()).filter(is_short).collect();
+        if !short.is_empty() {
+            self.flag(Rule::Expected, format!("ranks {} missed completed steps", list(&short)));
+        }
+    }
+
+    /// No rank is left out of a step, unless a fault has struck it and it hasn't come back since.
+    fn members(&mut self, rounds: &[Round], excuses: &mut [Excuse]) {
+        let mut reported = BTreeSet::new();
+        for round in rounds {
+            let Some(members) = round.members(self.record) else { continue };
+            let (called, returned) = (round.first_called(), round.first_returned());
+            let mut absent = self.scenario.layout(round.group).concat();
+            absent.retain(|rank| members.binary_search(rank).is_err());
+            for excuse in excuses.iter_mut().filter(|excuse| !excuse.back) {
+                if excuse.spell.from - excuse.spell.overdue_s <= returned {
+                    absent.retain(|&rank| rank != excuse.rank);
+                }
+                // A suspicion raised during the fault may take `patience` to run its course.
+                excuse.back = called > excuse.spell.until + self.scenario.patience_s + 1.0
+                    && members.binary_search(&excuse.rank).is_ok();
+            }
+            absent.retain(|&rank| reported.insert(rank));
+            if !absent.is_empty() {
+                let (step, ranks) = (round.number, list(&absent));
+                self.flag(Rule::Expected, format!("step {step} lacks healthy ranks {ranks}"));
+            }
+        }
+    }
+
+    fn came_back(&mut self, rounds: &[Round], excuses: &[Excuse]) {
+        let last = rounds.iter().rev().find_map(|r| Some((r, r.members(self.record)?)));
+        let Some((round, members)) = last else { return };
+        let cannot = |rank: usize| {
+            let too_late = round.first_called() - COMEBACK_S;
+            excuses.iter().any(|excuse| excuse.rank == rank && excuse.spell.until > too_late)
+        };
+        let mut absent: Vec<_> = excuses.iter().map(|excuse| excuse.rank).collect();
+        absent.retain(|&rank| members.binary_search(&rank).is_err() && !cannot(rank));
+        if !absent.is_empty() {
+            self.flag(Rule::Expected, format!("ranks {} never came back", list(&absent)));
+        }
+    }
+
+    /// Checks that nothing completes once too many ranks are lost for good, and that the others
+    /// are told. Returns how many steps had to complete before that.
+    fn stall(&mut self, rounds: &[Round]) -> u64 {
+        let mut lost = BTreeSet::new();
+        let mut lasting = self.excuses().into_iter().filter(|e| e.spell.until.is_infinite());
+        let fatal = lasting.find(|e| lost.insert(e.rank) && lost.len() > self.scenario.max_missing);
+        let Some(passed) = fatal.map(|excuse| excuse.spell.from) else {
+            self.flag(Rule::Expected, "the run ended before `max_missing` was passed".into());
+            return self.record.steps * self.scenario.buckets;
+        };
+        let completed = |round: &&Round| round.first_returned().is_finite();
+        if let Some(round) = rounds.iter().filter(completed).find(|r| r.first_called() > passed) {
+            let detail = format!("step {} began and completed beyond the limit", round.number);
+            self.flag(Rule::NothingPartial, detail);
+        }
+        if !self.record.calls.iter().any(|c| c.failure.as_ref().is_some_and(|f| f.at > passed)) {
+            self.flag(Rule::Expected, "no rank got an error when the limit was passed".into());
+        }
+        // The step in flight at that moment may go either way.
+        let begun = rounds.iter().filter(|round| round.first_called() <= passed);
+        let in_flight = begun.map(|round| round.number / self.scenario.buckets).max();
+        in_flight.unwrap_or(0) * self.scenario.buckets
+    }
+}

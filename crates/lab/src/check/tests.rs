@@ -1,0 +1,202 @@
+//! Shows that the checker can fail: each test plants one fault in an honest run.
+
+use super::sum::{pairwise, tree_sum};
+use super::*;
+use crate::data::{PERIOD, Source, checksum};
+use crate::record::{Failure, Spell};
+
+const ELEMENTS: usize = 3 * PERIOD + 5;
+const SLICE: std::ops::Range<usize> = 8192..9216;
+
+fn scenario(extra: &str) -> Scenario {
+    let cluster = "hosts = 3\nranks_per_host = [2, 1, 3]\nrail_mbit = 100\npatience_s = 1";
+    Scenario::parse(&format!("{cluster}\nsteps = 12\nbytes = {}\n{extra}", 4 * ELEMENTS)).unwrap()
+}
+
+fn contribution(scenario: &Scenario, number: u64, rank: usize) -> Vec<f32> {
+    scenario.data.block(Source { seed: scenario.seed, number, rank, life: 0 }, ELEMENTS)
+}
+
+/// A whole result, in which `weight(rank, index)` says how often each value is counted.
+fn result(scenario: &Scenario, number: u64, weight: impl Fn(usize, usize) -> u8) -> Vec<f32> {
+    let blocks: Vec<_> = (0..6).map(|rank| contribution(scenario, number, rank)).collect();
+    let layout = scenario.layout(0);
+    let value = |rank: usize, index| {
+        let weight = f32::from(weight(rank, index));
+        (weight > 0.0).then(|| blocks[rank][index % PERIOD] * weight)
+    };
+    (0..ELEMENTS).map(|index| tree_sum(&layout, |rank| value(rank, index)).unwrap()).collect()
+}
+
+/// What the rank program would record of a buffer.
+fn read(record: &mut Record, answer: &mut Answer, buffer: &[f32]) {
+    let bits: Vec<_> = buffer.iter().map(|value| value.to_bits()).collect();
+    answer.period = record.periods.add(bits[..PERIOD].to_vec());
+    answer.stray = (PERIOD..ELEMENTS).find(|&i| bits[i] != bits[i - PERIOD]).map(|i| (i, bits[i]));
+}
+
+/// A run with one step a second, in which the ranks that are `absent` make no call.
+fn run(scenario: &Scenario, absent: impl Fn(u64, usize) -> bool) -> Record {
+    let mut record = Record { steps: scenario.steps, ..Record::default() };
+    for number in 0..scenario.steps {
+        let (missing, ranks): (Vec<_>, Vec<_>) = (0..6).partition(|&rank| absent(number, rank));
+        let (members, missing) =
+            (record.rank_lists.add(ranks.clone()), record.rank_lists.add(missing));
+        let mut answer =
+            Answer { number, members, missing, included: true, period: members, stray: None };
+        let sum = result(scenario, number, |rank, _| u8::from(!absent(number, rank)));
+        read(&mut record, &mut answer, &sum);
+        for rank in ranks {
+            record.calls.push(Call {
+                rank,
+                life: 0,
+                number,
+                sent: Some(checksum(&contribution(scenario, number, rank))),
+                called: number as f64,
+                returned: Some(number as f64 + 0.5),
+                answer: Some(answer.clone()),
+                failure: None,
+            });
+        }
+    }
+    record
+}
+
+fn hand(record: &mut Record, to: impl Fn(&Call) -> bool, buffer: &[f32]) {
+    let mut calls = std::mem::take(&mut record.calls);
+    for call in calls.iter_mut().filter(|call| to(call)) {
+        read(record, call.answer.as_mut().unwrap(), buffer);
+    }
+    record.calls = calls;
+}
+
+fn broken(scenario: &Scenario, record: &Record) -> Vec<Rule> {
+    let mut rules: Vec<_> = check(scenario, record).iter().map(|found| found.rule).collect();
+    rules.sort();
+    rules.dedup();
+    rules
+}
+
+fn mentions(scenario: &Scenario, record: &Record, text: &str) -> bool {
+    check(scenario, record).iter().any(|violation| violation.detail.contains(text))
+}
+
+fn spell(event: usize, from: f64, until: f64) -> Spell {
+    Spell { event, from, until, overdue_s: 0.0 }
+}
+
+#[test]
+fn the_order_of_the_sum_is_pairwise() {
+    let (big, one) = (Some(1e8), Some(1.0));
+    assert_eq!(pairwise(&[big, one, Some(-1e8), one]), Some(0.0));
+    assert_eq!(pairwise(&[big, Some(-1e8), one]), Some(1.0));
+    assert_eq!(pairwise(&[big, None, Some(-1e8), one]), Some(0.0));
+    assert_eq!(pairwise(&[None, None]), None);
+}
+
+#[test]
+fn an_honest_run_passes_with_every_kind_of_data() {
+    for data in ["normal", "wide", "sparse", "whole"] {
+        let scenario = scenario(&format!("data = '{data}'"));
+        assert_eq!(broken(&scenario, &run(&scenario, |_, _| false)), []);
+    }
+}
+
+#[test]
+fn a_dropped_or_doubled_slice_is_caught_and_named() {
+    let scenario = scenario("");
+    for (times, cause) in [(0, "without rank 4"), (2, "with rank 4 twice")] {
+        let mut record = run(&scenario, |_, _| false);
+        let weight = |rank, index| if rank == 4 && SLICE.contains(&index) { times } else { 1 };
+        hand(&mut record, |call| call.number == 2, &result(&scenario, 2, weight));
+        assert_eq!(broken(&scenario, &record), [Rule::ExactSum, Rule::CountedOnce]);
+        assert!(mentions(&scenario, &record, cause));
+    }
+}
+
+#[test]
+fn a_flipped_bit_on_one_rank_is_caught_wherever_it_is() {
+    let scenario = scenario("");
+    for index in [0, PERIOD - 1, PERIOD, ELEMENTS - 1] {
+        let mut record = run(&scenario, |_, _| false);
+        let mut buffer = result(&scenario, 5, |_, _| 1);
+        buffer[index] = f32::from_bits(buffer[index].to_bits() ^ 1);
+        hand(&mut record, |call| (call.number, call.rank) == (5, 3), &buffer);
+        assert_eq!(broken(&scenario, &record), [Rule::SameBits, Rule::ExactSum]);
+    }
+}
+
+#[test]
+fn misplaced_stale_or_reordered_sums_are_caught() {
+    let scenario = scenario("");
+    let mut misplaced = result(&scenario, 1, |_, _| 1);
+    misplaced.copy_within(SLICE, 10240);
+    let blocks: Vec<_> = (0..6).map(|rank| contribution(&scenario, 1, rank)).collect();
+    let in_a_row = (0..ELEMENTS).map(|i| blocks.iter().map(|b| b[i % PERIOD]).sum()).collect();
+    for buffer in [misplaced, result(&scenario, 0, |_, _| 1), in_a_row] {
+        let mut record = run(&scenario, |_, _| false);
+        hand(&mut record, |call| call.number == 1, &buffer);
+        assert!(broken(&scenario, &record).contains(&Rule::ExactSum));
+    }
+}
+
+#[test]
+fn a_step_out_of_order_is_caught() {
+    let scenario = scenario("");
+    let mut record = run(&scenario, |_, _| false);
+    record.calls.swap(6, 12);
+    assert_eq!(broken(&scenario, &record), [Rule::InOrder]);
+
+    let mut record = run(&scenario, |_, _| false);
+    record.calls[6].answer.as_mut().unwrap().number = 2;
+    assert_eq!(broken(&scenario, &record), [Rule::InOrder]);
+}
+
+#[test]
+fn a_member_that_passed_poison_is_caught() {
+    let scenario = scenario("");
+    let mut record = run(&scenario, |_, _| false);
+    record.calls[7].sent = None;
+    assert!(mentions(&scenario, &record, "rank 1 is a member, but had contributed nothing"));
+}
+
+const KILL: &str = "events = [{ step = 1, kind = 'kill_rank', rank = 2 }]";
+
+#[test]
+fn a_step_may_lack_only_struck_ranks_within_the_limit() {
+    let with = |settings: &str, rank: usize| {
+        let scenario = scenario(&format!("{settings}\n{KILL}"));
+        let mut record = run(&scenario, |number, absent| number > 1 && absent == rank);
+        record.spells.push(spell(0, 1.7, f64::INFINITY));
+        broken(&scenario, &record)
+    };
+    assert_eq!(with("expect = 'survivors'\nmax_missing = 1", 2), []);
+    assert_eq!(with("expect = 'survivors'\nmax_missing = 1", 3), [Rule::Expected]);
+    assert_eq!(with("expect = 'survivors'", 2), [Rule::NothingPartial]);
+    assert_eq!(with("max_missing = 1", 2), [Rule::Expected]);
+}
+
+#[test]
+fn a_restarted_rank_has_to_come_back() {
+    let scenario = scenario(&format!("expect = 'survivors'\nmax_missing = 1\n{KILL}"));
+    let mut record = run(&scenario, |number, rank| number > 1 && rank == 2);
+    record.spells.push(spell(0, 1.7, 3.0));
+    assert!(mentions(&scenario, &record, "ranks 2 never came back"));
+}
+
+#[test]
+fn a_stall_must_come_with_an_error_that_leaves_the_buffer_alone() {
+    let scenario = scenario(&format!("expect = 'stall'\n{KILL}"));
+    let mut record = run(&scenario, |_, _| false);
+    record.spells.push(spell(0, 1.7, f64::INFINITY));
+    assert!(broken(&scenario, &record).contains(&Rule::NothingPartial));
+
+    record.calls.truncate(13);
+    (record.calls[12].returned, record.calls[12].answer) = (None, None);
+    assert_eq!(broken(&scenario, &record), [Rule::Expected]);
+    for (intact, rules) in [(true, &[][..]), (false, &[Rule::NothingPartial])] {
+        let (error, message) = ("TooManyMissing".to_owned(), String::new());
+        record.calls[12].failure = Some(Failure { at: 9.0, error, message, intact });
+        assert_eq!(broken(&scenario, &record), rules);
+    }
+}

@@ -1,0 +1,66 @@
+//! A long cable: two tap devices, with threads that hold each packet for a while. It takes the
+//! place of a veth pair, and needs no `netem`, which many kernels lack.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::libc;
+
+use super::Namespace;
+use crate::error::{Doing, Error, Result};
+
+/// Room for an offloaded batch and its headers.
+const LARGEST_PACKET_BYTES: usize = 66 << 10;
+
+/// Joins a new `port` in the caller's namespace to a new `nic` in a host's. The threads last as
+/// long as the sandbox.
+pub fn lay(port: &str, host: &Namespace, nic: &str, delay_s: f64) -> Result<()> {
+    let port = Arc::new(open_tap(port)?);
+    let nic = Arc::new(host.inside(|| open_tap(nic))?);
+    let delay = Duration::from_secs_f64(delay_s);
+    carry(port.clone(), nic.clone(), delay);
+    carry(nic, port, delay);
+    Ok(())
+}
+
+/// The shaper in front of `from` bounds what is on its way.
+fn carry(from: Arc<File>, to: Arc<File>, delay: Duration) {
+    let (sender, on_the_way) = mpsc::channel();
+    thread::spawn(move || {
+        let mut packet = vec![0; LARGEST_PACKET_BYTES];
+        while let Ok(length) = from.as_ref().read(&mut packet) {
+            _ = sender.send((Instant::now() + delay, packet[..length].to_vec()));
+        }
+    });
+    thread::spawn(move || {
+        for (due, packet) in on_the_way {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            // A device that isn't up yet loses the packet, as a real one would.
+            _ = to.as_ref().write(&packet);
+        }
+    });
+}
+
+fn open_tap(name: &str) -> Result<File> {
+    let tap = File::options().read(true).write(true).open("/dev/net/tun");
+    let tap = tap.explain(Error::Network, "`rtt_ms` needs /dev/net/tun")?;
+    // An `ifreq`: the name, then the flags. The virtio header keeps offloaded batches whole.
+    let mut request = [0u8; size_of::<libc::ifreq>()];
+    let flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as u16;
+    request[..name.len()].copy_from_slice(name.as_bytes());
+    request[libc::IFNAMSIZ..][..2].copy_from_slice(&flags.to_ne_bytes());
+    let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4);
+    // SAFETY: the first call copies one `ifreq` from and to `request`; the second takes a number.
+    let failed = unsafe {
+        libc::ioctl(tap.as_raw_fd(), libc::TUNSETIFF, request.as_mut_ptr()) < 0
+            || libc::ioctl(tap.as_raw_fd(), libc::TUNSETOFFLOAD, offloads) < 0
+    };
+    if failed {
+        return Err(std::io::Error::last_os_error()).explain(Error::Network, "making a tap");
+    }
+    Ok(tap)
+}

@@ -1,0 +1,99 @@
+//! `driftsum lab`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use crate::error::{Doing, Error, Result};
+use crate::measure::Summary;
+use crate::python;
+use crate::run::{Job, Library};
+use crate::scenario::{Scenario, generate};
+use crate::show::text;
+
+/// Build a shaped cluster on this machine, run a scenario, check every promise, and report each
+/// wait against its floor
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The scenario's file. With --chaos, the cluster and workload to use
+    #[arg(required_unless_present_any = ["random", "chaos"])]
+    scenario: Option<PathBuf>,
+    /// Draw a cluster and moving stragglers from a seed
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["scenario", "chaos"])]
+    random: Option<u32>,
+    /// Draw crashes, pauses, partitions and slow links from a seed
+    #[arg(long, value_name = "SEED")]
+    chaos: Option<u32>,
+    /// How long the chaos lasts
+    #[arg(long, requires = "chaos", default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Run this many steps, whatever the scenario says
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    steps: Option<u32>,
+    /// What to sum with
+    #[arg(long, value_enum, default_value = "driftsum")]
+    library: Library,
+    /// The interpreter for the ranks [default: the one beside this command, else python3]
+    #[arg(long, value_name = "PATH")]
+    python: Option<PathBuf>,
+    /// Print the figures as JSON
+    #[arg(long)]
+    json: bool,
+    /// Also print each step's wait, floor and faults
+    #[arg(long, conflicts_with = "json")]
+    table: bool,
+    /// Keep what each rank and its agent wrote, in this folder
+    #[arg(long, value_name = "FOLDER")]
+    logs: Option<PathBuf>,
+    /// Print the scenario, and don't run it
+    #[arg(long)]
+    print: bool,
+}
+
+/// Runs the command. The exit code says whether the scenario passed.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (name, scenario) = args.scenario()?;
+    if args.print {
+        print!("{}", toml::to_string(&scenario).doing("printing the scenario")?);
+        return Ok(ExitCode::SUCCESS);
+    }
+    let python = args.python.clone().unwrap_or_else(python::find);
+    let job = Job { logs: args.logs.clone(), ..Job::new(scenario, args.library, python) };
+    if !args.json {
+        println!("{}\n", text::heading(&name, &job));
+    }
+    let record = job.run()?;
+    let summary = Summary::new(&name, &job, &record);
+    if !summary.passed {
+        eprint!("{}", text::logs(&record));
+    }
+    if args.table {
+        println!("{}", text::steps(&summary));
+    }
+    match args.json {
+        true => println!("{}", serde_json::to_string(&summary).doing("writing JSON")?),
+        false => println!("{}", text::summary(&summary)),
+    }
+    Ok(if summary.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Args {
+    fn scenario(&self) -> Result<(String, Scenario)> {
+        let file = self.scenario.as_deref().map(Scenario::load).transpose()?;
+        let (name, mut scenario) = match (file, self.random, self.chaos) {
+            (_, Some(seed), _) => (format!("random-{seed}"), generate::speed(seed.into())),
+            (file, _, Some(seed)) => {
+                let cluster = file.unwrap_or_else(generate::chaos_cluster);
+                let seconds = self.duration.as_secs_f64();
+                (format!("chaos-{seed}"), generate::chaos(cluster, seed.into(), seconds))
+            }
+            (file, None, None) => {
+                let name = self.scenario.as_deref().and_then(|path| path.file_stem());
+                let file = file.ok_or_else(|| Error::Scenario("none was given".into()))?;
+                (name.unwrap_or_default().to_string_lossy().into_owned(), file)
+            }
+        };
+        scenario.steps = self.steps.map_or(scenario.steps, u64::from);
+        Ok((name, scenario))
+    }
+}

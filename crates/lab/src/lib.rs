@@ -1,0 +1,21 @@
+//! The lab: runs a scenario on real processes over shaped links, injects its faults from outside,
+//! checks the record against Driftsum's five promises, and compares each wait with its floor.
+//!
+//! This crate shares no code with the library that it judges. Its commands fork, so call them
+//! before starting any thread.
+
+mod check;
+mod data;
+pub mod demo;
+mod error;
+mod fabric;
+pub mod lab;
+mod measure;
+mod python;
+mod record;
+mod run;
+mod sandbox;
+mod scenario;
+mod show;
+
+pub use error::Error;

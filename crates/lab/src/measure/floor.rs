@@ -1,0 +1,167 @@
+//! The physical floor of a step. With S bytes a rank and H hosts, no exact all-reduce beats these:
+//!
+//! - each host must send S after its own last rank arrives, and receive S after the last rank
+//!   elsewhere arrives;
+//! - from a moment when L >= 1 hosts have yet to arrive, (H + L - 2) S bytes must still cross the
+//!   hosts' NICs.
+//!
+//! Groups that run at once share the NICs, so their demands from any one moment add up.
+
+use crate::fabric::slowdown;
+use crate::record::Spell;
+use crate::scenario::{Direction, Fault, Scenario};
+
+const WAYS: [Direction; 2] = [Direction::Out, Direction::In];
+
+/// What each host's NICs could carry at each moment of a run.
+pub struct Capacity {
+    /// Each stretch lasts until the next one starts.
+    stretches: Vec<Stretch>,
+}
+
+struct Stretch {
+    from: f64,
+    /// Bytes a second, out and in.
+    hosts: Vec<[f64; 2]>,
+}
+
+/// A NIC's rate in bytes a second, under the faults in force.
+pub fn nic_rate(
+    scenario: &Scenario,
+    faults: &[&Fault],
+    nic: (usize, usize),
+    way: Direction,
+) -> f64 {
+    let (host, rail) = nic;
+    if faults.contains(&&Fault::RailDown { host, rail }) {
+        return 0.0;
+    }
+    scenario.full_rate(host, rail) * slowdown(faults, nic, way)
+}
+
+pub fn in_force<'a>(scenario: &'a Scenario, spells: &[Spell], at: f64) -> Vec<&'a Fault> {
+    let current = spells.iter().filter(|spell| (spell.from..spell.until).contains(&at));
+    current.map(|spell| &scenario.events[spell.event].fault).collect()
+}
+
+impl Capacity {
+    pub fn new(scenario: &Scenario, spells: &[Spell]) -> Self {
+        let mut changes: Vec<_> =
+            spells.iter().flat_map(|spell| [spell.from, spell.until]).collect();
+        changes.retain(|at| at.is_finite());
+        changes.push(f64::NEG_INFINITY);
+        changes.sort_by(f64::total_cmp);
+        let stretch = |from| {
+            let faults = in_force(scenario, spells, from);
+            let rate = |host, way| -> f64 {
+                (0..scenario.rails).map(|rail| nic_rate(scenario, &faults, (host, rail), way)).sum()
+            };
+            let hosts = (0..scenario.hosts).map(|host| WAYS.map(|way| rate(host, way))).collect();
+            Stretch { from, hosts }
+        };
+        Self { stretches: changes.into_iter().map(stretch).collect() }
+    }
+
+    /// The earliest that a step could be complete. For each group, `arrivals` has the hosts that
+    /// take part, each with the arrival of its last rank.
+    pub fn earliest_end(&self, arrivals: &[Vec<(usize, f64)>], bytes: f64) -> f64 {
+        let mut hosts: Vec<_> = arrivals.iter().flatten().map(|&(host, _)| host).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        let groups: Vec<_> = arrivals.iter().filter(|group| group.len() > 1).collect();
+        let mut end = f64::NEG_INFINITY;
+        for &host in &hosts {
+            let own =
+                groups.iter().filter_map(|g| g.iter().find(|a| a.0 == host).map(|a| (g, a.1)));
+            let (sends, receives): (Vec<_>, Vec<_>) = own
+                .map(|(group, at)| (at, latest(group.iter().filter(|a| a.0 != host).map(|a| a.1))))
+                .unzip();
+            for (way, starts) in [sends, receives].into_iter().enumerate() {
+                for &from in &starts {
+                    let buffers = starts.iter().filter(|&&start| start >= from).count() as f64;
+                    end = end.max(self.finish(from, buffers * bytes, |rates| rates[host][way]));
+                }
+            }
+        }
+        for &(_, from) in groups.iter().copied().flatten() {
+            let buffers = groups.iter().map(|group| {
+                let late = group.iter().filter(|arrival| arrival.1 >= from).count();
+                if late == 0 { 0 } else { group.len() + late - 2 }
+            });
+            let volume = buffers.sum::<usize>() as f64 * bytes;
+            for way in 0..WAYS.len() {
+                let total = |rates: &[[f64; 2]]| hosts.iter().map(|&host| rates[host][way]).sum();
+                end = end.max(self.finish(from, volume, total));
+            }
+        }
+        end
+    }
+
+    /// When `bytes` have been moved, starting at `from`.
+    fn finish(&self, mut from: f64, mut bytes: f64, rate: impl Fn(&[[f64; 2]]) -> f64) -> f64 {
+        let first = self.stretches.partition_point(|stretch| stretch.from <= from) - 1;
+        for (index, stretch) in self.stretches.iter().enumerate().skip(first) {
+            let until = self.stretches.get(index + 1).map_or(f64::INFINITY, |next| next.from);
+            let rate = rate(&stretch.hosts);
+            if rate > 0.0 && from + bytes / rate <= until {
+                return from + bytes / rate;
+            }
+            (bytes, from) = (bytes - rate * (until - from), until);
+        }
+        f64::INFINITY
+    }
+}
+
+pub fn latest(times: impl IntoIterator<Item = f64>) -> f64 {
+    times.into_iter().fold(f64::NEG_INFINITY, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Ten hosts that each move one buffer a second, over two rails.
+    fn floor(event: &str, during: (f64, f64), arrivals: &[&[f64]]) -> f64 {
+        let text = "hosts = 10\nrails = 2\nrail_mbit = 4\nsteps = 1\nbytes = 1000000";
+        let scenario = Scenario::parse(&format!("{text}\nevents = [{event}]")).unwrap();
+        let spell = Spell { event: 0, from: during.0, until: during.1, overdue_s: 0.0 };
+        let capacity = Capacity::new(&scenario, &[spell][..scenario.events.len()]);
+        let group = |late: &&[f64]| (0..10).map(|h| (h, late.get(h).map_or(0.0, |&t| t))).collect();
+        let groups: Vec<Vec<_>> = arrivals.iter().map(group).collect();
+        let last = latest(groups.iter().flatten().map(|arrival| arrival.1));
+        ((capacity.earliest_end(&groups, 1e6) - last) * 1e6).round() / 1e6
+    }
+
+    const ALWAYS: (f64, f64) = (-1.0, f64::INFINITY);
+    const SLOW: &str = "{ step = 0, kind = 'slow_host', host = 0, factor = 0.1 }";
+
+    #[test]
+    fn lateness_lowers_the_floor() {
+        assert_eq!(floor("", ALWAYS, &[&[]]), 1.8);
+        assert_eq!(floor("", ALWAYS, &[&[5.0]]), 1.0);
+        assert_eq!(floor("", ALWAYS, &[&[5.0; 4]]), 1.2);
+        assert_eq!(floor("", ALWAYS, &[&[0.5]]), 1.3);
+    }
+
+    #[test]
+    fn rates_count_while_they_are_in_force() {
+        assert_eq!(floor(SLOW, ALWAYS, &[&[]]), 10.0);
+        assert_eq!(floor(SLOW, (0.5, f64::INFINITY), &[&[]]), 5.5);
+        assert_eq!(floor(SLOW, (0.0, 5.0), &[&[]]), 5.5);
+        assert_eq!(
+            floor("{ step = 0, kind = 'rail_down', host = 0, rail = 1 }", ALWAYS, &[&[]]),
+            2.0
+        );
+    }
+
+    #[test]
+    fn a_late_host_can_receive_before_it_arrives() {
+        let inbound = "{ step = 0, kind = 'slow_host', host = 0, factor = 0.1, direction = 'in' }";
+        assert_eq!(floor(inbound, ALWAYS, &[&[6.0]]), 4.0);
+    }
+
+    #[test]
+    fn groups_share_the_nics() {
+        assert_eq!(floor("", ALWAYS, &[&[], &[]]), 3.6);
+    }
+}

@@ -1,0 +1,98 @@
+//! How quickly traffic leaves a slow NIC and returns to it, judged from the switch's counters.
+//!
+//! A shaper cuts a NIC's traffic whatever the library does, so the slow NIC itself shows nothing.
+//! What shows is whether the host's other NICs are kept waiting for it. Traffic has *moved off*
+//! from the start of the first window in which they carry most of what they can, in a step that
+//! then isn't held up. A NIC has *recovered* from the start of the first window in which it does.
+
+use super::Step;
+use super::floor::{in_force, nic_rate};
+use crate::record::{Record, Spell, Traffic};
+use crate::scenario::{Direction, Fault, Scenario};
+
+const MOST: f64 = 0.8;
+/// A step this far over its floor was held up by the slow NIC.
+const HELD_UP: f64 = 1.5;
+/// A window lasts as long as a healthy NIC needs for this much, so that no burst can fill it.
+const WINDOW_BYTES: f64 = 1e6;
+const LEAST_WINDOW_S: f64 = 0.01;
+
+pub struct Reactions<'a> {
+    pub scenario: &'a Scenario,
+    pub record: &'a Record,
+    pub steps: &'a [Step],
+}
+
+impl Reactions<'_> {
+    /// For each NIC that was slowed while it was busy, the seconds until traffic had moved off it.
+    pub fn reactions(&self) -> Vec<f64> {
+        let time = |(spell, nic, way): (&Spell, (usize, usize), Direction)| {
+            let window_s = self.window_s(nic);
+            let others: Vec<_> = (0..self.scenario.rails).filter(|&rail| rail != nic.1).collect();
+            let step = self.steps.iter().find(|step| step.ended > spell.from)?;
+            // Nothing can be told from a host that was idle, or about to finish.
+            let busy = self.is_busy(nic.0, &others, way, spell.from - window_s, window_s);
+            if !busy || spell.from + 3.0 * window_s > step.arrived + step.floor_s {
+                return None;
+            }
+            let is_held_up = |at: f64| {
+                let step = self.steps.iter().find(|step| step.ended > at);
+                step.is_none_or(|step| step.ratio().is_some_and(|ratio| ratio > HELD_UP))
+            };
+            let moved = self
+                .moments(spell.from, spell.until)
+                .find(|&at| !is_held_up(at) && self.is_busy(nic.0, &others, way, at, window_s));
+            Some(moved.unwrap_or(spell.until.min(self.steps.last()?.ended)) - spell.from)
+        };
+        self.slow_nics().filter_map(time).collect()
+    }
+
+    /// For each NIC that was restored in time to tell, the seconds until it was in full use.
+    pub fn recoveries(&self) -> Vec<f64> {
+        let time = |(spell, nic, way): (&Spell, (usize, usize), Direction)| {
+            let end =
+                self.steps.last().map(|step| step.ended).filter(|&end| end > spell.until + 1.0)?;
+            let mut moments = self.moments(spell.until, end);
+            let back =
+                moments.find(|&at| self.is_busy(nic.0, &[nic.1], way, at, self.window_s(nic)));
+            Some(back.unwrap_or(end) - spell.until)
+        };
+        self.slow_nics().filter_map(time).collect()
+    }
+
+    fn slow_nics(&self) -> impl Iterator<Item = (&Spell, (usize, usize), Direction)> {
+        let is_measurable = self.scenario.rails > 1 && self.scenario.duration_s.is_none();
+        let spells = self.record.spells.iter().filter(move |_| is_measurable);
+        spells.filter_map(|spell| match self.scenario.events[spell.event].fault {
+            Fault::SlowRail { host, rail, direction, .. } => {
+                let way = if direction == Direction::In { Direction::In } else { Direction::Out };
+                Some((spell, (host, rail), way))
+            }
+            _ => None,
+        })
+    }
+
+    fn window_s(&self, (host, rail): (usize, usize)) -> f64 {
+        (WINDOW_BYTES / self.scenario.full_rate(host, rail)).max(LEAST_WINDOW_S)
+    }
+
+    fn samples_from(&self, at: f64) -> &[Traffic] {
+        &self.record.traffic[self.record.traffic.partition_point(|sample| sample.at < at)..]
+    }
+
+    fn moments(&self, from: f64, until: f64) -> impl Iterator<Item = f64> {
+        self.samples_from(from).iter().map(|sample| sample.at).take_while(move |&at| at < until)
+    }
+
+    fn is_busy(&self, host: usize, rails: &[usize], way: Direction, from: f64, for_s: f64) -> bool {
+        let Some(first) = self.samples_from(from).first() else { return false };
+        let Some(last) = self.samples_from(first.at + for_s).first() else { return false };
+        let faults = in_force(self.scenario, &self.record.spells, first.at);
+        let count = |sample: &Traffic| -> u64 {
+            let counters = if way == Direction::In { &sample.received } else { &sample.sent };
+            rails.iter().map(|rail| counters[host * self.scenario.rails + rail]).sum()
+        };
+        let rates = rails.iter().map(|&rail| nic_rate(self.scenario, &faults, (host, rail), way));
+        (count(last) - count(first)) as f64 >= MOST * rates.sum::<f64>() * (last.at - first.at)
+    }
+}

@@ -1,0 +1,165 @@
+//! Starts and ends each event on time. It has a thread to itself, so that a flood of messages from
+//! the ranks delays no fault.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+
+use super::board::Board;
+use super::census::Census;
+use super::launch::Ranks;
+use crate::error::Result;
+use crate::fabric::Fabric;
+use crate::record::{Spell, now};
+use crate::scenario::{Fault, Scenario};
+
+pub struct Injector<'a> {
+    scenario: &'a Scenario,
+    fabric: Option<&'a Fabric<'a>>,
+    ranks: &'a Ranks<'a>,
+    census: &'a Census<'a>,
+    board: &'a Board,
+    timers: Vec<Timer>,
+    spells: Vec<Spell>,
+}
+
+/// One event's progress. A time is infinite while it isn't known.
+#[derive(Clone, Copy)]
+struct Timer {
+    armed: bool,
+    /// When it starts, or next flaps.
+    flips: f64,
+    ends: f64,
+    /// Its place in `spells`, while it is in force.
+    spell: Option<usize>,
+}
+
+impl Timer {
+    fn due(&self) -> f64 {
+        if self.spell.is_some() { self.flips.min(self.ends) } else { self.flips }
+    }
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(
+        scenario: &'a Scenario,
+        fabric: Option<&'a Fabric>,
+        ranks: &'a Ranks,
+        census: &'a Census,
+        board: &'a Board,
+    ) -> Self {
+        let timer = Timer { armed: false, flips: f64::INFINITY, ends: f64::INFINITY, spell: None };
+        let timers = vec![timer; scenario.events.len()];
+        Self { scenario, fabric, ranks, census, board, timers, spells: Vec::new() }
+    }
+
+    /// `reached` tells of each step's first call, and hangs up when the run is over.
+    pub fn run(mut self, reached: Receiver<(u64, f64)>) -> Result<Vec<Spell>> {
+        loop {
+            let dues = self.timers.iter().map(Timer::due).enumerate();
+            let next = dues.min_by(|a, b| a.1.total_cmp(&b.1));
+            let wait_s = next.map_or(f64::INFINITY, |(_, due)| due - now());
+            match reached.recv_timeout(Duration::from_secs_f64(wait_s.clamp(0.0, 60.0))) {
+                Ok((step, at)) => self.arm(step, at),
+                Err(RecvTimeoutError::Disconnected) => return Ok(self.spells),
+                Err(RecvTimeoutError::Timeout) => {
+                    if let Some((event, due)) = next.filter(|(_, due)| *due <= now()) {
+                        self.flip(event, due)?;
+                    }
+                }
+            }
+        }
+    }
+
+    fn arm(&mut self, step: u64, at: f64) {
+        for (event, timer) in self.scenario.events.iter().zip(&mut self.timers) {
+            let moment = at + event.after_ms / 1e3;
+            if !timer.armed && event.step <= step {
+                (timer.armed, timer.flips) = (true, moment);
+                timer.ends = moment + event.seconds().unwrap_or(f64::INFINITY);
+            }
+            if event.end_step().is_some_and(|end| end <= step) {
+                timer.ends = timer.ends.min(moment);
+            }
+        }
+    }
+
+    fn flip(&mut self, index: usize, due: f64) -> Result<()> {
+        let (event, timer) = (&self.scenario.events[index], &mut self.timers[index]);
+        let is_over = due >= timer.ends;
+        let flap_s = event.flap_ms.filter(|_| !is_over).map_or(f64::INFINITY, |ms| ms / 1e3);
+        timer.flips = due + flap_s;
+        if let Some(spell) = timer.spell.take() {
+            self.apply(index, false)?;
+            self.spells[spell].until = now();
+        } else if !is_over || event.flap_ms.is_none() {
+            timer.spell = Some(self.spells.len());
+            self.apply(index, true)?;
+            let from = now();
+            let overdue_s = from - due;
+            self.spells.push(Spell { event: index, from, until: f64::INFINITY, overdue_s });
+        }
+        Ok(())
+    }
+
+    fn apply(&self, index: usize, begins: bool) -> Result<()> {
+        let fault = &self.scenario.events[index].fault;
+        match *fault {
+            Fault::Late { ref ranks, .. } => ranks.iter().try_for_each(|&rank| self.delay(rank)),
+            Fault::PauseRank { rank } | Fault::KillRank { rank, .. } => {
+                self.strike(fault, self.scenario.host_of(rank), begins)
+            }
+            Fault::PauseHost { host } | Fault::KillHost { host, .. } => {
+                self.strike(fault, host, begins)
+            }
+            Fault::ResetTcp { host } if begins => {
+                self.fabric.map_or(Ok(()), |fabric| fabric.reset_connections(host))
+            }
+            _ => self.fabric.map_or(Ok(()), |fabric| fabric.update(fault, &self.in_force())),
+        }
+    }
+
+    fn in_force(&self) -> Vec<&Fault> {
+        let events = self.scenario.events.iter().zip(&self.timers);
+        let live = events.filter(|(e, timer)| timer.spell.is_some() && !e.is_planned_lateness());
+        live.map(|(event, _)| &event.fault).collect()
+    }
+
+    fn delay(&self, rank: usize) -> Result<()> {
+        let delays = self.in_force().into_iter().filter_map(|fault| match fault {
+            Fault::Late { ranks, delay_ms } if ranks.contains(&rank) => Some(*delay_ms),
+            _ => None,
+        });
+        self.board.delay(rank, delays.fold(0.0, f64::max))
+    }
+
+    /// Begins or ends a pause or a kill, of one of `host`'s ranks or of all its processes.
+    fn strike(&self, fault: &Fault, host: usize, begins: bool) -> Result<()> {
+        let mut ranks = fault.touches(self.scenario);
+        if !begins {
+            // A rank that another event still holds down stays down.
+            let holds = |f: &&Fault| f.kills() || f.pauses();
+            let others = self.in_force().into_iter().filter(holds);
+            let held: Vec<_> = others.flat_map(|other| other.touches(self.scenario)).collect();
+            ranks.retain(|rank| !held.contains(rank));
+            if fault.kills() {
+                return self.ranks.start(host, ranks);
+            }
+        }
+        let is_whole_host = matches!(fault, Fault::PauseHost { .. } | Fault::KillHost { .. });
+        let mut pids = if is_whole_host { self.census.agents_on(host) } else { Vec::new() };
+        pids.extend(self.ranks.strike(&ranks, begins));
+        let signals: &[Signal] = match (begins, fault.kills()) {
+            // Stopped first, so that none of a host's processes lives to see another die.
+            (true, true) => &[Signal::SIGSTOP, Signal::SIGKILL],
+            (true, false) => &[Signal::SIGSTOP],
+            (false, _) => &[Signal::SIGCONT],
+        };
+        for &signal in signals {
+            // This fails only for a process that has just ended.
+            pids.iter().for_each(|&pid| _ = kill(pid, signal));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Hears what the ranks have to say: lines of JSON, each answer followed by its first period.
+
+use std::io::{BufRead, BufReader, Read};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+
+use serde::Deserialize;
+
+use crate::data::PERIOD;
+use crate::error::{Doing, Result};
+use crate::record::Failure;
+
+pub struct Message {
+    /// Tells processes apart.
+    pub connection: usize,
+    pub note: Note,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    Hello {
+        rank: usize,
+        pid: i32,
+        at: f64,
+    },
+    /// One all-reduce for each entry of `sent` is about to be called.
+    Call {
+        life: u64,
+        first: u64,
+        sent: Vec<Option<u32>>,
+        at: f64,
+    },
+    /// All of them have returned. `called` leaves out the time that sending `Call` took.
+    Returned {
+        called: f64,
+        at: f64,
+    },
+    Answer {
+        number: u64,
+        members: Vec<usize>,
+        missing: Vec<usize>,
+        included: bool,
+        stray: Option<(usize, u32)>,
+        elements: usize,
+        #[serde(skip)]
+        period: Vec<u32>,
+    },
+    Failed(Failure),
+    Gone,
+}
+
+pub fn listen(folder: &Path) -> Result<Receiver<Message>> {
+    let listener = UnixListener::bind(folder.join("socket")).doing("opening the ranks' socket")?;
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        for (connection, stream) in listener.incoming().map_while(|s| s.ok()).enumerate() {
+            let sender = sender.clone();
+            thread::spawn(move || relay(connection, stream, &sender));
+        }
+    });
+    Ok(receiver)
+}
+
+fn relay(connection: usize, stream: UnixStream, sender: &Sender<Message>) {
+    let mut stream = BufReader::new(stream);
+    let notes = std::iter::from_fn(|| read_note(&mut stream)).chain([Note::Gone]);
+    notes
+        .map(|note| Message { connection, note })
+        .try_for_each(|message| sender.send(message).ok());
+}
+
+/// `None` once the process has gone, which it may do in the middle of a line.
+fn read_note(stream: &mut BufReader<UnixStream>) -> Option<Note> {
+    let mut line = String::new();
+    stream.read_line(&mut line).ok()?;
+    let mut note = serde_json::from_str(&line).ok()?;
+    if let Note::Answer { elements, period, .. } = &mut note {
+        let mut bytes = vec![0; PERIOD.min(*elements) * 4];
+        stream.read_exact(&mut bytes).ok()?;
+        *period = bytes.as_chunks().0.iter().map(|&word| u32::from_ne_bytes(word)).collect();
+    }
+    Some(note)
+}

@@ -1,0 +1,260 @@
+//! Runs a scenario on real processes, and records what happens.
+
+mod board;
+mod census;
+mod injector;
+mod launch;
+mod listener;
+mod mpi;
+mod recorder;
+
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+use crate::data::Data;
+use crate::error::{Doing, Result};
+use crate::fabric::Fabric;
+use crate::record::{Record, Traffic, now};
+use crate::sandbox;
+use crate::scenario::{Fault, Scenario};
+use board::Board;
+use census::Census;
+use injector::Injector;
+use launch::Ranks;
+use listener::Message;
+use recorder::Recorder;
+
+/// How long stragglers and ranks that are closing get, once the last step has completed.
+const WIND_DOWN_S: f64 = 20.0;
+/// Added to the longest silence that the scenario could explain, before it is called a hang.
+const HANG_MARGIN_S: f64 = 30.0;
+const TICK_S: f64 = 0.05;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Library {
+    Driftsum,
+    /// PyTorch's Gloo, with a process group for each rail
+    Gloo,
+    /// Open MPI over every rail, with its own choice of algorithm
+    Mpi,
+    /// Open MPI over every rail, told to use its ring
+    MpiRing,
+}
+
+/// A scenario, and how to run it.
+#[derive(Clone)]
+pub struct Job {
+    pub scenario: Scenario,
+    pub library: Library,
+    pub python: PathBuf,
+    /// Where to keep every process's whole output.
+    pub logs: Option<PathBuf>,
+}
+
+impl Job {
+    pub fn new(mut scenario: Scenario, library: Library, python: PathBuf) -> Self {
+        if library != Library::Driftsum {
+            // Other libraries add in orders of their own, and are to be checked bit for bit too.
+            scenario.data = Data::Whole;
+        }
+        Self { scenario, library, python, logs: None }
+    }
+
+    pub fn run(&self) -> Result<Record> {
+        sandbox::run(|| {
+            let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).doing("reading limits")?;
+            setrlimit(Resource::RLIMIT_NOFILE, most, most).doing("raising limits")?;
+            let folder = Path::new(sandbox::SCRATCH).join("lab");
+            std::fs::create_dir(&folder).doing("making a scratch folder")?;
+            self.conduct(&folder, Some(&Fabric::build(&self.scenario)?))
+        })
+    }
+
+    /// Runs with all hosts on loopback, for a machine that allows no namespaces. Only faults of
+    /// single ranks have any effect.
+    pub fn run_on_loopback(&self) -> Result<Record> {
+        self.conduct(tempfile::tempdir().doing("making a scratch folder")?.path(), None)
+    }
+
+    fn conduct(&self, folder: &Path, fabric: Option<&Fabric>) -> Result<Record> {
+        let scenario = &self.scenario;
+        let board = Board::create(folder, scenario)?;
+        let messages = listener::listen(folder)?;
+        let ranks = Ranks::prepare(self, folder, fabric)?;
+        let census = Census::new(scenario, fabric, &ranks);
+        let progress = progress_bar(scenario);
+        ranks.start_all()?;
+
+        let injector = Injector::new(scenario, fabric, &ranks, &census, &board);
+        let mut record = thread::scope(|scope| -> Result<Record> {
+            let (steps, reached) = mpsc::channel();
+            let (sampling, stop) = mpsc::channel::<()>();
+            let injector = scope.spawn(|| injector.run(reached));
+            let sampler = scope.spawn(move || sample_traffic(scenario, fabric, &stop));
+            let conductor =
+                Conductor { scenario, ranks: &ranks, census: &census, board: &board, progress };
+            let record = conductor.run(&messages, steps);
+            drop(sampling);
+            let spells = injector.join().expect("the injector doesn't panic")?;
+            let traffic = sampler.join().expect("the sampler doesn't panic")?;
+            Ok(Record { spells, traffic, ..record? })
+        })?;
+        record.wire_bytes = fabric.map_or(Ok(0), Fabric::wire_bytes)?;
+        record.logs = ranks.log_tails();
+        Ok(record)
+    }
+}
+
+/// Follows the ranks from step to step, and decides when the run is over.
+struct Conductor<'a> {
+    scenario: &'a Scenario,
+    ranks: &'a Ranks<'a>,
+    census: &'a Census<'a>,
+    board: &'a Board,
+    progress: ProgressBar,
+}
+
+impl Conductor<'_> {
+    fn run(&self, messages: &Receiver<Message>, injector: Sender<(u64, f64)>) -> Result<Record> {
+        let mut recorder = Recorder::new(self.scenario);
+        let (mut heard, mut next_tick, mut next_census) = (now(), 0.0, 0.0);
+        loop {
+            if let Ok(message) = messages.recv_timeout(Duration::from_secs_f64(TICK_S)) {
+                heard = now();
+                if !self.follow(&mut recorder, message, &injector)? {
+                    break;
+                }
+            }
+            if now() < next_tick {
+                continue;
+            }
+            next_tick = now() + TICK_S;
+            if now() > next_census && recorder.settled > 0 && recorder.finished.is_none() {
+                next_census = now() + 1.0;
+                recorder.record.agents.extend(self.census.agents());
+            }
+            self.keep_time(&mut recorder)?;
+            if self.is_over(&mut recorder, heard) {
+                break;
+            }
+        }
+        // What the last ranks said just before they ended may still be on its way.
+        while let Ok(message) = messages.recv_timeout(Duration::from_secs_f64(TICK_S)) {
+            recorder.add(message);
+            if now() > next_tick + 1.0 {
+                break;
+            }
+        }
+        self.progress.finish_and_clear();
+        Ok(recorder.record)
+    }
+
+    /// Returns false if the injector has given up.
+    fn follow(
+        &self,
+        recorder: &mut Recorder,
+        message: Message,
+        injector: &Sender<(u64, f64)>,
+    ) -> Result<bool> {
+        let (reached, settled) = (recorder.reached, recorder.settled);
+        if let listener::Note::Hello { rank, pid, .. } = message.note {
+            self.ranks.introduce(rank, pid);
+        }
+        recorder.add(message);
+        if recorder.settled > settled {
+            // The timed steps lie between these two counts.
+            if settled == 0 || recorder.settled == recorder.record.steps {
+                recorder.record.agents.extend(self.census.agents());
+            }
+            self.board.settle(recorder.settled)?;
+            if self.scenario.duration_s.is_none() {
+                self.progress.set_position(recorder.settled);
+            }
+        }
+        Ok(recorder.reached.filter(|_| recorder.reached != reached).is_none_or(|step| {
+            self.progress.set_message(format!("step {}", step.0));
+            injector.send(step).is_ok()
+        }))
+    }
+
+    /// Ends a run that has a duration, at a step that no rank has begun yet.
+    fn keep_time(&self, recorder: &mut Recorder) -> Result<()> {
+        let (Some(duration_s), Some((step, _))) = (self.scenario.duration_s, recorder.reached)
+        else {
+            return Ok(());
+        };
+        let elapsed_s = now() - recorder.began;
+        self.progress.set_position(elapsed_s as u64);
+        if elapsed_s > duration_s && recorder.record.steps == self.scenario.steps {
+            let steps_a_second = (step as f64 / elapsed_s) as u64;
+            recorder.record.steps = self.scenario.steps.min(step + 3 + steps_a_second);
+            self.board.end_at(recorder.record.steps)?;
+        }
+        Ok(())
+    }
+
+    fn is_over(&self, recorder: &mut Recorder, heard: f64) -> bool {
+        let incidents = &mut recorder.record.incidents;
+        incidents.extend(self.ranks.collect_crashes());
+        let stuck = self.ranks.running();
+        if stuck.is_empty() || (!incidents.is_empty() && now() > heard + 3.0) {
+            return true;
+        }
+        let silence_s = now() - heard;
+        let limit_s = match recorder.finished {
+            Some(_) => WIND_DOWN_S,
+            None => self.longest_silence_s(),
+        };
+        if silence_s > limit_s {
+            let stuck = crate::show::list(&stuck);
+            incidents.push(format!("hung: ranks {stuck} said nothing for {limit_s:.0} s"));
+        }
+        silence_s > limit_s
+    }
+
+    fn longest_silence_s(&self) -> f64 {
+        let delays = self.scenario.events.iter().map(|event| match event.fault {
+            Fault::Late { delay_ms, .. } => delay_ms / 1e3,
+            _ => 0.0,
+        });
+        let idle_s = self.scenario.compute_ms / 1e3 + delays.fold(0.0, f64::max);
+        idle_s + self.scenario.timeout_s + HANG_MARGIN_S
+    }
+}
+
+/// Reads the NICs' counters until `stop` hangs up: often enough to time a reaction if there is
+/// one to time, and seldom enough to leave the processors and the memory alone.
+fn sample_traffic(
+    scenario: &Scenario,
+    fabric: Option<&Fabric>,
+    stop: &Receiver<()>,
+) -> Result<Vec<Traffic>> {
+    let Some(fabric) = fabric else { return Ok(Vec::new()) };
+    let times_reactions = scenario.duration_s.is_none()
+        && scenario.events.iter().any(|event| matches!(event.fault, Fault::SlowRail { .. }));
+    let least_s = if times_reactions { 0.002 } else { 0.025 };
+    let nics = (scenario.hosts * scenario.rails) as f64;
+    let (began, mut samples) = (now(), Vec::new());
+    loop {
+        samples.push(fabric.traffic()?);
+        let period_s = (nics * 50e-6).max(least_s).max((now() - began) / 5000.0);
+        if stop.recv_timeout(Duration::from_secs_f64(period_s)) != Err(RecvTimeoutError::Timeout) {
+            return Ok(samples);
+        }
+    }
+}
+
+fn progress_bar(scenario: &Scenario) -> ProgressBar {
+    let style = ProgressStyle::with_template("{elapsed:>4} {wide_bar} {percent:>3}%  {msg:24}");
+    let bar = ProgressBar::new(scenario.duration_s.map_or(scenario.steps, |s| s as u64))
+        .with_style(style.expect("the template is valid"))
+        .with_message(format!("starting {} ranks", scenario.world_size()));
+    bar.enable_steady_tick(Duration::from_millis(250));
+    bar
+}

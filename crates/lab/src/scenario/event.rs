@@ -1,0 +1,253 @@
+//! Faults, and when they strike.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Scenario, is_time, require};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub step: u64,
+    #[serde(default)]
+    pub after_ms: f64,
+    #[serde(flatten)]
+    pub fault: Fault,
+    pub for_steps: Option<u64>,
+    pub for_s: Option<f64>,
+    pub flap_ms: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Fault {
+    SlowRail {
+        host: usize,
+        rail: usize,
+        factor: f64,
+        #[serde(default)]
+        direction: Direction,
+    },
+    SlowHost {
+        host: usize,
+        factor: f64,
+        #[serde(default)]
+        direction: Direction,
+    },
+    SlowPair {
+        host: usize,
+        peer: usize,
+        factor: f64,
+    },
+    RailDown {
+        host: usize,
+        rail: usize,
+    },
+    DeadPath {
+        host: usize,
+        peer: usize,
+    },
+    Partition {
+        hosts: Vec<usize>,
+        peers: Option<Vec<usize>>,
+        #[serde(default)]
+        direction: Direction,
+    },
+    Loss {
+        host: Option<usize>,
+        percent: f64,
+    },
+    ResetTcp {
+        host: usize,
+    },
+    Late {
+        ranks: Vec<usize>,
+        delay_ms: f64,
+    },
+    PauseRank {
+        rank: usize,
+    },
+    PauseHost {
+        host: usize,
+    },
+    KillRank {
+        rank: usize,
+        restart_s: Option<f64>,
+    },
+    KillHost {
+        host: usize,
+        restart_s: Option<f64>,
+    },
+}
+
+/// As seen from the host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    In,
+    Out,
+}
+
+impl Direction {
+    pub fn covers(self, way: Self) -> bool {
+        self == Self::Both || self == way
+    }
+}
+
+impl Event {
+    /// An event that starts with `step`'s first call, and never ends.
+    pub fn new(step: u64, fault: Fault) -> Self {
+        Self { step, after_ms: 0.0, fault, for_steps: None, for_s: None, flap_ms: None }
+    }
+
+    /// Lateness that covers whole steps is handed to the ranks in advance, since it has to act
+    /// before the step's first call.
+    pub fn is_planned_lateness(&self) -> bool {
+        matches!(self.fault, Fault::Late { .. })
+            && self.after_ms == 0.0
+            && self.for_s.is_none()
+            && self.flap_ms.is_none()
+    }
+
+    pub fn end_step(&self) -> Option<u64> {
+        self.for_steps.map(|steps| self.step.saturating_add(steps))
+    }
+
+    /// How many seconds after its start the fault is undone, if the clock decides that.
+    pub fn seconds(&self) -> Option<f64> {
+        match self.fault {
+            Fault::KillRank { restart_s, .. } | Fault::KillHost { restart_s, .. } => restart_s,
+            Fault::ResetTcp { .. } if self.flap_ms.is_none() => Some(0.0),
+            _ => self.for_s,
+        }
+    }
+
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<(), String> {
+        let times = [Some(self.after_ms), self.seconds(), self.flap_ms];
+        require(times.iter().flatten().all(is_time), "a time is out of range")?;
+        require(self.flap_ms.is_none_or(|ms| ms >= 1.0), "`flap_ms` must be at least 1")?;
+        require(self.for_steps != Some(0), "`for_steps` must be at least 1")?;
+        let is_timed = self.for_s.is_some() || self.for_steps.is_some() || self.flap_ms.is_some();
+        require(!(self.fault.kills() && is_timed), "a kill ends only with `restart_s`")?;
+        self.fault.validate(scenario)
+    }
+}
+
+impl Fault {
+    /// The value of the `kind` key.
+    pub fn kind(&self) -> String {
+        serde_json::json!(self)["kind"].as_str().unwrap_or_default().to_owned()
+    }
+
+    pub fn kills(&self) -> bool {
+        matches!(self, Self::KillRank { .. } | Self::KillHost { .. })
+    }
+
+    pub fn pauses(&self) -> bool {
+        matches!(self, Self::PauseRank { .. } | Self::PauseHost { .. })
+    }
+
+    pub fn drops_packets(&self) -> bool {
+        use Fault::*;
+        matches!(self, RailDown { .. } | DeadPath { .. } | Partition { .. } | Loss { .. })
+    }
+
+    /// The ranks that this fault gives the library a reason to go on without.
+    pub fn touches(&self, scenario: &Scenario) -> Vec<usize> {
+        let on = |hosts: &[usize]| hosts.iter().flat_map(|&h| scenario.ranks_of(h)).collect();
+        let may_shed = scenario.max_slowdown.is_some();
+        match self {
+            Self::PauseRank { rank } | Self::KillRank { rank, .. } => vec![*rank],
+            Self::PauseHost { host } | Self::KillHost { host, .. } => on(&[*host]),
+            Self::RailDown { host, .. } if scenario.rails == 1 => on(&[*host]),
+            Self::SlowHost { host, .. } | Self::SlowRail { host, .. } if may_shed => on(&[*host]),
+            Self::Partition { hosts, peers, .. } => {
+                on(&[hosts.as_slice(), peers.as_deref().unwrap_or_default()].concat())
+            }
+            Self::Late { ranks, delay_ms } if delay_ms / 1e3 >= scenario.patience_s => {
+                ranks.clone()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn validate(&self, scenario: &Scenario) -> Result<(), String> {
+        let below = |limit: usize, what: &'static str| {
+            move |&index: &usize| require(index < limit, &format!("there is no {what} {index}"))
+        };
+        let is_host = below(scenario.hosts, "host");
+        let is_rail = below(scenario.rails, "rail");
+        let is_rank = below(scenario.world_size(), "rank");
+        let is_factor = |f| require((1e-4..=1.0).contains(f), "`factor` must be from 0.0001 to 1");
+        let is_pair = |a, b| is_host(a).and(is_host(b)).and(require(a != b, "`peer` is `host`"));
+        match self {
+            Self::SlowRail { host, rail, factor, .. } => {
+                is_host(host).and(is_rail(rail)).and(is_factor(factor))
+            }
+            Self::SlowHost { host, factor, .. } => is_host(host).and(is_factor(factor)),
+            Self::SlowPair { host, peer, factor } => is_pair(host, peer).and(is_factor(factor)),
+            Self::RailDown { host, rail } => is_host(host).and(is_rail(rail)),
+            Self::DeadPath { host, peer } => is_pair(host, peer),
+            Self::Partition { hosts, peers, .. } => {
+                hosts.iter().chain(peers.iter().flatten()).try_for_each(is_host)
+            }
+            Self::Loss { host, percent } => {
+                host.iter().try_for_each(is_host)?;
+                require((0.0..100.0).contains(percent), "`percent` must be below 100")
+            }
+            Self::Late { ranks, delay_ms } => {
+                ranks.iter().try_for_each(is_rank)?;
+                require(is_time(delay_ms), "`delay_ms` is out of range")
+            }
+            Self::PauseRank { rank } | Self::KillRank { rank, .. } => is_rank(rank),
+            Self::ResetTcp { host } | Self::PauseHost { host } | Self::KillHost { host, .. } => {
+                is_host(host)
+            }
+        }
+    }
+}
+
+impl fmt::Display for Direction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Both => "",
+            Self::In => " inbound",
+            Self::Out => " outbound",
+        })
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::SlowRail { host, rail, factor, direction } => {
+                write!(f, "host {host} rail {rail} x{factor}{direction}")
+            }
+            Self::SlowHost { host, factor, direction } => {
+                write!(f, "host {host} x{factor}{direction}")
+            }
+            Self::SlowPair { host, peer, factor } => write!(f, "path {host}-{peer} x{factor}"),
+            Self::RailDown { host, rail } => write!(f, "host {host} rail {rail} down"),
+            Self::DeadPath { host, peer } => write!(f, "path {host}-{peer} dead"),
+            Self::Partition { hosts, peers: None, direction } => {
+                write!(f, "hosts {hosts:?} cut off{direction}")
+            }
+            Self::Partition { hosts, peers: Some(peers), direction } => {
+                write!(f, "hosts {hosts:?} cut off from {peers:?}{direction}")
+            }
+            Self::Loss { host: None, percent } => write!(f, "{percent}% loss"),
+            Self::Loss { host: Some(host), percent } => write!(f, "{percent}% loss at host {host}"),
+            Self::ResetTcp { host } => write!(f, "host {host}'s connections reset"),
+            Self::Late { ranks, delay_ms } => match ranks.as_slice() {
+                [rank] => write!(f, "rank {rank} {delay_ms} ms late"),
+                _ => write!(f, "{} ranks {delay_ms} ms late", ranks.len()),
+            },
+            Self::PauseRank { rank } => write!(f, "rank {rank} paused"),
+            Self::PauseHost { host } => write!(f, "host {host} paused"),
+            Self::KillRank { rank, .. } => write!(f, "rank {rank} killed"),
+            Self::KillHost { host, .. } => write!(f, "host {host} killed"),
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! A scenario: a cluster, a workload and the faults that hit it. `scenarios/README.md` documents
+//! the keys.
+
+mod event;
+pub mod generate;
+
+use std::ops::Range;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::data::Data;
+use crate::error::{Doing, Error, Result};
+pub use event::{Direction, Event, Fault};
+
+/// A Linux bridge has no more ports than this.
+const MAX_HOSTS: usize = 1023;
+const MAX_RAILS: usize = 64;
+const MAX_RANKS_PER_HOST: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub about: String,
+    pub hosts: usize,
+    pub ranks_per_host: Each<usize>,
+    pub rails: usize,
+    pub rail_mbit: Each<f64>,
+    pub nics: Vec<NicSpeed>,
+    pub rtt_ms: f64,
+    pub steps: u64,
+    pub duration_s: Option<f64>,
+    pub bytes: Each<u64>,
+    pub buckets: u64,
+    pub groups: usize,
+    pub shared_buffers: bool,
+    pub compute_ms: f64,
+    pub seed: u64,
+    pub data: Data,
+    pub seeds: Option<usize>,
+    pub max_missing: usize,
+    pub patience_s: f64,
+    pub timeout_s: f64,
+    pub max_slowdown: Option<f64>,
+    pub history: Option<u64>,
+    pub expect: Expect,
+    pub events: Vec<Event>,
+}
+
+/// One value for all, or a list of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a number or a list of numbers")]
+pub enum Each<T> {
+    Same(T),
+    Listed(Vec<T>),
+}
+
+impl<T: Copy> Each<T> {
+    pub fn values(&self) -> &[T] {
+        match self {
+            Self::Same(value) => std::slice::from_ref(value),
+            Self::Listed(values) => values,
+        }
+    }
+
+    fn cycled(&self, index: usize) -> T {
+        self.values()[index % self.values().len()]
+    }
+
+    fn fits(&self, count: usize) -> bool {
+        matches!(self, Self::Same(_)) || self.values().len() == count
+    }
+}
+
+/// A NIC, or all of a host's, built for another speed than its rail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NicSpeed {
+    pub host: usize,
+    pub rail: Option<usize>,
+    pub mbit: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Expect {
+    All,
+    Survivors,
+    Stall,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            about: String::new(),
+            hosts: 0,
+            ranks_per_host: Each::Same(1),
+            rails: 1,
+            rail_mbit: Each::Same(0.0),
+            nics: Vec::new(),
+            rtt_ms: 0.0,
+            steps: 0,
+            duration_s: None,
+            bytes: Each::Listed(Vec::new()),
+            buckets: 1,
+            groups: 1,
+            shared_buffers: false,
+            compute_ms: 100.0,
+            seed: 1,
+            data: Data::Normal,
+            seeds: None,
+            max_missing: 0,
+            patience_s: 20.0,
+            timeout_s: 60.0,
+            max_slowdown: None,
+            history: None,
+            expect: Expect::All,
+            events: Vec::new(),
+        }
+    }
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).explain(Error::Scenario, path.display())?;
+        Self::parse(&text)
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text).map_err(|e| Error::Scenario(e.to_string()))?;
+        scenario.validate().map_err(Error::Scenario)?;
+        Ok(scenario)
+    }
+
+    fn validate(&self) -> std::result::Result<(), String> {
+        let (ranks, sizes) = (self.ranks_per_host.values(), self.bytes.values());
+        require((1..=MAX_HOSTS).contains(&self.hosts), "`hosts` must be from 1 to 1023")?;
+        require((1..=MAX_RAILS).contains(&self.rails), "`rails` must be from 1 to 64")?;
+        require(
+            self.ranks_per_host.fits(self.hosts)
+                && ranks.iter().all(|count| (1..=MAX_RANKS_PER_HOST).contains(count)),
+            "`ranks_per_host` must be from 1 to 1024, or a list with one such entry a host",
+        )?;
+        let is_speed = |mbit: &f64| (1.0..=1e6).contains(mbit);
+        require(
+            self.rail_mbit.fits(self.rails) && self.rail_mbit.values().iter().all(is_speed),
+            "`rail_mbit` must be from 1 to 1000000, or a list with one such entry a rail",
+        )?;
+        let exists = |nic: &NicSpeed| nic.host < self.hosts && nic.rail < Some(self.rails);
+        require(
+            self.nics.iter().all(|nic| exists(nic) && is_speed(&nic.mbit)),
+            "each of `nics` must name an existing NIC, and a speed from 1 to 1000000",
+        )?;
+        require((1..=u32::MAX.into()).contains(&self.steps), "`steps` must be at least 1")?;
+        require(
+            !sizes.is_empty() && sizes.iter().all(|size| size % 4 == 0),
+            "`bytes` must list at least one size, each a multiple of 4",
+        )?;
+        require((1..=1024).contains(&self.buckets), "`buckets` must be from 1 to 1024")?;
+        require(
+            self.groups >= 1 && ranks.iter().all(|&count| count >= self.groups),
+            "`groups` must be from 1 to the number of ranks on the smallest host",
+        )?;
+        require(self.groups == 1 || self.expect == Expect::All, "`groups` needs `expect = all`")?;
+        require(self.seeds != Some(0), "`seeds` must be at least 1")?;
+        let times = [self.rtt_ms, self.compute_ms, self.patience_s, self.timeout_s];
+        require(times.iter().chain(&self.duration_s).all(is_time), "a time is out of range")?;
+        self.events.iter().enumerate().try_for_each(|(index, event)| {
+            event.validate(self).map_err(|why| format!("event {}: {why}", index + 1))
+        })
+    }
+
+    pub fn world_size(&self) -> usize {
+        self.ranks_of(self.hosts - 1).end
+    }
+
+    pub fn ranks_of(&self, host: usize) -> Range<usize> {
+        let first = match &self.ranks_per_host {
+            Each::Same(count) => host * count,
+            Each::Listed(counts) => counts[..host].iter().sum(),
+        };
+        first..first + self.ranks_per_host.cycled(host)
+    }
+
+    pub fn host_of(&self, rank: usize) -> usize {
+        match self.ranks_per_host {
+            Each::Same(count) => rank / count,
+            Each::Listed(_) => {
+                (0..self.hosts).take_while(|&host| self.ranks_of(host).end <= rank).count()
+            }
+        }
+    }
+
+    /// A host's ranks are dealt out to the groups in turn.
+    pub fn group_of(&self, rank: usize) -> usize {
+        (rank - self.ranks_of(self.host_of(rank)).start) % self.groups
+    }
+
+    /// The ranks of a group, host by host.
+    pub fn layout(&self, group: usize) -> Vec<Vec<usize>> {
+        let on = |host| self.ranks_of(host).skip(group).step_by(self.groups).collect();
+        (0..self.hosts).map(on).collect()
+    }
+
+    /// A healthy NIC's rate each way, in bytes a second.
+    pub fn full_rate(&self, host: usize, rail: usize) -> f64 {
+        let is_it = |nic: &&NicSpeed| nic.host == host && nic.rail.is_none_or(|r| r == rail);
+        let special = self.nics.iter().rfind(is_it).map(|nic| nic.mbit);
+        special.unwrap_or(self.rail_mbit.cycled(rail)) * 1e6 / 8.0
+    }
+
+    /// The size of the `number`th all-reduce. A step makes one for each bucket.
+    pub fn bytes_of(&self, number: u64) -> u64 {
+        self.bytes.cycled(number as usize)
+    }
+
+    /// What one rank hands over in a step.
+    pub fn step_bytes(&self, step: u64) -> u64 {
+        (0..self.buckets).map(|bucket| self.bytes_of(step * self.buckets + bucket)).sum()
+    }
+}
+
+fn require(holds: bool, rule: &str) -> std::result::Result<(), String> {
+    if holds { Ok(()) } else { Err(rule.to_owned()) }
+}
+
+fn is_time(value: &f64) -> bool {
+    (0.0..1e10).contains(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASE: &str = "hosts = 3\nrail_mbit = 100\nsteps = 2\nbytes = [8]\n";
+
+    #[test]
+    fn every_scenario_in_the_project_loads() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+        for entry in std::fs::read_dir(folder).unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "toml") {
+                Scenario::load(&path).unwrap_or_else(|why| panic!("{}: {why}", path.display()));
+            }
+        }
+    }
+
+    #[test]
+    fn ranks_are_numbered_host_by_host() {
+        let text = format!("{BASE}ranks_per_host = [2, 3, 2]\ngroups = 2");
+        let scenario = Scenario::parse(&text).unwrap();
+        assert_eq!(scenario.world_size(), 7);
+        assert_eq!([1, 2, 4, 5].map(|rank| scenario.host_of(rank)), [0, 1, 1, 2]);
+        assert_eq!(scenario.layout(0), [vec![0], vec![2, 4], vec![5]]);
+        assert_eq!(scenario.group_of(3), 1);
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (extra, hint) in [
+            ("railz = 2", "railz"),
+            ("ranks_per_host = [1, 2]", "ranks_per_host"),
+            ("events = [{ step = 0, kind = 'kill_host', host = 3 }]", "host 3"),
+            ("events = [{ step = 0, kind = 'kill_host', host = 0, rail = 0 }]", "rail"),
+            ("events = [{ step = 0, kind = 'slow_host', host = 0, factor = 0 }]", "factor"),
+        ] {
+            let error = Scenario::parse(&format!("{BASE}{extra}")).unwrap_err().to_string();
+            assert!(error.contains(hint), "{error}");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! A run, as a person reads it.
+
+pub mod text;
+
+/// Ranks or hosts, with runs shortened: `0-3, 8`.
+pub fn list(numbers: &[usize]) -> String {
+    const MOST_RUNS: usize = 12;
+    let mut numbers = numbers.to_vec();
+    numbers.sort_unstable();
+    numbers.dedup();
+    let describe = |run: &[usize]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    };
+    let mut runs: Vec<_> = numbers.chunk_by(|a, b| a + 1 == *b).map(describe).collect();
+    if runs.len() > MOST_RUNS {
+        runs.truncate(MOST_RUNS);
+        runs.push(format!("... ({} in all)", numbers.len()));
+    }
+    runs.join(", ")
+}
+
+/// Milliseconds, with as many decimals as are worth reading.
+pub fn ms(value: f64) -> String {
+    match value {
+        ..10.0 => format!("{value:.2} ms"),
+        ..100.0 => format!("{value:.1} ms"),
+        _ => format!("{value:.0} ms"),
+    }
+}

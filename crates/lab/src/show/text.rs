@@ -1,0 +1,153 @@
+//! The terminal's view of a run.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use super::{list, ms};
+use crate::measure::{Spread, Summary};
+use crate::record::{Agents, Record};
+use crate::run::Job;
+
+const MOST_VIOLATIONS: usize = 15;
+const MOST_LOGS: usize = 4;
+const MOST_FAULTS: usize = 4;
+/// A run with more counts of the agents than this gets a table of them.
+const LONG_RUN: usize = 60;
+
+pub fn heading(name: &str, job: &Job) -> String {
+    let scenario = &job.scenario;
+    let speeds: Vec<_> = scenario.rail_mbit.values().iter().map(f64::to_string).collect();
+    format!(
+        "{name}: {}\n{:?} on {} ranks, {} hosts, {} x {} Mbit/s",
+        scenario.about,
+        job.library,
+        scenario.world_size(),
+        scenario.hosts,
+        scenario.rails,
+        speeds.join("/"),
+    )
+}
+
+pub fn steps(summary: &Summary) -> String {
+    let mut text = format!("{:>6} {:>10} {:>10} {:>6}  faults\n", "step", "wait", "floor", "ratio");
+    for step in &summary.steps {
+        let mut notes: Vec<_> = step.faults.iter().take(MOST_FAULTS).cloned().collect();
+        if step.faults.len() > MOST_FAULTS {
+            notes.push(format!("and {} more", step.faults.len() - MOST_FAULTS));
+        }
+        if !step.missing.is_empty() {
+            notes.push(format!("summed without {}", list(&step.missing)));
+        }
+        let (wait, floor) = (ms(step.wait_s * 1e3), ms(step.floor_s * 1e3));
+        let ratio = step.ratio().map_or("-".into(), |ratio| format!("{ratio:.2}"));
+        _ = writeln!(
+            text,
+            "{:>6} {wait:>10} {floor:>10} {ratio:>6}  {}",
+            step.step,
+            notes.join("; ")
+        );
+    }
+    text
+}
+
+/// Each figure that the run has, with its label.
+pub fn figures(summary: &Summary) -> Vec<(&'static str, String)> {
+    let spread = |s: Spread| {
+        let [mean, median, p99, worst] = [s.mean, s.median, s.p99, s.worst].map(ms);
+        format!("mean {mean}, median {median}, p99 {p99}, worst {worst}")
+    };
+    let brief =
+        |s: Spread| format!("median {}, worst {}, of {}", ms(s.median), ms(s.worst), s.count);
+    let ratios = summary.ratio.zip(summary.step_ratio);
+    let wire = summary.wire_over_ideal.zip(summary.gbit_s_a_host);
+    let faults = counts(&summary.faults).zip(summary.faults_overdue_ms);
+    [
+        ("wait", summary.wait_ms.map(spread)),
+        ("floor", summary.floor_ms.map(|floor| format!("mean {}", ms(floor.mean)))),
+        ("ratio", ratios.map(|(all, each)| format!("{all:.3}, worst step {:.3}", each.worst))),
+        (
+            "gaps",
+            summary.gap_ms.map(|g| format!("usual {}, longest {}", ms(g.median), ms(g.worst))),
+        ),
+        ("start-up", summary.startup_s.map(|s| format!("{s:.2} s to the first completed step"))),
+        (
+            "wire",
+            wire.map(|(x, gbit)| format!("{x:.3} x the ideal bytes, {gbit:.2} Gbit/s a host")),
+        ),
+        ("agents", agents(summary)),
+        ("faults", faults.map(|(all, late)| format!("{all}; at most {} overdue", ms(late.worst)))),
+        ("reaction", summary.reaction_ms.map(brief)),
+        ("recovery", summary.recovery_ms.map(brief)),
+        ("errors", counts(&summary.errors)),
+        ("load", summary.load_average.map(|load| format!("{load:.1}, on the whole machine"))),
+        ("digest", Some(summary.digest.clone())),
+    ]
+    .into_iter()
+    .filter_map(|(label, figure)| Some((label, figure?)))
+    .collect()
+}
+
+pub fn summary(summary: &Summary) -> String {
+    let mut text = String::new();
+    for (label, figure) in figures(summary) {
+        _ = writeln!(text, "  {label:9} {figure}");
+    }
+    if summary.agents.len() > LONG_RUN {
+        text += "\n  the largest agent over time\n";
+        for counts in summary.agents.chunks(summary.agents.len().div_ceil(10)) {
+            _ = writeln!(text, "  {:6.0} s  {}", counts[0].at - summary.agents[0].at, peak(counts));
+        }
+    }
+    text + "\n" + &verdict(summary)
+}
+
+pub fn verdict(summary: &Summary) -> String {
+    let (steps, results) = (summary.steps_completed, summary.results_checked);
+    if summary.passed {
+        return format!("PASSED: the five promises held in all {results} results of {steps} steps");
+    }
+    let mut text = format!("FAILED, after {steps} steps:");
+    for violation in summary.violations.iter().take(MOST_VIOLATIONS) {
+        _ = write!(text, "\n  {}: {}", violation.rule, violation.detail);
+    }
+    if summary.violations.len() > MOST_VIOLATIONS {
+        _ = write!(text, "\n  and {} more", summary.violations.len() - MOST_VIOLATIONS);
+    }
+    text
+}
+
+/// What the processes wrote. Ranks that said the same are shown once, and panics come first.
+pub fn logs(record: &Record) -> String {
+    let mut by_text = BTreeMap::<&str, Vec<&str>>::new();
+    record.logs.iter().for_each(|(name, tail)| by_text.entry(tail).or_default().push(name));
+    let mut logs: Vec<_> = by_text.into_iter().collect();
+    logs.sort_by_key(|(tail, _)| (!tail.contains("panicked"), !tail.contains("Traceback")));
+    let mut text = String::new();
+    for (tail, names) in logs.iter().take(MOST_LOGS) {
+        let alike =
+            if names.len() > 1 { format!(" and {} more", names.len() - 1) } else { "".into() };
+        _ = writeln!(text, "--- {}{alike} ---\n{tail}", names[0]);
+    }
+    if logs.len() > MOST_LOGS {
+        _ = writeln!(text, "--- {} more logs: keep them with --logs ---", logs.len() - MOST_LOGS);
+    }
+    text
+}
+
+fn agents(summary: &Summary) -> Option<String> {
+    let cpu =
+        summary.agent_cpu_s_a_gb.map(|cpu| format!("{cpu:.2} CPU s a GB; ")).unwrap_or_default();
+    (!summary.agents.is_empty()).then(|| format!("{cpu}at most {}", peak(&summary.agents)))
+}
+
+fn peak(counts: &[Agents]) -> String {
+    let most = |of: fn(&Agents) -> usize| counts.iter().map(of).max().unwrap_or(0);
+    let megabytes = most(|count| count.rss_bytes as usize) / 1_000_000;
+    let (descriptors, threads) = (most(|count| count.descriptors), most(|count| count.threads));
+    format!("{megabytes} MB, {descriptors} descriptors, {threads} threads")
+}
+
+fn counts(counts: &BTreeMap<String, usize>) -> Option<String> {
+    let each: Vec<_> = counts.iter().map(|(name, count)| format!("{count} {name}")).collect();
+    (!each.is_empty()).then(|| each.join(", "))
+}
