@@ -5,6 +5,7 @@ mod run;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use driftsum_lab::{demo, lab};
 
 /// All-reduce that keeps its speed when links or ranks fall behind.
 #[derive(Parser)]
@@ -16,13 +17,19 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Sum on several hosts of this machine, with a late rank, a slow link and a crash.
+    Demo(demo::Args),
     /// Start ranks, and keep the rest running when one dies.
     Run(run::Args),
+    /// Run a scenario on a shaped cluster, check every promise, and report wait against floor.
+    Lab(lab::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Demo(args) => demo::run(args).map_err(Into::into),
         Command::Run(args) => run::main(args),
+        Command::Lab(args) => lab::run(args).map_err(Into::into),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("driftsum: {error:#}");

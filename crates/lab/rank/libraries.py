@@ -130,7 +130,9 @@ class OpenMpi(Library):
         self.mpi.MPI_Init(None, None)
         self.float, self.sum = self.handle("float"), self.handle("op_sum")
         self.comm = ctypes.c_void_p()
-        self.mpi.MPI_Comm_split(self.handle("comm_world"), self.group, rank, ctypes.byref(self.comm))
+        self.mpi.MPI_Comm_split(
+            self.handle("comm_world"), self.group, rank, ctypes.byref(self.comm)
+        )
 
     def handle(self, name: str) -> ctypes.c_void_p:
         symbol = ctypes.c_char.in_dll(self.mpi, f"ompi_mpi_{name}")
@@ -140,7 +142,9 @@ class OpenMpi(Library):
         # One after another: Open MPI's tuned algorithms serve only the blocking call.
         for buffer in buffers:
             start = ctypes.c_void_p(buffer.ctypes.data)
-            self.mpi.MPI_Allreduce(self.IN_PLACE, start, len(buffer), self.float, self.sum, self.comm)
+            self.mpi.MPI_Allreduce(
+                self.IN_PLACE, start, len(buffer), self.float, self.sum, self.comm
+            )
 
     def close(self) -> None:
         self.mpi.MPI_Finalize()

@@ -49,7 +49,7 @@ const ACTS: [Act; 4] = [
     },
 ];
 
-/// Sum on several hosts of this machine, with a late rank, a slow link and a crash
+/// The options of `driftsum demo`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The interpreter for the ranks [default: the one beside this command, else python3]
@@ -90,7 +90,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         results += summary.results_checked;
     }
-    println!("\nAll {results} results were checked: the exact sum, and the same bits on every rank.");
+    println!(
+        "\nAll {results} results were checked: the exact sum, and the same bits on every rank."
+    );
     println!("`driftsum lab` runs scenarios of your own, on Gloo and Open MPI too.");
     Ok(ExitCode::SUCCESS)
 }

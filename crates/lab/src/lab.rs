@@ -11,8 +11,7 @@ use crate::run::{Job, Library};
 use crate::scenario::{Scenario, generate};
 use crate::show::text;
 
-/// Build a shaped cluster on this machine, run a scenario, check every promise, and report each
-/// wait against its floor
+/// The options of `driftsum lab`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The scenario's file. With --chaos, the cluster and workload to use
