@@ -81,4 +81,5 @@ def _draw(key: int, index: Bits) -> Bits:
 
 def _bell(bits: Bits) -> Floats:
     total = (bits & 0x7FFFF) + ((bits >> 19) & 0x7FFFF) + ((bits >> 38) & 0x7FFFF)
-    return (total.astype(np.float32) - np.float32(786431)) * np.float32(3.8e-6)
+    values: Floats = (total.astype(np.float32) - np.float32(786431)) * np.float32(3.8e-6)
+    return values
