@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{self, FallocateFlags, MemfdFlags, SealFlags};
+use rustix::mm::{self, MapFlags, ProtFlags};
 
 use crate::{SegmentId, Span, headroom};
 
@@ -78,6 +79,17 @@ impl Segment {
         self.map.as_mut_ptr()
     }
 
+    /// Stops sharing this process's writes, at once and for good. Readers keep the bytes as they are now, and the
+    /// creator keeps the same address and contents, on pages that are copied when it first writes to them.
+    pub fn make_private(&self) -> io::Result<()> {
+        let file = self.descriptor.as_ref().ok_or(io::ErrorKind::PermissionDenied)?;
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        // SAFETY: this replaces exactly our own mapping, by one of the same file, so no byte changes or goes away.
+        unsafe { mm::mmap(self.as_ptr().cast(), self.map.len(), access, flags, file, 0) }?;
+        Ok(())
+    }
+
     /// Names some of the bytes.
     pub fn span(&self, offset: u64, len: u64) -> Span {
         Span { segment: self.id, offset, len }
@@ -102,6 +114,21 @@ mod tests {
         assert!(rustix::io::write(&file, b"x").is_err());
         assert!(MmapOptions::new().map_raw(&file).is_err());
         assert_eq!(Segment::open(segment.id(), file).unwrap().bytes(), 8192);
+    }
+
+    #[test]
+    fn a_reader_sees_no_write_to_a_segment_made_private() {
+        let segment = Segment::create(2).unwrap();
+        let file = segment.descriptor.as_ref().unwrap().try_clone().unwrap();
+        let reader = Segment::open(segment.id(), file).unwrap();
+        // SAFETY: both mappings have two bytes, and no other thread uses them.
+        unsafe {
+            segment.as_ptr().write_bytes(1, 2);
+            segment.make_private().unwrap();
+            segment.as_ptr().write(2);
+            assert_eq!(segment.as_ptr().cast::<[u8; 2]>().read(), [2, 1]);
+            assert_eq!(reader.as_ptr().cast::<[u8; 2]>().read(), [1, 1]);
+        }
     }
 
     #[test]
