@@ -1,0 +1,207 @@
+//! One call's bytes: the input as the agent sees it, and the caller's room for the result.
+//!
+//! The rule here is that the caller's buffer holds the whole result on success, and what it held before on any error.
+
+use std::any::Any;
+use std::ops::Range;
+
+use crate::shared::Claim;
+use crate::staging::Exported;
+use crate::{RawCall, Region};
+
+/// Small, so that the network starts at once.
+const FIRST_CHUNK_BYTES: usize = 256 << 10;
+/// Chunks double up to this size, so that a large input takes few messages.
+const MAX_CHUNK_BYTES: usize = 4 << 20;
+
+/// What the agent reads.
+#[derive(Debug)]
+pub(crate) enum Input {
+    /// Nothing.
+    None,
+    /// The caller's own shared buffer.
+    Lent(Exported),
+    /// A copy.
+    Staged(Exported),
+}
+
+impl Input {
+    pub fn exported(&self) -> Option<&Exported> {
+        match self {
+            Input::None => None,
+            Input::Lent(bytes) | Input::Staged(bytes) => Some(bytes),
+        }
+    }
+}
+
+/// The parts of a result that were copied before it was final.
+#[derive(Debug, Default)]
+struct Early {
+    attempt: u64,
+    ranges: Vec<Range<usize>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Buffers {
+    pub input: Input,
+    source: Region,
+    /// How much of the input the agent may read.
+    pub filled: usize,
+    /// `None` once the caller has taken its buffer back.
+    output: Option<Region>,
+    /// Results may be copied early only over an input of which there is a copy to put back.
+    streams: bool,
+    early: Option<Early>,
+    claims: [Option<Claim>; 2],
+    _owner: Option<Box<dyn Any + Send>>,
+}
+
+impl Buffers {
+    /// # Safety
+    /// The call's input must be readable until it is filled, and its output writable until this is dropped or
+    /// [`Buffers::redirect`]ed.
+    pub unsafe fn new(call: RawCall, input: Input, claims: [Option<Claim>; 2]) -> Buffers {
+        let streams = matches!(input, Input::Staged(_)) && call.input == call.output;
+        let filled = if let Input::Lent(bytes) = &input { bytes.len } else { 0 };
+        let (source, output, _owner) = (call.input, Some(call.output), call.owner);
+        Buffers { input, source, filled, output, streams, early: None, claims, _owner }
+    }
+
+    /// Copies the next chunk of the input, if any is left.
+    pub fn fill(&mut self) -> bool {
+        let Input::Staged(copy) = &self.input else { return false };
+        let chunk = self.filled.clamp(FIRST_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        let bytes = self.filled..copy.len.min(self.filled + chunk);
+        // SAFETY: `new`'s caller vouched for the source, and the agent reads none of the copy beyond `filled`.
+        unsafe { copy.region().copy_from(self.source, bytes.clone()) };
+        self.filled = bytes.end;
+        !bytes.is_empty()
+    }
+
+    /// Copies part of a result that isn't final, if that can be undone.
+    ///
+    /// # Safety
+    /// `result` must be readable.
+    pub unsafe fn stream(&mut self, attempt: u64, result: Region, bytes: Range<usize>) {
+        let Some(output) = self.output.filter(|_| self.streams) else { return };
+        if result.len() != output.len() || output.get(bytes.clone()).is_none() {
+            return;
+        }
+        let early = self.early.get_or_insert_default();
+        if std::mem::replace(&mut early.attempt, attempt) != attempt {
+            early.ranges.clear();
+        }
+        // SAFETY: `new`'s caller vouched for the output, and ours for the result.
+        unsafe { output.copy_from(result, bytes.clone()) };
+        early.ranges.push(bytes);
+    }
+
+    /// Copies whatever the caller doesn't have yet of its part of the final result.
+    ///
+    /// # Safety
+    /// `part` must be readable.
+    pub unsafe fn deliver(&mut self, attempt: u64, part: Region) {
+        let Some(output) = self.output else { return };
+        let early = self.early.take().filter(|early| early.attempt == attempt);
+        let mut have = early.map(|early| early.ranges).unwrap_or_default();
+        have.sort_unstable_by_key(|range| range.start);
+        let mut at = 0;
+        for range in have.into_iter().chain(std::iter::once(output.len()..output.len())) {
+            if at < range.start {
+                // SAFETY: `new`'s caller vouched for the output, and ours for the part.
+                unsafe { output.copy_from(part, at..range.start) };
+            }
+            at = at.max(range.end);
+        }
+    }
+
+    /// Puts the input back. Nothing is copied early after that, because the caller may change its buffer.
+    pub fn rewind(&mut self) {
+        self.streams = false;
+        if let (Some(_), Some(output), Input::Staged(copy)) =
+            (self.early.take(), self.output, &self.input)
+        {
+            // SAFETY: `new`'s caller vouched for the output, and the copy is ours.
+            unsafe { output.copy_from(copy.region(), 0..copy.len) };
+        }
+    }
+
+    /// Gives the caller its buffers back as they were, although the agent may still be reading the input.
+    pub fn withdraw(&mut self) {
+        self.rewind();
+        if let (Input::Lent(_), [Some(claim), _]) = (&self.input, &self.claims) {
+            claim.take_back();
+        }
+    }
+
+    /// Whether the caller has taken its buffer back.
+    pub fn lacks_output(&self) -> bool {
+        self.output.is_none()
+    }
+
+    /// Sends the result elsewhere, or nowhere.
+    ///
+    /// # Safety
+    /// As for the output in [`Buffers::new`].
+    pub unsafe fn redirect(&mut self, output: Option<Region>, claims: [Option<Claim>; 2]) {
+        self.withdraw();
+        (self.output, self.claims) = (output, claims);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftsum_protocol::{Collective, DataType, Op};
+
+    use super::*;
+    use crate::staging::Staging;
+
+    /// Runs `events` on a call whose buffer starts as ones, and returns the buffer.
+    fn after(events: impl FnOnce(&mut Buffers)) -> [u8; 6] {
+        let mut bytes = [1; 6];
+        let region = Region::of_mut(&mut bytes);
+        let call = RawCall::new(Collective::AllReduce(Op::Sum), DataType::U8, region, region);
+        let input = Input::Staged(Staging::default().take(6).unwrap());
+        // SAFETY: `bytes` outlives the buffers.
+        let mut buffers = unsafe { Buffers::new(call, input, [None, None]) };
+        while buffers.fill() {}
+        events(&mut buffers);
+        bytes
+    }
+
+    fn stream(buffers: &mut Buffers, attempt: u64, value: u8, bytes: Range<usize>) {
+        // SAFETY: the array lives until the end of the statement.
+        unsafe { buffers.stream(attempt, Region::of(&[value; 6]), bytes) }
+    }
+
+    fn deliver(buffers: &mut Buffers, attempt: u64, value: u8) {
+        // SAFETY: the array lives until the end of the statement.
+        unsafe { buffers.deliver(attempt, Region::of(&[value; 6])) }
+    }
+
+    #[test]
+    fn only_the_final_attempts_early_bytes_are_kept() {
+        let bytes = after(|buffers| {
+            stream(buffers, 1, 2, 0..3);
+            stream(buffers, 2, 3, 4..5);
+            stream(buffers, 2, 3, 1..2);
+            deliver(buffers, 2, 4);
+        });
+        assert_eq!(bytes, [4, 3, 4, 4, 3, 4]);
+        let bytes = after(|buffers| {
+            stream(buffers, 1, 2, 0..3);
+            deliver(buffers, 2, 4);
+        });
+        assert_eq!(bytes, [4; 6]);
+    }
+
+    #[test]
+    fn an_error_puts_the_input_back_and_ends_early_copies() {
+        let bytes = after(|buffers| {
+            stream(buffers, 1, 2, 0..3);
+            buffers.withdraw();
+            stream(buffers, 1, 2, 3..6);
+        });
+        assert_eq!(bytes, [1; 6]);
+    }
+}

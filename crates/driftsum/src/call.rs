@@ -1,0 +1,73 @@
+//! A call that is bound to its step.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use driftsum_protocol::{GroupId, Step};
+use parking_lot::Mutex;
+
+use crate::buffers::Buffers;
+use crate::link::Loan;
+use crate::{Error, Report, Result};
+
+pub(crate) type Callback = Box<dyn FnOnce(Result<Report>) + Send>;
+
+/// Locks are taken in this order: `buffers`, the session's state, `progress`. Whoever changes the status holds all
+/// three, so copies need only the first, and hold up no other call.
+pub(crate) struct Call {
+    pub group: GroupId,
+    pub step: Step,
+    /// The life of the rank that made it.
+    pub life: u64,
+    /// Where this rank's part lies in the whole result.
+    pub part: Range<usize>,
+    /// `None` once the call is finished.
+    pub buffers: Mutex<Option<Buffers>>,
+    pub progress: Mutex<Progress>,
+}
+
+pub(crate) struct Progress {
+    pub status: Status,
+    /// The background thread looks after it.
+    pub watched: bool,
+    /// Every handle is gone.
+    pub unwanted: bool,
+    pub callbacks: Vec<Callback>,
+}
+
+pub(crate) enum Status {
+    /// The result goes to the caller's buffer as it comes.
+    Waiting { deadline: Instant },
+    /// A wait has failed, so the caller may be using its buffer again. An answer is held until it waits once more.
+    Parked { error: Error, reported: bool, answer: Option<Result<Answer>> },
+    /// Nothing changes any more.
+    Finished(Result<Report>),
+}
+
+/// A completed step whose result is still with the agent.
+pub(crate) struct Answer {
+    pub result: Loan,
+    pub attempt: u64,
+    pub report: Report,
+}
+
+impl Call {
+    /// When the background thread must give up on this call, if it is waiting for it.
+    pub fn watched_until(&self) -> Option<Instant> {
+        match *self.progress.lock() {
+            Progress { status: Status::Waiting { deadline }, watched: true, .. } => Some(deadline),
+            _ => None,
+        }
+    }
+}
+
+impl Status {
+    /// How the latest wait ended, unless it still goes on.
+    pub fn outcome(&self) -> Option<Result<Report>> {
+        match self {
+            Status::Waiting { .. } => None,
+            Status::Parked { error, .. } => Some(Err(error.clone())),
+            Status::Finished(outcome) => Some(outcome.clone()),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The collectives. Each is one step of its group.
+
+use std::sync::Arc;
+
+use driftsum_protocol::{Collective, DataType, Op, Rank};
+use parking_lot::Mutex;
+
+use crate::{Communicator, Element, Handle, Pending, RawCall, Region, Report, Result};
+
+impl Communicator {
+    /// Replaces `buffer` by the reduction of all members' buffers, which has the same bits on every rank.
+    pub fn all_reduce<T: Element>(&self, buffer: &mut [T], op: Op) -> Result<Report> {
+        self.on_slices(Collective::AllReduce(op), None, buffer)
+    }
+
+    /// Starts an [`all_reduce`](Self::all_reduce) of a `Vec`, a [`SharedBuffer`](crate::SharedBuffer) or the like.
+    /// Many may be in flight, and they complete in order.
+    pub fn all_reduce_async<T: Element, B>(&self, owned: B, op: Op) -> Result<Pending<B>>
+    where
+        B: AsMut<[T]> + Send + 'static,
+    {
+        let buffer = Arc::new(Mutex::new(None));
+        let region = Region::of_mut(buffer.lock().insert(owned).as_mut());
+        let mut call = RawCall::new(Collective::AllReduce(op), T::DTYPE, region, region);
+        call.owner = Some(Box::new(buffer.clone()));
+        // SAFETY: the call keeps the buffer alive and in place, and `Pending` gives it out only after detaching it.
+        Ok(Pending { handle: unsafe { self.submit(call)? }, buffer })
+    }
+
+    /// Reduces all ranks' inputs, and gives rank `i` the `i`th of as many equal parts. It needs every rank.
+    pub fn reduce_scatter<T: Element>(&self, out: &mut [T], input: &[T], op: Op) -> Result<Report> {
+        self.on_slices(Collective::ReduceScatter(op), Some(input), out)
+    }
+
+    /// Fills `out` with all ranks' inputs, end to end in rank order. It needs every rank.
+    pub fn all_gather<T: Element>(&self, out: &mut [T], input: &[T]) -> Result<Report> {
+        self.on_slices(Collective::AllGather, Some(input), out)
+    }
+
+    /// Replaces `buffer` by that of `root`, which is numbered as in this group.
+    pub fn broadcast<T: Element>(&self, buffer: &mut [T], root: Rank) -> Result<Report> {
+        self.on_slices(Collective::Broadcast { root }, None, buffer)
+    }
+
+    /// Returns once every member has called it.
+    pub fn barrier(&self) -> Result<Report> {
+        let call = RawCall::new(Collective::Barrier, DataType::U8, Region::EMPTY, Region::EMPTY);
+        // SAFETY: there are no bytes.
+        unsafe { self.call(call) }
+    }
+
+    /// Makes any collective, and waits for it.
+    ///
+    /// If the call has an [`owner`](RawCall::owner), an error's handle still has its buffers. Otherwise it needs
+    /// [`Handle::wait_into_region`].
+    ///
+    /// # Safety
+    /// The input must be readable and the output writable, and nothing else may write to either: until this returns,
+    /// and, if there is an owner, whenever the error's handle is waited on.
+    pub unsafe fn call(&self, call: RawCall) -> Result<Report> {
+        let owned = call.owner.is_some();
+        // SAFETY: our caller vouches for the regions for as long as the wait below can reach them.
+        let call = unsafe { self.session().submit(&self.seat, call)? };
+        let handle = Handle::new(self.session().clone(), call);
+        if owned { handle.wait() } else { handle.wait_borrowing() }
+    }
+
+    /// Starts any collective, which then goes on without its caller. An error means that no step was used.
+    ///
+    /// # Safety
+    /// The input must be readable and the output writable, and nothing else may write to either, until a wait or a
+    /// callback gives the call's outcome; and again whenever it is waited on after an error.
+    pub unsafe fn submit(&self, call: RawCall) -> Result<Handle> {
+        let session = self.session();
+        session.start_background()?;
+        // SAFETY: our caller's promise is the same.
+        let call = unsafe { session.submit(&self.seat, call)? };
+        session.watch(&call);
+        Ok(Handle::new(session.clone(), call))
+    }
+
+    /// Without an `input`, the call is in place.
+    fn on_slices<T: Element>(
+        &self,
+        collective: Collective,
+        input: Option<&[T]>,
+        output: &mut [T],
+    ) -> Result<Report> {
+        let output = Region::of_mut(output);
+        let call = RawCall::new(collective, T::DTYPE, input.map_or(output, Region::of), output);
+        // SAFETY: both slices are borrowed until this returns, and the call has no owner.
+        unsafe { self.call(call) }
+    }
+}

@@ -1,0 +1,217 @@
+//! When a rank that is out of the sum may ask to be let back in.
+//!
+//! A rank that is catching up skips its compute, and calls with buffers that hold no gradient. Only the client knows
+//! which calls those are, so it alone can keep them out of a sum. The argument has two halves:
+//!
+//! - the rank applies only while no such call can be made or can still count ([`Comeback::apply`]);
+//! - from then on, until it hears that it was a member and has been dropped again, its lag reads 0, so the user has
+//!   no reason to skip compute.
+
+use std::collections::BTreeMap;
+
+use driftsum_protocol::local::{Role, Standing};
+use driftsum_protocol::{GroupId, Place, Step};
+
+/// Whether the rank has promised that all its calls carry real data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Promise {
+    /// It has not.
+    #[default]
+    None,
+    /// It has applied. Standings that call it an outsider were sent before the agent knew.
+    Sent,
+    /// The agent has the application.
+    Heard,
+    /// The agent gave the application up. The promise stands, since a view may yet act on it.
+    Lapsed,
+    /// It is a member.
+    Kept,
+}
+
+/// The rank's place in one group's steps.
+#[derive(Debug, Default)]
+struct Track {
+    standing: Option<Standing>,
+    /// The step of the next call.
+    next: Step,
+    /// How many steps are known to have completed, from standings and from answers.
+    completed: Step,
+    /// The step after the last call that may have had no gradient in it.
+    junk_until: Step,
+    /// The group's calls so far in the open iteration.
+    calls: u32,
+    /// The user's last reading of the lag was above 0.
+    told_to_skip: bool,
+}
+
+/// An iteration that has made its first call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Iteration {
+    Real,
+    Junk,
+}
+
+/// Counts a rank's steps and iterations, and decides when it applies. It has no I/O and no clock.
+#[derive(Debug, Default)]
+pub(crate) struct Comeback {
+    tracks: BTreeMap<GroupId, Track>,
+    promise: Promise,
+    /// The user is inside `iteration()`.
+    in_block: bool,
+    iteration: Option<Iteration>,
+    /// The rank has called or rejoined, so it has all the state that it wants.
+    settled: bool,
+}
+
+impl Comeback {
+    /// Forgets all about a life that has ended. The user stays inside any `iteration()` block.
+    pub fn restart(&mut self) {
+        *self = Comeback { in_block: self.in_block, ..Comeback::default() };
+    }
+
+    /// The rank has taken whatever state it needed.
+    pub fn settle(&mut self) {
+        self.settled = true;
+    }
+
+    /// Whether the rank is a member that has not made a call yet.
+    pub fn is_untouched_member(&self) -> bool {
+        self.is_member() && !self.settled
+    }
+
+    /// Whether steps wait for this rank, as far as it knows.
+    pub fn is_member(&self) -> bool {
+        self.promise == Promise::Kept
+    }
+
+    /// Sets the step of a group's next call.
+    pub fn start(&mut self, group: GroupId, next: Step) {
+        self.track(group).next = next;
+    }
+
+    /// The step of a group's next call.
+    pub fn next(&self, group: GroupId) -> Step {
+        self.tracks.get(&group).map_or(0, |track| track.next)
+    }
+
+    /// What the agent last said about a group.
+    pub fn standing(&self, group: GroupId) -> Option<Standing> {
+        self.tracks.get(&group)?.standing
+    }
+
+    /// Takes in a standing. A rank is in all its groups or in none, so the world's speaks for all.
+    pub fn hear(&mut self, group: GroupId, standing: Standing) {
+        let track = self.track(group);
+        track.standing = Some(standing);
+        track.completed = track.completed.max(standing.completed);
+        if group == GroupId::WORLD {
+            self.promise = match (standing.role, self.promise) {
+                (Role::Member, _) => Promise::Kept,
+                (Role::Applicant, _) => Promise::Heard,
+                (Role::Outsider | Role::Adrift, Promise::Kept) => Promise::None,
+                (Role::Outsider | Role::Adrift, Promise::Heard) => Promise::Lapsed,
+                (Role::Outsider | Role::Adrift, unchanged) => unchanged,
+            };
+        }
+    }
+
+    /// A call has been answered, so its step is over.
+    pub fn answered(&mut self, group: GroupId, step: Step) {
+        let track = self.track(group);
+        track.completed = track.completed.max(step.saturating_add(1));
+    }
+
+    /// The lag, for the user, who may skip compute because of it.
+    pub fn read_lag(&mut self, group: GroupId) -> u64 {
+        let lag = self.tracks.get(&group).map_or(0, |track| self.lag(track));
+        self.track(group).told_to_skip = lag > 0;
+        if lag > 0 && self.iteration.is_some() {
+            self.iteration = Some(Iteration::Junk);
+        }
+        lag
+    }
+
+    /// Whether the next call is the first of an iteration.
+    pub fn at_boundary(&self) -> bool {
+        self.iteration.is_none()
+    }
+
+    /// Enters `iteration()`.
+    pub fn open_block(&mut self) {
+        self.in_block = true;
+    }
+
+    /// Leaves `iteration()`.
+    pub fn close_block(&mut self) {
+        self.in_block = false;
+        // A block without calls uses up no reading of the lag: the user may still act on it.
+        if self.iteration.is_some() {
+            self.end_iteration();
+        }
+    }
+
+    /// Gives a call its step and its place. The driver asks [`Comeback::apply`] afterwards.
+    pub fn call(&mut self, group: GroupId) -> (Step, Place) {
+        let skipped = |track: &Track| track.told_to_skip || self.lag(track) > 0;
+        let iteration = self.iteration.unwrap_or_else(|| {
+            if self.tracks.values().any(skipped) { Iteration::Junk } else { Iteration::Real }
+        });
+        (self.iteration, self.settled) = (Some(iteration), true);
+
+        let in_block = self.in_block;
+        let track = self.track(group);
+        let (step, earlier) = (track.next, track.calls);
+        track.next += 1;
+        track.calls = earlier.saturating_add(1);
+        if iteration == Iteration::Junk {
+            track.junk_until = track.next;
+        }
+        if in_block {
+            return (step, Place::Within(earlier));
+        }
+        self.end_iteration();
+        (step, Place::Alone)
+    }
+
+    /// Whether to send an application now. If so, it counts as sent.
+    pub fn apply(&mut self) -> bool {
+        let caught_up = |track: &Track| {
+            track.standing.is_some_and(|standing| standing.role == Role::Outsider)
+                && !track.told_to_skip
+                && track.junk_until <= track.completed
+                && self.lag(track) == 0
+        };
+        let applies = matches!(self.promise, Promise::None | Promise::Lapsed)
+            && self.settled
+            && self.iteration != Some(Iteration::Junk)
+            && self.tracks.values().all(caught_up);
+        if applies {
+            self.promise = Promise::Sent;
+        }
+        applies
+    }
+
+    fn lag(&self, track: &Track) -> u64 {
+        let Some(standing) = track.standing else { return 0 };
+        // The others may be blocked in the middle of an iteration, and need this rank's real data for the rest.
+        let awaited = standing.stalled && self.at_boundary() && track.next >= standing.resume;
+        if self.promise != Promise::None || awaited {
+            return 0;
+        }
+        track.completed.saturating_sub(track.next)
+    }
+
+    fn end_iteration(&mut self) {
+        self.iteration = None;
+        for track in self.tracks.values_mut() {
+            (track.calls, track.told_to_skip) = (0, false);
+        }
+    }
+
+    fn track(&mut self, group: GroupId) -> &mut Track {
+        self.tracks.entry(group).or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests;

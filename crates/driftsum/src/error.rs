@@ -1,0 +1,155 @@
+//! Why a call failed.
+
+use driftsum_protocol::{Fault, Rank, Step};
+
+use crate::Handle;
+
+/// The result of anything in this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// An error from the application's own code: a `save`, a `load` or an interrupt check.
+pub type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+/// What went wrong, for programs. [`Error`]'s text says it for people.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[non_exhaustive]
+pub enum ErrorKind {
+    /// The wait ran out. A step's outcome is unknown: wait again on [`Error::handle`], or rejoin.
+    Timeout,
+    /// The wait ran out because more than `max_missing` ranks are gone. The call stays bound.
+    TooManyMissing,
+    /// The wait ran out because half of the hosts or more can't be reached. The call stays bound.
+    NoQuorum,
+    /// Every member of the group was lost at once.
+    GroupLost,
+    /// The step's result is no longer kept. Call `rejoin`.
+    FellBehind,
+    /// Ranks disagree on a call or on their settings. A call's step is used up, and the next one works.
+    Mismatch,
+    /// A collective that needs certain ranks lacked one. The step is used up.
+    Incomplete,
+    /// There was no room for a buffer.
+    OutOfMemory,
+    /// A mistake in how the job was started.
+    Config,
+    /// A mistake in a call's arguments. No step was used.
+    InvalidArgument,
+    /// The token is wrong.
+    Auth,
+    /// The host's agent has died. `rejoin` starts another.
+    AgentLost,
+    /// The communicator was closed, or the call belongs to a life that `rejoin` ended.
+    Closed,
+    /// The application's own code failed or asked to stop: see [`std::error::Error::source`].
+    Interrupted,
+}
+
+/// An error that names the step, the ranks concerned and the remedy. The caller's buffers are as they were.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct Error(Box<Details>);
+
+#[derive(Clone, Debug)]
+struct Details {
+    kind: ErrorKind,
+    message: String,
+    step: Option<Step>,
+    ranks: Vec<Rank>,
+    handle: Option<Handle>,
+    source: Option<std::sync::Arc<dyn std::error::Error + Send + Sync>>,
+}
+
+impl std::fmt::Display for Details {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Details {
+    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
+        self.source.as_deref().map(|source| source as _)
+    }
+}
+
+impl Error {
+    /// An error of any kind, for layers on top of this crate.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        let (message, ranks) = (message.into(), Vec::new());
+        Error(Box::new(Details { kind, message, step: None, ranks, handle: None, source: None }))
+    }
+
+    /// What went wrong.
+    pub fn kind(&self) -> ErrorKind {
+        self.0.kind
+    }
+
+    /// The step concerned, if there is one.
+    pub fn step(&self) -> Option<Step> {
+        self.0.step
+    }
+
+    /// The ranks concerned, numbered across the whole job.
+    pub fn ranks(&self) -> &[Rank] {
+        &self.0.ranks
+    }
+
+    /// The call, if it is still bound to its step. Waiting on it again may yet give the result.
+    pub fn handle(&self) -> Option<&Handle> {
+        self.0.handle.as_ref()
+    }
+
+    pub(crate) fn config(message: impl Into<String>) -> Self {
+        Error::new(ErrorKind::Config, message)
+    }
+
+    pub(crate) fn argument(message: impl Into<String>) -> Self {
+        Error::new(ErrorKind::InvalidArgument, message)
+    }
+
+    pub(crate) fn interrupted(source: BoxError) -> Self {
+        let mut error = Error::new(ErrorKind::Interrupted, format!("interrupted: {source}"));
+        error.0.source = Some(source.into());
+        error
+    }
+
+    pub(crate) fn at(mut self, step: Step) -> Self {
+        self.0.step.get_or_insert(step);
+        self
+    }
+
+    pub(crate) fn with_handle(mut self, handle: Handle) -> Self {
+        self.0.handle = Some(handle);
+        self
+    }
+}
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        use ErrorKind as Kind;
+        let message = fault.to_string();
+        let (kind, step, mut ranks) = match fault {
+            Fault::NeverCame { absent } => (Kind::Timeout, None, absent.0),
+            Fault::NoSeed { .. } => (Kind::Timeout, None, vec![]),
+            Fault::Timeout { step, absent, silent } => {
+                (Kind::Timeout, Some(step), [absent.0, silent.0].concat())
+            }
+            Fault::TooManyMissing { step, missing, .. } => {
+                (Kind::TooManyMissing, Some(step), missing.0)
+            }
+            Fault::NoQuorum { step, unreachable } => (Kind::NoQuorum, Some(step), unreachable.0),
+            Fault::GroupLost { step, ranks } => (Kind::GroupLost, Some(step), ranks.0),
+            Fault::FellBehind { step } => (Kind::FellBehind, Some(step), vec![]),
+            Fault::Mismatch { step, one, other } => {
+                (Kind::Mismatch, Some(step), vec![one.0, other.0])
+            }
+            Fault::Incomplete { step, missing, .. } => (Kind::Incomplete, Some(step), missing.0),
+            Fault::OutOfMemory { step, rank, .. } => (Kind::OutOfMemory, Some(step), vec![rank]),
+            Fault::SettingsDiffer(_) => (Kind::Mismatch, None, vec![]),
+            Fault::Config(_) => (Kind::Config, None, vec![]),
+            Fault::Auth(_) => (Kind::Auth, None, vec![]),
+        };
+        ranks.sort_unstable();
+        ranks.dedup();
+        Error(Box::new(Details { kind, message, step, ranks, handle: None, source: None }))
+    }
+}

@@ -1,0 +1,172 @@
+//! Calls that are under way.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftsum_protocol::Step;
+use parking_lot::Mutex;
+
+use crate::call::{Call, Status};
+use crate::session::Session;
+use crate::{Element, Error, Region, Report, Result};
+
+/// A call that is bound to its step. It goes on even if every handle is dropped.
+///
+/// Once a wait has failed, nothing is written to the call's buffer until somebody waits again.
+#[derive(Clone)]
+pub struct Handle(Arc<Holder>);
+
+struct Holder {
+    session: Arc<Session>,
+    call: Arc<Call>,
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        self.session.forget(&self.call);
+    }
+}
+
+impl Handle {
+    pub(crate) fn new(session: Arc<Session>, call: Arc<Call>) -> Handle {
+        Handle(Arc::new(Holder { session, call }))
+    }
+
+    /// The call's step.
+    pub fn step(&self) -> Step {
+        self.0.call.step
+    }
+
+    /// Waits for the result. After an error with an [`Error::handle`], it may be called again.
+    pub fn wait(&self) -> Result<Report> {
+        self.wait_within(None)
+    }
+
+    /// Like [`Handle::wait`], but for this long instead of the communicator's `timeout`.
+    pub fn wait_for(&self, timeout: Duration) -> Result<Report> {
+        self.wait_within(Some(timeout))
+    }
+
+    /// Waits again for a call that borrowed its buffer, and failed. `output` takes that buffer's place.
+    pub fn wait_into<T: Element>(&self, output: &mut [T]) -> Result<Report> {
+        // SAFETY: the borrow lasts until this returns.
+        unsafe { self.wait_into_region(Region::of_mut(output)) }
+    }
+
+    /// Like [`Handle::wait_into`], for untyped memory.
+    ///
+    /// # Safety
+    /// `output` must be writable, and not otherwise used, until this returns.
+    pub unsafe fn wait_into_region(&self, output: Region) -> Result<Report> {
+        let Holder { session, call } = &*self.0;
+        session.check_process()?;
+        match &mut *call.buffers.lock() {
+            Some(buffers) if buffers.lacks_output() && output.len() == call.part.len() => {
+                let claims = session.shared.claim([Region::EMPTY, output]);
+                // SAFETY: `wait_borrowing` takes the region back before it returns.
+                unsafe { buffers.redirect(Some(output), claims) };
+            }
+            Some(_) => {
+                return Err(Error::argument(format!(
+                    "step {} needs a buffer of {} bytes, and only if it has none of its own",
+                    call.step,
+                    call.part.len()
+                )));
+            }
+            None => return self.wait().and(Err(Error::argument("the result was already taken"))),
+        }
+        self.wait_borrowing()
+    }
+
+    /// Whether [`Handle::wait`] would return at once.
+    pub fn is_done(&self) -> bool {
+        self.0.session.is_done(&self.0.call)
+    }
+
+    /// Calls `callback` once, with the result or with the error that a wait would give, also if nobody waits.
+    ///
+    /// It runs on a background thread, in step order, or here and now if the call is done. It should be brief.
+    pub fn on_done(&self, callback: impl FnOnce(Result<Report>) + Send + 'static) {
+        match self.check_output() {
+            Ok(()) => self.0.session.on_done(&self.0.call, Box::new(callback)),
+            Err(error) => callback(Err(error)),
+        }
+    }
+
+    /// Waits, and sees to it that the call's buffers are never touched afterwards, even after a panic.
+    pub(crate) fn wait_borrowing(&self) -> Result<Report> {
+        struct Loan<'a>(&'a Handle);
+        impl Drop for Loan<'_> {
+            fn drop(&mut self) {
+                self.0.take_buffers_back();
+            }
+        }
+        let _loan = Loan(self);
+        self.wait()
+    }
+
+    fn take_buffers_back(&self) {
+        let Holder { session, call } = &*self.0;
+        if session.is_forked() {
+            return;
+        }
+        session.park(call, Error::argument("the call's buffer was taken back"), true);
+        if let Some(buffers) = call.buffers.lock().as_mut().filter(|_| !call.part.is_empty()) {
+            // SAFETY: no region is given.
+            unsafe { buffers.redirect(None, [None, None]) };
+        }
+    }
+
+    fn check_output(&self) -> Result<()> {
+        let Holder { session, call } = &*self.0;
+        session.check_process()?;
+        let parked = matches!(call.progress.lock().status, Status::Parked { .. });
+        if parked && call.buffers.lock().as_ref().is_some_and(|buffers| buffers.lacks_output()) {
+            return Err(Error::argument("the call no longer has a buffer. Use wait_into()"));
+        }
+        Ok(())
+    }
+
+    fn wait_within(&self, timeout: Option<Duration>) -> Result<Report> {
+        self.check_output()?;
+        let Holder { session, call } = &*self.0;
+        session.wait(call, timeout).map_err(|error| {
+            let failed = matches!(call.progress.lock().status, Status::Finished(Err(_)));
+            if failed { error } else { error.with_handle(self.clone()) }
+        })
+    }
+}
+
+impl fmt::Debug for Handle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Handle").field("step", &self.step()).finish_non_exhaustive()
+    }
+}
+
+/// An asynchronous call that owns its buffer.
+#[derive(Debug)]
+#[must_use = "dropping it loses the result, though the call still goes on"]
+pub struct Pending<B> {
+    pub(crate) handle: Handle,
+    /// The call holds it too, so that it stays in place if this is dropped.
+    pub(crate) buffer: Arc<Mutex<Option<B>>>,
+}
+
+impl<B> Pending<B> {
+    /// The call, for [`Handle::is_done`], [`Handle::on_done`] and so on.
+    pub fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
+    /// Waits until the buffer holds the result: see [`Handle::wait`].
+    pub fn wait(&self) -> Result<Report> {
+        self.handle.wait()
+    }
+
+    /// The buffer: with the result if the call has succeeded, and otherwise as it was given.
+    pub fn into_inner(self) -> B {
+        self.handle.take_buffers_back();
+        self.buffer.lock().take().expect("only this takes the buffer")
+    }
+}

@@ -1,0 +1,58 @@
+//! Multi-host all-reduce that keeps its speed when links or ranks fall behind.
+//!
+//! ```no_run
+//! use driftsum::Op;
+//!
+//! # fn main() -> driftsum::Result<()> {
+//! let comm = driftsum::init()?;
+//! let mut gradient = vec![1.0f32; 1 << 20];
+//! let report = comm.all_reduce(&mut gradient, Op::Sum)?;
+//! assert_eq!(gradient[0], report.members().count() as f32);
+//! # Ok(()) }
+//! ```
+//!
+//! Start one such process for each rank, with `driftsum run`, `srun`, `mpirun` or `torchrun`. The first on each host
+//! runs the `driftsum` executable as that host's agent, which does all the networking.
+//!
+//! - [`Options`] holds the settings, and [`Communicator`] the collectives.
+//! - Every step gives a [`Report`] of who is in it, or an [`Error`] and leaves the caller's buffers as they were.
+//! - A rank that was dropped or restarted comes back through [`Communicator::lag`], [`Communicator::iteration`],
+//!   [`Communicator::share_state`] and [`Communicator::rejoin_with`].
+//! - Bindings for other languages use [`RawCall`].
+
+mod boundary;
+mod buffers;
+mod call;
+mod collectives;
+mod comeback;
+mod communicator;
+mod element;
+mod error;
+mod fork;
+mod handle;
+mod link;
+mod nodelist;
+mod options;
+mod raw;
+mod report;
+mod session;
+mod shared;
+mod snapshot;
+mod staging;
+
+pub use communicator::{Communicator, Iteration};
+pub use driftsum_protocol::{Collective, DataType, Op, Rank, Step};
+pub use element::{Element, dtype_named};
+pub use error::{BoxError, Error, ErrorKind, Result};
+pub use half::{bf16, f16};
+pub use handle::{Handle, Pending};
+pub use options::Options;
+pub use raw::{RawCall, Region};
+pub use report::Report;
+pub use shared::SharedBuffer;
+pub use snapshot::Part;
+
+/// Joins the job that the environment describes. It is short for `Options::new().init()`.
+pub fn init() -> Result<Communicator> {
+    Options::new().init()
+}

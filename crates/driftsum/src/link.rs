@@ -1,0 +1,187 @@
+//! The two ends of the line to the agent, which keep track of the segments that messages name.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use driftsum_handover::{Connection, Receiver, Segment, SegmentId, Sender, Span, ToAgent, ToRank};
+use driftsum_protocol::local::{Notice, Request};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::Region;
+use crate::fork::NotInherited;
+use crate::staging::Exported;
+
+/// Lets an outbox see cheaply that it has nothing to detach.
+static EXPORTS_DROPPED: AtomicU64 = AtomicU64::new(0);
+
+/// A segment of this process. The agent is told to let go of it after it is dropped.
+#[derive(Debug)]
+pub(crate) struct Export {
+    pub segment: Segment,
+}
+
+impl Export {
+    pub fn create(bytes: usize) -> io::Result<Arc<Export>> {
+        Ok(Arc::new(Export { segment: Segment::create(bytes as u64)? }))
+    }
+}
+
+impl Drop for Export {
+    fn drop(&mut self) {
+        EXPORTS_DROPPED.fetch_add(1, Ordering::Release);
+    }
+}
+
+type Returns = Arc<Mutex<Vec<Span>>>;
+
+pub(crate) fn open(connection: Connection) -> (Outbox, Inbox) {
+    let Connection { sender, receiver, agent_pid } = connection;
+    let returns = Returns::default();
+    let outbox = Outbox {
+        _not_inherited: NotInherited::new(receiver.as_fd()),
+        sender,
+        attached: HashMap::new(),
+        exports_dropped: 0,
+        returns: returns.clone(),
+        agent_pid,
+    };
+    (outbox, Inbox { receiver, segments: HashMap::new(), returns })
+}
+
+/// The sending end. It never waits, so a frozen agent can't hold a caller past its timeout.
+#[derive(Debug)]
+pub(crate) struct Outbox {
+    _not_inherited: NotInherited,
+    sender: Sender,
+    attached: HashMap<SegmentId, Weak<Export>>,
+    exports_dropped: u64,
+    returns: Returns,
+    pub agent_pid: u32,
+}
+
+impl Outbox {
+    /// The agent's name for some bytes.
+    pub fn attach(&mut self, bytes: &Exported) -> Span {
+        let segment = &bytes.export.segment;
+        self.attached.entry(segment.id()).or_insert_with(|| {
+            self.sender.push_segment(&ToAgent::Attach(segment.id()), segment);
+            Arc::downgrade(&bytes.export)
+        });
+        bytes.span()
+    }
+
+    /// Queues a request. Memory that is free again goes back first, so that the request can use it.
+    pub fn push(&mut self, request: Request<Span>) {
+        self.give_back();
+        self.sender.push(&ToAgent::Request(request));
+    }
+
+    /// Queues word of the memory that is no longer needed.
+    pub fn give_back(&mut self) {
+        for span in self.returns.lock().drain(..) {
+            self.sender.push(&ToAgent::Release(span));
+        }
+        let dropped = EXPORTS_DROPPED.load(Ordering::Acquire);
+        if std::mem::replace(&mut self.exports_dropped, dropped) != dropped {
+            for (id, _) in self.attached.extract_if(|_, export| export.strong_count() == 0) {
+                self.sender.push(&ToAgent::Detach(id));
+            }
+        }
+    }
+
+    /// Sends what there is room for, and returns whether that was all. A broken line is the inbox's to report.
+    pub fn flush(&mut self) -> bool {
+        self.sender.flush(Some(Duration::ZERO)).unwrap_or(true)
+    }
+
+    /// Ends the line, after waiting a while for what is queued to go.
+    pub fn hang_up(&mut self, grace: Duration) {
+        let _ = self.sender.flush(Some(grace));
+        self.sender.shut_down();
+    }
+}
+
+/// The receiving end.
+#[derive(Debug)]
+pub(crate) struct Inbox {
+    receiver: Receiver,
+    segments: HashMap<SegmentId, Arc<Segment>>,
+    returns: Returns,
+}
+
+impl Inbox {
+    /// Waits for something to read, or with `for_room` also for room to send.
+    pub fn wait(&self, timeout: Duration, for_room: bool) {
+        let events = if for_room { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN };
+        let timeout = Timespec::try_from(timeout).ok();
+        // A signal or an error only ends the wait early, and `read` tells what is wrong.
+        let _ = poll(&mut [PollFd::new(&self.receiver, events)], timeout.as_ref());
+    }
+
+    /// Reads one datagram, if there is one.
+    pub fn read(&mut self) -> io::Result<bool> {
+        self.receiver.read()
+    }
+
+    /// The next notice among those already read.
+    pub fn next(&mut self) -> io::Result<Option<Notice<Span>>> {
+        loop {
+            match self.receiver.buffered()? {
+                Some(ToRank::Attach(id)) => {
+                    self.segments.insert(id, Arc::new(self.receiver.take_segment(id)?));
+                }
+                Some(ToRank::Detach(id)) => drop(self.segments.remove(&id)),
+                Some(ToRank::Notice(notice)) => return Ok(Some(notice)),
+                None => return Ok(None),
+            }
+        }
+    }
+
+    /// Where a span is. The region stays readable until the next notice is taken.
+    pub fn locate(&self, span: Span) -> io::Result<Region> {
+        if span.len == 0 {
+            return Ok(Region::EMPTY);
+        }
+        let start = self.segments.get(&span.segment).and_then(|segment| segment.locate(span));
+        let start = start.ok_or_else(|| io::Error::other("it named memory that isn't there"))?;
+        Ok(Region::new(start, span.len as usize))
+    }
+
+    /// Takes charge of a span that the agent has lent.
+    pub fn borrow(&self, span: Span) -> io::Result<Loan> {
+        let (region, returns) = (self.locate(span)?, self.returns.clone());
+        Ok(Loan { region, span, returns, _segment: self.segments.get(&span.segment).cloned() })
+    }
+}
+
+/// Bytes of the agent's that stay readable and unchanged until this is dropped.
+#[derive(Debug)]
+pub(crate) struct Loan {
+    pub region: Region,
+    span: Span,
+    returns: Returns,
+    _segment: Option<Arc<Segment>>,
+}
+
+impl Loan {
+    pub fn bytes(&self) -> &[u8] {
+        match self.region.len() {
+            0 => &[],
+            // SAFETY: `_segment` keeps the region mapped, and the agent doesn't write to what it has lent.
+            len => unsafe { std::slice::from_raw_parts(self.region.start(), len) },
+        }
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        if self.span.len > 0 {
+            self.returns.lock().push(self.span);
+        }
+    }
+}

@@ -1,0 +1,372 @@
+//! Settings, from the program, from `DRIFTSUM_*` variables, or from the launcher.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fmt::{self, Display};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use driftsum_handover::{self as handover, Token};
+use driftsum_protocol::{MAX_RAILS, MAX_RANKS, Rank, Settings};
+
+use crate::{BoxError, Communicator, Error, Result, nodelist};
+
+const NAMES: [&str; 13] = [
+    "rank",
+    "world_size",
+    "seeds",
+    "nics",
+    "token",
+    "port",
+    "host",
+    "max_missing",
+    "patience",
+    "max_slowdown",
+    "timeout",
+    "history",
+    "agent",
+];
+
+/// Where launchers put the rank and the world size. Slurm is last, since the others also run inside its allocations.
+const LAUNCHERS: [(&str, &str); 4] = [
+    ("RANK", "WORLD_SIZE"),
+    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
+    ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
+    ("SLURM_PROCID", "SLURM_NTASKS"),
+];
+const NODE_LISTS: [&str; 3] = ["SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST", "SLURM_NODELIST"];
+
+/// Longer waits are cut to this, so that adding one to the clock cannot overflow.
+pub(crate) const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
+pub(crate) type InterruptCheck = Arc<dyn Fn() -> Result<(), BoxError> + Send + Sync>;
+
+/// How to join a job. A setting that isn't given here comes from the variable `DRIFTSUM_<NAME>`, else from the
+/// launcher's variables, else from its default.
+///
+/// ```no_run
+/// # use std::time::Duration;
+/// let comm = driftsum::Options::new().max_missing(2).patience(Duration::from_secs(5)).init()?;
+/// # Ok::<(), driftsum::Error>(())
+/// ```
+#[derive(Clone, Default)]
+pub struct Options {
+    given: BTreeMap<String, String>,
+    agent_command: Option<Vec<OsString>>,
+    interrupt: Option<InterruptCheck>,
+}
+
+/// Settings that have been read and checked.
+pub(crate) struct Resolved {
+    pub rank: Rank,
+    pub agent: handover::Options,
+    pub agent_command: Vec<OsString>,
+    pub interrupt: Option<InterruptCheck>,
+}
+
+impl Options {
+    /// Leaves everything to the environment.
+    pub fn new() -> Self {
+        Options::default()
+    }
+
+    /// Gives a setting by name, in the words that its variable takes: `set("patience", "2.5s")`.
+    pub fn set(mut self, name: &str, value: impl Display) -> Self {
+        self.given.insert(name.to_owned(), value.to_string());
+        self
+    }
+
+    /// Which rank this process is.
+    pub fn rank(self, rank: Rank) -> Self {
+        self.set("rank", rank)
+    }
+
+    /// How many ranks the job has.
+    pub fn world_size(self, world_size: u32) -> Self {
+        self.set("world_size", world_size)
+    }
+
+    /// `addr[:port]` of some or all hosts. One live seed is enough.
+    pub fn seeds(self, seeds: impl IntoIterator<Item: Display>) -> Self {
+        self.set("seeds", join(seeds))
+    }
+
+    /// Interface names, in rail order. By default they are found.
+    pub fn nics(self, nics: impl IntoIterator<Item: Display>) -> Self {
+        self.set("nics", join(nics))
+    }
+
+    /// The job's secret, which is required unless everything is on loopback.
+    pub fn token(self, token: &str) -> Self {
+        self.set("token", token)
+    }
+
+    /// The agent's port.
+    pub fn port(self, port: u16) -> Self {
+        self.set("port", port)
+    }
+
+    /// A name that says which ranks share an agent. By default all in one network namespace do.
+    pub fn host(self, host: &str) -> Self {
+        self.set("host", host)
+    }
+
+    /// How many ranks a step may lack. The default is 0.
+    pub fn max_missing(self, ranks: u32) -> Self {
+        self.set("max_missing", ranks)
+    }
+
+    /// How long an absent rank may hold up a step before it is dropped. The default is 10 s.
+    pub fn patience(self, patience: Duration) -> Self {
+        self.set("patience", humantime::format_duration(patience))
+    }
+
+    /// Go on without a host that makes steps this many times slower. By default never.
+    pub fn max_slowdown(self, factor: f64) -> Self {
+        self.set("max_slowdown", factor)
+    }
+
+    /// How long a call waits before it fails. The default is 10 minutes.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        self.set("timeout", humantime::format_duration(timeout))
+    }
+
+    /// How many bytes of past results a host keeps for ranks that fell behind. The default is 2 GiB.
+    pub fn history(self, bytes: u64) -> Self {
+        self.set("history", bytes)
+    }
+
+    /// The program and arguments that run an agent, unless the setting `agent` names a `driftsum` executable.
+    /// By default it is `driftsum agent`, from beside this program or else from the `PATH`.
+    pub fn agent_command(mut self, command: impl IntoIterator<Item: Into<OsString>>) -> Self {
+        self.agent_command = Some(command.into_iter().map(Into::into).collect());
+        self
+    }
+
+    /// Every waiting thread calls `check` about ten times a second. An error ends its wait, as
+    /// [`ErrorKind::Interrupted`](crate::ErrorKind::Interrupted).
+    pub fn interrupt_check(
+        mut self,
+        check: impl Fn() -> Result<(), BoxError> + Send + Sync + 'static,
+    ) -> Self {
+        self.interrupt = Some(Arc::new(check));
+        self
+    }
+
+    /// Joins the job. It returns once every rank has come, or at once if the job already runs.
+    pub fn init(&self) -> Result<Communicator> {
+        Communicator::join(self.resolve(&|name| std::env::var(name).ok())?)
+    }
+
+    fn resolve(&self, environment: &dyn Fn(&str) -> Option<String>) -> Result<Resolved> {
+        if let Some(unknown) = self.given.keys().find(|name| !NAMES.contains(&name.as_str())) {
+            let known = NAMES.join(", ");
+            return Err(Error::config(format!("there is no setting {unknown:?}, only {known}")));
+        }
+        let sources = Sources { given: &self.given, environment };
+        let (rank, world_size) = sources.place()?;
+        let slowdown = |text: &str| match text {
+            "off" => Some(None),
+            _ => text.parse().ok().filter(|&factor: &f64| factor > 1.0).map(Some),
+        };
+        let settings = Settings {
+            world_size,
+            max_missing: sources.read("max_missing", "a number of ranks", number)?.unwrap_or(0),
+            patience: sources.duration("patience")?.unwrap_or(Duration::from_secs(10)),
+            max_slowdown: sources
+                .read("max_slowdown", "a number above 1, or off", slowdown)?
+                .flatten(),
+        };
+        let nics = |text: &str| Some(split(text)).filter(|nics| nics.len() <= MAX_RAILS);
+        let port = |text: &str| number(text).filter(|&port: &u16| port > 0);
+        let history = sources.read("history", "a size such as 512MiB", number)?;
+        let agent = handover::Options {
+            token: Token::new(sources.text("token").unwrap_or_default()),
+            seeds: sources.seeds()?,
+            nics: sources
+                .read("nics", &format!("at most {MAX_RAILS} names"), nics)?
+                .unwrap_or_default(),
+            port: sources.read("port", "a port from 1 to 65535", port)?,
+            host: sources.text("host"),
+            settings,
+            timeout: sources.duration("timeout")?.unwrap_or(Duration::from_secs(600)),
+            history_bytes: history.unwrap_or(ByteSize::gib(2)).as_u64(),
+        };
+        let agent_command = match (sources.text("agent"), &self.agent_command) {
+            (Some(executable), _) => vec![executable.into(), "agent".into()],
+            (None, Some(command)) => command.clone(),
+            (None, None) => vec![find_executable().into(), "agent".into()],
+        };
+        Ok(Resolved { rank, agent, agent_command, interrupt: self.interrupt.clone() })
+    }
+}
+
+impl fmt::Debug for Options {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entries(self.given.iter().filter(|(name, _)| *name != "token")).finish()
+    }
+}
+
+struct Sources<'a> {
+    given: &'a BTreeMap<String, String>,
+    environment: &'a dyn Fn(&str) -> Option<String>,
+}
+
+impl Sources<'_> {
+    fn variable(&self, name: &str) -> Option<String> {
+        (self.environment)(name).filter(|text| !text.is_empty())
+    }
+
+    fn text(&self, name: &str) -> Option<String> {
+        self.given.get(name).cloned().or_else(|| self.variable(&variable_for(name)))
+    }
+
+    fn read<T>(
+        &self,
+        name: &str,
+        expected: &str,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let source = if self.given.contains_key(name) { name.into() } else { variable_for(name) };
+        let parse = |text: String| parse(text.trim()).ok_or_else(|| bad(&source, &text, expected));
+        self.text(name).map(parse).transpose()
+    }
+
+    fn duration(&self, name: &str) -> Result<Option<Duration>> {
+        self.read(name, "a duration above 0, such as 250ms, 2.5s or 10m", |text| {
+            let duration = match text.parse::<f64>() {
+                Ok(seconds) if seconds >= FOREVER.as_secs_f64() => FOREVER,
+                Ok(seconds) => Duration::try_from_secs_f64(seconds).ok()?,
+                Err(_) => humantime::parse_duration(text).ok()?,
+            };
+            (!duration.is_zero()).then_some(duration.min(FOREVER))
+        })
+    }
+
+    /// The rank and the world size.
+    fn place(&self) -> Result<(Rank, u32)> {
+        let launcher = LAUNCHERS
+            .into_iter()
+            .find(|(rank, size)| self.variable(rank).and(self.variable(size)).is_some());
+        let read = |name, fallback: Option<&str>| match self.read(name, "a number", number)? {
+            Some(value) => Ok(Some(value)),
+            None => fallback
+                .and_then(|name| Some((name, self.variable(name)?)))
+                .map(|(name, text)| number(&text).ok_or_else(|| bad(name, &text, "a number")))
+                .transpose(),
+        };
+        let rank = read("rank", launcher.map(|(rank, _)| rank))?;
+        let world_size = read("world_size", launcher.map(|(_, size)| size))?.unwrap_or(1);
+        let problem = match rank {
+            _ if !(1..=MAX_RANKS).contains(&world_size) => {
+                format!("the world size is {world_size}, but must be from 1 to {MAX_RANKS}")
+            }
+            None if world_size > 1 => format!("the world size is {world_size}, but no rank is set"),
+            Some(rank) if rank >= world_size => {
+                format!("rank {rank} is not below the world size, {world_size}")
+            }
+            _ => return Ok((rank.unwrap_or(0), world_size)),
+        };
+        Err(Error::config(format!("{problem}. Check DRIFTSUM_RANK and DRIFTSUM_WORLD_SIZE")))
+    }
+
+    fn seeds(&self) -> Result<Vec<String>> {
+        if let Some(seeds) = self.text("seeds") {
+            return Ok(split(&seeds));
+        }
+        match NODE_LISTS.into_iter().find_map(|name| Some((name, self.variable(name)?))) {
+            Some((name, list)) => nodelist::expand(&list)
+                .ok_or_else(|| bad(name, &list, "a list such as node[01-04,07]")),
+            None => Ok(self.variable("MASTER_ADDR").into_iter().collect()),
+        }
+    }
+}
+
+fn variable_for(name: &str) -> String {
+    format!("DRIFTSUM_{}", name.to_uppercase())
+}
+
+fn bad(source: &str, text: &str, expected: &str) -> Error {
+    Error::config(format!("{source} is {text:?}, but must be {expected}"))
+}
+
+fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
+    text.parse().ok()
+}
+
+fn join(items: impl IntoIterator<Item: Display>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(",")
+}
+
+fn split(list: &str) -> Vec<String> {
+    list.split(',').map(str::trim).filter(|item| !item.is_empty()).map(Into::into).collect()
+}
+
+/// Looks one folder up as well, because Cargo puts examples and tests below a workspace's executables.
+fn find_executable() -> PathBuf {
+    let program = std::env::current_exe().unwrap_or_default();
+    let mut nearby = program.ancestors().skip(1).take(2).map(|folder| folder.join("driftsum"));
+    nearby.find(|path| path.is_file()).unwrap_or_else(|| "driftsum".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn resolve(options: Options, variables: &str) -> Result<Resolved> {
+        let pairs = variables.split_whitespace().filter_map(|pair| pair.split_once('='));
+        let variables: BTreeMap<_, _> = pairs.collect();
+        options.resolve(&|name| variables.get(name).map(|value| value.to_string()))
+    }
+
+    fn place(options: Options, variables: &str) -> (Rank, u32) {
+        let resolved = resolve(options, variables).unwrap();
+        (resolved.rank, resolved.agent.settings.world_size)
+    }
+
+    #[test]
+    fn the_program_beats_the_environment_which_beats_the_launcher() {
+        let slurm = "SLURM_PROCID=1 SLURM_NTASKS=2";
+        let mpirun = format!("{slurm} OMPI_COMM_WORLD_RANK=2 OMPI_COMM_WORLD_SIZE=3");
+        let torchrun = format!("{slurm} RANK=3 WORLD_SIZE=8");
+        let own = format!("{torchrun} DRIFTSUM_RANK=4");
+        assert_eq!(place(Options::new(), ""), (0, 1));
+        assert_eq!(place(Options::new(), slurm), (1, 2));
+        assert_eq!(place(Options::new(), &mpirun), (2, 3));
+        assert_eq!(place(Options::new(), &torchrun), (3, 8));
+        assert_eq!(place(Options::new(), &own), (4, 8));
+        assert_eq!(place(Options::new().rank(5), &own), (5, 8));
+    }
+
+    #[test]
+    fn seeds_come_from_slurm_before_the_master_address() {
+        let seeds = |variables| resolve(Options::new(), variables).unwrap().agent.seeds;
+        assert_eq!(seeds("MASTER_ADDR=m"), ["m"]);
+        assert_eq!(seeds("MASTER_ADDR=m SLURM_JOB_NODELIST=n[1-2]"), ["n1", "n2"]);
+        assert_eq!(seeds("SLURM_JOB_NODELIST=n DRIFTSUM_SEEDS=a:1,b"), ["a:1", "b"]);
+    }
+
+    #[test]
+    fn durations_and_sizes_take_units() {
+        for (text, millis) in [("250ms", 250), ("2.5s", 2500), ("10m", 600_000), ("0.5", 500)] {
+            let agent = resolve(Options::new().set("timeout", text), "").unwrap().agent;
+            assert_eq!(agent.timeout.as_millis(), millis);
+        }
+        for (text, bytes) in [("0", 0), ("1000", 1000), ("2MiB", 2 << 20), ("1GB", 1_000_000_000)] {
+            let agent = resolve(Options::new().set("history", text), "").unwrap().agent;
+            assert_eq!(agent.history_bytes, bytes);
+        }
+    }
+
+    #[test]
+    fn a_bad_value_is_named() {
+        for variable in ["TIMEOUT=soon", "PATIENCE=-1", "PORT=0", "MAX_SLOWDOWN=1", "RANK=1"] {
+            let error = resolve(Options::new(), &format!("DRIFTSUM_{variable}")).err().unwrap();
+            let name = variable.split('=').next().unwrap();
+            assert!(error.to_string().contains(&format!("DRIFTSUM_{name}")), "{error}");
+        }
+        assert!(resolve(Options::new().set("patients", "1s"), "").is_err());
+    }
+}

@@ -1,0 +1,125 @@
+//! Calls on untyped memory, for bindings to other languages.
+
+use std::any::Any;
+use std::ops::Range;
+
+use driftsum_protocol::{Collective, DataType, Place, Signature};
+
+use crate::{Error, Result};
+
+/// Some of the caller's bytes. Making one is safe: promises about it are made when a call is submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Region {
+    start: *mut u8,
+    len: usize,
+}
+
+// SAFETY: a region is only an address. Whoever reads or writes through it answers for that.
+unsafe impl Send for Region {}
+// SAFETY: as above.
+unsafe impl Sync for Region {}
+
+impl Region {
+    /// No bytes.
+    pub const EMPTY: Region = Region::new(std::ptr::null_mut(), 0);
+
+    /// `len` bytes from `start`, which needs no alignment.
+    pub const fn new(start: *mut u8, len: usize) -> Region {
+        Region { start, len }
+    }
+
+    pub(crate) fn of<T>(slice: &[T]) -> Region {
+        Region::new(slice.as_ptr().cast_mut().cast(), size_of_val(slice))
+    }
+
+    pub(crate) fn of_mut<T>(slice: &mut [T]) -> Region {
+        Region::new(slice.as_mut_ptr().cast(), size_of_val(slice))
+    }
+
+    pub(crate) fn start(self) -> *mut u8 {
+        self.start
+    }
+
+    pub(crate) fn len(self) -> usize {
+        self.len
+    }
+
+    pub(crate) fn addresses(self) -> Range<usize> {
+        self.start.addr()..self.start.addr().saturating_add(self.len)
+    }
+
+    /// Some of these bytes, if the range lies within them.
+    pub(crate) fn get(self, bytes: Range<usize>) -> Option<Region> {
+        let fits = bytes.start <= bytes.end && bytes.end <= self.len;
+        fits.then(|| Region::new(self.start.wrapping_add(bytes.start), bytes.len()))
+    }
+
+    /// Copies a range from `source` to the same place here.
+    ///
+    /// # Safety
+    /// `source` must be readable and `self` writable, and they must not overlap.
+    pub(crate) unsafe fn copy_from(self, source: Region, bytes: Range<usize>) {
+        let (to, from) = self.get(bytes.clone()).zip(source.get(bytes)).expect("the range fits");
+        // SAFETY: both regions hold the range, and the caller vouches for them.
+        unsafe { to.start.copy_from_nonoverlapping(from.start, to.len) }
+    }
+}
+
+/// Any collective, for [`Communicator::call`](crate::Communicator::call) and
+/// [`Communicator::submit`](crate::Communicator::submit).
+#[derive(Debug)]
+pub struct RawCall {
+    /// What to do.
+    pub collective: Collective,
+    /// The type of the elements. A barrier's doesn't matter.
+    pub dtype: DataType,
+    /// This rank's contribution. For a broadcast it is the same as `output`, on every rank.
+    pub input: Region,
+    /// Where this rank's part of the result goes. It may overlap `input`.
+    pub output: Region,
+    /// Whatever keeps both regions alive. It is dropped, on any thread, once they are no longer needed.
+    pub owner: Option<Box<dyn Any + Send>>,
+}
+
+impl RawCall {
+    /// A call whose regions the caller keeps alive.
+    pub fn new(collective: Collective, dtype: DataType, input: Region, output: Region) -> RawCall {
+        RawCall { collective, dtype, input, output, owner: None }
+    }
+
+    /// What the call asks of a group of `ranks`, as an iteration of its own.
+    pub(crate) fn signature(&self, ranks: usize) -> Result<Signature> {
+        let RawCall { collective, mut dtype, .. } = *self;
+        if collective == Collective::Barrier {
+            dtype = DataType::U8;
+        }
+        let (input, output) = (self.input.len as u64, self.output.len as u64);
+        let signature =
+            Signature { collective, dtype, count: input / dtype.bytes(), place: Place::Alone };
+        let wanted = match collective {
+            Collective::ReduceScatter(_) => input / ranks as u64,
+            _ => signature.result_bytes(ranks),
+        };
+        let null = |region: Region| region.start.is_null() && region.len > 0;
+        let problem = match collective {
+            _ if null(self.input) || null(self.output) => "a buffer is null".into(),
+            _ if !input.is_multiple_of(dtype.bytes()) => {
+                format!("{input} bytes are no whole number of elements")
+            }
+            _ if signature.result_bytes(ranks) > Signature::MAX_RESULT_BYTES => {
+                format!("a result may have at most {} bytes", Signature::MAX_RESULT_BYTES)
+            }
+            Collective::Broadcast { root } if root as usize >= ranks => {
+                format!("the root must be below the group's size, {ranks}")
+            }
+            _ if !signature.fits(ranks) => format!("the input can't be split among {ranks} ranks"),
+            _ if output != wanted => format!(
+                "among {ranks} ranks the output must have {} elements, not {}",
+                wanted / dtype.bytes(),
+                output / dtype.bytes()
+            ),
+            _ => return Ok(signature),
+        };
+        Err(Error::argument(format!("{signature}: {problem}")))
+    }
+}

@@ -1,0 +1,24 @@
+//! What a completed step says about itself.
+
+use driftsum_protocol::{Rank, Step};
+
+/// Who is in a step's result. Ranks are numbered as in the group that made the step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Report {
+    /// The step's number in its group, from 0.
+    pub step: Step,
+    /// The ranks that are not in the result, ascending.
+    pub missing: Vec<Rank>,
+    /// Whether this call's bytes are in the result.
+    pub included: bool,
+    /// How many ranks the group has.
+    pub world_size: u32,
+}
+
+impl Report {
+    /// The ranks that are in the result, ascending.
+    pub fn members(&self) -> impl Iterator<Item = Rank> + '_ {
+        (0..self.world_size).filter(|rank| self.missing.binary_search(rank).is_err())
+    }
+}

@@ -1,0 +1,130 @@
+//! The thread that looks after asynchronous calls: it delivers their results, times them out and runs their callbacks.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use super::wait::TICK;
+use super::{Locked, Phase, Session};
+use crate::call::{Call, Callback, Status};
+use crate::{Error, ErrorKind, Report, Result};
+
+thread_local! {
+    static IS_CURRENT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this is a background thread, where none of the user's code but callbacks may run.
+pub(super) fn is_current() -> bool {
+    IS_CURRENT.get()
+}
+
+#[derive(Default)]
+pub(super) struct Background {
+    pub thread: Option<JoinHandle<()>>,
+    /// Callbacks to run, in the order in which their calls ended.
+    pub due: VecDeque<(Arc<Call>, Result<Report>, Vec<Callback>)>,
+}
+
+impl Session {
+    /// Starts the thread, unless it runs or has no future.
+    pub fn start_background(self: &Arc<Self>) -> Result<()> {
+        self.check_process()?;
+        let mut state = self.state.lock();
+        if state.background.thread.is_none() && !matches!(state.phase, Phase::Closed) {
+            let (session, builder) = (self.clone(), thread::Builder::new().name("driftsum".into()));
+            let thread = builder.spawn(move || session.run_background()).map_err(|error| {
+                Error::new(ErrorKind::OutOfMemory, format!("no thread could be started: {error}"))
+            })?;
+            state.background.thread = Some(thread);
+        }
+        Ok(())
+    }
+
+    /// Leaves a call to the thread.
+    pub fn watch(&self, call: &Call) {
+        let _state = self.state.lock();
+        call.progress.lock().watched = true;
+        self.work.notify_one();
+    }
+
+    /// Runs `callback` when the call's wait ends. After a failed wait that the caller knows of, that is a new one.
+    pub fn on_done(self: &Arc<Self>, call: &Arc<Call>, callback: Callback) {
+        if let Err(error) = self.start_background() {
+            return callback(Err(error));
+        }
+        self.resume(call, None, true);
+        let mut state = self.state.lock();
+        let mut progress = call.progress.lock();
+        let Some(outcome) = progress.status.outcome() else {
+            progress.watched = true;
+            progress.callbacks.push(callback);
+            self.work.notify_one();
+            return;
+        };
+        if matches!(progress.status, Status::Finished(_)) {
+            state.hand(call);
+        }
+        drop((progress, state));
+        callback(outcome);
+    }
+
+    fn run_background(&self) {
+        IS_CURRENT.set(true);
+        let mut state = self.state.lock();
+        let mut next_round = Instant::now();
+        loop {
+            let watching = state.calls().any(|call| call.watched_until().is_some());
+            if let Some((call, outcome, callbacks)) = state.background.due.pop_front() {
+                if matches!(call.progress.lock().status, Status::Finished(_)) {
+                    state.hand(&call);
+                }
+                Locked::unlocked(&mut state, move || {
+                    for callback in callbacks {
+                        // The panic has been printed, and other calls still need this thread.
+                        let _ = catch_unwind(AssertUnwindSafe(|| callback(outcome.clone())));
+                    }
+                    drop(call);
+                });
+            } else if !watching
+                && matches!(state.phase, Phase::Closed)
+                && state.background.thread.is_none()
+            {
+                return;
+            } else if !watching {
+                self.work.wait(&mut state);
+            } else if let Some(left) = next_round.checked_duration_since(Instant::now()) {
+                self.pump(&mut state, left);
+            } else {
+                next_round = self.enforce_deadlines(&mut state);
+            }
+        }
+    }
+
+    /// Parks the calls whose time is up, and returns when to look again.
+    fn enforce_deadlines(&self, state: &mut Locked<'_>) -> Instant {
+        self.catch_up(state);
+        let soon = Instant::now() + 2 * TICK;
+        let urgent = |call: &&Arc<Call>| call.watched_until().is_some_and(|end| end < soon);
+        let mut sleep = TICK;
+        for call in state.calls().filter(urgent).cloned().collect::<Vec<_>>() {
+            match call.watched_until().map(|deadline| state.time_left(call.group, deadline)) {
+                Some(Ok(left)) => sleep = sleep.min(left),
+                Some(Err(error)) => {
+                    Locked::unlocked(state, || self.park(&call, error.at(call.step), false));
+                }
+                None => {}
+            }
+        }
+        Instant::now() + sleep
+    }
+}
+
+impl super::State {
+    /// Every unanswered call.
+    pub(super) fn calls(&self) -> impl Iterator<Item = &Arc<Call>> {
+        self.queues.values().flat_map(|queue| &queue.calls)
+    }
+}

@@ -1,0 +1,312 @@
+//! How a rank's lives begin and end: joining, making groups, rejoining and leaving.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use driftsum_handover as handover;
+use driftsum_protocol::local::{Request, Role};
+use driftsum_protocol::{Group, GroupId, Incarnation, Rank, Step};
+use parking_lot::{Condvar, Mutex};
+
+use super::{Locked, Phase, Queue, Session, State, background, closed, unfinished_rejoin};
+use crate::boundary::Boundary;
+use crate::call::Status;
+use crate::fork::Process;
+use crate::link::{self, Inbox, Loan, Outbox};
+use crate::options::Resolved;
+use crate::snapshot::{self, Save};
+use crate::staging::Staging;
+use crate::{BoxError, Error, ErrorKind, Result};
+
+/// How long a rank that leaves waits for a busy agent to take its last words.
+const FAREWELL: Duration = Duration::from_secs(2);
+
+pub(crate) type Load<'a> = Box<dyn FnOnce(&[&[u8]]) -> Result<(), BoxError> + 'a>;
+
+impl Session {
+    /// Finds or starts the agent, and waits for the job to run.
+    pub fn join(options: Resolved) -> Result<Arc<Session>> {
+        let deadline = Instant::now() + options.agent.timeout;
+        let (outbox, inbox) = connect(&options)?;
+        let world = Queue::new(Group::world(options.agent.settings.world_size));
+        let state = State {
+            phase: Phase::Starting,
+            outbox,
+            inbox: Some(inbox),
+            life: 0,
+            layout: Vec::new(),
+            founder: false,
+            queues: [(GroupId::WORLD, world)].into(),
+            ordinals: BTreeMap::new(),
+            inherited: BTreeMap::new(),
+            comeback: Default::default(),
+            boundary: Boundary::default(),
+            blocks: 0,
+            sharing: false,
+            tickets: Vec::new(),
+            background: Default::default(),
+        };
+        let session = Arc::new(Session {
+            options,
+            shared: Default::default(),
+            process: Process::current(),
+            state: Mutex::new(state),
+            changed: Condvar::new(),
+            work: Condvar::new(),
+            staging: Mutex::default(),
+            save: Mutex::default(),
+            rejoining: Mutex::default(),
+        });
+        let mut state = session.state.lock();
+        let joined = session.await_life(&mut state, deadline);
+        let joined = joined.and_then(|()| session.take_place(&mut state, deadline));
+        if joined.is_ok() {
+            state.phase = Phase::Running;
+        }
+        drop(state);
+        joined.inspect_err(|_| session.leave(true)).map(|()| session)
+    }
+
+    /// Makes a group, whose name is completed so that it differs from all earlier ones.
+    pub fn make_group(&self, mut group: Group) -> Result<GroupId> {
+        self.check_process()?;
+        let mut state = self.state.lock();
+        state.check_running()?;
+        let ordinal = state.ordinals.entry(group.clone()).or_default();
+        *ordinal += 1;
+        group.name = format!("{}#{ordinal}", group.name);
+        let id = group.id();
+        state.queues.insert(id, Queue::new(group.clone()));
+        state.outbox.push(Request::Join(group));
+        state.flush();
+        self.start_group(&mut state, id, Instant::now() + self.options.agent.timeout)?;
+        Ok(id)
+    }
+
+    pub fn share_state(&self, save: Save) -> Result<()> {
+        self.check_process()?;
+        let busy =
+            || Error::argument("share_state() can't be called while the state is being saved");
+        let _replaced = self.save.try_lock().ok_or_else(busy)?.replace(save);
+        let mut state = self.state.lock();
+        state.check_connected()?;
+        if !std::mem::replace(&mut state.sharing, true) && !matches!(state.phase, Phase::Starting) {
+            state.outbox.push(Request::Sharing);
+            state.flush();
+        }
+        Ok(())
+    }
+
+    /// Begins a new life, with a live rank's state if there is a `load` to take it.
+    pub fn rejoin(&self, load: Option<Load<'_>>) -> Result<()> {
+        self.check_process()?;
+        let busy = || Error::argument("rejoin() is already under way");
+        let _rejoining = self.rejoining.try_lock().ok_or_else(busy)?;
+        let deadline = Instant::now() + self.options.agent.timeout;
+        let mut state = self.state.lock();
+        self.catch_up(&mut state);
+        if matches!(state.phase, Phase::Running) && state.comeback.is_untouched_member() {
+            // It has missed nothing. If every rank left now to fetch state, nobody would be there to give it.
+            return Ok(());
+        }
+        if matches!(state.phase, Phase::Lost(_) | Phase::Starting) {
+            self.reconnect(&mut state, deadline)?;
+            if state.founder {
+                self.take_place(&mut state, deadline)?;
+                state.phase = Phase::Running;
+                return load.map_or(Ok(()), |_| Err(run_lost()));
+            }
+        }
+        self.ask_to_rejoin(&mut state, load.is_some())?;
+        self.await_life(&mut state, deadline)?;
+        self.take_place(&mut state, deadline)?;
+
+        let loading = Phase::Stranded(unfinished_rejoin());
+        if let Phase::Rejoined { state: Some(bytes) } = std::mem::replace(&mut state.phase, loading)
+            && let Some(load) = load
+        {
+            let garbled = || Error::config("the state that arrived is no snapshot");
+            Locked::unlocked(&mut state, || {
+                let parts = snapshot::unpack(bytes.bytes()).ok_or_else(garbled)?;
+                load(&parts).map_err(Error::interrupted)
+            })?;
+        }
+        state.check_connected()?;
+        state.phase = Phase::Running;
+        state.comeback.settle();
+        state.outbox.give_back();
+        self.catch_up(&mut state);
+        state.flush();
+        Ok(())
+    }
+
+    fn ask_to_rejoin(&self, state: &mut Locked<'_>, with_state: bool) -> Result<()> {
+        state.check_connected()?;
+        match &state.phase {
+            // An earlier rejoin ran out of time, and its request still stands.
+            Phase::Rejoining { with_state: asked } if *asked == with_state => {}
+            _ => {
+                state.outbox.push(Request::Rejoin { incarnation: new_incarnation(), with_state });
+                state.founder = false;
+                self.end_life(state, Phase::Rejoining { with_state }, &ended_by_rejoin());
+            }
+        }
+        Ok(())
+    }
+
+    fn reconnect(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
+        if let Phase::Lost(_) = state.phase {
+            let (outbox, inbox) = Locked::unlocked(state, || connect(&self.options))?;
+            if let Phase::Closed = state.phase {
+                return Err(closed());
+            }
+            (state.outbox, state.inbox, state.phase) = (outbox, Some(inbox), Phase::Starting);
+            state.queues.values_mut().for_each(|queue| queue.inquiry = None);
+            state.comeback.restart();
+        }
+        self.await_life(state, deadline)
+    }
+
+    fn await_life(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
+        self.wait_until(state, GroupId::WORLD, deadline, |state| {
+            state.check_connected()?;
+            Ok(matches!(state.phase, Phase::Rejoined { .. }).then_some(()))
+        })
+    }
+
+    /// Starts every group at the right step.
+    fn take_place(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
+        // This rank may pass the snapshot on before it has made all its groups again.
+        for (group, step) in state.inherited.clone() {
+            state.boundary.start(group, step);
+        }
+        for group in state.queues.keys().copied().collect::<Vec<_>>() {
+            self.start_group(state, group, deadline)?;
+        }
+        Ok(())
+    }
+
+    fn start_group(&self, state: &mut Locked<'_>, group: GroupId, deadline: Instant) -> Result<()> {
+        let step = self.wait_until(state, group, deadline, |state| {
+            state.check_connected()?;
+            let standing = state.comeback.standing(group);
+            // Without a standing the lag would read 0, and an outsider would compute an iteration for nothing.
+            let known = standing.filter(|standing| standing.role != Role::Adrift);
+            let inherited = state.inherited.get(&group).copied();
+            Ok(if state.founder { Some(0) } else { known.map(|it| inherited.unwrap_or(it.resume)) })
+        })?;
+        state.comeback.start(group, step);
+        state.boundary.start(group, step);
+        Ok(())
+    }
+
+    /// Fails every unanswered call, and leaves their inputs to the agent.
+    pub(super) fn end_life(&self, state: &mut Locked<'_>, next: Phase, error: &Error) {
+        state.life += 1;
+        state.phase = next;
+        state.boundary = Boundary::default();
+        state.inherited.clear();
+        state.tickets.clear();
+        let calls: Vec<_> = state.queues.values_mut().flat_map(|it| it.calls.drain(..)).collect();
+        Locked::unlocked(state, || {
+            *self.staging.lock() = Staging::default();
+            calls.into_iter().for_each(|call| self.abandon(&call, error.clone()));
+        });
+        self.changed.notify_all();
+    }
+
+    /// Gives calls in flight some time to complete.
+    pub fn drain(&self) -> Result<()> {
+        let options = &self.options.agent;
+        let deadline = Instant::now() + options.settings.patience.min(options.timeout);
+        let idle = |state: &mut State| {
+            let mut statuses = state.calls().map(|call| call.progress.lock());
+            Ok((!statuses.any(|it| matches!(it.status, Status::Waiting { .. }))).then_some(()))
+        };
+        let waited =
+            self.with_state(|it| self.wait_until(it, GroupId::WORLD, deadline, idle).err());
+        waited.filter(|error| error.kind() == ErrorKind::Interrupted).map_or(Ok(()), Err)
+    }
+
+    /// Leaves the job: on purpose, or else as if this process had crashed.
+    pub fn leave(&self, on_purpose: bool) {
+        let thread = self.with_state(|state| {
+            if let Phase::Closed = state.phase {
+                return None;
+            }
+            if on_purpose {
+                state.outbox.push(Request::Close);
+            }
+            state.outbox.hang_up(if on_purpose { FAREWELL } else { Duration::ZERO });
+            state.inbox = None;
+            self.end_life(state, Phase::Closed, &closed());
+            self.work.notify_one();
+            state.background.thread.take()
+        });
+        if let Some(thread) = thread.filter(|_| !background::is_current()) {
+            // It catches its callbacks' panics, and a second report of its own would add nothing.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl State {
+    /// The agent says that the job runs. If it has replaced one that died, it must be told what that one knew.
+    pub(super) fn ready(&mut self, layout: Vec<Vec<Rank>>, founder: bool) {
+        if !matches!(self.phase, Phase::Starting) {
+            return;
+        }
+        (self.layout, self.founder, self.phase) =
+            (layout, founder, Phase::Rejoined { state: None });
+        for queue in self.queues.values().filter(|queue| !queue.group.name.is_empty()) {
+            self.outbox.push(Request::Join(queue.group.clone()));
+        }
+        if self.sharing {
+            self.outbox.push(Request::Sharing);
+        }
+        self.flush();
+    }
+
+    /// The agent says that a new life has begun. That may be one which a later request has replaced.
+    pub(super) fn rejoined(&mut self, steps: Vec<(GroupId, Step)>, state: Option<Loan>) {
+        if !matches!(self.phase, Phase::Rejoining { with_state } if with_state == state.is_some()) {
+            return;
+        }
+        let standing = |&group: &GroupId| Some((group, self.comeback.standing(group)?));
+        let standings: Vec<_> = self.queues.keys().filter_map(standing).collect();
+        self.comeback.restart();
+        standings.into_iter().for_each(|(group, standing)| self.comeback.hear(group, standing));
+        self.inherited = steps.into_iter().collect();
+        self.phase = Phase::Rejoined { state };
+    }
+}
+
+fn connect(options: &Resolved) -> Result<(Outbox, Inbox)> {
+    let Resolved { rank, agent, agent_command, interrupt } = options;
+    let mut interrupted = None;
+    let mut keep_waiting = || {
+        interrupted = interrupted.take().or_else(|| interrupt.as_ref()?().err());
+        interrupted.is_none()
+    };
+    let connection =
+        handover::connect(agent, *rank, new_incarnation(), agent_command, &mut keep_waiting);
+    match interrupted {
+        Some(source) => Err(Error::interrupted(source)),
+        None => connection.map(link::open).map_err(|fault| (*fault).into()),
+    }
+}
+
+fn new_incarnation() -> Incarnation {
+    Incarnation(u64::from_le_bytes(handover::random()))
+}
+
+pub(super) fn ended_by_rejoin() -> Error {
+    Error::new(ErrorKind::Closed, "the call was given up by rejoin(), and its outcome is unknown")
+}
+
+fn run_lost() -> Error {
+    let text = "every agent of the job was lost, so a new run has begun at step 0, and no rank has \
+                state to give. Load a checkpoint before going on";
+    Error::new(ErrorKind::GroupLost, text)
+}

@@ -1,0 +1,160 @@
+//! Reads the agent's notices and acts on them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftsum_handover::Span;
+use driftsum_protocol::local::{Completed, Notice};
+use driftsum_protocol::{Fault, GroupId, Step};
+
+use super::{Locked, Phase, Session, State};
+use crate::call::{Answer, Call};
+use crate::link::Inbox;
+use crate::{Error, ErrorKind, Report};
+
+impl Session {
+    /// Waits up to `timeout` for something to change: as the reader, or else for the thread that is.
+    pub(super) fn pump(&self, state: &mut Locked<'_>, timeout: Duration) {
+        let Some(mut inbox) = state.inbox.take() else {
+            self.changed.wait_for(state, timeout);
+            return;
+        };
+        let for_room = !state.flush();
+        let outcome = Locked::unlocked(state, || {
+            inbox.wait(timeout, for_room);
+            self.read(&mut inbox).map(drop)
+        });
+        self.put_back(state, inbox, outcome);
+    }
+
+    /// Acts on all that the agent has said so far, unless another thread is doing so.
+    pub(super) fn catch_up(&self, state: &mut Locked<'_>) {
+        let Some(mut inbox) = state.inbox.take() else { return };
+        let outcome = Locked::unlocked(state, || {
+            while self.read(&mut inbox)? {}
+            Ok(())
+        });
+        self.put_back(state, inbox, outcome);
+    }
+
+    fn put_back(&self, state: &mut Locked<'_>, inbox: Inbox, outcome: io::Result<()>) {
+        match outcome {
+            _ if state.check_connected().is_err() => {}
+            Ok(()) => state.inbox = Some(inbox),
+            Err(cause) => {
+                let pid = state.outbox.agent_pid;
+                let error = cause.downcast().unwrap_or_else(|cause| agent_lost(pid, &cause));
+                state.outbox.hang_up(Duration::ZERO);
+                self.end_life(state, Phase::Lost(error.clone()), &error);
+            }
+        }
+        self.changed.notify_all();
+    }
+
+    fn read(&self, inbox: &mut Inbox) -> io::Result<bool> {
+        let any = inbox.read()?;
+        while let Some(notice) = inbox.next()? {
+            self.act_on(notice, inbox)?;
+        }
+        Ok(any)
+    }
+
+    fn act_on(&self, notice: Notice<Span>, inbox: &Inbox) -> io::Result<()> {
+        let mut state = self.state.lock();
+        match notice {
+            Notice::Partial { group, step, attempt, result, bytes } => {
+                let (call, result) = (state.find(group, step), inbox.locate(result)?);
+                drop(state);
+                if let Some(call) = call
+                    && let Some(buffers) = &mut *call.buffers.lock()
+                {
+                    let bytes = bytes.start as usize..bytes.end as usize;
+                    // SAFETY: the inbox keeps the result mapped until the next notice.
+                    unsafe { buffers.stream(attempt, result, bytes) };
+                }
+            }
+            Notice::Done { group, step, outcome } => {
+                let answer = state.answer(group, step, outcome, inbox)?;
+                drop(state);
+                if let Some((call, answer)) = answer {
+                    self.finish(&call, answer);
+                }
+            }
+            Notice::Standing { group, standing } if state.queues.contains_key(&group) => {
+                state.comeback.hear(group, standing);
+                state.flush();
+            }
+            Notice::Stuck { group, fault } => {
+                let inquiry = state.queues.get_mut(&group).and_then(|queue| queue.inquiry.as_mut());
+                if let Some((_, reason)) = inquiry {
+                    *reason = Some(fault);
+                }
+            }
+            Notice::Ready { layout, founder } => state.ready(layout, founder),
+            Notice::Rejoined { steps, state: bytes } => {
+                let loan = bytes.map(|bytes| inbox.borrow(bytes)).transpose()?;
+                state.rejoined(steps, loan);
+            }
+            Notice::WantState { ticket } => state.tickets.push(ticket),
+            Notice::Refused(fault) => return Err(io::Error::other(Error::from(fault))),
+            Notice::Standing { .. } => {}
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    fn find(&self, group: GroupId, step: Step) -> Option<Arc<Call>> {
+        let calls = &self.queues.get(&group)?.calls;
+        calls.get(step.checked_sub(calls.front()?.step)? as usize).cloned()
+    }
+
+    /// Pairs an answer with its call, unless that belonged to a life that has ended.
+    fn answer(
+        &mut self,
+        group: GroupId,
+        step: Step,
+        outcome: Result<Completed<Span>, Fault>,
+        inbox: &Inbox,
+    ) -> io::Result<Option<(Arc<Call>, crate::Result<Answer>)>> {
+        let outcome = match outcome {
+            Ok(completed) => Ok((inbox.borrow(completed.result)?, completed)),
+            Err(fault) => Err(Error::from(fault)),
+        };
+        let Some(queue) = self.queues.get_mut(&group) else { return Ok(None) };
+        let Some(oldest) = queue.calls.front() else { return Ok(None) };
+        let too_short =
+            |(result, _): &(crate::link::Loan, _)| result.region.len() < oldest.part.end;
+        if oldest.step != step || outcome.as_ref().is_ok_and(too_short) {
+            return Err(io::Error::other("its answer does not fit the call"));
+        }
+        let answer = outcome.map(|(result, Completed { attempt, missing, included, .. })| {
+            let ranks = &queue.group;
+            let missing = missing.0.iter().filter_map(|&rank| ranks.index_of(rank));
+            let missing = missing.map(|index| index as u32).collect();
+            let report = Report { step, missing, included, world_size: ranks.ranks.len() as u32 };
+            Answer { result, attempt, report }
+        });
+        let call = queue.calls.pop_front();
+        if let (Err(error), Phase::Running) = (&answer, &self.phase)
+            && error.kind() == ErrorKind::FellBehind
+        {
+            self.phase = Phase::Stranded(error.clone());
+        }
+        self.comeback.answered(group, step);
+        Ok(call.map(|call| (call, answer)))
+    }
+}
+
+fn agent_lost(pid: u32, cause: &io::Error) -> Error {
+    let what = match cause.kind() {
+        io::ErrorKind::UnexpectedEof => "has died".into(),
+        _ => format!("can't be used ({cause})"),
+    };
+    let text = format!(
+        "this host's agent (process {pid}) {what}, so the outcome of unfinished steps is unknown. \
+         Call rejoin() to start another"
+    );
+    Error::new(ErrorKind::AgentLost, text)
+}

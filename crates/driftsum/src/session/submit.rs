@@ -1,0 +1,107 @@
+//! Binds a call to its step, and hands its bytes over.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use driftsum_handover::Span;
+use driftsum_protocol::local::{MAX_CALLS_IN_FLIGHT, Request};
+use driftsum_protocol::{Collective, GroupId, Signature};
+use parking_lot::Mutex;
+
+use super::{Locked, Session};
+use crate::buffers::{Buffers, Input};
+use crate::call::{Call, Progress, Status};
+use crate::communicator::Seat;
+use crate::{RawCall, Region, Result};
+
+impl Session {
+    /// Returns once the agent has all of the input. An error means that no step was used.
+    ///
+    /// # Safety
+    /// As for [`crate::Communicator::submit`].
+    pub unsafe fn submit(&self, seat: &Seat, raw: RawCall) -> Result<Arc<Call>> {
+        self.check_process()?;
+        let signature = raw.signature(seat.ranks.len())?;
+        let start = match signature.collective {
+            Collective::ReduceScatter(_) => seat.index * raw.output.len(),
+            _ => 0,
+        };
+        let part = start..start + raw.output.len();
+        let deadline = Instant::now() + self.options.agent.timeout;
+        let life = self.make_way(seat.group, deadline)?;
+        // SAFETY: our caller's promise is the same.
+        let mut buffers = unsafe { self.prepare(raw, signature.input_bytes(seat.index) > 0)? };
+        buffers.fill();
+
+        let mut state = self.state.lock();
+        self.wait_for_room(&mut state, seat.group, deadline)?;
+        if state.life != life {
+            return Err(super::life::ended_by_rejoin());
+        }
+        let (group, (step, place)) = (seat.group, state.comeback.call(seat.group));
+        state.boundary.call(group, step, place);
+        let input = buffers.input.exported().map_or(Span::EMPTY, |it| state.outbox.attach(it));
+        let (signature, filled) = (Signature { place, ..signature }, buffers.filled as u64);
+        state.outbox.push(Request::Call { group, step, signature, input, filled });
+        state.flush();
+
+        let status = Status::Waiting { deadline };
+        let progress = Progress { status, watched: false, unwanted: false, callbacks: Vec::new() };
+        let (buffers, progress) = (Mutex::new(Some(buffers)), Mutex::new(progress));
+        let call = Arc::new(Call { group, step, life, part, buffers, progress });
+        // Locked before any other thread can find it, so that no result lands on input that is still to be copied.
+        let mut buffers = call.buffers.lock();
+        state.queue(group).calls.push_back(call.clone());
+        drop(state);
+        self.fill(&call, buffers.as_mut().expect("the call is new"));
+        drop(buffers);
+        Ok(call)
+    }
+
+    /// What must happen before the input is looked at. Returns the current life.
+    fn make_way(&self, group: GroupId, deadline: Instant) -> Result<u64> {
+        let mut state = self.state.lock();
+        if state.comeback.at_boundary() {
+            // A member's call is real whatever has happened since, so only others need the latest news.
+            if !state.comeback.is_member() {
+                self.catch_up(&mut state);
+            }
+            self.serve_state(&mut state, None)?;
+        }
+        self.wait_for_room(&mut state, group, deadline)?;
+        Ok(state.life)
+    }
+
+    fn wait_for_room(&self, state: &mut Locked<'_>, group: GroupId, until: Instant) -> Result<()> {
+        self.wait_until(state, group, until, |state| {
+            state.check_running()?;
+            Ok((state.queue(group).calls.len() < MAX_CALLS_IN_FLIGHT).then_some(()))
+        })
+    }
+
+    /// # Safety
+    /// As for [`Buffers::new`].
+    unsafe fn prepare(&self, raw: RawCall, contributes: bool) -> Result<Buffers> {
+        let claims =
+            self.shared.claim([if contributes { raw.input } else { Region::EMPTY }, raw.output]);
+        let input = match claims[0].as_ref().and_then(|claim| claim.lend()) {
+            Some(bytes) => Input::Lent(bytes),
+            None if contributes => Input::Staged(self.staging.lock().take(raw.input.len())?),
+            None => Input::None,
+        };
+        // SAFETY: our caller's promise is the same.
+        Ok(unsafe { Buffers::new(raw, input, claims) })
+    }
+
+    fn fill(&self, call: &Call, buffers: &mut Buffers) {
+        while buffers.fill() {
+            let mut state = self.state.lock();
+            if state.life != call.life {
+                return;
+            }
+            let (group, step, filled) = (call.group, call.step, buffers.filled as u64);
+            state.outbox.push(Request::Filled { group, step, filled });
+            state.flush();
+        }
+    }
+}

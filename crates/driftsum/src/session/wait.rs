@@ -1,0 +1,300 @@
+//! Waiting, giving up, and the ends that a call can come to.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use driftsum_protocol::GroupId;
+use driftsum_protocol::local::Request;
+
+use super::{Locked, Session, State, background};
+use crate::buffers::Buffers;
+use crate::call::{Answer, Call, Status};
+use crate::{Error, ErrorKind, Report, Result, snapshot};
+
+/// The longest that a thread sleeps before it looks for an interrupt.
+pub(super) const TICK: Duration = Duration::from_millis(100);
+/// The agent is asked this long before a deadline what is holding things up, so that the error can say.
+const ASK_AHEAD: Duration = Duration::from_millis(50);
+/// An agent that takes longer than this to reply counts as frozen.
+const REPLY_WITHIN: Duration = Duration::from_millis(500);
+
+impl State {
+    /// How long a wait for `group` may sleep now, or the error that ends it.
+    pub(super) fn time_left(&mut self, group: GroupId, deadline: Instant) -> Result<Duration> {
+        let now = Instant::now();
+        let ask_at = deadline.checked_sub(ASK_AHEAD).unwrap_or(deadline);
+        if now < ask_at {
+            return Ok(ask_at - now);
+        }
+        match self.queue(group).inquiry.clone() {
+            Some((asked, reason)) if asked >= ask_at || reason.is_none() => {
+                let end = if reason.is_some() { deadline } else { asked + REPLY_WITHIN };
+                match (end.max(deadline).checked_duration_since(now), reason) {
+                    (Some(left), _) => Ok(left),
+                    (None, Some(fault)) => Err(fault.into()),
+                    (None, None) => Err(frozen(self.outbox.agent_pid)),
+                }
+            }
+            _ => {
+                self.queue(group).inquiry = Some((now, None));
+                self.outbox.push(Request::Explain { group });
+                self.flush();
+                Ok(ASK_AHEAD)
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Waits until `ready` gives something, the deadline passes, or the user interrupts.
+    pub(super) fn wait_until<T>(
+        &self,
+        state: &mut Locked<'_>,
+        group: GroupId,
+        deadline: Instant,
+        ready: impl FnMut(&mut State) -> Result<Option<T>>,
+    ) -> Result<T> {
+        self.wait_on(state, group, deadline, None, ready)
+    }
+
+    fn wait_on<T>(
+        &self,
+        state: &mut Locked<'_>,
+        group: GroupId,
+        deadline: Instant,
+        call: Option<&Call>,
+        mut ready: impl FnMut(&mut State) -> Result<Option<T>>,
+    ) -> Result<T> {
+        let mut checked = Instant::now();
+        loop {
+            if let Some(value) = ready(state)? {
+                return Ok(value);
+            }
+            if checked.elapsed() >= TICK {
+                Locked::unlocked(state, || self.check_interrupt())?;
+                checked = Instant::now();
+            } else if !self.serve_state(state, call)? {
+                match state.time_left(group, deadline) {
+                    Ok(left) => self.pump(state, left.min(TICK.saturating_sub(checked.elapsed()))),
+                    // This process may have been stopped itself, with the answer waiting to be read.
+                    Err(error) => {
+                        self.catch_up(state);
+                        return ready(state)?.ok_or_else(|| {
+                            state.time_left(group, deadline).err().unwrap_or(error)
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn check_interrupt(&self) -> Result<()> {
+        match &self.options.interrupt {
+            Some(check) if !background::is_current() => check().map_err(Error::interrupted),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives the application's state to the newcomers that want it, and returns whether there were any.
+    pub(super) fn serve_state(&self, state: &mut Locked<'_>, call: Option<&Call>) -> Result<bool> {
+        if state.tickets.is_empty() || state.check_running().is_err() || background::is_current() {
+            return Ok(false);
+        }
+        let Some(mut save) = self.save.try_lock() else { return Ok(false) };
+        let Some(save) = save.as_mut() else { return Ok(false) };
+        let (tickets, steps) = (std::mem::take(&mut state.tickets), state.boundary.steps());
+        let life = state.life;
+        let packed = Locked::unlocked(state, || {
+            // The buffer may be part of the state, which must not show a result that isn't final.
+            if let Some(call) = call {
+                call.buffers.lock().iter_mut().for_each(Buffers::rewind);
+            }
+            snapshot::pack(&save().map_err(Error::interrupted)?)
+        })?;
+        for ticket in tickets.into_iter().take(if state.life == life { usize::MAX } else { 0 }) {
+            let bytes = state.outbox.attach(&packed);
+            state.outbox.push(Request::State { ticket, steps: steps.clone(), bytes });
+        }
+        drop(packed);
+        state.outbox.give_back();
+        state.flush();
+        Ok(true)
+    }
+
+    /// Waits for a call, or waits for it again. `timeout` replaces the session's.
+    pub fn wait(&self, call: &Arc<Call>, timeout: Option<Duration>) -> Result<Report> {
+        self.check_process()?;
+        // A callback that asks how its call ended must not begin another wait.
+        let asking = background::is_current();
+        let timeout = timeout.map(|timeout| timeout.min(crate::options::FOREVER));
+        if let Some(deadline) = self.resume(call, timeout, !asking) {
+            let ended = |_: &mut State| Ok(call.progress.lock().status.outcome().map(drop));
+            let waited =
+                self.wait_on(&mut self.state.lock(), call.group, deadline, Some(call), ended);
+            if let Err(error) = waited {
+                let interrupted = error.kind() == ErrorKind::Interrupted;
+                let error = error.at(call.step);
+                let kept = Error::new(error.kind(), error.to_string()).at(call.step);
+                // An interrupt must reach the caller even if the answer has just come.
+                self.park(call, if interrupted { kept } else { error.clone() }, interrupted);
+                if interrupted {
+                    return Err(error);
+                }
+            }
+        }
+        let mut state = self.state.lock();
+        match &mut call.progress.lock().status {
+            Status::Finished(outcome) => {
+                state.hand(call);
+                return outcome.clone();
+            }
+            Status::Parked { error, reported, .. } => {
+                *reported |= !asking;
+                return Err(error.clone());
+            }
+            Status::Waiting { .. } => {}
+        }
+        // Another thread has begun a new wait, so join it.
+        drop(state);
+        self.wait(call, timeout)
+    }
+
+    /// Lets a call use the caller's buffer again, if `again` and the caller knows that it was parked.
+    /// Returns its deadline if there is something to wait for.
+    pub(super) fn resume(
+        &self,
+        call: &Arc<Call>,
+        timeout: Option<Duration>,
+        again: bool,
+    ) -> Option<Instant> {
+        if let (Status::Waiting { deadline }, None) = (&call.progress.lock().status, timeout) {
+            return Some(*deadline);
+        }
+        let mut buffers = call.buffers.lock();
+        let state = self.state.lock();
+        let mut progress = call.progress.lock();
+        let deadline = Instant::now() + timeout.unwrap_or(self.options.agent.timeout);
+        match &mut progress.status {
+            Status::Parked { answer: answer @ Some(_), .. } if again => {
+                let answer = answer.take()?;
+                drop((progress, state));
+                self.conclude(call, &mut buffers, answer);
+                None
+            }
+            Status::Parked { reported, .. } if !(again && *reported) => None,
+            Status::Finished(_) => None,
+            Status::Parked { .. } | Status::Waiting { .. } => {
+                progress.status = Status::Waiting { deadline };
+                self.work.notify_one();
+                Some(deadline)
+            }
+        }
+    }
+
+    /// Ends a wait that has failed. The call stays bound, and the caller gets its buffers back.
+    pub fn park(&self, call: &Arc<Call>, error: Error, reported: bool) {
+        let mut buffers = call.buffers.lock();
+        if matches!(call.progress.lock().status, Status::Waiting { .. }) {
+            buffers.iter_mut().for_each(Buffers::withdraw);
+            self.announce(call, Status::Parked { error, reported, answer: None });
+        }
+    }
+
+    /// Takes in the agent's answer.
+    pub(super) fn finish(&self, call: &Arc<Call>, answer: Result<Answer>) {
+        let mut buffers = call.buffers.lock();
+        match &mut call.progress.lock().status {
+            Status::Parked { answer: held, .. } => return *held = Some(answer),
+            Status::Finished(_) => return,
+            Status::Waiting { .. } => {}
+        }
+        self.conclude(call, &mut buffers, answer);
+    }
+
+    /// Fails a call for good, although the agent may not be done with it.
+    pub(super) fn abandon(&self, call: &Arc<Call>, error: Error) {
+        let mut buffers = call.buffers.lock();
+        if let Some(held) = &mut *buffers {
+            held.withdraw();
+            self.conclude(call, &mut buffers, Err(error.at(call.step)));
+        }
+    }
+
+    fn conclude(&self, call: &Arc<Call>, buffers: &mut Option<Buffers>, answer: Result<Answer>) {
+        let Some(mut buffers) = buffers.take() else { return };
+        let outcome = answer.map(|Answer { result, attempt, report }| {
+            let part = result.region.get(call.part.clone()).expect("checked on arrival");
+            // SAFETY: the loan keeps the result readable.
+            unsafe { buffers.deliver(attempt, part) };
+            report
+        });
+        buffers.rewind();
+        // Before the caller hears, so that its next call can use the same staging memory.
+        drop(buffers);
+        self.announce(call, Status::Finished(outcome));
+    }
+
+    fn announce(&self, call: &Arc<Call>, status: Status) {
+        let mut state = self.state.lock();
+        let mut progress = call.progress.lock();
+        progress.status = status;
+        let finished = matches!(progress.status, Status::Finished(_));
+        if let Some(outcome) = progress.status.outcome().filter(|_| !progress.callbacks.is_empty())
+        {
+            let callbacks = std::mem::take(&mut progress.callbacks);
+            state.background.due.push_back((call.clone(), outcome, callbacks));
+            self.work.notify_one();
+        } else if finished && progress.unwanted {
+            state.discard(call);
+        }
+        self.changed.notify_all();
+    }
+
+    /// Whether a wait would return at once.
+    pub fn is_done(&self, call: &Call) -> bool {
+        self.is_forked()
+            || self.with_state(|state| {
+                if !call.progress.lock().watched || call.watched_until().is_none() {
+                    self.catch_up(state);
+                }
+                match &call.progress.lock().status {
+                    Status::Waiting { .. } => false,
+                    Status::Parked { reported, answer, .. } => !reported || answer.is_some(),
+                    Status::Finished(_) => true,
+                }
+            })
+    }
+
+    /// A call's last handle is gone.
+    pub fn forget(&self, call: &Call) {
+        self.with_state(|state| {
+            let mut progress = call.progress.lock();
+            progress.unwanted = true;
+            if !matches!(progress.status, Status::Waiting { .. }) {
+                state.discard(call);
+            }
+        });
+    }
+}
+
+impl State {
+    pub(super) fn hand(&mut self, call: &Call) {
+        if call.life == self.life {
+            self.boundary.hand(call.group, call.step);
+        }
+    }
+
+    fn discard(&mut self, call: &Call) {
+        if call.life == self.life {
+            self.boundary.discard(call.group, call.step);
+        }
+    }
+}
+
+fn frozen(pid: u32) -> Error {
+    let text = format!(
+        "timed out, and this host's agent (process {pid}) does not answer: it is stopped, or starved \
+         of CPU. The outcome is unknown: let the agent run and wait again, or kill it and call rejoin()"
+    );
+    Error::new(ErrorKind::Timeout, text)
+}

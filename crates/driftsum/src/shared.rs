@@ -1,0 +1,159 @@
+//! Buffers that live in shared memory, so that the agent reads them where they are.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use crate::link::Export;
+use crate::staging::{Exported, no_memory};
+use crate::{Element, Region, Result};
+
+/// A zeroed slice from [`Communicator::empty`](crate::Communicator::empty). It, or any part of it, is handed to the
+/// agent without a copy. It may outlive the communicator.
+#[derive(Debug)]
+pub struct SharedBuffer<T> {
+    block: Arc<Block>,
+    len: usize,
+    elements: PhantomData<T>,
+}
+
+impl<T: Element> Deref for SharedBuffer<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        // SAFETY: the segment is page-aligned, has `len` elements, all valid, and no other process can write to it.
+        unsafe { std::slice::from_raw_parts(self.block.export.segment.as_ptr().cast(), self.len) }
+    }
+}
+
+impl<T: Element> DerefMut for SharedBuffer<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        let start = self.block.export.segment.as_ptr().cast();
+        // SAFETY: as in `deref`. Calls reach these bytes only through a borrow of this buffer.
+        unsafe { std::slice::from_raw_parts_mut(start, self.len) }
+    }
+}
+
+impl<T: Element> AsMut<[T]> for SharedBuffer<T> {
+    fn as_mut(&mut self) -> &mut [T] {
+        self
+    }
+}
+
+#[derive(Debug)]
+struct Block {
+    export: Arc<Export>,
+    uses: Mutex<Uses>,
+}
+
+#[derive(Debug, Default)]
+struct Uses {
+    /// The addresses that unfinished calls lend to the agent or will write to.
+    claimed: Vec<Range<usize>>,
+    /// The agent no longer sees writes, so the block is copied like any other memory.
+    private: bool,
+}
+
+impl Block {
+    fn make_private(&self, uses: &mut Uses) {
+        if !std::mem::replace(&mut uses.private, true) {
+            // Going on would let the caller change bytes that the agent may be adding in.
+            self.export.segment.make_private().expect("a mapping can be replaced by its like");
+        }
+    }
+}
+
+/// One call's use of part of a shared buffer.
+#[derive(Debug)]
+pub(crate) struct Claim {
+    block: Arc<Block>,
+    addresses: Range<usize>,
+}
+
+impl Claim {
+    /// The claimed bytes, unless the agent can't see them.
+    pub fn lend(&self) -> Option<Exported> {
+        let export = self.block.export.clone();
+        let offset = self.addresses.start - export.segment.as_ptr().addr();
+        let len = self.addresses.len();
+        (!self.block.uses.lock().private).then_some(Exported { export, offset, len })
+    }
+
+    /// Leaves the bytes to the agent as they are, and gives the caller a copy at the same address.
+    /// It needs nothing from the agent, which may be frozen.
+    pub fn take_back(&self) {
+        self.block.make_private(&mut self.block.uses.lock());
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let claimed = &mut self.block.uses.lock().claimed;
+        if let Some(at) = claimed.iter().position(|addresses| *addresses == self.addresses) {
+            claimed.swap_remove(at);
+        }
+    }
+}
+
+/// A rank's shared buffers, by address.
+#[derive(Debug, Default)]
+pub(crate) struct Registry(Mutex<BTreeMap<usize, Weak<Block>>>);
+
+impl Registry {
+    pub fn allocate<T: Element>(&self, len: usize) -> Result<SharedBuffer<T>> {
+        let bytes = len.saturating_mul(size_of::<T>());
+        let export = Export::create(bytes).map_err(|error| no_memory(bytes, &error))?;
+        let block = Arc::new(Block { export, uses: Mutex::default() });
+        let mut blocks = self.0.lock();
+        blocks.retain(|_, block| block.strong_count() > 0);
+        blocks.insert(block.export.segment.as_ptr().addr(), Arc::downgrade(&block));
+        Ok(SharedBuffer { block, len, elements: PhantomData })
+    }
+
+    /// Claims those of a call's regions that lie in shared buffers.
+    pub fn claim(&self, regions: [Region; 2]) -> [Option<Claim>; 2] {
+        let blocks = self.0.lock();
+        let claims = regions.map(|region| {
+            let addresses = region.addresses();
+            let (start, block) = blocks.range(..=addresses.start).next_back()?;
+            let block = block.upgrade()?;
+            let inside = addresses.end - start <= block.export.segment.bytes() as usize;
+            (inside && !addresses.is_empty()).then(|| Claim { block, addresses })
+        });
+        for Claim { block, addresses } in claims.iter().flatten() {
+            let mut uses = block.uses.lock();
+            // One call's result would otherwise change bytes that are bound to another's step.
+            if uses.claimed.iter().any(|at| at.start < addresses.end && addresses.start < at.end) {
+                block.make_private(&mut uses);
+            }
+        }
+        for Claim { block, addresses } in claims.iter().flatten() {
+            block.uses.lock().claimed.push(addresses.clone());
+        }
+        claims
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lends(claims: &[Option<Claim>; 2]) -> bool {
+        claims[0].as_ref().and_then(Claim::lend).is_some()
+    }
+
+    #[test]
+    fn only_shared_bytes_that_no_other_call_uses_are_lent() {
+        let registry = Registry::default();
+        let buffer = registry.allocate::<f32>(100).unwrap();
+        let claim = |part: &[f32]| registry.claim([Region::of(part); 2]);
+        assert!(!lends(&claim(&[0.0; 4])));
+        assert!(lends(&claim(&buffer)));
+        let halves = [claim(&buffer[..50]), claim(&buffer[50..])];
+        assert!(halves.iter().all(lends));
+        assert!(!lends(&claim(&buffer[40..60])));
+    }
+}

@@ -1,0 +1,128 @@
+//! Shared memory into which inputs are copied, reused from step to step.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{Ordering, fence};
+use std::time::{Duration, Instant};
+
+use driftsum_handover::Span;
+
+use crate::link::Export;
+use crate::{Error, ErrorKind, Region, Result};
+
+const ALIGNMENT: usize = 64;
+const MIN_SLAB_BYTES: usize = 256 << 10;
+/// Slabs double up to this size while calls pile up, so that thousands of small calls need few descriptors.
+const MAX_DOUBLING_BYTES: usize = 64 << 20;
+const KEEP_IDLE: Duration = Duration::from_secs(60);
+
+/// Bytes that the agent can read. They stay as they are until this is dropped.
+#[derive(Clone, Debug)]
+pub(crate) struct Exported {
+    pub export: Arc<Export>,
+    pub offset: usize,
+    pub len: usize,
+}
+
+impl Exported {
+    pub fn span(&self) -> Span {
+        self.export.segment.span(self.offset as u64, self.len as u64)
+    }
+
+    pub fn region(&self) -> Region {
+        Region::new(self.export.segment.as_ptr().wrapping_add(self.offset), self.len)
+    }
+}
+
+/// Calls complete in order, so a slab is filled from one end and used again when all of it is free.
+#[derive(Debug)]
+struct Slab {
+    export: Arc<Export>,
+    top: usize,
+    last_used: Instant,
+}
+
+impl Slab {
+    fn bytes(&self) -> usize {
+        self.export.segment.bytes() as usize
+    }
+}
+
+/// The slabs of one rank. They hold a small multiple of the most that was recently in flight.
+#[derive(Debug, Default)]
+pub(crate) struct Staging {
+    slabs: Vec<Slab>,
+}
+
+impl Staging {
+    /// Room for `len` bytes.
+    pub fn take(&mut self, len: usize) -> Result<Exported> {
+        let now = Instant::now();
+        for slab in self.slabs.iter_mut().filter(|slab| Arc::strong_count(&slab.export) == 1) {
+            slab.top = 0;
+        }
+        // Another thread may have read a slab just before it let go.
+        fence(Ordering::Acquire);
+        self.slabs.retain(|slab| slab.top > 0 || now - slab.last_used < KEEP_IDLE);
+
+        let roomy =
+            self.slabs.iter().enumerate().filter(|(_, slab)| slab.bytes() - slab.top >= len);
+        let index = match roomy.min_by_key(|(_, slab)| slab.bytes()) {
+            Some((index, _)) => index,
+            None => self.grow(len, now).map_err(|error| no_memory(len, &error))?,
+        };
+        let slab = &mut self.slabs[index];
+        let exported = Exported { export: slab.export.clone(), offset: slab.top, len };
+        (slab.top, slab.last_used) = ((slab.top + len).next_multiple_of(ALIGNMENT), now);
+        Ok(exported)
+    }
+
+    fn grow(&mut self, len: usize, now: Instant) -> io::Result<usize> {
+        self.slabs.retain(|slab| slab.top > 0);
+        let busy = self.slabs.iter().map(Slab::bytes).sum::<usize>();
+        // A little to spare saves a new slab for every step while sizes creep up.
+        let rounded = len.next_multiple_of((len.next_power_of_two() / 16).max(MIN_SLAB_BYTES));
+        let export = Export::create(rounded.max(busy.min(MAX_DOUBLING_BYTES)))?;
+        self.slabs.push(Slab { export, top: 0, last_used: now });
+        Ok(self.slabs.len() - 1)
+    }
+}
+
+pub(crate) fn no_memory(bytes: usize, cause: &io::Error) -> Error {
+    let text = format!("no shared memory for {bytes} bytes: {cause}. Use fewer or smaller buffers");
+    Error::new(ErrorKind::OutOfMemory, text)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    fn held(staging: &Staging) -> usize {
+        staging.slabs.iter().map(Slab::bytes).sum()
+    }
+
+    #[test]
+    fn changing_sizes_need_no_more_than_the_largest() {
+        let mut staging = Staging::default();
+        for step in 1..500 {
+            staging.take(step * 7919 * 131 % (8 << 20) + 1).unwrap();
+            assert!(held(&staging) <= 8 << 20);
+        }
+    }
+
+    #[test]
+    fn calls_in_flight_share_few_slabs_and_never_overlap() {
+        let (mut staging, mut window) = (Staging::default(), VecDeque::<Exported>::new());
+        for _ in 0..5000 {
+            let new = staging.take(4000).unwrap();
+            let at = new.region().addresses();
+            let mut others = window.iter().map(|other| other.region().addresses());
+            assert!(others.all(|other| other.end <= at.start || at.end <= other.start));
+            window.push_back(new);
+            window.drain(..window.len().saturating_sub(1000));
+        }
+        assert!(staging.slabs.len() <= 8 && held(&staging) <= 4 * 4000 * 1000);
+    }
+}
