@@ -15,7 +15,10 @@ mod python;
 mod record;
 mod run;
 mod sandbox;
-mod scenario;
+#[allow(missing_docs, reason = "scenarios/README.md documents the keys")]
+pub mod scenario;
 mod show;
 
 pub use error::Error;
+pub use measure::floor::Capacity;
+pub use record::Spell;

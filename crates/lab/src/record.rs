@@ -89,7 +89,9 @@ pub struct Failure {
 /// A stretch of time in which an event was in force. One that flaps has many.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spell {
+    /// An index into the scenario's events.
     pub event: usize,
+    /// When it took hold, in seconds.
     pub from: f64,
     /// Infinite if it never ended.
     pub until: f64,

@@ -45,6 +45,7 @@ pub fn in_force<'a>(scenario: &'a Scenario, spells: &[Spell], at: f64) -> Vec<&'
 }
 
 impl Capacity {
+    /// The capacity of a scenario's cluster, given when its events were in force.
     pub fn new(scenario: &Scenario, spells: &[Spell]) -> Self {
         let mut changes: Vec<_> =
             spells.iter().flat_map(|spell| [spell.from, spell.until]).collect();
