@@ -20,11 +20,9 @@
 //!   [`Communicator::share_state`] and [`Communicator::rejoin_with`].
 //! - Bindings for other languages use [`RawCall`].
 
-mod boundary;
 mod buffers;
 mod call;
 mod collectives;
-mod comeback;
 mod communicator;
 mod element;
 mod error;

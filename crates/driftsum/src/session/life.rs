@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use driftsum_handover as handover;
-use driftsum_protocol::local::{Request, Role};
+use driftsum_protocol::local::{Boundary, Request, Role};
 use driftsum_protocol::{Group, GroupId, Incarnation, Rank, Step};
 use parking_lot::{Condvar, Mutex};
 
 use super::{Locked, Phase, Queue, Session, State, background, closed, unfinished_rejoin};
-use crate::boundary::Boundary;
 use crate::call::Status;
 use crate::fork::Process;
 use crate::link::{self, Inbox, Loan, Outbox};

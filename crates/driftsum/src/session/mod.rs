@@ -13,13 +13,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use driftsum_protocol::local::Request;
+use driftsum_protocol::local::{Boundary, Comeback, Request};
 use driftsum_protocol::{Fault, Group, GroupId, Rank, Step};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::boundary::Boundary;
 use crate::call::Call;
-use crate::comeback::Comeback;
 use crate::fork::Process;
 use crate::link::{Inbox, Loan, Outbox};
 use crate::options::Resolved;

@@ -9,8 +9,8 @@
 
 use std::collections::BTreeMap;
 
-use driftsum_protocol::local::{Role, Standing};
-use driftsum_protocol::{GroupId, Place, Step};
+use crate::local::{Role, Standing};
+use crate::{GroupId, Place, Step};
 
 /// Whether the rank has promised that all its calls carry real data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,7 +53,7 @@ enum Iteration {
 
 /// Counts a rank's steps and iterations, and decides when it applies. It has no I/O and no clock.
 #[derive(Debug, Default)]
-pub(crate) struct Comeback {
+pub struct Comeback {
     tracks: BTreeMap<GroupId, Track>,
     promise: Promise,
     /// The user is inside `iteration()`.

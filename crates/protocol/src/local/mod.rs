@@ -1,11 +1,17 @@
 //! What a rank and its host's agent say to each other. The channel between them is reliable and ordered.
 //!
-//! `I` stands for bytes that the rank hands over, and `B` for bytes that the agent hands back.
+//! `I` stands for bytes that the rank hands over, and `B` for bytes that the agent hands back. The rank's side of
+//! the rules is kept by [`Comeback`] and [`Boundary`], in the client and in the simulator alike.
+
+mod boundary;
+mod comeback;
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::boundary::Boundary;
+pub use self::comeback::Comeback;
 use crate::{Fault, Group, GroupId, Incarnation, Rank, Ranks, Signature, Step};
 
 /// The most calls that a rank may have unanswered in one group. A client holds back any more.

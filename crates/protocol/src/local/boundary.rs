@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use driftsum_protocol::{GroupId, Place, Step};
+use crate::{GroupId, Place, Step};
 
 /// The steps that one `iteration()` block used, by group.
 type Block = BTreeMap<GroupId, Range<Step>>;
 
 /// Tracks which results the user has seen. It has no I/O and no clock.
 #[derive(Debug, Default)]
-pub(crate) struct Boundary {
+pub struct Boundary {
     /// Each group's oldest step whose result has not been handed back.
     unseen: BTreeMap<GroupId, Step>,
     /// Later steps that nobody will wait for, since their handles are gone.
