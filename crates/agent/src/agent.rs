@@ -1,0 +1,249 @@
+//! The loop. Each turn reads what is ready, tells the node, and carries out what the node then wants.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use driftsum_handover::Options;
+use driftsum_protocol::local::Notice;
+use driftsum_protocol::{Config, Fault, Node, Output, Time};
+
+use crate::crew::Crew;
+use crate::log;
+use crate::memory::{Buffer, HostMemory};
+use crate::net::{self, Lanes, Network, Site};
+use crate::poller::{Poller, Ready, Source};
+use crate::process::Signals;
+use crate::ranks::{self, Ranks};
+
+/// Memory and threads are kept for at least this long after their last use, since steps may be far apart.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+/// How long a departing agent waits for its last packets to be taken.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// Why the loop ends.
+enum End {
+    Done,
+    Failed(Box<Fault>),
+}
+
+struct Agent {
+    poller: Poller,
+    signals: Signals,
+    node: Node<HostMemory>,
+    network: Network,
+    ranks: Ranks,
+    crew: Crew,
+    ready: Vec<Ready>,
+    next_sweep: Time,
+    end: Option<End>,
+}
+
+/// Serves a host's ranks until the job no longer needs it.
+pub fn serve(options: Options, listener: OwnedFd) -> io::Result<()> {
+    let poller = Poller::new()?;
+    let ranks = Ranks::new(&poller, listener, options.token.clone())?;
+    let site = match Site::survey(&options) {
+        Ok(site) => site,
+        Err(fault) => return turn_away(poller, ranks, &fault),
+    };
+    tracing::debug!("agent {:x} listens at {:?}", site.me.id.0, site.me.rails);
+    let config = Config {
+        me: site.me.clone(),
+        seeds: site.seeds.iter().map(|seed| seed.address).collect(),
+        settings: options.settings,
+        timeout: options.timeout,
+        history_bytes: options.history_bytes,
+    };
+    let agent = Agent {
+        signals: Signals::catch(&poller)?,
+        node: Node::new(poller.now(), config, HostMemory::default()),
+        network: Network::new(&poller, site, options.token)?,
+        ranks,
+        crew: Crew::default(),
+        ready: Vec::new(),
+        next_sweep: poller.now() + SWEEP_EVERY,
+        end: None,
+        poller,
+    };
+    agent.run()
+}
+
+impl Agent {
+    fn run(mut self) -> io::Result<()> {
+        while self.end.is_none() {
+            self.turn()?;
+        }
+        // The port goes before the local socket, so that a successor which a new rank starts finds it free.
+        let lanes = self.network.into_lanes();
+        drop(self.signals);
+        if let Some(End::Failed(fault)) = self.end {
+            return turn_away(self.poller, self.ranks, &fault);
+        }
+        drop(self.ranks);
+        log::redirect(None);
+        take_leave(self.poller, lanes)
+    }
+
+    fn turn(&mut self) -> io::Result<()> {
+        self.poller.wait(self.deadline(), &mut self.ready)?;
+        let began = self.poller.now();
+        for &ready in &self.ready {
+            match ready.source {
+                Source::Timer => {}
+                Source::Signal => self.signals.take(),
+                Source::RankListener | Source::Rank(_) | Source::RankProcess(_) => {
+                    self.ranks.handle(&self.poller, ready);
+                }
+                _ => self.network.handle(&self.poller, ready),
+            }
+        }
+        let received_bytes = self.network.lanes.read(&self.crew, &mut self.network.events);
+        let now = self.poller.now();
+        self.network.expire(&self.poller, now);
+        self.node.memory().put_off = self.crew.is_hired();
+        self.inform(now);
+        self.obey(now);
+        // Only now, so that nothing meant for a rank's last process reaches its next.
+        if self.end.is_none() && self.ranks.has_newcomers() {
+            let node = &mut self.node;
+            self.ranks
+                .admit(|rank| node.rank_joined(now, rank.rank, rank.incarnation, &rank.settings));
+            self.obey(now);
+        }
+        self.tidy(now);
+        self.flush();
+        self.crew.observe(began, self.poller.now(), received_bytes, self.network.lanes.count());
+        self.check_purpose();
+        Ok(())
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        if !self.network.events.is_empty() || !self.ranks.events.is_empty() {
+            return Some(Time::ZERO);
+        }
+        [self.node.deadline(), self.network.deadline(), Some(self.next_sweep)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn inform(&mut self, now: Time) {
+        let node = &mut self.node;
+        for event in self.ranks.events.drain(..) {
+            match event {
+                ranks::Event::Request(rank, request) => node.request(now, rank, request),
+                ranks::Event::Lost(rank) => node.rank_lost(now, rank),
+            }
+        }
+        for event in self.network.events.drain(..) {
+            match event {
+                net::Event::Frame(lane, packet, payload) => {
+                    node.receive(now, lane, packet, payload)
+                }
+                net::Event::Met(card) => node.met(now, card),
+                net::Event::LaneUp(lane, peer, rail) => node.lane_up(now, lane, peer, rail),
+                net::Event::LaneDown(lane) => node.lane_down(now, lane),
+                net::Event::DialFailed { peer, rail, refused } => {
+                    node.dial_failed(now, peer, rail, refused);
+                }
+            }
+        }
+    }
+
+    fn obey(&mut self, now: Time) {
+        while let Some(output) = self.node.poll(now) {
+            match output {
+                Output::Send(lane, packet, payload) => {
+                    self.network.lanes.send(lane, &packet, payload)
+                }
+                Output::Notify(rank, notice) => {
+                    let notice = self.annotate(notice);
+                    self.ranks.notify(rank, notice);
+                }
+                Output::Knock(address) => self.network.knock(&self.poller, address),
+                Output::Dial(peer, rail) => self.network.dial(&self.poller, &peer, rail),
+                Output::HangUp(lane) => self.network.lanes.hang_up(lane),
+                Output::Exit => return self.end = Some(End::Done),
+            }
+        }
+    }
+
+    /// The node never hears of agents with another token, so it cannot tell a wrong token from a dead seed.
+    fn annotate(&mut self, mut notice: Notice<Buffer>) -> Notice<Buffer> {
+        match &mut notice {
+            Notice::Ready { .. } => self.network.search.forget_stragglers(),
+            Notice::Stuck { fault, .. } | Notice::Refused(fault) => {
+                if matches!(fault, Fault::NoSeed { .. } | Fault::NeverCame { .. })
+                    && let Some(cause) = self.network.search.wrong_token()
+                {
+                    *fault = cause;
+                }
+            }
+            _ => {}
+        }
+        notice
+    }
+
+    fn tidy(&mut self, now: Time) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.node.memory().sweep();
+            self.crew.sweep();
+        }
+        self.node.memory().take_retired().into_iter().for_each(|id| self.ranks.retire(id));
+    }
+
+    /// Ranks come last: by then every store has been made, and nothing reads an input that a notice gives back.
+    fn flush(&mut self) {
+        let (Network { lanes, events, .. }, memory) = (&mut self.network, self.node.memory());
+        lanes.write(&self.poller, &self.crew, &memory.chores, events);
+        memory.chores.clear();
+        self.ranks.flush(&self.poller);
+    }
+
+    /// The reasons to end that the node knows nothing of.
+    fn check_purpose(&mut self) {
+        // The rank that started us was queueing before we ran, so the first turn has seen it.
+        let is_unwanted = !self.ranks.has_served || self.signals.asked_to_end;
+        if self.ranks.is_empty() && self.ranks.events.is_empty() && is_unwanted {
+            self.end = Some(End::Done);
+        } else if self.network.search.is_hopeless() {
+            self.end = self.network.search.wrong_token().map(|fault| End::Failed(fault.into()));
+        }
+    }
+}
+
+/// Gives every rank that is there the same error. One that comes later starts another agent, which finds it again.
+fn turn_away(mut poller: Poller, mut ranks: Ranks, fault: &Fault) -> io::Result<()> {
+    let mut ready = Vec::new();
+    ranks.refuse_all(fault);
+    let mut deadline = Some(Time::ZERO);
+    loop {
+        poller.wait(deadline.take(), &mut ready)?;
+        ready.iter().for_each(|&ready| ranks.handle(&poller, ready));
+        ranks.admit(|_| Err(fault.clone().into()));
+        ranks.flush(&poller);
+        if ranks.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
+/// Closing a socket with unread bytes resets it, which could lose acknowledgements that peers still need.
+fn take_leave(mut poller: Poller, mut lanes: Lanes) -> io::Result<()> {
+    let (deadline, crew, mut ready) = (poller.now() + FAREWELL, Crew::default(), Vec::new());
+    while lanes.count() > 0 && poller.now() < deadline {
+        lanes.say_goodbye();
+        poller.wait(Some(deadline), &mut ready)?;
+        for &ready in &ready {
+            if let Source::Lane(id) = ready.source {
+                lanes.note_ready(id, ready);
+            }
+        }
+        lanes.read(&crew, &mut Vec::new());
+        lanes.write(&poller, &crew, &[], &mut Vec::new());
+    }
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! The agent: one process for each host and job, which runs a [`driftsum_protocol::Node`] on real sockets and memory.
+//!
+//! The first rank of a host starts it through [`driftsum_handover::connect`]. [`main`] is all that a program needs;
+//! the rest is public for the fuzz targets.
+
+mod agent;
+mod crew;
+mod log;
+pub mod memory;
+pub mod net;
+mod poller;
+mod process;
+pub mod ranks;
+
+use std::process::ExitCode;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Runs the agent that a rank has started, until its job no longer needs it.
+pub fn main() -> ExitCode {
+    let Ok((options, listener)) = driftsum_handover::inherit() else {
+        eprintln!("The agent is not run by hand: the first rank of each host starts it.");
+        return ExitCode::FAILURE;
+    };
+    log::start();
+    process::settle_in();
+    let outcome = agent::serve(options, listener);
+    outcome
+        .inspect_err(|error| tracing::error!("the agent has failed: {error}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+/// A panic on any thread ends the agent, so there is no point in noticing poison.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn unshared<T>(mutex: &mut Mutex<T>) -> &mut T {
+    mutex.get_mut().unwrap_or_else(PoisonError::into_inner)
+}

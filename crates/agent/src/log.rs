@@ -1,0 +1,59 @@
+//! The agent's log, which goes to the standard error of one of its ranks.
+//!
+//! The agent borrows that descriptor only while the rank is connected, so whoever waits for the rank's pipes to close
+//! never waits for the agent.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::BorrowedFd;
+use std::sync::Mutex;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::layer::SubscriberExt;
+
+/// A pipe that has any room takes this much without blocking.
+const MAX_LINE_BYTES: usize = 4096;
+
+/// Logs what `DRIFTSUM_LOG` selects (warnings by default), appending to `DRIFTSUM_LOG_FILE` if that is set.
+pub fn start() {
+    let chosen = std::env::var("DRIFTSUM_LOG").ok().filter(|text| !text.is_empty());
+    let filter = chosen.and_then(|text| text.parse().ok());
+    let filter = filter.unwrap_or_else(|| Targets::new().with_default(Level::WARN));
+    let open = |path| File::options().append(true).create(true).open(path).ok();
+    let writer = match std::env::var_os("DRIFTSUM_LOG_FILE").and_then(open) {
+        Some(file) => BoxMakeWriter::new(Mutex::new(file)),
+        None => BoxMakeWriter::new(|| Impatient),
+    };
+    let lines = tracing_subscriber::fmt().with_max_level(Level::TRACE).with_writer(writer);
+    // A program that embeds the agent may have its own subscriber, which then stays.
+    let _ = tracing::subscriber::set_global_default(lines.finish().with(filter));
+}
+
+/// Sends the log, and any panic's message, to a rank's standard error, or nowhere.
+pub fn redirect(to: Option<BorrowedFd>) {
+    // There is nowhere to report a failure.
+    let _ = match to {
+        Some(file) => rustix::stdio::dup2_stderr(file).map_err(io::Error::from),
+        None => File::create("/dev/null").and_then(|null| Ok(rustix::stdio::dup2_stderr(null)?)),
+    };
+}
+
+/// Standard error, but a line is dropped if nobody is reading. Other hosts must not wait for a full pipe.
+struct Impatient;
+
+impl Write for Impatient {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut stderr = io::stderr();
+        if poll(&mut [PollFd::new(&stderr, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1) {
+            let _ = stderr.write(&line[..line.len().min(MAX_LINE_BYTES)]);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! The node's [`Memory`]: ranks' inputs, pooled values and results that ranks can map.
+
+mod arithmetic;
+mod blocks;
+mod results;
+#[cfg(test)]
+mod tests;
+mod value;
+
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::sync::Arc;
+
+pub use blocks::Block;
+use driftsum_handover::{Segment, SegmentId, Span};
+use driftsum_protocol::{Memory, Reduction};
+pub use results::Buffer;
+use results::Results;
+use value::Recipe;
+pub use value::Value;
+
+/// Bytes that a rank has handed over.
+#[derive(Clone)]
+pub struct Input {
+    segment: Option<Arc<Segment>>,
+    span: Span,
+}
+
+impl Input {
+    /// The bytes that `span` names, if they lie in `segment`.
+    pub fn new(segment: Option<&Arc<Segment>>, span: Span) -> Option<Input> {
+        if span.len == 0 {
+            return Some(Input { segment: None, span: Span::EMPTY });
+        }
+        segment?.locate(span)?;
+        Some(Input { segment: segment.cloned(), span })
+    }
+
+    fn address(&self, offset: u64, len: usize) -> *mut u8 {
+        address_in(self.segment.as_deref(), self.span, offset, len)
+    }
+}
+
+/// The address of `len` bytes at `offset` into a span. The node never asks for bytes outside it.
+fn address_in(segment: Option<&Segment>, span: Span, offset: u64, len: usize) -> *mut u8 {
+    assert!(offset <= span.len && len as u64 <= span.len - offset, "a range lies in its buffer");
+    let start = segment.map_or(Some(NonNull::dangling().as_ptr()), |segment| segment.locate(span));
+    start.expect("a span lies in its segment").wrapping_add(offset as usize)
+}
+
+/// Work that has been put off until the end of the loop's turn, so that several threads can share it.
+pub struct Chore {
+    value: Value,
+    store_at: Option<(Buffer, u64)>,
+}
+
+impl Chore {
+    /// How many bytes it makes.
+    pub fn bytes(&self) -> usize {
+        self.value.size()
+    }
+
+    /// Does the work. Chores may run in any order, and at the same time.
+    pub fn run(&self) {
+        let bytes = self.value.bytes();
+        if let Some((buffer, offset)) = &self.store_at {
+            let to = buffer.address(*offset, bytes.len());
+            // SAFETY: `address` has checked the bounds, and `buffer` keeps our writable mapping alive. Each part is
+            // stored once, and nobody reads it before this has run, so the source lies elsewhere too.
+            unsafe { to.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+        }
+    }
+
+    fn writes(&self, buffer: &Buffer, bytes: &Range<u64>) -> bool {
+        self.store_at.as_ref().is_some_and(|(mine, offset)| {
+            mine.span() == buffer.span()
+                && *offset < bytes.end
+                && bytes.start < offset + self.bytes() as u64
+        })
+    }
+}
+
+/// One host's storage and arithmetic.
+#[derive(Default)]
+pub struct HostMemory {
+    results: Results,
+    /// Whether work waits in `chores`. Otherwise it is done at once, while its operands are in the cache.
+    pub put_off: bool,
+    /// The driver must run these before it sends any notice.
+    pub chores: Vec<Chore>,
+}
+
+impl HostMemory {
+    /// The segments of results that have been freed since the last call.
+    pub fn take_retired(&mut self) -> Vec<SegmentId> {
+        std::mem::take(&mut self.results.retired)
+    }
+
+    /// Frees what nobody has needed since the last sweep.
+    pub fn sweep(&mut self) {
+        self.results.sweep();
+        blocks::sweep();
+    }
+
+    fn schedule(&mut self, chore: Chore) {
+        if self.put_off { self.chores.push(chore) } else { chore.run() }
+    }
+
+    fn compute(&mut self, recipe: Recipe, bytes: u64) -> Value {
+        let value = Value::of_recipe(recipe, bytes as usize);
+        self.schedule(Chore { value: value.clone(), store_at: None });
+        value
+    }
+}
+
+impl Memory for HostMemory {
+    type Input = Input;
+    type Value = Value;
+    type Buffer = Buffer;
+
+    fn allocate(&mut self, bytes: u64) -> Option<Buffer> {
+        self.results.allocate(bytes)
+    }
+
+    fn input_bytes(&self, input: &Input) -> u64 {
+        input.span.len
+    }
+
+    fn value_bytes(&self, value: &Value) -> u64 {
+        value.size() as u64
+    }
+
+    fn read(&mut self, input: &Input, bytes: Range<u64>) -> Value {
+        Value::of_input(input, bytes.start, (bytes.end - bytes.start) as usize)
+    }
+
+    fn combine(&mut self, how: Reduction, parts: Vec<(u32, Value)>) -> Value {
+        self.compute(Recipe::Combine(how, parts), how.elements * how.dtype.widened().bytes())
+    }
+
+    fn finish(&mut self, how: Reduction, root: Value, members: u32) -> Value {
+        self.compute(Recipe::Finish(how, root, members), how.elements * how.dtype.bytes())
+    }
+
+    fn store(&mut self, buffer: &Buffer, offset: u64, value: &Value) {
+        self.schedule(Chore { value: value.clone(), store_at: Some((buffer.clone(), offset)) });
+    }
+
+    fn load(&mut self, buffer: &Buffer, bytes: Range<u64>) -> Value {
+        self.chores.extract_if(.., |chore| chore.writes(buffer, &bytes)).for_each(|due| due.run());
+        Value::of_result(buffer, bytes.start, (bytes.end - bytes.start) as usize)
+    }
+}

@@ -1,0 +1,188 @@
+//! Room for results, in segments that ranks map. A fresh page costs far more than filling it, so room is reused.
+
+use std::sync::{Arc, Mutex};
+
+use driftsum_handover::{Segment, SegmentId, Span};
+
+use crate::lock;
+
+/// Smaller results share a segment, so that a long history of them takes few descriptors and mappings.
+const SLAB_BYTES: u64 = 4 << 20;
+
+/// Results start on a cache line.
+const SMALLEST_SLOT_BYTES: u64 = 64;
+
+/// Idle room that is kept however little is in use.
+const SLACK_BYTES: u64 = 32 << 20;
+
+/// A segment, cut into slots of one size.
+struct Slab {
+    segment: Segment,
+    slot_bytes: u64,
+    free_offsets: Mutex<Vec<u64>>,
+}
+
+struct Slot {
+    slab: Arc<Slab>,
+    offset: u64,
+    len: u64,
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        lock(&self.slab.free_offsets).push(self.offset);
+    }
+}
+
+/// Room for one result. It is used again once every clone has been dropped.
+#[derive(Clone)]
+pub struct Buffer(Option<Arc<Slot>>);
+
+impl Buffer {
+    /// The segment that it lies in, unless it is empty.
+    pub fn segment(&self) -> Option<&Segment> {
+        self.0.as_ref().map(|slot| &slot.slab.segment)
+    }
+
+    /// Its name among ranks.
+    pub fn span(&self) -> Span {
+        self.0.as_ref().map_or(Span::EMPTY, |slot| slot.slab.segment.span(slot.offset, slot.len))
+    }
+
+    /// The address of `len` bytes at `offset`, which must lie inside.
+    pub(super) fn address(&self, offset: u64, len: usize) -> *mut u8 {
+        super::address_in(self.segment(), self.span(), offset, len)
+    }
+}
+
+/// All the slabs of an agent.
+#[derive(Default)]
+pub struct Results {
+    /// Each with when it was last taken from, counted in allocations.
+    slabs: Vec<(Arc<Slab>, u64)>,
+    allocations: u64,
+    allocations_at_sweep: u64,
+    /// The most that was in use at once, as seen when slabs were added since the last sweep.
+    peak_bytes: u64,
+    /// Segments that are gone, which ranks have yet to be told of.
+    pub retired: Vec<SegmentId>,
+}
+
+impl Results {
+    /// Room for `len` bytes, unless memory is short.
+    pub fn allocate(&mut self, len: u64) -> Option<Buffer> {
+        if len == 0 {
+            return Some(Buffer(None));
+        }
+        // Eight sizes to each doubling: near sizes share room, and at most an eighth of it is wasted.
+        let grain = (len.checked_next_power_of_two()? / 16).max(SMALLEST_SLOT_BYTES);
+        let slot_bytes = len.next_multiple_of(grain);
+        let has_room =
+            |slab: &Slab| slab.slot_bytes == slot_bytes && !lock(&slab.free_offsets).is_empty();
+        let at = match self.slabs.iter().rposition(|(slab, _)| has_room(slab)) {
+            Some(at) => at,
+            None => self.add_slab(slot_bytes)?,
+        };
+        self.allocations += 1;
+        let (slab, last_used) = &mut self.slabs[at];
+        *last_used = self.allocations;
+        let offset = lock(&slab.free_offsets).pop()?;
+        Some(Buffer(Some(Arc::new(Slot { slab: slab.clone(), offset, len }))))
+    }
+
+    /// Frees the slabs that nobody has needed since the last sweep.
+    pub fn sweep(&mut self) {
+        let since = std::mem::replace(&mut self.allocations_at_sweep, self.allocations);
+        self.retire(|_, last_used| last_used <= since);
+        self.peak_bytes = 0;
+    }
+
+    fn add_slab(&mut self, slot_bytes: u64) -> Option<usize> {
+        let slots = (SLAB_BYTES / slot_bytes).max(1);
+        let bytes = slots * slot_bytes;
+        self.make_way_for(bytes);
+        let segment = Segment::create_lazily(bytes).or_else(|_| {
+            self.retire(|_, _| true);
+            Segment::create_lazily(bytes)
+        });
+        let segment = segment.inspect_err(|error| tracing::warn!("no room for a result: {error}"));
+        let free_offsets = Mutex::new((0..slots).rev().map(|slot| slot * slot_bytes).collect());
+        self.slabs.push((Arc::new(Slab { segment: segment.ok()?, slot_bytes, free_offsets }), 0));
+        Some(self.slabs.len() - 1)
+    }
+
+    /// Sizes that come round again keep their slabs, but sizes that keep changing may not pile theirs up.
+    fn make_way_for(&mut self, bytes: u64) {
+        let size = |(slab, _): &(Arc<Slab>, u64)| slab.segment.bytes();
+        let busy: u64 = self.slabs.iter().filter(|(slab, _)| !is_idle(slab)).map(size).sum();
+        self.peak_bytes = self.peak_bytes.max(busy.saturating_add(bytes));
+        let allowed = self.peak_bytes.saturating_add(self.peak_bytes / 2 + SLACK_BYTES);
+        let mut total = self.slabs.iter().map(size).sum::<u64>().saturating_add(bytes);
+        self.slabs.sort_by_key(|&(_, last_used)| last_used);
+        self.retire(|bytes, _| {
+            let too_much = total > allowed;
+            total -= if too_much { bytes } else { 0 };
+            too_much
+        });
+    }
+
+    /// Frees those idle slabs that `choose` picks, by their size and last use.
+    fn retire(&mut self, mut choose: impl FnMut(u64, u64) -> bool) {
+        let goes = |(slab, last_used): &mut (Arc<Slab>, u64)| {
+            is_idle(slab) && choose(slab.segment.bytes(), *last_used)
+        };
+        self.retired.extend(self.slabs.extract_if(.., goes).map(|(slab, _)| slab.segment.id()));
+    }
+}
+
+fn is_idle(slab: &Arc<Slab>) -> bool {
+    Arc::strong_count(slab) == 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn held_bytes(results: &Results) -> u64 {
+        results.slabs.iter().map(|(slab, _)| slab.segment.bytes()).sum()
+    }
+
+    #[test]
+    fn room_is_used_again_only_after_its_last_clone() {
+        let mut results = Results::default();
+        let first = results.allocate(5000).unwrap();
+        let (span, clone) = (first.span(), first.clone());
+        drop(first);
+        let second = results.allocate(5000).unwrap();
+        assert_ne!(second.span(), span);
+        drop(clone);
+        assert_eq!(results.allocate(5000).unwrap().span(), span);
+    }
+
+    #[test]
+    fn sizes_that_keep_changing_do_not_pile_up() {
+        let mut results = Results::default();
+        for mib in 1..200 {
+            drop(results.allocate(mib << 20).unwrap());
+            assert!(held_bytes(&results) <= (mib << 21) + SLACK_BYTES + 2 * SLAB_BYTES);
+        }
+        results.sweep();
+        results.sweep();
+        assert_eq!(held_bytes(&results), 0);
+    }
+
+    #[test]
+    fn sizes_that_come_round_again_keep_their_room() {
+        let mut results = Results::default();
+        for bytes in [4, 1 << 20, 280_000_000, 25 << 20].repeat(5) {
+            drop(results.allocate(bytes).unwrap());
+        }
+        assert!(results.retired.is_empty());
+    }
+
+    #[test]
+    fn an_absurd_size_is_refused() {
+        let mut results = Results::default();
+        assert!([1 << 50, 1 << 63, u64::MAX].iter().all(|&len| results.allocate(len).is_none()));
+    }
+}

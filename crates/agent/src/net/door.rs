@@ -1,0 +1,254 @@
+//! Connections that are not lanes yet: accepting, dialling and shaking hands, within bounds that strangers can't break.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use driftsum_handover::Token;
+use driftsum_protocol::{Card, Time};
+use rustix::net::{SendFlags, SocketFlags};
+use rustix::process::{Resource, getrlimit};
+use socket2::Socket;
+
+use super::handshake::{Agreement, Failure, Handshake, Purpose};
+use super::socket;
+use crate::poller::{Interest, Poller, Source};
+
+/// Short, because the node dials again sooner than TCP would repeat its request.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// For an address that has timed out before. Its link may be alive behind a long queue.
+const PATIENT_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Long, because a peer whose kernel has answered may be stopped, or waiting for a processor.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Beyond this many unproved callers the oldest is dropped. A real peer needs its place for one round trip.
+const MAX_CALLERS: u64 = 4096;
+const ACCEPTS_PER_TURN: usize = 16;
+const REST_WITHOUT_DESCRIPTORS: Duration = Duration::from_millis(100);
+
+/// A connection that we make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Errand {
+    pub address: SocketAddr,
+    pub purpose: Purpose,
+}
+
+/// What became of a connection.
+pub enum Outcome {
+    /// Both sides have proved themselves. The poller still knows the socket by this id.
+    Agreed {
+        id: u64,
+        socket: Socket,
+        agreement: Box<Agreement>,
+        errand: Option<Errand>,
+    },
+    Failed(Errand, Trouble),
+    /// Something has accepted the connection, and says nothing. Another outcome will follow.
+    Stalled(Errand),
+}
+
+/// Why an errand failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// The machine says that nobody listens there.
+    Refused,
+    Unreachable,
+    Handshake(Failure),
+}
+
+struct Pending {
+    socket: Socket,
+    handshake: Handshake,
+    errand: Option<Errand>,
+    deadline: Time,
+    is_connecting: bool,
+}
+
+/// The listener, and every handshake that is under way.
+pub struct Door {
+    listener: Socket,
+    rests_until: Option<Time>,
+    token: Token,
+    me: Card,
+    next_id: u64,
+    pending: BTreeMap<u64, Pending>,
+    deadlines: BTreeSet<(Time, u64)>,
+    /// The pending connections that others made, oldest first.
+    callers: BTreeSet<u64>,
+    max_callers: usize,
+    timed_out: BTreeSet<SocketAddr>,
+    /// For the owner to take.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Door {
+    pub fn new(poller: &Poller, listener: Socket, token: Token, me: Card) -> io::Result<Door> {
+        poller.add(&listener, Source::PeerListener, Interest::Read)?;
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Ok(Door {
+            listener,
+            rests_until: None,
+            token,
+            me,
+            next_id: 0,
+            pending: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            callers: BTreeSet::new(),
+            max_callers: MAX_CALLERS.min(descriptors / 4) as usize,
+            timed_out: BTreeSet::new(),
+            outcomes: Vec::new(),
+        })
+    }
+
+    pub fn start(&mut self, poller: &Poller, errand: Errand) {
+        // With several rails, the source address is what lets the host's routing rules pick the NIC.
+        let from = match errand.purpose {
+            Purpose::Lane(_, rail) if self.me.rails.len() > 1 => self.me.rails.get(rail),
+            _ => None,
+        };
+        let from = from.map(SocketAddr::ip).filter(|from| !from.is_loopback());
+        let patient = self.timed_out.remove(&errand.address);
+        let timeout = if patient { PATIENT_CONNECT_TIMEOUT } else { CONNECT_TIMEOUT };
+        let handshake = Handshake::dial(&self.token, self.me.clone(), errand.purpose);
+        let started = socket::connect(from, errand.address).and_then(|socket| {
+            let (errand, deadline) = (Some(errand), poller.now() + timeout);
+            self.admit(poller, Pending { socket, handshake, errand, deadline, is_connecting: true })
+        });
+        if let Err(error) = started {
+            self.outcomes.push(Outcome::Failed(errand, error.into()));
+        }
+    }
+
+    pub fn accept(&mut self, poller: &Poller) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+            match rustix::net::accept_with(&self.listener, flags).map_err(io::Error::from) {
+                Ok(socket) => self.challenge(poller, socket.into()),
+                Err(error) if super::is_not_yet(&error) => return,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(_) if self.drop_oldest_caller() => {}
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    self.rests_until = Some(poller.now() + REST_WITHOUT_DESCRIPTORS);
+                    let _ = poller.change(&self.listener, Source::PeerListener, Interest::Nothing);
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Goes on with a handshake whose socket is ready.
+    pub fn advance(&mut self, id: u64) {
+        let Some(progress) = self.pending.get_mut(&id).map(Pending::advance) else { return };
+        let Some(end) = progress.transpose() else { return };
+        let Some(Pending { socket, errand, .. }) = self.remove(id) else { return };
+        self.outcomes.extend(match end {
+            Ok(agreement) => {
+                Some(Outcome::Agreed { id, socket, agreement: agreement.into(), errand })
+            }
+            Err(trouble) => errand.map(|errand| Outcome::Failed(errand, trouble)),
+        });
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.deadlines.first().map(|&(at, _)| at).into_iter().chain(self.rests_until).min()
+    }
+
+    pub fn expire(&mut self, poller: &Poller, now: Time) {
+        if self.rests_until.take_if(|until| *until <= now).is_some() {
+            let _ = poller.change(&self.listener, Source::PeerListener, Interest::Read);
+        }
+        while let Some(&(_, id)) = self.deadlines.first().filter(|&&(at, _)| at <= now) {
+            // It may be this process that was stopped, so look at the socket before blaming the peer.
+            self.advance(id);
+            let Some(mut pending) = self.remove(id) else { continue };
+            let Some(errand) = pending.errand else { continue };
+            if pending.is_connecting && pending.socket.peer_addr().is_ok() {
+                (pending.is_connecting, pending.deadline) = (false, now + HANDSHAKE_TIMEOUT);
+                self.deadlines.insert((pending.deadline, id));
+                self.pending.insert(id, pending);
+                self.outcomes.push(Outcome::Stalled(errand));
+            } else {
+                self.timed_out.insert(errand.address);
+                self.outcomes.push(Outcome::Failed(errand, Trouble::Unreachable));
+            }
+        }
+    }
+
+    fn challenge(&mut self, poller: &Poller, socket: Socket) {
+        if self.callers.len() >= self.max_callers {
+            self.drop_oldest_caller();
+        }
+        let handshake = Handshake::accept(&self.token, self.me.clone());
+        let deadline = poller.now() + HANDSHAKE_TIMEOUT;
+        let mut caller =
+            Pending { socket, handshake, errand: None, deadline, is_connecting: false };
+        if caller.speak().is_ok()
+            && let Ok(id) = self.admit(poller, caller)
+        {
+            self.callers.insert(id);
+        }
+    }
+
+    fn admit(&mut self, poller: &Poller, pending: Pending) -> io::Result<u64> {
+        self.next_id += 1;
+        // The acceptor speaks first, so a dialler too has nothing to do until it can read.
+        poller.add(&pending.socket, Source::Handshake(self.next_id), Interest::Read)?;
+        self.deadlines.insert((pending.deadline, self.next_id));
+        self.pending.insert(self.next_id, pending);
+        Ok(self.next_id)
+    }
+
+    fn drop_oldest_caller(&mut self) -> bool {
+        self.callers.first().copied().and_then(|id| self.remove(id)).is_some()
+    }
+
+    fn remove(&mut self, id: u64) -> Option<Pending> {
+        let pending = self.pending.remove(&id)?;
+        self.deadlines.remove(&(pending.deadline, id));
+        self.callers.remove(&id);
+        Some(pending)
+    }
+}
+
+impl Pending {
+    fn advance(&mut self) -> Result<Option<Agreement>, Trouble> {
+        let mut bytes = [0; 256];
+        loop {
+            let wanted = self.handshake.wanted_bytes().min(bytes.len());
+            let got = match self.socket.read(&mut bytes[..wanted]) {
+                Ok(0) => return Err(Trouble::Handshake(Failure::Nonsense)),
+                Err(error) if super::is_not_yet(&error) => return Ok(None),
+                outcome => outcome?,
+            };
+            let progress = self.handshake.receive(&bytes[..got]).map_err(Trouble::Handshake);
+            self.speak()?;
+            if !matches!(progress, Ok(None)) {
+                return progress;
+            }
+        }
+    }
+
+    /// A new socket's buffer always has room for a handshake.
+    fn speak(&mut self) -> io::Result<()> {
+        let bytes = std::mem::take(&mut self.handshake.outgoing);
+        if bytes.is_empty()
+            || rustix::net::send(&self.socket, &bytes, SendFlags::NOSIGNAL)? == bytes.len()
+        {
+            return Ok(());
+        }
+        Err(io::ErrorKind::WriteZero.into())
+    }
+}
+
+impl From<io::Error> for Trouble {
+    fn from(error: io::Error) -> Trouble {
+        match error.kind() {
+            io::ErrorKind::ConnectionRefused => Trouble::Refused,
+            _ => Trouble::Unreachable,
+        }
+    }
+}

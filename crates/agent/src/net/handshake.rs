@@ -1,0 +1,231 @@
+//! How two agents prove to each other that they hold the token, without sending it. This part does no I/O.
+//!
+//! 1. The agent that accepted the connection sends a fresh nonce.
+//! 2. The dialler sends its own nonce, its card and its purpose, with a keyed hash of all that has been said.
+//! 3. If that is right, the other sends its card, with a keyed hash of all that has been said.
+//!
+//! Each proof covers a nonce chosen by the side that checks it, so a recording is useless. A stranger is shown nothing
+//! that depends on the token. Every message has a checksum too, so that damage is not taken for a wrong token.
+
+use driftsum_handover::{Token, random};
+use driftsum_protocol::{AgentId, Card, MAX_RAILS, Rail};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::frame::checksum;
+
+/// Changes whenever anything on the wire does.
+const PROTOCOL: [u8; 9] = *b"driftsum\x01";
+
+/// A card with every rail on IPv6 takes less than half of this.
+const MAX_BODY_BYTES: usize = 2048;
+
+/// The body's length, and then that with every bit flipped.
+const LENGTH_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 4;
+
+/// Each proof names its speaker, so that one cannot be reflected as the other.
+const DIALLER: &[u8] = b"proof by the dialler";
+const ACCEPTOR: &[u8] = b"proof by the acceptor";
+
+/// Why a connection was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// To exchange cards with whoever listens.
+    Knock,
+    /// To open a lane to this agent.
+    Lane(AgentId, Rail),
+}
+
+/// Why a handshake came to nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The other side is no agent of this release, or bytes were damaged.
+    Nonsense,
+    /// The other side has a different token.
+    WrongToken,
+    /// Another agent listens where the one that was dialled used to.
+    WrongAgent,
+}
+
+/// The keys that tag a lane's frames. They are new for each connection and direction.
+#[derive(Clone, Copy)]
+#[allow(missing_docs)]
+pub struct Keys {
+    pub send: [u8; 32],
+    pub receive: [u8; 32],
+}
+
+/// A handshake that has succeeded.
+#[allow(missing_docs)]
+pub struct Agreement {
+    pub peer: Card,
+    pub purpose: Purpose,
+    pub keys: Keys,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Challenge {
+    protocol: [u8; 9],
+    agent: AgentId,
+    nonce: [u8; 16],
+}
+
+#[derive(Serialize, Deserialize)]
+struct Introduction {
+    nonce: [u8; 16],
+    card: Card,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy)]
+enum Awaiting {
+    Challenge(Purpose),
+    Introduction,
+    Welcome(Purpose),
+}
+
+/// One side of one handshake.
+pub struct Handshake {
+    key: [u8; 32],
+    me: Card,
+    awaiting: Awaiting,
+    /// Everything that has been said, but the proofs.
+    transcript: Vec<u8>,
+    incoming: Vec<u8>,
+    /// Bytes for the other side. The caller takes them after every call, even one that failed.
+    pub outgoing: Vec<u8>,
+}
+
+impl Handshake {
+    /// The side that made the connection.
+    pub fn dial(token: &Token, me: Card, purpose: Purpose) -> Handshake {
+        Handshake::new(token, me, Awaiting::Challenge(purpose))
+    }
+
+    /// The side that accepted it.
+    pub fn accept(token: &Token, me: Card) -> Handshake {
+        let challenge = Challenge { protocol: PROTOCOL, agent: me.id, nonce: random() };
+        let mut handshake = Handshake::new(token, me, Awaiting::Introduction);
+        handshake.transcript = encode(&challenge);
+        handshake.send(&encode(&challenge));
+        handshake
+    }
+
+    fn new(token: &Token, me: Card, awaiting: Awaiting) -> Handshake {
+        let key = token.key("driftsum 2027-01 lane handshake");
+        let (transcript, incoming, outgoing) = Default::default();
+        Handshake { key, me, awaiting, transcript, incoming, outgoing }
+    }
+
+    /// The most bytes that [`Handshake::receive`] may be given. Whatever follows the handshake is not its business.
+    pub fn wanted_bytes(&self) -> usize {
+        let rest = self.body_bytes().map_or(0, |body| body + CHECKSUM_BYTES);
+        LENGTH_BYTES + rest - self.incoming.len()
+    }
+
+    /// Takes in bytes from the other side. Anything but `Ok(None)` ends the handshake.
+    pub fn receive(&mut self, bytes: &[u8]) -> Result<Option<Agreement>, Failure> {
+        self.incoming.extend_from_slice(bytes);
+        if self.incoming.len() < LENGTH_BYTES {
+            return Ok(None);
+        }
+        let end = LENGTH_BYTES + self.body_bytes().ok_or(Failure::Nonsense)?;
+        if self.incoming.len() < end + CHECKSUM_BYTES {
+            return Ok(None);
+        }
+        let message = std::mem::take(&mut self.incoming);
+        let body = &message[LENGTH_BYTES..end];
+        if message[end..] != checksum(body).to_le_bytes() {
+            return Err(Failure::Nonsense);
+        }
+        match self.awaiting {
+            Awaiting::Challenge(purpose) => self.introduce(body, purpose).map(|()| None),
+            Awaiting::Introduction => self.welcome(body).map(Some),
+            Awaiting::Welcome(purpose) => {
+                let peer = self.verify(ACCEPTOR, body)?;
+                self.agree(peer, purpose).map(Some)
+            }
+        }
+    }
+
+    fn introduce(&mut self, body: &[u8], purpose: Purpose) -> Result<(), Failure> {
+        let challenge: Challenge = decode(body)?;
+        if challenge.protocol != PROTOCOL {
+            return Err(Failure::Nonsense);
+        }
+        if matches!(purpose, Purpose::Lane(wanted, _) if wanted != challenge.agent) {
+            return Err(Failure::WrongAgent);
+        }
+        self.transcript.extend_from_slice(body);
+        self.prove(DIALLER, &Introduction { nonce: random(), card: self.me.clone(), purpose });
+        self.awaiting = Awaiting::Welcome(purpose);
+        Ok(())
+    }
+
+    fn welcome(&mut self, body: &[u8]) -> Result<Agreement, Failure> {
+        // An empty answer tells the dialler that its proof arrived intact, and was wrong.
+        let Introduction { card, purpose, .. } =
+            self.verify(DIALLER, body).inspect_err(|_| self.send(&[]))?;
+        self.prove(ACCEPTOR, &self.me.clone());
+        self.agree(card, purpose)
+    }
+
+    fn agree(&self, peer: Card, purpose: Purpose) -> Result<Agreement, Failure> {
+        let (dialler, acceptor) =
+            (self.digest(b"from the dialler"), self.digest(b"to the dialler"));
+        let (send, receive, dialled) = match self.awaiting {
+            Awaiting::Introduction => (acceptor, dialler, self.me.id),
+            _ => (dialler, acceptor, peer.id),
+        };
+        let rails = peer.rails.len().min(self.me.rails.len());
+        let fits = match purpose {
+            Purpose::Knock => rails > 0,
+            Purpose::Lane(wanted, rail) => wanted == dialled && rail < rails,
+        };
+        if !fits || peer.rails.len() > MAX_RAILS {
+            return Err(Failure::Nonsense);
+        }
+        Ok(Agreement { peer, purpose, keys: Keys { send: send.into(), receive: receive.into() } })
+    }
+
+    fn prove(&mut self, speaker: &[u8], claim: &impl Serialize) {
+        let mut body = encode(claim);
+        self.transcript.extend_from_slice(&body);
+        body.extend(self.digest(speaker).as_bytes());
+        self.send(&body);
+    }
+
+    /// Nothing is decoded before it has been proved.
+    fn verify<T: DeserializeOwned>(&mut self, speaker: &[u8], body: &[u8]) -> Result<T, Failure> {
+        let (claim, proof) = body.split_last_chunk::<32>().ok_or(Failure::WrongToken)?;
+        self.transcript.extend_from_slice(claim);
+        if self.digest(speaker) == *proof { decode(claim) } else { Err(Failure::WrongToken) }
+    }
+
+    fn digest(&self, label: &[u8]) -> blake3::Hash {
+        let key = blake3::keyed_hash(&self.key, label);
+        blake3::keyed_hash(key.as_bytes(), &self.transcript)
+    }
+
+    fn send(&mut self, body: &[u8]) {
+        let len = body.len() as u16;
+        self.outgoing.extend(len.to_le_bytes().into_iter().chain((!len).to_le_bytes()));
+        self.outgoing.extend(body);
+        self.outgoing.extend(checksum(body).to_le_bytes());
+    }
+
+    fn body_bytes(&self) -> Option<usize> {
+        let &[a, b, c, d] = self.incoming.first_chunk()?;
+        let len = usize::from(u16::from_le_bytes([a, b]));
+        ([a, b] == [!c, !d] && len <= MAX_BODY_BYTES).then_some(len)
+    }
+}
+
+fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("plain data always encodes")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    postcard::from_bytes(bytes).map_err(|_| Failure::Nonsense)
+}

@@ -1,0 +1,163 @@
+//! The receiving half of a lane.
+//!
+//! Small frames come in one read, through a buffer that all lanes share. The rest of a large payload is read straight
+//! into its value. Between reads a lane keeps only the frame that it is in the middle of.
+
+use std::cell::RefCell;
+use std::io::{self, IoSliceMut, Read};
+
+use driftsum_protocol::wire::Packet;
+
+use super::frame::{self, Seal, Shape};
+use crate::memory::{Block, Value};
+
+const SCRATCH_BYTES: usize = 64 << 10;
+
+/// After a payload this large, another is likely. A short look ahead lets most of it skip the shared buffer.
+const LARGE_PAYLOAD_BYTES: usize = 64 << 10;
+const LOOK_AHEAD_BYTES: usize = 1 << 10;
+
+/// A lane is left once it has given this much in a turn, so that the others are answered too.
+const TURN_BYTES: usize = 1 << 20;
+
+thread_local! {
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; SCRATCH_BYTES]);
+}
+
+/// Turns a lane's bytes into intact frames.
+pub struct Inbox {
+    seal: Seal,
+    /// The start of a head whose rest has not come.
+    head: Vec<u8>,
+    unfinished: Option<Unfinished>,
+    expects_large: bool,
+    /// The frames that have arrived, for the caller to take.
+    pub frames: Vec<(Packet, Option<Value>)>,
+}
+
+struct Unfinished {
+    packet: Packet,
+    checksum: Option<u32>,
+    payload: Block,
+    filled: usize,
+}
+
+impl Inbox {
+    /// An inbox for frames that were tagged with this key.
+    pub fn new(key: [u8; 32]) -> Inbox {
+        let (head, frames) = (Vec::new(), Vec::new());
+        Inbox { seal: Seal::new(key), head, unfinished: None, expects_large: false, frames }
+    }
+
+    /// Reads what a non-blocking stream has, and returns how many bytes that was. Any error ends the lane.
+    pub fn fill(&mut self, mut stream: impl Read) -> io::Result<usize> {
+        SCRATCH.with_borrow_mut(|scratch| {
+            let mut total = 0;
+            while total < TURN_BYTES {
+                let ahead = if self.expects_large { LOOK_AHEAD_BYTES } else { SCRATCH_BYTES };
+                let direct = self.unfinished.as_mut().map(Unfinished::room).unwrap_or_default();
+                let direct_bytes = direct.len();
+                let room = &mut [IoSliceMut::new(direct), IoSliceMut::new(&mut scratch[..ahead])];
+                let got = match stream.read_vectored(room) {
+                    Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    Err(error) if super::is_not_yet(&error) => break,
+                    outcome => outcome?,
+                };
+                total += got;
+                self.advance_payload(got.min(direct_bytes))?;
+                self.parse(&mut scratch[..got.saturating_sub(direct_bytes)])?;
+                if got < direct_bytes + ahead {
+                    break;
+                }
+            }
+            Ok(total)
+        })
+    }
+
+    fn parse(&mut self, mut bytes: &mut [u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let used = match &mut self.unfinished {
+                Some(unfinished) => {
+                    let room = unfinished.room();
+                    let used = room.len().min(bytes.len());
+                    room[..used].copy_from_slice(&bytes[..used]);
+                    self.advance_payload(used)?;
+                    used
+                }
+                None => self.parse_head(bytes)?,
+            };
+            bytes = &mut bytes[used..];
+        }
+        Ok(())
+    }
+
+    /// Takes some of `bytes` towards the next head, and returns how many.
+    fn parse_head(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        if self.head.is_empty()
+            && let Some(shape) = shape_of(bytes)?
+            && let Some(head) = bytes.get_mut(..shape.head_bytes())
+        {
+            self.open(shape, head)?;
+            return Ok(shape.head_bytes());
+        }
+        let wanted = shape_of(&self.head)?.map_or(frame::PREFIX_BYTES, Shape::head_bytes);
+        let used = (wanted - self.head.len()).min(bytes.len());
+        self.head.extend_from_slice(&bytes[..used]);
+        if let Some(shape) = shape_of(&self.head)?
+            && shape.head_bytes() == self.head.len()
+        {
+            let mut head = std::mem::take(&mut self.head);
+            self.open(shape, &mut head)?;
+        }
+        Ok(used)
+    }
+
+    fn open(&mut self, shape: Shape, head: &mut [u8]) -> io::Result<()> {
+        if !self.seal.verify(head) {
+            return Err(damaged("packet"));
+        }
+        let packet =
+            Packet::decode(&head[shape.framing_bytes()..]).ok_or_else(|| damaged("packet"))?;
+        let Some(len) = shape.payload_bytes else {
+            self.frames.push((packet, None));
+            return Ok(());
+        };
+        self.expects_large = len >= LARGE_PAYLOAD_BYTES;
+        let checksum = frame::promised_checksum(head);
+        self.unfinished =
+            Some(Unfinished { packet, checksum, payload: Block::new(len), filled: 0 });
+        self.advance_payload(0)
+    }
+
+    fn advance_payload(&mut self, bytes: usize) -> io::Result<()> {
+        let is_whole = |unfinished: &mut Unfinished| {
+            unfinished.filled += bytes;
+            unfinished.room().is_empty()
+        };
+        if let Some(whole) = self.unfinished.take_if(is_whole) {
+            if whole.checksum != Some(frame::checksum(&whole.payload)) {
+                return Err(damaged("payload"));
+            }
+            self.frames.push((whole.packet, Some(whole.payload.into())));
+        }
+        Ok(())
+    }
+}
+
+impl Unfinished {
+    fn room(&mut self) -> &mut [u8] {
+        &mut self.payload[self.filled..]
+    }
+}
+
+/// The shape of the frame that starts here, once enough of it has come.
+fn shape_of(bytes: &[u8]) -> io::Result<Option<Shape>> {
+    bytes
+        .first_chunk()
+        .map(|prefix| Shape::read(prefix).ok_or_else(|| damaged("length")))
+        .transpose()
+}
+
+fn damaged(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("a {what} was damaged on the way"))
+}

@@ -1,0 +1,167 @@
+//! Everything between this agent and others: seeds, handshakes and lanes.
+
+mod door;
+mod frame;
+pub mod handshake;
+mod inbox;
+mod lanes;
+mod outbox;
+mod search;
+mod seeds;
+mod site;
+mod socket;
+
+use std::io;
+use std::net::SocketAddr;
+
+use door::{Door, Errand, Outcome, Trouble};
+use driftsum_handover::Token;
+use driftsum_protocol::wire::Packet;
+use driftsum_protocol::{AgentId, Card, LaneId, Rail, Time};
+use handshake::{Agreement, Failure, Purpose};
+pub use inbox::Inbox;
+pub(crate) use lanes::Lanes;
+pub use outbox::Outbox;
+use search::{Found, Search};
+pub(crate) use site::Site;
+
+use crate::memory::Value;
+use crate::poller::{Interest, Poller, Ready, Source};
+
+/// What the node must be told.
+pub(crate) enum Event {
+    Met(Card),
+    LaneUp(LaneId, Card, Rail),
+    LaneDown(LaneId),
+    DialFailed { peer: AgentId, rail: Rail, refused: bool },
+    Frame(LaneId, Packet, Option<Value>),
+}
+
+/// An agent's side of the network.
+pub(crate) struct Network {
+    me: AgentId,
+    door: Door,
+    pub search: Search,
+    pub lanes: Lanes,
+    /// For the owner to take.
+    pub events: Vec<Event>,
+}
+
+impl Network {
+    pub fn new(poller: &Poller, site: Site, token: Token) -> io::Result<Network> {
+        Ok(Network {
+            me: site.me.id,
+            door: Door::new(poller, site.listener, token, site.me)?,
+            search: Search::new(site.seeds, site.stragglers, site.own_addresses),
+            lanes: Lanes::default(),
+            events: Vec::new(),
+        })
+    }
+
+    pub fn knock(&mut self, poller: &Poller, address: SocketAddr) {
+        self.search.knock(address);
+        self.settle(poller);
+    }
+
+    pub fn dial(&mut self, poller: &Poller, peer: &Card, rail: Rail) {
+        let Some(&address) = peer.rails.get(rail) else {
+            return self.events.push(Event::DialFailed { peer: peer.id, rail, refused: false });
+        };
+        self.door.start(poller, Errand { address, purpose: Purpose::Lane(peer.id, rail) });
+        self.settle(poller);
+    }
+
+    pub fn handle(&mut self, poller: &Poller, ready: Ready) {
+        match ready.source {
+            Source::Lane(id) => return self.lanes.note_ready(id, ready),
+            Source::PeerListener => self.door.accept(poller),
+            Source::Handshake(id) => self.door.advance(id),
+            _ => {}
+        }
+        self.settle(poller);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.door.deadline().into_iter().chain(self.search.deadline()).min()
+    }
+
+    pub fn expire(&mut self, poller: &Poller, now: Time) {
+        self.door.expire(poller, now);
+        self.search.expire(now);
+        self.settle(poller);
+    }
+
+    /// Stops listening and dialling.
+    pub fn into_lanes(self) -> Lanes {
+        self.lanes
+    }
+
+    /// Passes work between the door and the search, until neither has any for the other.
+    fn settle(&mut self, poller: &Poller) {
+        loop {
+            if let Some(address) = self.search.knocks.pop() {
+                self.door.start(poller, Errand { address, purpose: Purpose::Knock });
+                continue;
+            }
+            match self.door.outcomes.pop() {
+                Some(Outcome::Agreed { id, socket, agreement, errand }) => {
+                    self.agreed(poller, id, socket, *agreement, errand);
+                }
+                Some(Outcome::Failed(errand, trouble)) => self.failed(errand, trouble),
+                Some(Outcome::Stalled(Errand { address, purpose: Purpose::Knock })) => {
+                    self.search.stalled(address);
+                }
+                Some(Outcome::Stalled(_)) => {}
+                None => return,
+            }
+        }
+    }
+
+    fn agreed(
+        &mut self,
+        poller: &Poller,
+        id: u64,
+        socket: socket2::Socket,
+        Agreement { peer, purpose, keys }: Agreement,
+        errand: Option<Errand>,
+    ) {
+        let found = if peer.id == self.me { Found::Myself } else { Found::Peer };
+        if found == Found::Peer {
+            self.search.met_peer();
+        }
+        let Purpose::Lane(_, rail) = purpose else {
+            errand.into_iter().for_each(|errand| self.search.found(errand.address, found));
+            return self.events.push(Event::Met(peer));
+        };
+        match poller.change(&socket, Source::Lane(id), Interest::Read) {
+            Ok(()) => {
+                self.lanes.open(id, socket, peer.clone(), rail, keys);
+                self.events.push(Event::LaneUp(LaneId(id), peer, rail));
+            }
+            Err(_) => {
+                errand.into_iter().for_each(|errand| self.failed(errand, Trouble::Unreachable))
+            }
+        }
+    }
+
+    fn failed(&mut self, Errand { address, purpose }: Errand, trouble: Trouble) {
+        tracing::trace!("{purpose:?} at {address}: {trouble:?}");
+        if let Purpose::Lane(peer, rail) = purpose {
+            let refused =
+                matches!(trouble, Trouble::Refused | Trouble::Handshake(Failure::WrongAgent));
+            return self.events.push(Event::DialFailed { peer, rail, refused });
+        }
+        let found = match trouble {
+            Trouble::Refused => Found::ClosedPort,
+            Trouble::Unreachable => Found::Nothing,
+            Trouble::Handshake(Failure::WrongToken) => Found::OtherJob,
+            Trouble::Handshake(_) => Found::Stranger,
+        };
+        self.search.found(address, found);
+    }
+}
+
+/// Whether a non-blocking call only has to be made again later.
+fn is_not_yet(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
+}

@@ -1,0 +1,135 @@
+//! The sending half of a lane. A turn's frames leave in one write, and payloads are not copied first.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Write};
+
+use driftsum_protocol::wire::Packet;
+
+use super::frame::{Seal, Shape};
+use crate::memory::Value;
+
+const SLICES_PER_WRITE: usize = 32;
+
+/// A write is not held back for more than this, since later payloads may still have to be worked out.
+const WRITE_BYTES: usize = 256 << 10;
+
+/// A peer that leaves this many bytes of packets unread loses the lane.
+const MAX_HEADS_BYTES: usize = 64 << 20;
+const IDLE_HEADS_BYTES: usize = 4 << 10;
+
+/// Frames that the kernel has not taken yet.
+pub struct Outbox {
+    seal: Seal,
+    /// The heads of `frames`, end to end, from `heads_start` on.
+    heads: Vec<u8>,
+    heads_start: usize,
+    frames: VecDeque<Frame>,
+    /// How many of `frames` are sealed, and where in `heads` the next one starts.
+    sealed: usize,
+    sealed_end: usize,
+    /// How much of the first frame has gone.
+    sent: usize,
+}
+
+struct Frame {
+    head_bytes: usize,
+    payload: Option<Value>,
+}
+
+impl Frame {
+    fn bytes(&self) -> usize {
+        self.head_bytes + self.payload.as_ref().map_or(0, Value::size)
+    }
+}
+
+impl Outbox {
+    /// An outbox that tags its frames with this key.
+    pub fn new(key: [u8; 32]) -> Outbox {
+        let (seal, heads, frames) = (Seal::new(key), Vec::new(), VecDeque::new());
+        Outbox { seal, heads, heads_start: 0, frames, sealed: 0, sealed_end: 0, sent: 0 }
+    }
+
+    /// Whether everything has been written.
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// Queues a frame. Any error ends the lane.
+    pub fn push(&mut self, packet: &Packet, payload: Option<Value>) -> io::Result<()> {
+        let start = self.heads.len();
+        let mut shape = Shape { packet_bytes: 0, payload_bytes: payload.as_ref().map(Value::size) };
+        self.heads.resize(start + shape.framing_bytes(), 0);
+        packet.encode(&mut self.heads);
+        shape.packet_bytes = self.heads.len() - start - shape.framing_bytes();
+        if !shape.is_allowed() || start > MAX_HEADS_BYTES {
+            self.heads.truncate(start);
+            return Err(io::Error::other("there is too much to send"));
+        }
+        shape.write(&mut self.heads[start..]);
+        self.frames.push_back(Frame { head_bytes: shape.head_bytes(), payload });
+        Ok(())
+    }
+
+    /// Writes what a non-blocking stream takes. What is left no longer depends on any rank's input.
+    pub fn flush(&mut self, mut stream: impl Write) -> io::Result<()> {
+        while !self.is_empty() && self.write(&mut stream)? {}
+        let payloads = self.frames.iter_mut().filter_map(|frame| frame.payload.as_mut());
+        payloads.for_each(Value::stop_borrowing);
+        if self.heads_start * 2 >= self.heads.len() {
+            self.heads.drain(..self.heads_start);
+            self.sealed_end -= std::mem::take(&mut self.heads_start);
+            self.heads.shrink_to(IDLE_HEADS_BYTES.max(2 * self.heads.len()));
+        }
+        Ok(())
+    }
+
+    /// Makes one write, and returns whether the stream took all of it.
+    fn write(&mut self, stream: &mut impl Write) -> io::Result<bool> {
+        let (frames, bytes) = self.seal_batch();
+        let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+        let (mut used, mut start, mut end) = (0, self.heads_start, self.heads_start);
+        for (at, frame) in self.frames.range(..frames).enumerate() {
+            end += frame.head_bytes;
+            // Heads with no payload between them go as one slice.
+            if frame.payload.is_some() || at + 1 == frames {
+                slices[used] = IoSlice::new(&self.heads[start..end]);
+                slices[used + 1] = IoSlice::new(frame.payload.as_ref().map_or(&[], Value::bytes));
+                (used, start) = (used + 2, end);
+            }
+        }
+        let mut slices = &mut slices[..used];
+        IoSlice::advance_slices(&mut slices, self.sent);
+        self.sent += match stream.write_vectored(slices) {
+            Err(error) if super::is_not_yet(&error) => 0,
+            outcome => outcome?,
+        };
+        let took_all = self.sent == bytes;
+        while let Some(frame) = self.frames.front().filter(|frame| frame.bytes() <= self.sent) {
+            self.sent -= frame.bytes();
+            self.heads_start += frame.head_bytes;
+            self.sealed -= 1;
+            self.frames.pop_front();
+        }
+        Ok(took_all)
+    }
+
+    /// Seals the frames for the next write, and returns how many frames and bytes that is.
+    fn seal_batch(&mut self) -> (usize, usize) {
+        let (mut frames, mut payloads, mut bytes) = (0, 0, 0);
+        for frame in &self.frames {
+            if 2 * payloads == SLICES_PER_WRITE || bytes >= self.sent + WRITE_BYTES {
+                break;
+            }
+            if frames == self.sealed {
+                let head = &mut self.heads[self.sealed_end..][..frame.head_bytes];
+                self.seal.close(head, frame.payload.as_ref().map(Value::bytes));
+                self.sealed += 1;
+                self.sealed_end += frame.head_bytes;
+            }
+            frames += 1;
+            payloads += usize::from(frame.payload.is_some());
+            bytes += frame.bytes();
+        }
+        (frames, bytes)
+    }
+}

@@ -1,0 +1,163 @@
+//! Knocking at seeds. Where no port was chosen, a knock walks along the default range until it finds the job.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::mpsc::TryRecvError;
+use std::time::Duration;
+
+use driftsum_handover::{DEFAULT_PORT, FALLBACK_PORTS};
+use driftsum_protocol::{Fault, Time};
+
+use super::seeds::{Seed, Stragglers};
+
+/// Agents take the lowest free port, so gaps are short. On another machine a longer walk would look like a port scan.
+const MAX_GAP_ELSEWHERE: u16 = 4;
+
+/// The node knows nothing of seeds whose names resolved late, so they are knocked at on a timer of our own.
+const KNOCK_AT_STRAGGLERS_EVERY: Duration = Duration::from_millis(500);
+
+/// What a knock found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    Peer,
+    Myself,
+    OtherJob,
+    /// Something that is not an agent, or that does not speak.
+    Stranger,
+    ClosedPort,
+    Nothing,
+}
+
+/// The knocks that are under way, and what they have shown.
+pub struct Search {
+    seeds: Vec<Seed>,
+    own_addresses: Vec<IpAddr>,
+    stragglers: Option<Stragglers>,
+    late_seeds: Vec<Seed>,
+    next_late_knock: Time,
+    /// Each with how many closed ports its walk has just passed, or nothing if no walk waits for it.
+    under_way: BTreeMap<SocketAddr, Option<u16>>,
+    rejections: BTreeSet<SocketAddr>,
+    has_met_peer: bool,
+    /// Where to knock next, for the owner to take.
+    pub knocks: Vec<SocketAddr>,
+}
+
+impl Search {
+    pub fn new(seeds: Vec<Seed>, stragglers: Stragglers, own_addresses: Vec<IpAddr>) -> Search {
+        Search {
+            seeds,
+            own_addresses,
+            stragglers: Some(stragglers),
+            late_seeds: Vec::new(),
+            next_late_knock: Time::ZERO,
+            under_way: BTreeMap::new(),
+            rejections: BTreeSet::new(),
+            has_met_peer: false,
+            knocks: Vec::new(),
+        }
+    }
+
+    pub fn knock(&mut self, address: SocketAddr) {
+        let roams = |seed: &Seed| seed.roams && seed.address == address;
+        let walks = self.seeds.iter().chain(&self.late_seeds).any(roams);
+        self.visit(address, walks.then_some(0));
+    }
+
+    /// Another agent of the job has been heard from, in whatever way.
+    pub fn met_peer(&mut self) {
+        self.has_met_peer = true;
+    }
+
+    /// A knock has ended.
+    pub fn found(&mut self, address: SocketAddr, found: Found) {
+        match found {
+            Found::OtherJob => self.note_rejection(address),
+            Found::Peer => self.late_seeds.retain(|seed| seed.address.ip() != address.ip()),
+            _ => {}
+        }
+        let Some(gap) = self.under_way.remove(&address).flatten() else { return };
+        match found {
+            Found::Peer | Found::Nothing => {}
+            Found::ClosedPort if gap >= MAX_GAP_ELSEWHERE && !self.is_here(address) => {}
+            Found::ClosedPort => self.walk_past(address, gap + 1),
+            Found::Myself | Found::OtherJob | Found::Stranger => self.walk_past(address, 0),
+        }
+    }
+
+    /// A knock gets no answer yet. It goes on waiting, but its walk doesn't.
+    pub fn stalled(&mut self, address: SocketAddr) {
+        if self.under_way.get_mut(&address).and_then(Option::take).is_some() {
+            self.walk_past(address, 0);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        (self.stragglers.is_some() || !self.late_seeds.is_empty()).then_some(self.next_late_knock)
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        if self.deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        self.next_late_knock = now + KNOCK_AT_STRAGGLERS_EVERY;
+        while let Some(stragglers) = &self.stragglers {
+            match stragglers.try_recv() {
+                Ok((_, seed)) => self.late_seeds.push(seed),
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => self.stragglers = None,
+            }
+        }
+        self.late_seeds.clone().into_iter().for_each(|seed| self.knock(seed.address));
+    }
+
+    /// The job has started, so the node needs no more seeds than it has.
+    pub fn forget_stragglers(&mut self) {
+        self.stragglers = None;
+        self.late_seeds.clear();
+    }
+
+    /// The likely reason why the job has not been found, if the only agents that answered have another token.
+    pub fn wrong_token(&self) -> Option<Fault> {
+        let address = self.rejections.first().filter(|_| !self.has_met_peer)?;
+        Some(Fault::Auth(format!(
+            "the agent at {address} holds a different token, and no other was found. Give every \
+             rank the same DRIFTSUM_TOKEN"
+        )))
+    }
+
+    /// Whether waiting is pointless, because another job holds the very port of every seed.
+    pub fn is_hopeless(&self) -> bool {
+        let is_taken = |seed: &Seed| !seed.roams && self.rejections.contains(&seed.address);
+        !self.has_met_peer && self.deadline().is_none() && self.seeds.iter().all(is_taken)
+    }
+
+    fn note_rejection(&mut self, address: SocketAddr) {
+        // Jobs that share this machine turn each other away all the time.
+        if self.rejections.insert(address) && !self.has_met_peer && !self.is_here(address) {
+            tracing::warn!("the agent at {address} has another DRIFTSUM_TOKEN; still looking");
+        }
+    }
+
+    fn visit(&mut self, address: SocketAddr, gap: Option<u16>) {
+        match self.under_way.get(&address) {
+            Some(None) if gap.is_some() => self.walk_past(address, 0),
+            Some(_) => {}
+            None => {
+                self.under_way.insert(address, gap);
+                self.knocks.push(address);
+            }
+        }
+    }
+
+    fn walk_past(&mut self, mut address: SocketAddr, gap: u16) {
+        address.set_port(address.port() + 1);
+        if address.port() < DEFAULT_PORT + FALLBACK_PORTS {
+            self.visit(address, Some(gap));
+        }
+    }
+
+    fn is_here(&self, address: SocketAddr) -> bool {
+        address.ip().is_loopback() || self.own_addresses.contains(&address.ip())
+    }
+}

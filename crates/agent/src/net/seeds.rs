@@ -1,0 +1,126 @@
+//! Turning the user's seeds into addresses. Look-ups run on threads of their own, since a name server may hang.
+
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use driftsum_handover::{DEFAULT_PORT, Options};
+use driftsum_protocol::Fault;
+
+const LOOKUP_THREADS: usize = 8;
+const RETRY_EVERY: Duration = Duration::from_millis(500);
+
+/// Once some seed has an address, the start waits this long for the other names.
+const WAIT_FOR_MORE: Duration = Duration::from_millis(500);
+
+/// A container's name may resolve only a while after it has started.
+const WAIT_FOR_FIRST: Duration = Duration::from_secs(60);
+
+/// Where some host of the job may listen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seed {
+    pub address: SocketAddr,
+    /// Nobody chose the port, so the agent may have fallen back to a later one.
+    pub roams: bool,
+    /// It was given by a name that may mean more to other hosts, as a host's own name does when it maps to loopback.
+    pub named: bool,
+}
+
+impl Seed {
+    fn new(ip: IpAddr, port: Option<u16>, named: bool) -> Seed {
+        let address = SocketAddr::new(ip.to_canonical(), port.unwrap_or(DEFAULT_PORT));
+        Seed { address, roams: port.is_none(), named }
+    }
+}
+
+struct Name {
+    place: usize,
+    host: String,
+    port: Option<u16>,
+}
+
+/// Seeds whose names had not resolved at the start, as they turn up, each with its place in the user's list.
+pub type Stragglers = Receiver<(usize, Seed)>;
+
+/// The seeds that have an address, in the user's order, and the rest to come. There is at least one.
+pub fn resolve(options: &Options) -> Result<(Vec<Seed>, Stragglers), Box<Fault>> {
+    let this_machine = ["localhost".to_owned()];
+    let texts = if options.seeds.is_empty() { &this_machine } else { &options.seeds[..] };
+    let (mut found, mut names) = (Vec::new(), Vec::new());
+    for (place, text) in texts.iter().enumerate() {
+        let (host, port) = split(text).ok_or_else(|| {
+            Fault::Config(format!("the seed {text:?} in DRIFTSUM_SEEDS is not addr or addr:port"))
+        })?;
+        let port = port.or(options.port);
+        match if host == "localhost" { "127.0.0.1" } else { host }.parse() {
+            Ok(ip) => found.push((place, Seed::new(ip, port, false))),
+            Err(_) => names.push(Name { place, host: host.to_owned(), port }),
+        }
+    }
+    let stragglers = look_up(names);
+    let (began, for_first) = (Instant::now(), WAIT_FOR_FIRST.min(options.timeout / 2));
+    let left = |any| if any { WAIT_FOR_MORE } else { for_first }.saturating_sub(began.elapsed());
+    while let Ok(seed) = stragglers.recv_timeout(left(!found.is_empty())) {
+        found.push(seed);
+    }
+    if found.is_empty() {
+        let seeds = format!("{}, which no name server knows", texts.join(", "));
+        return Err(Fault::NoSeed { seeds }.into());
+    }
+    found.sort_by_key(|&(place, _)| place);
+    Ok((found.into_iter().map(|(_, seed)| seed).collect(), stragglers))
+}
+
+/// Reads `host`, `host:port`, a bare IPv6 address, or one in brackets with or without a port.
+fn split(text: &str) -> Option<(&str, Option<u16>)> {
+    let (host, port) = match text.rsplit_once(':') {
+        Some((host, port)) if host.ends_with(']') || !host.contains(':') => {
+            (host, Some(port.parse().ok().filter(|&port| port != 0)?))
+        }
+        _ => (text, None),
+    };
+    let host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')).unwrap_or(host);
+    (!host.is_empty()).then_some((host, port))
+}
+
+fn look_up(mut names: Vec<Name>) -> Stragglers {
+    let (sender, stragglers) = mpsc::channel();
+    let share = names.len().div_ceil(LOOKUP_THREADS);
+    while !names.is_empty() {
+        let (names, sender) = (names.split_off(names.len().saturating_sub(share)), sender.clone());
+        // Without a thread these names stay unresolved, which is reported if no other seed has an address.
+        let _ = std::thread::Builder::new().spawn(move || keep_looking(names, &sender));
+    }
+    stragglers
+}
+
+fn keep_looking(mut names: Vec<Name>, found: &Sender<(usize, Seed)>) {
+    for round in 1.. {
+        names.retain(|name| {
+            let addresses = (name.host.as_str(), 0).to_socket_addrs().into_iter().flatten();
+            let Some(address) = addresses.min_by_key(SocketAddr::is_ipv6) else { return true };
+            let _ = found.send((name.place, Seed::new(address.ip(), name.port, true)));
+            false
+        });
+        if names.is_empty() {
+            return;
+        }
+        // Ever more rarely, since a name that never resolves must not load the name server for the whole job.
+        std::thread::sleep(RETRY_EVERY * round);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::split;
+
+    #[test]
+    fn seeds_take_every_usual_form() {
+        assert_eq!(split("node-1"), Some(("node-1", None)));
+        assert_eq!(split("10.0.0.1:99"), Some(("10.0.0.1", Some(99))));
+        assert_eq!(split("fd00::1"), Some(("fd00::1", None)));
+        assert_eq!(split("[fd00::1]"), Some(("fd00::1", None)));
+        assert_eq!(split("[fd00::1]:99"), Some(("fd00::1", Some(99))));
+        assert!(["", ":1", "a:", "a:0", "a:70000"].into_iter().all(|text| split(text).is_none()));
+    }
+}

@@ -1,0 +1,125 @@
+//! Where this agent stands in the network: its rails, its port and its seeds.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+use driftsum_handover::{Options, random};
+use driftsum_protocol::{AgentId, Card, Fault, MAX_RAILS};
+use if_addrs::Interface;
+use socket2::Socket;
+
+use super::seeds::{self, Seed, Stragglers};
+use super::socket;
+
+const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+
+/// Everything about the network that can go wrong at start-up, once it has gone right.
+pub struct Site {
+    pub me: Card,
+    pub listener: Socket,
+    pub seeds: Vec<Seed>,
+    pub stragglers: Stragglers,
+    pub own_addresses: Vec<IpAddr>,
+}
+
+impl Site {
+    pub fn survey(options: &Options) -> Result<Site, Box<Fault>> {
+        let mut interfaces = if_addrs::get_if_addrs()
+            .map_err(|error| config(format!("cannot list this host's NICs: {error}")))?;
+        interfaces.retain(|nic| nic.ip().is_ipv4() || !nic.is_link_local());
+        let own_addresses: Vec<_> = interfaces.iter().map(Interface::ip).collect();
+        let chosen = options.nics.iter().map(|name| address_of(name, &interfaces));
+        let mut rails = chosen.collect::<Result<Vec<_>, _>>()?;
+        let (mut seeds, stragglers) = seeds::resolve(options)?;
+
+        let is_here = |ip: IpAddr| ip.is_loopback() || own_addresses.contains(&ip);
+        let all_here = seeds.iter().all(|seed| is_here(seed.address.ip()));
+        if options.token.is_empty() && !(all_here && rails.iter().all(IpAddr::is_loopback)) {
+            return Err(config(
+                "this job reaches beyond loopback, so it needs a secret. Set DRIFTSUM_TOKEN to the \
+                 same random string on every host",
+            ));
+        }
+        if rails.is_empty() {
+            rails = match options.token.is_empty() {
+                true => vec![LOOPBACK],
+                false => facing(&seeds, &own_addresses)?,
+            };
+        }
+        if rails.len() > MAX_RAILS {
+            return Err(config(format!("DRIFTSUM_NICS may name at most {MAX_RAILS} NICs")));
+        }
+        let loopback_only = rails.iter().all(IpAddr::is_loopback);
+        if loopback_only {
+            rails.fill(LOOPBACK);
+            let local = seeds.iter_mut().filter(|seed| is_here(seed.address.ip()));
+            local.for_each(|seed| seed.address.set_ip(LOOPBACK));
+        }
+
+        let cannot_listen = |error| cannot_listen(options, &error);
+        let listener = socket::listen(loopback_only, options.port).map_err(cannot_listen)?;
+        let address = listener.local_addr().map_err(cannot_listen)?;
+        let port = address.as_socket().map_or(0, |address| address.port());
+        let rails = rails.into_iter().map(|ip| SocketAddr::new(ip, port)).collect();
+        let me = Card { id: AgentId(u64::from_le_bytes(random())), rails };
+        Ok(Site { me, listener, seeds, stragglers, own_addresses })
+    }
+}
+
+fn address_of(name: &str, interfaces: &[Interface]) -> Result<IpAddr, Box<Fault>> {
+    let addresses = interfaces.iter().filter(|nic| nic.name == name).map(Interface::ip);
+    addresses.min_by_key(IpAddr::is_ipv6).ok_or_else(|| {
+        let mut known: Vec<_> = interfaces.iter().map(|nic| nic.name.as_str()).collect();
+        known.sort_unstable();
+        known.dedup();
+        config(format!(
+            "DRIFTSUM_NICS names {name:?}, but this host has no such NIC with an address. It has: {}",
+            known.join(", ")
+        ))
+    })
+}
+
+/// Our addresses that face the seeds, in the seeds' order, which is the same on every host.
+fn facing(seeds: &[Seed], own_addresses: &[IpAddr]) -> Result<Vec<IpAddr>, Box<Fault>> {
+    let mut rails = Vec::new();
+    for ip in seeds.iter().filter_map(|seed| source_for(seed.address).ok()) {
+        if !ip.is_loopback() && !rails.contains(&ip) && rails.len() < MAX_RAILS {
+            rails.push(ip);
+        }
+    }
+    if !rails.is_empty() {
+        return Ok(rails);
+    }
+    let Some(local) = seeds.iter().find(|seed| seed.address.ip().is_loopback()) else {
+        let seeds: Vec<_> = seeds.iter().map(|seed| seed.address.to_string()).collect();
+        let seeds = format!("{}, to which this host has no route", seeds.join(", "));
+        return Err(Fault::NoSeed { seeds }.into());
+    };
+    // Debian maps a host's own name to loopback, and yet the other hosts will come looking for it.
+    let outward = own_addresses.iter().filter(|ip| local.named && !ip.is_loopback());
+    Ok(vec![outward.copied().min_by_key(IpAddr::is_ipv6).unwrap_or(LOOPBACK)])
+}
+
+/// Asks the routing table. Connecting a UDP socket sends nothing.
+fn source_for(seed: SocketAddr) -> io::Result<IpAddr> {
+    let any: IpAddr =
+        if seed.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0))?;
+    socket.connect(seed)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+fn cannot_listen(options: &Options, error: &io::Error) -> Box<Fault> {
+    config(match (options.port, error.kind()) {
+        (Some(port), io::ErrorKind::AddrInUse) => format!(
+            "port {port} is in use, perhaps by another job or by ranks with a different \
+             DRIFTSUM_TOKEN. Choose another DRIFTSUM_PORT, or leave it unset"
+        ),
+        (Some(port), _) => format!("cannot listen on port {port}: {error}. Check DRIFTSUM_PORT"),
+        (None, _) => format!("cannot listen for other hosts: {error}"),
+    })
+}
+
+fn config(text: impl Into<String>) -> Box<Fault> {
+    Fault::Config(text.into()).into()
+}

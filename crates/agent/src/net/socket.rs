@@ -1,0 +1,70 @@
+//! TCP sockets, set up the way lanes need them.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use driftsum_handover::{DEFAULT_PORT, FALLBACK_PORTS};
+use rustix::io::Errno;
+use socket2::{Domain, Socket, Type};
+
+/// TCP backs off for minutes on a dead link, and would miss its healing. Giving up early lets the node dial again.
+/// A peer that is stopped with a full buffer loses its lanes too, which costs it one handshake when it wakes.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+
+const BACKLOG: i32 = 4096;
+
+/// Listens on `port`, or else on the first free one of the default range. If that is full, any port will do: others
+/// learn it from the agent's card.
+pub fn listen(loopback_only: bool, port: Option<u16>) -> io::Result<Socket> {
+    let listen_on = |port| match loopback_only {
+        true => listen_at((Ipv4Addr::LOCALHOST, port).into()),
+        // A seed's address need not be on any rail, so every address must answer.
+        false => match listen_at((Ipv6Addr::UNSPECIFIED, port).into()) {
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
+                listen_at((Ipv4Addr::UNSPECIFIED, port).into())
+            }
+            outcome => outcome,
+        },
+    };
+    let any_default =
+        || (DEFAULT_PORT..DEFAULT_PORT + FALLBACK_PORTS).find_map(|p| listen_on(p).ok());
+    match port {
+        Some(port) => listen_on(port),
+        None => any_default().map_or_else(|| listen_on(0), Ok),
+    }
+}
+
+/// Starts to connect, `from` one of our addresses if that matters.
+pub fn connect(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
+    let socket = new(to)?;
+    if let Some(from) = from {
+        socket.bind(&SocketAddr::new(from, 0).into())?;
+    }
+    match socket.connect(&to.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(socket),
+    }
+}
+
+/// Accepted sockets inherit the listener's options.
+fn listen_at(address: SocketAddr) -> io::Result<Socket> {
+    let socket = new(address)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket)
+}
+
+/// Buffer sizes are left to the kernel, which grows them further than it would let us set them.
+fn new(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    // BBR paces by an estimate of its own, which lags behind the node's. Where CUBIC is not allowed, the default stays.
+    let _ = socket.set_tcp_congestion(b"cubic");
+    Ok(socket)
+}

@@ -1,0 +1,159 @@
+//! Waiting for sockets and for the next deadline.
+//!
+//! Readiness is level-triggered, so a socket is read once a turn, with no second call to find it empty. Deadlines use
+//! a timer descriptor, because `epoll_wait` counts in milliseconds.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use driftsum_protocol::Time;
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+/// The most events in one turn. More would hold back acknowledgements, and the node measures round trips.
+const EVENTS_PER_TURN: usize = 64;
+
+/// What a descriptor is for. The numbers are never used twice, so a stale event finds nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Timer,
+    Signal,
+    RankListener,
+    Rank(u64),
+    RankProcess(u64),
+    PeerListener,
+    Handshake(u64),
+    Lane(u64),
+}
+
+impl Source {
+    fn pack(self) -> EventData {
+        EventData::new_u64(match self {
+            Source::Timer => 0,
+            Source::Signal => 1,
+            Source::RankListener => 2,
+            Source::Rank(id) => 3 | id << 3,
+            Source::RankProcess(id) => 4 | id << 3,
+            Source::PeerListener => 5,
+            Source::Handshake(id) => 6 | id << 3,
+            Source::Lane(id) => 7 | id << 3,
+        })
+    }
+
+    fn unpack(data: EventData) -> Source {
+        let id = data.u64() >> 3;
+        match data.u64() & 7 {
+            0 => Source::Timer,
+            1 => Source::Signal,
+            2 => Source::RankListener,
+            3 => Source::Rank(id),
+            4 => Source::RankProcess(id),
+            5 => Source::PeerListener,
+            6 => Source::Handshake(id),
+            _ => Source::Lane(id),
+        }
+    }
+}
+
+/// What to be woken for, besides errors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interest {
+    Nothing,
+    Read,
+    ReadWrite,
+}
+
+impl Interest {
+    /// Reading, and writing too if something waits for room.
+    pub fn of(blocked: bool) -> Interest {
+        if blocked { Interest::ReadWrite } else { Interest::Read }
+    }
+
+    fn flags(self) -> EventFlags {
+        match self {
+            Interest::Nothing => EventFlags::empty(),
+            Interest::Read => EventFlags::IN,
+            Interest::ReadWrite => EventFlags::IN | EventFlags::OUT,
+        }
+    }
+}
+
+/// A descriptor that needs attention. An error counts as readable.
+#[derive(Clone, Copy, Debug)]
+pub struct Ready {
+    pub source: Source,
+    pub readable: bool,
+    pub writable: bool,
+    pub hung_up: bool,
+}
+
+/// The loop's clock and its set of descriptors. Closing a descriptor removes it.
+pub struct Poller {
+    epoll: OwnedFd,
+    timer: OwnedFd,
+    armed_for: Option<Time>,
+    origin: Instant,
+    events: Vec<epoll::Event>,
+}
+
+impl Poller {
+    pub fn new() -> io::Result<Poller> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        // Edge-triggered, so that it need not be read.
+        epoll::add(&epoll, &timer, Source::Timer.pack(), EventFlags::IN | EventFlags::ET)?;
+        let events = Vec::with_capacity(EVENTS_PER_TURN);
+        Ok(Poller { epoll, timer, armed_for: None, origin: Instant::now(), events })
+    }
+
+    pub fn now(&self) -> Time {
+        self.origin.elapsed()
+    }
+
+    pub fn add(&self, file: impl AsFd, source: Source, interest: Interest) -> io::Result<()> {
+        Ok(epoll::add(&self.epoll, file, source.pack(), interest.flags())?)
+    }
+
+    pub fn change(&self, file: impl AsFd, source: Source, interest: Interest) -> io::Result<()> {
+        Ok(epoll::modify(&self.epoll, file, source.pack(), interest.flags())?)
+    }
+
+    /// Sleeps until something is ready or the deadline has come. It may also return early.
+    pub fn wait(&mut self, deadline: Option<Time>, ready: &mut Vec<Ready>) -> io::Result<()> {
+        let now = self.now();
+        let due = deadline.is_some_and(|deadline| deadline <= now);
+        if let Some(deadline) = deadline.filter(|_| !due) {
+            self.arm(now, deadline)?;
+        }
+        let timeout = due.then_some(Timespec::default());
+        self.events.clear();
+        match epoll::wait(&self.epoll, spare_capacity(&mut self.events), timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        ready.clear();
+        ready.extend(self.events.iter().map(|&epoll::Event { flags, data, .. }| Ready {
+            source: Source::unpack(data),
+            readable: flags != EventFlags::OUT,
+            writable: flags.contains(EventFlags::OUT),
+            hung_up: flags.intersects(EventFlags::HUP | EventFlags::ERR),
+        }));
+        Ok(())
+    }
+
+    /// Deadlines mostly move later. Waking once in vain is cheaper than moving the timer every turn.
+    fn arm(&mut self, now: Time, deadline: Time) -> io::Result<()> {
+        if self.armed_for.is_some_and(|armed| now < armed && armed <= deadline) {
+            return Ok(());
+        }
+        let delay = (deadline - now).min(Duration::from_secs(3600));
+        let it_value = delay.try_into().expect("an hour fits");
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+        self.armed_for = Some(now + delay);
+        Ok(())
+    }
+}

@@ -1,0 +1,272 @@
+//! This host's ranks: greeting them, hearing them, and noticing when they die.
+
+mod session;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
+
+use driftsum_handover::greeting::{self, Answer, Challenge, Hello, Nonce, Side};
+use driftsum_handover::{SegmentId, Token, random};
+use driftsum_protocol::local::{Notice, Request};
+use driftsum_protocol::{Fault, Rank};
+use rustix::io::Errno;
+use rustix::net::{SocketFlags, accept_with};
+use rustix::process::{PidfdFlags, pidfd_open};
+pub use session::Session;
+
+use crate::log;
+use crate::memory::{Buffer, Input};
+use crate::poller::{Interest, Poller, Ready, Source};
+
+const MAX_CONNECTIONS: usize = 2048;
+const ACCEPTS_PER_TURN: usize = 16;
+
+/// A rank that leaves this much unread is asking without listening. One that is merely stopped is owed far less.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// What the node must be told.
+pub(crate) enum Event {
+    Request(Rank, Request<Input>),
+    Lost(Rank),
+}
+
+enum Stage {
+    Challenged(Nonce),
+    /// It has proved itself, and waits for the node's verdict.
+    Proved(Hello, [u8; 32]),
+    Joined(Rank),
+    /// The node has no more to do with it. The connection ends once its last messages have gone.
+    Leaving,
+}
+
+struct Connection {
+    session: Session,
+    stage: Stage,
+    stderr: Option<OwnedFd>,
+    /// Tells of the rank's death even while a child that it forked keeps the socket open.
+    _process: Option<OwnedFd>,
+    is_blocked: bool,
+}
+
+/// The local socket, and everyone who has connected to it.
+pub(crate) struct Ranks {
+    listener: OwnedFd,
+    token: Token,
+    next_id: u64,
+    connections: BTreeMap<u64, Connection>,
+    joined: BTreeMap<Rank, u64>,
+    logs_to: Option<u64>,
+    /// Whether any rank has ever joined.
+    pub has_served: bool,
+    /// For the owner to take.
+    pub events: Vec<Event>,
+}
+
+impl Ranks {
+    pub fn new(poller: &Poller, listener: OwnedFd, token: Token) -> io::Result<Ranks> {
+        poller.add(&listener, Source::RankListener, Interest::Read)?;
+        let (connections, joined, events) = Default::default();
+        let (next_id, logs_to, has_served) = (0, None, false);
+        Ok(Ranks { listener, token, next_id, connections, joined, logs_to, has_served, events })
+    }
+
+    /// Whether nobody is connected.
+    pub fn is_empty(&self) -> bool {
+        self.connections.is_empty()
+    }
+
+    pub fn handle(&mut self, poller: &Poller, ready: Ready) {
+        match ready.source {
+            Source::RankListener => self.accept(poller),
+            Source::Rank(id) if ready.hung_up => self.bury(id),
+            Source::Rank(id) if ready.readable => drop(self.read(id)),
+            Source::RankProcess(id) => self.bury(id),
+            _ => {}
+        }
+    }
+
+    /// Whether somebody waits for [`Ranks::admit`].
+    pub fn has_newcomers(&self) -> bool {
+        self.connections.len() > self.joined.len()
+            && self.connections.values().any(|at| matches!(at.stage, Stage::Proved(..)))
+    }
+
+    /// Answers those who have proved themselves, as `judge` decides.
+    pub fn admit(&mut self, mut judge: impl FnMut(&Hello) -> Result<(), Box<Fault>>) {
+        for (&id, connection) in &mut self.connections {
+            let Stage::Proved(hello, proof) = &connection.stage else { continue };
+            let (rank, verdict) = (hello.rank, judge(hello));
+            let outcome = verdict.map(|()| std::process::id()).map_err(|fault| *fault);
+            let answer = Answer { proof: *proof, outcome };
+            connection.session.sender.push(&answer);
+            connection.stage = Stage::Leaving;
+            if answer.outcome.is_ok() {
+                connection.stage = Stage::Joined(rank);
+                self.joined.insert(rank, id);
+                self.has_served = true;
+            }
+        }
+        self.redirect_log();
+    }
+
+    pub fn notify(&mut self, rank: Rank, notice: Notice<Buffer>) {
+        let connection = self.joined.get(&rank).and_then(|id| self.connections.get_mut(id));
+        let Some(connection) = connection else { return };
+        if matches!(notice, Notice::Refused(_)) {
+            connection.stage = Stage::Leaving;
+            self.joined.remove(&rank);
+        }
+        connection.session.notify(notice);
+    }
+
+    /// Sends every rank away.
+    pub fn refuse_all(&mut self, fault: &Fault) {
+        while let Some((&rank, _)) = self.joined.first_key_value() {
+            self.notify(rank, Notice::Refused(fault.clone()));
+        }
+    }
+
+    pub fn retire(&mut self, segment: SegmentId) {
+        self.connections.values_mut().for_each(|connection| connection.session.retire(segment));
+    }
+
+    /// Sends what is queued for each rank.
+    pub fn flush(&mut self, poller: &Poller) {
+        let ended = |(&id, connection): (&u64, &mut Connection)| {
+            let is_leaving = matches!(connection.stage, Stage::Leaving);
+            connection.flush(poller, id).map_or(true, |all| all && is_leaving).then_some(id)
+        };
+        let ended: Vec<_> = self.connections.iter_mut().filter_map(ended).collect();
+        ended.into_iter().for_each(|id| self.bury(id));
+    }
+
+    fn accept(&mut self, poller: &Poller) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            match accept_with(&self.listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK) {
+                Ok(socket) => self.greet(poller, socket).unwrap_or_else(|error| {
+                    tracing::debug!("turned a local connection away: {error}");
+                }),
+                Err(Errno::AGAIN) => return,
+                Err(error) => return tracing::debug!("cannot accept a rank: {error}"),
+            }
+        }
+    }
+
+    fn greet(&mut self, poller: &Poller, socket: OwnedFd) -> io::Result<()> {
+        if !greeting::is_same_user(&socket)? || self.connections.len() >= MAX_CONNECTIONS {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        self.next_id += 1;
+        poller.add(&socket, Source::Rank(self.next_id), Interest::Read)?;
+        let pid = greeting::peer_process(&socket);
+        let _process = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+        if let Some(process) = &_process {
+            poller.add(process, Source::RankProcess(self.next_id), Interest::Read)?;
+        }
+        let (mut session, nonce) = (Session::new(socket), random());
+        session.sender.push(&Challenge { version: greeting::VERSION.into(), nonce });
+        let stage = Stage::Challenged(nonce);
+        let connection = Connection { session, stage, stderr: None, _process, is_blocked: false };
+        self.connections.insert(self.next_id, connection);
+        Ok(())
+    }
+
+    /// Reads one datagram, and returns whether there may be more.
+    fn read(&mut self, id: u64) -> bool {
+        self.try_read(id).unwrap_or_else(|error| {
+            let Some(connection) = self.connections.get_mut(&id) else { return false };
+            if let Stage::Joined(rank) = connection.stage
+                && error.kind() != io::ErrorKind::UnexpectedEof
+            {
+                let text = format!("the agent cannot serve rank {rank}: {error}");
+                connection.session.notify(Notice::Refused(Fault::Config(text)));
+                let _ = connection.session.sender.flush(Some(Duration::ZERO));
+            }
+            self.remove(id);
+            false
+        })
+    }
+
+    fn try_read(&mut self, id: u64) -> io::Result<bool> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(false) };
+        if !connection.session.receiver.read()? {
+            return Ok(false);
+        }
+        match connection.stage {
+            Stage::Challenged(nonce) => connection.hear_hello(&self.token, &nonce)?,
+            Stage::Proved(..) => return Err(io::ErrorKind::InvalidData.into()),
+            Stage::Leaving => while connection.session.next_request()?.is_some() {},
+            Stage::Joined(rank) => {
+                while let Some(request) = connection.session.next_request()? {
+                    let closes = matches!(request, Request::Close);
+                    self.events.push(Event::Request(rank, request));
+                    if closes {
+                        connection.stage = Stage::Leaving;
+                        self.joined.remove(&rank);
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Ends a connection, after hearing what it had already sent: a `Close` may be among that.
+    fn bury(&mut self, id: u64) {
+        self.connections.get(&id).into_iter().for_each(|dead| dead.session.sender.shut_down());
+        while self.read(id) {}
+        self.remove(id);
+    }
+
+    fn remove(&mut self, id: u64) {
+        if let Some(Connection { stage: Stage::Joined(rank), .. }) = self.connections.remove(&id) {
+            self.joined.remove(&rank);
+            self.events.push(Event::Lost(rank));
+        }
+        self.redirect_log();
+    }
+
+    /// The log follows the lowest rank that is there.
+    fn redirect_log(&mut self) {
+        let lowest = self.joined.values().next().copied();
+        if std::mem::replace(&mut self.logs_to, lowest) != lowest {
+            let stderr = lowest.and_then(|id| self.connections.get(&id)?.stderr.as_ref());
+            log::redirect(stderr.map(AsFd::as_fd));
+        }
+    }
+}
+
+impl Connection {
+    fn hear_hello(&mut self, token: &Token, nonce: &Nonce) -> io::Result<()> {
+        let hello: Option<Hello> = self.session.receiver.buffered()?;
+        // A hello fits one datagram, so nobody can make us hold more before proving anything.
+        let hello = hello.ok_or(io::ErrorKind::InvalidData)?;
+        let proof = |side| greeting::proof(token, side, nonce, &hello.nonce);
+        if proof(Side::Rank) == hello.proof {
+            let proof = proof(Side::Agent).into();
+            self.stderr = self.session.receiver.take_descriptor().ok();
+            self.stage = Stage::Proved(hello, proof);
+            return Ok(());
+        }
+        let outcome = Err(Fault::Auth("wrong DRIFTSUM_TOKEN".into()));
+        self.session.sender.push(&Answer { proof: [0; 32], outcome });
+        self.session.sender.flush(Some(Duration::ZERO))?;
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
+
+    /// Returns whether everything has gone.
+    fn flush(&mut self, poller: &Poller, id: u64) -> io::Result<bool> {
+        let sender = &mut self.session.sender;
+        let all = sender.queued_bytes() == 0 || sender.flush(Some(Duration::ZERO))?;
+        if sender.queued_bytes() > MAX_QUEUED_BYTES {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        if self.is_blocked == all {
+            self.is_blocked = !all;
+            poller.change(&self.session.receiver, Source::Rank(id), Interest::of(!all))?;
+        }
+        Ok(all)
+    }
+}

@@ -1,0 +1,133 @@
+//! One rank's connection: its segments, and the results that it has been lent.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use driftsum_handover::{Receiver, Segment, SegmentId, Sender, Span, ToAgent, ToRank, split};
+use driftsum_protocol::local::{Completed, Notice, Request};
+
+use crate::memory::{Buffer, Input};
+
+/// Well below what Linux lets a process map, even with 8 ranks at the limit.
+const MAX_SEGMENTS: usize = 7000;
+
+/// Translates between the spans that a rank names and the memory that the node uses.
+pub struct Session {
+    /// Queues messages for the rank.
+    pub sender: Sender,
+    /// Reads messages from the rank.
+    pub receiver: Receiver,
+    theirs: HashMap<SegmentId, Arc<Segment>>,
+    ours: HashSet<SegmentId>,
+    /// A buffer for each time that the span was lent and not yet released.
+    loans: HashMap<Span, Vec<Buffer>>,
+}
+
+impl Session {
+    /// A session on a connected socket.
+    pub fn new(socket: OwnedFd) -> Session {
+        let ((sender, receiver), (theirs, ours, loans)) = (split(socket), Default::default());
+        Session { sender, receiver, theirs, ours, loans }
+    }
+
+    /// The next request among the messages that have been read. An error means that the rank broke the rules.
+    pub fn next_request(&mut self) -> io::Result<Option<Request<Input>>> {
+        while let Some(message) = self.receiver.buffered()? {
+            match message {
+                ToAgent::Attach(_) if self.theirs.len() >= MAX_SEGMENTS => {
+                    return Err(invalid("too many buffers are shared at once"));
+                }
+                ToAgent::Attach(id) => {
+                    self.theirs.insert(id, self.receiver.take_segment(id)?.into());
+                }
+                ToAgent::Detach(id) => drop(self.theirs.remove(&id)),
+                ToAgent::Release(span) => self.release(span),
+                ToAgent::Request(request) => return self.resolve(request).map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Queues a notice.
+    pub fn notify(&mut self, notice: Notice<Buffer>) {
+        let notice = match notice {
+            Notice::Partial { group, step, attempt, result, bytes } => {
+                Notice::Partial { group, step, attempt, result: self.show(&result), bytes }
+            }
+            Notice::Done { group, step, outcome } => {
+                let outcome = outcome.map(|Completed { result, attempt, missing, included }| {
+                    Completed { result: self.lend(result), attempt, missing, included }
+                });
+                Notice::Done { group, step, outcome }
+            }
+            Notice::Rejoined { steps, state } => {
+                Notice::Rejoined { steps, state: state.map(|state| self.lend(state)) }
+            }
+            Notice::Ready { layout, founder } => Notice::Ready { layout, founder },
+            Notice::Refused(fault) => Notice::Refused(fault),
+            Notice::Standing { group, standing } => Notice::Standing { group, standing },
+            Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
+            Notice::WantState { ticket } => Notice::WantState { ticket },
+        };
+        self.sender.push(&ToRank::Notice(notice));
+    }
+
+    /// Has the rank unmap a segment of results that is gone.
+    pub fn retire(&mut self, id: SegmentId) {
+        if self.ours.remove(&id) {
+            self.sender.push(&ToRank::Detach(id));
+        }
+    }
+
+    fn resolve(&self, request: Request<Span>) -> io::Result<Request<Input>> {
+        let find = |span: Span| {
+            let input = Input::new(self.theirs.get(&span.segment), span);
+            input.ok_or_else(|| invalid("a buffer lies outside the shared memory"))
+        };
+        Ok(match request {
+            Request::Call { group, step, signature, input, filled } => {
+                Request::Call { group, step, signature, input: find(input)?, filled }
+            }
+            Request::State { ticket, steps, bytes } => {
+                Request::State { ticket, steps, bytes: find(bytes)? }
+            }
+            Request::Join(group) => Request::Join(group),
+            Request::Filled { group, step, filled } => Request::Filled { group, step, filled },
+            Request::Apply => Request::Apply,
+            Request::Explain { group } => Request::Explain { group },
+            Request::Rejoin { incarnation, with_state } => {
+                Request::Rejoin { incarnation, with_state }
+            }
+            Request::Sharing => Request::Sharing,
+            Request::Close => Request::Close,
+        })
+    }
+
+    fn show(&mut self, buffer: &Buffer) -> Span {
+        if let Some(segment) = buffer.segment().filter(|segment| self.ours.insert(segment.id())) {
+            self.sender.push_segment(&ToRank::Attach(segment.id()), segment);
+        }
+        buffer.span()
+    }
+
+    fn lend(&mut self, buffer: Buffer) -> Span {
+        let span = self.show(&buffer);
+        if span.len > 0 {
+            self.loans.entry(span).or_default().push(buffer);
+        }
+        span
+    }
+
+    fn release(&mut self, span: Span) {
+        let loans = self.loans.get_mut(&span);
+        if loans.is_some_and(|loans| loans.pop().is_some() && loans.is_empty()) {
+            self.loans.remove(&span);
+        }
+    }
+}
+
+fn invalid(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
