@@ -50,6 +50,13 @@ pub struct Card {
     pub rails: Arc<[SocketAddr]>,
 }
 
+impl Card {
+    /// Whether this could be an agent's card.
+    pub fn fits(&self) -> bool {
+        (1..=MAX_RAILS).contains(&self.rails.len())
+    }
+}
+
 /// A digest of a [`Group`], so that hosts name it alike without asking each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u64);

@@ -3,15 +3,30 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{AgentId, Card, Epoch, Group, GroupId, Host, Incarnation, Rank, Step};
+use crate::{AgentId, Card, Epoch, Group, GroupId, Host, Incarnation, Rank, Step, digest};
 
 /// The ranks of each host, ascending, with hosts ordered by their lowest rank. Fixed by the first view.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Layout {
     hosts: Vec<Vec<Rank>>,
     homes: Vec<Host>,
+}
+
+impl Serialize for Layout {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.hosts.serialize(serializer)
+    }
+}
+
+// Decoding goes through `new`, so that a layout from outside is as sound as one made here.
+impl<'de> Deserialize<'de> for Layout {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Layout, D::Error> {
+        Layout::new(Vec::deserialize(deserializer)?)
+            .ok_or_else(|| D::Error::custom("a layout must hold each rank once"))
+    }
 }
 
 impl Layout {
@@ -71,6 +86,47 @@ pub struct View {
 }
 
 impl View {
+    /// The first view of a job, if these agents hold each of the ranks from 0 exactly once.
+    pub fn first(hosts: &[(&Card, &[(Rank, Incarnation)])]) -> Option<View> {
+        let ranks = |lives: &[(Rank, Incarnation)]| lives.iter().map(|life| life.0).collect();
+        let layout = Layout::new(hosts.iter().map(|(_, lives)| ranks(lives)).collect())?;
+        let mut agents = vec![None; hosts.len()];
+        let mut members = vec![None; layout.homes.len()];
+        for &(card, lives) in hosts {
+            agents[layout.home(lives[0].0) as usize] = Some(card.clone());
+            lives.iter().for_each(|&(rank, life)| members[rank as usize] = Some(life));
+        }
+        let group = Group::world(members.len() as u32);
+        let world = Cut { group, steps: 0, admitted: BTreeMap::new(), lost: false };
+        let cuts = BTreeMap::from([(GroupId::WORLD, world)]);
+        let view = View { run: 0, epoch: 0, layout: Arc::new(layout), agents, members, cuts };
+        Some(View { run: digest(&view), ..view })
+    }
+
+    /// Whether a view from outside is sound, and could be of a job with `world_size` ranks.
+    pub fn fits(&self, world_size: u32) -> bool {
+        let sound_host = |(agent, ranks): (&Option<Card>, &Vec<Rank>)| match agent {
+            Some(card) => card.fits(),
+            None => !ranks.iter().any(|&rank| self.has(rank)),
+        };
+        let sound_cut = |(&id, cut): (&GroupId, &Cut)| {
+            cut.group.fits(world_size)
+                && cut.group.id() == id
+                && cut.admitted.keys().all(|&rank| rank < world_size)
+        };
+        self.layout.homes.len() == world_size as usize
+            && self.members.len() == world_size as usize
+            && self.agents.len() == self.layout.hosts.len()
+            && self.agents.iter().zip(&self.layout.hosts).all(sound_host)
+            && self.cuts.contains_key(&GroupId::WORLD)
+            && self.cuts.iter().all(sound_cut)
+    }
+
+    /// The agent that votes for a host, if one does.
+    pub fn agent(&self, host: Host) -> Option<&Card> {
+        self.agents.get(host as usize)?.as_ref()
+    }
+
     /// The host that an agent votes for.
     pub fn host_of(&self, agent: AgentId) -> Option<Host> {
         let votes = |card: &Option<Card>| card.as_ref().is_some_and(|card| card.id == agent);

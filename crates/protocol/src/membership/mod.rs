@@ -1,17 +1,51 @@
 //! Who is in the job: start-up, failure detection and agreement on views.
-#![allow(unused_variables)]
+//!
+//! | machine | decides |
+//! |---|---|
+//! | `start` | the first view |
+//! | `run` | which view is the newest, and whether this agent is a `voter` or a `guest` in it |
+//! | `watch`, `roll_call` | who is silent |
+//! | [`Agreement`], `paxos`, [`Change`] | the next view and its cuts; all of safety is here |
+//! | `spread` | who is told what, and when |
+//! | `linger` | when the agent ends |
+
+mod agreement;
+mod bits;
+mod change;
+mod electorate;
+mod guest;
+mod linger;
+mod locals;
+mod message;
+mod paxos;
+mod roll_call;
+mod run;
+mod seeds;
+mod spread;
+mod start;
+mod voter;
+mod watch;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+pub use self::agreement::{Agreement, Round};
+pub use self::bits::Bits;
+pub use self::change::{Change, Wishes};
+pub use self::electorate::Electorate;
+use self::linger::Linger;
+use self::locals::Locals;
+pub use self::message::Message;
+use self::message::{Kind, Outbox};
+use self::run::Run;
+use self::seeds::{Seeds, Urge};
+use self::start::{Outcome, Start};
 use crate::view::View;
-use crate::{AgentId, Card, Config, Fault, Group, Host, Incarnation, Rank, Step, Time};
+use crate::{AgentId, Card, Config, Fault, Group, Host, Incarnation, Rank, Settings, Step, Time};
 
-/// What one host's membership says to another's. It may be lost, repeated or reordered.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {}
+/// How a scout knocks.
+const SCOUTING: Urge = Urge { batch: 3, gap: Duration::from_millis(500), eager: false };
 
 /// What membership needs done.
 #[derive(Clone, Debug)]
@@ -31,68 +65,305 @@ pub enum Action {
 }
 
 /// One host's part in membership.
-pub struct Membership {}
+pub struct Membership {
+    local: Local,
+    seeds: Seeds,
+    stage: Stage,
+    waiting: Waiting,
+    out: Outbox,
+}
+
+enum Stage {
+    Starting(Box<Start>),
+    /// The job cannot start. Every rank and agent that comes is told why.
+    Doomed(Box<Fault>),
+    Running(Box<Run>),
+    Ended,
+}
+
+/// What an agent knows of itself, at every stage.
+struct Local {
+    me: Card,
+    settings: Settings,
+    ranks: Locals,
+    linger: Linger,
+}
+
+impl Local {
+    /// Turns away each rank for which `fault` gives a reason.
+    fn refuse(&mut self, now: Time, out: &mut Outbox, fault: impl Fn(Rank) -> Option<Fault>) {
+        let ranks = self.ranks.lives.keys();
+        for (rank, fault) in Vec::from_iter(ranks.filter_map(|&rank| Some((rank, fault(rank)?)))) {
+            self.ranks.end_life(rank);
+            self.linger.set_empty(now, self.ranks.lives.is_empty());
+            out.push(Action::Refuse(rank, fault));
+        }
+    }
+}
 
 impl Membership {
     /// A host that knows only its seeds.
     pub fn new(now: Time, config: &Config) -> Membership {
-        Membership {}
+        let Config { me, settings, seeds, timeout, .. } = config.clone();
+        Membership {
+            seeds: Seeds::new(now, me.id, seeds),
+            stage: Stage::Starting(Box::new(Start::new(now, me.clone(), settings.clone()))),
+            local: Local {
+                me,
+                settings,
+                ranks: Locals::default(),
+                linger: Linger::new(now, timeout),
+            },
+            waiting: Waiting::No,
+            out: Outbox::default(),
+        }
     }
 
     /// A knock, ours or theirs, found this agent. It may be this agent itself.
-    pub fn met(&mut self, now: Time, card: Card) {}
+    pub fn met(&mut self, _now: Time, card: Card) {
+        if let Stage::Starting(start) = &mut self.stage
+            && card.fits()
+        {
+            start.met(&card, &mut self.out);
+        }
+    }
 
     /// A message has arrived.
-    pub fn receive(&mut self, now: Time, from: &Card, message: Message) {}
+    pub fn receive(&mut self, now: Time, from: &Card, message: Message) {
+        if from.id == self.local.me.id || !from.fits() {
+            return;
+        }
+        match (message.0, &mut self.stage) {
+            (Kind::Start(message), Stage::Starting(start)) => {
+                let outcome = start.receive(now, from, *message, &mut self.out);
+                self.conclude_start(now, outcome);
+            }
+            (Kind::Start(message), _) => self.answer_newcomer(now, from, *message),
+            // Others have started, and the word has not come down the tree.
+            (Kind::Run(..), Stage::Starting(start)) => start.met(from, &mut self.out),
+            (Kind::Run(stamp, body), Stage::Running(run)) if stamp.run == run.view().run => {
+                self.local.linger.hear(now, from, stamp.rank_seen_ms);
+                self.out.stamp.rank_seen_ms = self.local.linger.rank_seen_ms(now);
+                run.receive(now, from, (stamp, body), &mut self.local, &mut self.out);
+            }
+            (Kind::Run(..), _) => {}
+        }
+    }
 
     /// Something else has arrived straight from this agent. Called at most every 50 ms for each.
-    pub fn heard(&mut self, now: Time, agent: AgentId) {}
+    pub fn heard(&mut self, now: Time, agent: AgentId) {
+        if let Stage::Running(run) = &mut self.stage {
+            run.heard(now, agent);
+        }
+    }
 
     /// A connection to this agent broke, and its machine says that it no longer listens.
-    pub fn refused(&mut self, now: Time, agent: AgentId) {}
+    pub fn refused(&mut self, now: Time, agent: AgentId) {
+        match &mut self.stage {
+            _ if agent == self.local.me.id => {}
+            Stage::Starting(start) => start.refused(now, agent, &mut self.seeds),
+            Stage::Running(run) => run.refused(agent),
+            Stage::Doomed(_) | Stage::Ended => {}
+        }
+    }
 
     /// A local rank has begun a life, which ends any earlier one. Before the first view, that is all it takes to be
     /// in it. Afterwards the rank is an outsider until it applies.
-    pub fn rank_joined(&mut self, now: Time, rank: Rank, incarnation: Incarnation) {}
+    pub fn rank_joined(&mut self, now: Time, rank: Rank, incarnation: Incarnation) {
+        let world_size = self.local.settings.world_size;
+        if rank >= world_size {
+            let text = format!("rank {rank} is not below the world size of {world_size}");
+            return self.out.push(Action::Refuse(rank, Fault::Config(text)));
+        }
+        self.local.ranks.end_life(rank);
+        self.local.ranks.lives.insert(rank, incarnation);
+        self.ranks_changed(now);
+    }
 
     /// A local rank's process has gone. One that left on purpose is dropped only once a step needs it.
-    pub fn rank_left(&mut self, now: Time, rank: Rank, on_purpose: bool) {}
+    pub fn rank_left(&mut self, now: Time, rank: Rank, on_purpose: bool) {
+        let Some(&life) = self.local.ranks.lives.get(&rank) else { return };
+        self.local.ranks.end_life(rank);
+        if let Stage::Running(run) = &self.stage
+            && on_purpose
+            && run.view().members[rank as usize] == Some(life)
+        {
+            self.local.ranks.closed.insert(rank);
+        }
+        self.ranks_changed(now);
+    }
 
     /// A step needs a local member that has left, so it must be dropped now.
-    pub fn rank_needed(&mut self, now: Time, rank: Rank) {}
+    pub fn rank_needed(&mut self, now: Time, rank: Rank) {
+        if self.local.ranks.closed.remove(&rank) {
+            self.ranks_changed(now);
+        }
+    }
 
     /// A local outsider has caught up. The wish stands until a view admits it, or its life ends.
-    pub fn apply(&mut self, now: Time, rank: Rank) {}
+    pub fn apply(&mut self, _now: Time, rank: Rank) {
+        if let Stage::Running(run) = &mut self.stage
+            && let Some(&life) = self.local.ranks.lives.get(&rank)
+            && run.view().members[rank as usize] != Some(life)
+        {
+            self.local.ranks.applied.insert(rank);
+            run.ranks_changed();
+        }
+    }
 
     /// The local members to drop if `max_missing` allows, in place of the last such list. A new view clears it.
-    pub fn give_up_on(&mut self, now: Time, ranks: Vec<Rank>) {}
+    pub fn give_up_on(&mut self, _now: Time, ranks: Vec<Rank>) {
+        if let Stage::Running(run) = &mut self.stage {
+            self.local.ranks.late = ranks;
+            run.ranks_changed();
+        }
+    }
 
     /// Whether anything here waits for other hosts, and if so, since when most of a step's ranks have been known to
     /// wait too. Called whenever it changes, but only for waits that have lasted 100 ms.
-    pub fn set_waiting(&mut self, now: Time, waiting: Waiting) {}
+    pub fn set_waiting(&mut self, now: Time, waiting: Waiting) {
+        if std::mem::replace(&mut self.waiting, waiting) != waiting
+            && let Stage::Running(run) = &mut self.stage
+            && let Some(voter) = run.voter()
+        {
+            voter.watch.hurry(now);
+        }
+    }
 
     /// Answers [`Action::Wedge`]: how many steps this host has acknowledged, in each group that it knows of and
     /// takes part in. A group that it takes part in but doesn't list counts as its previous cut.
-    pub fn report(&mut self, now: Time, prepared: Vec<(Group, Step)>) {}
+    pub fn report(&mut self, now: Time, prepared: Vec<(Group, Step)>) {
+        if let Stage::Running(run) = &mut self.stage
+            && let Some(voter) = run.voter()
+        {
+            voter.report(now, prepared);
+        }
+    }
 
     /// Why the job has not started, or why this agent has not found it. Nothing once a view is installed.
     pub fn start_trouble(&self) -> Option<Fault> {
-        None
+        match &self.stage {
+            Stage::Starting(start) => Some(start.trouble(&self.seeds)),
+            Stage::Doomed(fault) => Some((**fault).clone()),
+            Stage::Running(run) if !run.admitted => Some(Fault::Config(
+                "the job is running, but has not admitted this host. It may have lost its quorum, \
+                 or be waiting for another silent host: see `driftsum status`"
+                    .into(),
+            )),
+            Stage::Running(_) | Stage::Ended => None,
+        }
     }
 
     /// The hosts of the view that nobody seems to hear from, and whether the rest are a quorum.
     pub fn silent(&self, now: Time) -> (Vec<Host>, bool) {
-        (Vec::new(), true)
+        match &self.stage {
+            Stage::Running(run) => run.silent(now),
+            _ => (Vec::new(), true),
+        }
     }
 
     /// The next thing to do. Also runs timers.
     pub fn poll(&mut self, now: Time) -> Option<Action> {
-        None
+        if self.out.actions.is_empty() {
+            self.advance(now);
+        }
+        self.out.actions.pop_front()
     }
 
     /// When [`Membership::poll`] must next be called, if nothing else happens.
     pub fn deadline(&self) -> Option<Time> {
-        None
+        let timers = match &self.stage {
+            Stage::Starting(start) => [Some(start.deadline(&self.seeds)), None],
+            Stage::Running(run) => {
+                [run.deadline(&self.local), run.scouts.then(|| self.seeds.deadline(SCOUTING))]
+            }
+            Stage::Doomed(_) => [None, None],
+            Stage::Ended => return None,
+        };
+        timers.into_iter().chain([self.local.linger.deadline()]).flatten().min()
+    }
+
+    fn advance(&mut self, now: Time) {
+        let Membership { local, seeds, stage, waiting, out } = self;
+        out.stamp.rank_seen_ms = local.linger.rank_seen_ms(now);
+        let ends = match stage {
+            Stage::Running(run) => local.linger.poll(now, run.neighbours(), out),
+            Stage::Starting(_) | Stage::Doomed(_) => local.linger.poll(now, [].into_iter(), out),
+            Stage::Ended => false,
+        };
+        if ends {
+            *stage = Stage::Ended;
+            out.push(Action::Exit);
+        }
+        match stage {
+            Stage::Starting(start) => {
+                let outcome = start.poll(now, seeds, out);
+                self.conclude_start(now, outcome);
+            }
+            // The view was the last word of a job that has ended since.
+            Stage::Running(run) if run.is_forsaken(now) => {
+                let start = Start::new(now, local.me.clone(), local.settings.clone());
+                *stage = Stage::Starting(Box::new(start));
+                seeds.begin_again();
+                self.ranks_changed(now);
+            }
+            Stage::Running(run) => {
+                if run.scouts {
+                    seeds.poll(now, SCOUTING, out);
+                }
+                run.poll(now, *waiting, local, out);
+            }
+            Stage::Doomed(_) | Stage::Ended => {}
+        }
+    }
+
+    fn ranks_changed(&mut self, now: Time) {
+        self.local.linger.set_empty(now, self.local.ranks.lives.is_empty());
+        match &mut self.stage {
+            Stage::Starting(start) => start.set_ranks(now, &self.local.ranks.lives),
+            Stage::Doomed(fault) => {
+                self.local.refuse(now, &mut self.out, |_| Some((**fault).clone()))
+            }
+            Stage::Running(run) => run.ranks_changed(),
+            Stage::Ended => {}
+        }
+    }
+
+    fn conclude_start(&mut self, now: Time, outcome: Option<Outcome>) {
+        self.stage = match outcome {
+            None => return,
+            Some(Outcome::Doomed(fault)) => Stage::Doomed(fault),
+            Some(Outcome::Started(view)) => {
+                Stage::Running(Box::new(Run::new(now, view, &mut self.local, &mut self.out)))
+            }
+        };
+        self.ranks_changed(now);
+    }
+
+    /// Tells an agent that is still starting how start-up ended.
+    fn answer_newcomer(&mut self, now: Time, from: &Card, message: start::Message) {
+        use start::Message::{Ask, Doom, Go, Hello, Muster, Running};
+        let Local { me, settings, linger, .. } = &self.local;
+        let answer = match (&self.stage, message) {
+            (Stage::Doomed(fault), Hello { .. } | Muster(_)) => Some(Doom(fault.clone())),
+            (Stage::Running(run), Muster(muster)) if muster.run == Some(run.view().run) => {
+                muster.run.map(Go)
+            }
+            // The newcomer may be the start of the next job, which must not be drawn into the end of this one.
+            (Stage::Running(_), _) if !linger.job_lives(now) => None,
+            (Stage::Running(run), Hello { .. } | Muster(_)) if !run.admitted => {
+                run.contact.clone().map(Ask)
+            }
+            (Stage::Running(run), Hello { settings: theirs, .. }) => {
+                let differ = start::settings_differ((from, &theirs), (me, settings));
+                Some(differ.map_or_else(|| Running(run.view().clone()), |fault| Doom(fault.into())))
+            }
+            (Stage::Running(run), Muster(_)) => Some(Running(run.view().clone())),
+            _ => None,
+        };
+        if let Some(answer) = answer {
+            self.out.send_start(from, answer);
+        }
     }
 }
 

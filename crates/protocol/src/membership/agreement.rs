@@ -1,0 +1,151 @@
+//! One host's part in one view change: wedge, cut and Paxos, with no timers or routes.
+//!
+//! Safety rests on this machine alone, whenever and in whatever order its methods are called.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::change::Reports;
+use super::paxos::{Ballot, Paxos};
+use super::{Bits, Change, Electorate, Wishes};
+use crate::{Group, Host, Step};
+
+/// All that a host knows of a view change. It is also the only message that a view change needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Round {
+    wishes: Wishes,
+    reports: Reports,
+    paxos: Paxos,
+}
+
+/// One voter's part in choosing the next view.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Agreement {
+    electorate: Arc<Electorate>,
+    me: Host,
+    round: Round,
+    wedged: bool,
+}
+
+impl Agreement {
+    /// A view change that has not begun.
+    pub fn new(electorate: Arc<Electorate>, me: Host) -> Agreement {
+        Agreement { electorate, me, round: Round::default(), wedged: false }
+    }
+
+    /// What to tell other hosts.
+    pub fn round(&self) -> &Round {
+        &self.round
+    }
+
+    /// Everyone's wishes so far.
+    pub fn wishes(&self) -> &Wishes {
+        &self.round.wishes
+    }
+
+    /// Whether some host has wedged, so that this one must too.
+    pub fn has_begun(&self) -> bool {
+        !self.round.reports.hosts.is_empty()
+    }
+
+    /// Whether this host has reported.
+    pub fn is_wedged(&self) -> bool {
+        self.wedged
+    }
+
+    /// Adds wishes of this host's, and says whether any is new.
+    pub fn wish(&mut self, wishes: &Wishes) -> bool {
+        self.round.wishes.merge(wishes)
+    }
+
+    /// This host will acknowledge nothing more in this epoch, and has acknowledged this much.
+    pub fn wedge(&mut self, prepared: Vec<(Group, Step)>) {
+        self.wedged = true;
+        self.round.reports.merge(&Reports::of(&self.electorate.view, self.me, prepared));
+    }
+
+    /// Adds what another voter knows, and says whether any of it is new. What isn't sound is ignored.
+    pub fn merge(&mut self, other: &Round) -> bool {
+        let Round { wishes, reports, paxos } = &mut self.round;
+        let sound = other.wishes.fits(&self.electorate)
+            && reports.can_take(&other.reports, &self.electorate)
+            && paxos.can_take(&other.paxos, &self.electorate);
+        sound
+            && wishes.merge(&other.wishes)
+                | reports.merge(&other.reports)
+                | paxos.merge(&other.paxos)
+    }
+
+    /// Promises, proposes and accepts as far as it can, and says whether it did any of that.
+    pub fn act(&mut self) -> bool {
+        if !self.wedged {
+            return false;
+        }
+        if !self.round.paxos.is_proposed() {
+            self.raise_to(self.round.paxos.ballot(), |_| true);
+        }
+        let mut acted = self.round.paxos.answer(self.me);
+        if self.proposer(self.round.paxos.ballot()) == self.me
+            && let Some(change) = self.proposal()
+        {
+            self.round.paxos.propose(change);
+            acted |= self.round.paxos.answer(self.me);
+        }
+        acted
+    }
+
+    /// Whether the proposer could propose, if it knew what this host knows.
+    pub fn awaits_proposer(&self) -> bool {
+        self.proposal().is_some()
+    }
+
+    /// Gives up on the proposer, in favour of the next host that has shown signs of life.
+    pub fn pass_over_proposer(&mut self) {
+        let reporters = self.round.reports.hosts.clone();
+        self.raise_to(self.round.paxos.ballot().saturating_add(1), |host| reporters.contains(host));
+    }
+
+    /// The ballot, and whether it has its proposal. It only grows.
+    pub fn phase(&self) -> (Ballot, bool) {
+        (self.round.paxos.ballot(), self.round.paxos.is_proposed())
+    }
+
+    /// The hosts that have done their part in this phase.
+    pub fn answered(&self) -> &Bits {
+        self.round.paxos.answered()
+    }
+
+    /// Whether there is no point in waiting for this host.
+    pub fn is_gone(&self, host: Host) -> bool {
+        let Round { wishes, reports, .. } = &self.round;
+        let doubted = wishes.silent.contains(host) || wishes.joins.contains_key(&host);
+        !self.electorate.voters.contains(host)
+            || wishes.dead.contains(host)
+            || doubted && !reports.hosts.contains(host)
+    }
+
+    /// The change that was chosen, once this host knows it.
+    pub fn chosen(&self) -> Option<&Arc<Change>> {
+        self.round.paxos.chosen(&self.electorate)
+    }
+
+    fn proposal(&self) -> Option<Arc<Change>> {
+        let Round { wishes, reports, paxos } = &self.round;
+        paxos.proposal(&self.electorate, || Change::draft(&self.electorate, wishes, reports))
+    }
+
+    /// Hosts take turns, and each view starts with the next.
+    fn proposer(&self, ballot: Ballot) -> Host {
+        self.electorate.view.epoch.wrapping_add(ballot) % self.electorate.hosts()
+    }
+
+    /// Moves to the first ballot from `least` on whose proposer is `fit` and not gone.
+    fn raise_to(&mut self, least: Ballot, fit: impl Fn(Host) -> bool) {
+        let mut ballots = least..least.saturating_add(self.electorate.hosts());
+        let usable = |host| !self.is_gone(host) && fit(host);
+        if let Some(ballot) = ballots.find(|&ballot| usable(self.proposer(ballot))) {
+            self.round.paxos.raise(ballot);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The arithmetic of one view: who votes, what makes a quorum, and who may be left out.
+
+use std::sync::Arc;
+
+use super::Bits;
+use crate::view::View;
+use crate::{Host, Rank};
+
+/// A view, with the sums that decisions about the next one need.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Electorate {
+    /// The view.
+    pub view: Arc<View>,
+    /// The hosts that have an agent.
+    pub voters: Bits,
+    /// The hosts that have a member rank.
+    pub working: Bits,
+    /// How many ranks a step may lack.
+    pub max_missing: u32,
+}
+
+impl Electorate {
+    /// The electorate of a sound view.
+    pub fn new(view: Arc<View>, max_missing: u32) -> Electorate {
+        let hosts = || 0..view.agents.len() as Host;
+        let works = |&host: &Host| view.layout.hosts()[host as usize].iter().any(|&r| view.has(r));
+        let voters = hosts().filter(|&host| view.agent(host).is_some()).collect();
+        let working = hosts().filter(works).collect();
+        Electorate { view, voters, working, max_missing }
+    }
+
+    /// How many host positions the job has.
+    pub fn hosts(&self) -> u32 {
+        self.view.agents.len() as u32
+    }
+
+    /// How many ranks the job has.
+    pub fn world_size(&self) -> u32 {
+        self.view.members.len() as u32
+    }
+
+    /// The ranks whose home is this host.
+    pub fn ranks(&self, host: Host) -> &[Rank] {
+        &self.view.layout.hosts()[host as usize]
+    }
+
+    /// Whether more than half of the voters are among these hosts.
+    pub fn is_majority(&self, hosts: &Bits) -> bool {
+        2 * self.voters.minus(hosts).len() < self.voters.len()
+    }
+
+    /// Whether these hosts are home to more than half of the job's ranks.
+    pub fn houses_most_ranks(&self, hosts: impl Iterator<Item = Host>) -> bool {
+        2 * hosts.map(|host| self.ranks(host).len()).sum::<usize>() > self.view.members.len()
+    }
+
+    /// Whether these voters could go on by themselves.
+    pub fn is_quorum(&self, hosts: &Bits) -> bool {
+        self.is_majority(hosts) && self.houses_most_ranks(hosts.iter())
+    }
+
+    /// The ranks that are not members, or would not be without these hosts.
+    pub fn missing_without(&self, hosts: &Bits) -> Bits {
+        let mut missing: Bits = (0..self.world_size()).filter(|&r| !self.view.has(r)).collect();
+        missing.merge(&hosts.iter().flat_map(|host| self.ranks(host)).copied().collect());
+        missing
+    }
+}

@@ -1,0 +1,94 @@
+//! When an agent that has no ranks ends.
+//!
+//! Its vote may still be needed, so it stays while any agent that it can reach has a rank. Every message says how
+//! long ago its sender knew of one, and when that news dries up everywhere, all agents end at about the same time.
+
+use std::time::Duration;
+
+use super::message::{Body, Outbox};
+use crate::{Card, Time};
+
+/// How often an agent without ranks asks for news of any.
+const ASK_GAP: Duration = Duration::from_millis(200);
+
+/// With news older than this it asks all of its neighbours, not just the one that knew best.
+const STALE: Duration = Duration::from_millis(700);
+
+/// With news older than this it ends.
+const GONE: Duration = Duration::from_millis(1400);
+
+/// News ages by this much at each hop, so that its time on the way can't keep it going round for ever.
+const HOP: Duration = Duration::from_millis(60);
+
+/// How long a new agent waits for its first rank.
+const FIRST_RANK: Duration = Duration::from_secs(5);
+
+pub(super) struct Linger {
+    timeout: Duration,
+    /// Since when this agent has had no ranks.
+    empty_since: Option<Time>,
+    /// When a rank was last known to be alive, and who said so.
+    seen_at: Time,
+    witness: Option<Card>,
+    not_before: Time,
+    ask_at: Time,
+}
+
+impl Linger {
+    pub fn new(now: Time, timeout: Duration) -> Linger {
+        let (empty_since, not_before) = (Some(now), now + FIRST_RANK);
+        Linger { timeout, empty_since, seen_at: now, witness: None, not_before, ask_at: now }
+    }
+
+    pub fn set_empty(&mut self, now: Time, empty: bool) {
+        if empty != self.empty_since.is_some() {
+            (self.empty_since, self.witness) = (empty.then_some(now), None);
+            (self.seen_at, self.not_before, self.ask_at) = (now, now, now);
+        }
+    }
+
+    /// How long ago a rank was last known to be alive.
+    pub fn rank_seen_ms(&self, now: Time) -> u32 {
+        let age = self.empty_since.map_or(0, |_| now.saturating_sub(self.seen_at).as_millis());
+        age.try_into().unwrap_or(u32::MAX)
+    }
+
+    pub fn hear(&mut self, now: Time, from: &Card, rank_seen_ms: u32) {
+        let seen_at = now.saturating_sub(Duration::from_millis(rank_seen_ms.into()) + HOP);
+        if self.empty_since.is_some() && seen_at > self.seen_at {
+            (self.seen_at, self.witness) = (seen_at, Some(from.clone()));
+        }
+    }
+
+    /// Whether the job is known to have a rank still.
+    pub fn job_lives(&self, now: Time) -> bool {
+        self.empty_since.is_none() || self.witness.is_some() && now < self.seen_at + STALE
+    }
+
+    /// Asks for news if that is due, and says whether the agent should end.
+    pub fn poll<'a>(
+        &mut self,
+        now: Time,
+        neighbours: impl Iterator<Item = &'a Card>,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(empty_since) = self.empty_since.filter(|_| self.ask_at <= now) else {
+            return false;
+        };
+        // An agent that wasn't running itself has had no chance to hear anything.
+        if self.ask_at + ASK_GAP < now {
+            self.not_before = self.not_before.max(now + STALE);
+        }
+        self.ask_at = now + ASK_GAP;
+        match self.witness.as_ref().filter(|_| self.job_lives(now)) {
+            Some(witness) => out.send(witness, Body::Ping),
+            None => neighbours.for_each(|card| out.send(card, Body::Ping)),
+        }
+        let expired = empty_since.saturating_add(self.timeout) <= now;
+        expired || self.not_before.max(self.seen_at + GONE) <= now
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.empty_since.map(|_| self.ask_at)
+    }
+}

@@ -1,0 +1,82 @@
+//! What membership says, and the queue in which it waits to be said.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::roll_call::Answers;
+use super::{Action, Change, Round, start};
+use crate::view::View;
+use crate::{Card, Epoch, Host};
+
+/// What one host's membership says to another's. It may be lost, repeated or reordered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(super) Kind);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Kind {
+    /// To or from an agent that knows no view.
+    Start(Box<start::Message>),
+    /// Between agents of one run.
+    Run(Stamp, Body),
+}
+
+/// Where the sender stands. Any message thus tells an agent that it has missed a view.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Stamp {
+    pub run: u64,
+    pub epoch: Epoch,
+    /// How long ago the sender last knew of a live rank, anywhere.
+    pub rank_seen_ms: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// Asks for a `Pong`.
+    Ping,
+    /// Says no more than its stamp.
+    Pong,
+    /// Who has answered the roll calls. `again`: the sender has heard nothing new, and is still waiting.
+    RollCall { answers: Arc<Answers>, again: bool },
+    /// The state of a view change.
+    Round(Arc<Round>),
+    /// Asks for the newest view.
+    Fetch,
+    /// Answers `Fetch` from an agent that is one view behind.
+    Chosen(Arc<Change>),
+    /// Answers `Fetch` from an agent that is further behind.
+    View(Arc<View>),
+    /// The sender wants to be this host's agent.
+    Claim(Host),
+    /// Answers `Claim`: the sender is that host's agent, and still has ranks.
+    Taken,
+}
+
+/// The actions that have yet to be polled.
+#[derive(Default)]
+pub(super) struct Outbox {
+    pub actions: VecDeque<Action>,
+    /// Goes on every message of the run.
+    pub stamp: Stamp,
+}
+
+impl Outbox {
+    pub fn push(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn send(&mut self, to: &Card, body: Body) {
+        self.push(Action::Send(to.clone(), Message(Kind::Run(self.stamp, body))));
+    }
+
+    pub fn send_to(&mut self, view: &View, hosts: impl IntoIterator<Item = Host>, body: Body) {
+        for card in hosts.into_iter().filter_map(|host| view.agent(host)) {
+            self.send(card, body.clone());
+        }
+    }
+
+    pub fn send_start(&mut self, to: &Card, message: start::Message) {
+        self.push(Action::Send(to.clone(), Message(Kind::Start(Box::new(message)))));
+    }
+}

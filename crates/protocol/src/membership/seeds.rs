@@ -1,0 +1,67 @@
+//! Knocking at seeds, a few at a time and each agent in its own order, so that no seed is a funnel.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::Action;
+use super::message::Outbox;
+use crate::{AgentId, Time, digest};
+
+const FIRST_GAP: Duration = Duration::from_millis(50);
+
+/// How hard an agent is looking for others.
+#[derive(Clone, Copy)]
+pub(super) struct Urge {
+    /// The most seeds to try at once.
+    pub batch: usize,
+    /// The longest wait between tries.
+    pub gap: Duration,
+    /// Whether the first tries come sooner than that.
+    pub eager: bool,
+}
+
+pub(super) struct Seeds {
+    addresses: Vec<SocketAddr>,
+    next: usize,
+    /// How many tries there have been since the search began. Each is wider and later than the last.
+    tries: u32,
+    tried_at: Time,
+}
+
+impl Seeds {
+    pub fn new(now: Time, me: AgentId, addresses: Vec<SocketAddr>) -> Seeds {
+        let next = digest(&me) as usize % addresses.len().max(1);
+        Seeds { addresses, next, tries: 0, tried_at: now }
+    }
+
+    pub fn begin_again(&mut self) {
+        self.tries = 0;
+    }
+
+    /// Knocks if that is due, and says whether it was.
+    pub fn poll(&mut self, now: Time, urge: Urge, out: &mut Outbox) -> bool {
+        if now < self.deadline(urge) {
+            return false;
+        }
+        for _ in 0..urge.batch.min(1 << self.tries).min(self.addresses.len()) {
+            self.next = (self.next + 1) % self.addresses.len();
+            out.push(Action::Knock(self.addresses[self.next]));
+        }
+        (self.tries, self.tried_at) = ((self.tries + 1).min(16), now);
+        true
+    }
+
+    pub fn deadline(&self, urge: Urge) -> Time {
+        let early = FIRST_GAP * ((1 << self.tries) - 1);
+        self.tried_at + if urge.eager { early.min(urge.gap) } else { urge.gap }
+    }
+
+    /// The seeds, as an error message names them.
+    pub fn describe(&self) -> String {
+        let first: Vec<_> = self.addresses.iter().take(4).map(ToString::to_string).collect();
+        match self.addresses.len() - first.len() {
+            0 => first.join(", "),
+            more => format!("{} and {more} more", first.join(", ")),
+        }
+    }
+}

@@ -1,0 +1,442 @@
+//! Start-up: from a few addresses to the first view.
+//!
+//! Agents that meet join into a tree in which every parent has a lower id than its children, and few of them. So
+//! there are no cycles, the root is whoever drew the lowest id, and nobody handles many messages. Rosters go up the
+//! tree. Once the root's holds every rank exactly once, a proposal goes down, consents go up, and the word to start
+//! goes down. All of it is repeated until it has worked and forgotten when its sender falls silent, so an agent that
+//! dies simply drops out, and its children look for the tree again.
+
+mod roster;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::roster::settings_differ;
+use self::roster::{Clash, Entry, Roster};
+use super::Bits;
+use super::message::Outbox;
+use super::seeds::{Seeds, Urge};
+use crate::view::View;
+use crate::{AgentId, Card, Fault, Incarnation, Rank, Settings, Time, digest};
+
+const MAX_CHILDREN: usize = 8;
+
+/// A changed roster goes up once it has been still for this long, or with the next beat.
+const SETTLE: Duration = Duration::from_millis(8);
+
+/// How often a child repeats itself while something is under way, and while nothing is.
+const BEAT: Duration = Duration::from_millis(250);
+const SLOW_BEAT: Duration = Duration::from_millis(750);
+
+/// A parent or child that has been silent for this long is forgotten.
+pub(super) const SILENCE: Duration = Duration::from_secs(3);
+
+/// A rank must be claimed twice for this many beats, well beyond [`SILENCE`], or it may just have been restarted.
+const CLASH_BEATS: u32 = 18;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Message {
+    /// Opens a meeting. With `answer`, the other side doesn't know of the meeting yet.
+    Hello { settings: Settings, root: AgentId, answer: bool },
+    /// This agent has a lower id than the receiver, and may be in another tree.
+    Link(Card),
+    /// From a child.
+    Muster(Muster),
+    /// From a parent: the tree's root, and the ranks that it knows to have come.
+    Mustered { root: Card, came: Arc<Bits> },
+    /// From a parent that has enough children: go to this one of them.
+    Redirect(Card),
+    /// From a parent: the first view, for consent.
+    Propose(Arc<View>),
+    /// Everyone has consented to the proposal of this run.
+    Go(u64),
+    /// The job runs already.
+    Running(Arc<View>),
+    /// This agent said that the job runs already.
+    Ask(Card),
+    /// The job cannot start as it was launched.
+    Doom(Box<Fault>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Muster {
+    sequence: u64,
+    roster: Roster,
+    /// The run of the proposal that the child holds, and the hosts of its subtree that consent to it.
+    pub run: Option<u64>,
+    consents: Bits,
+}
+
+struct Parent {
+    card: Card,
+    heard_at: Time,
+}
+
+struct Child {
+    card: Card,
+    muster: Muster,
+    heard_at: Time,
+    answer_at: Time,
+}
+
+struct Proposal {
+    view: Arc<View>,
+    consents: Bits,
+    received_at: Time,
+}
+
+/// How start-up ends.
+pub(super) enum Outcome {
+    /// The job runs, with this view. This agent need not be in it.
+    Started(Arc<View>),
+    Doomed(Box<Fault>),
+}
+
+/// One agent's part in start-up.
+pub(super) struct Start {
+    settings: Settings,
+    own: Arc<Entry>,
+    parent: Option<Parent>,
+    children: BTreeMap<AgentId, Child>,
+    root: Card,
+    /// Agents to turn to if the seeds die: the last root, and the last stranger.
+    acquaintances: [Option<Card>; 2],
+    met_anyone: bool,
+    roster: Roster,
+    came: Arc<Bits>,
+    clash: Option<(Clash, u32)>,
+    proposal: Option<Proposal>,
+    sequence: u64,
+    settled_at: Option<Time>,
+    beat_at: Time,
+}
+
+impl Start {
+    pub fn new(now: Time, me: Card, settings: Settings) -> Start {
+        Start {
+            settings,
+            own: Arc::new(Entry { card: me.clone(), version: 0, lives: Vec::new() }),
+            parent: None,
+            children: BTreeMap::new(),
+            root: me,
+            acquaintances: [None, None],
+            met_anyone: false,
+            roster: Roster::default(),
+            came: Arc::default(),
+            clash: None,
+            proposal: None,
+            sequence: 0,
+            settled_at: None,
+            beat_at: now + BEAT,
+        }
+    }
+
+    pub fn set_ranks(&mut self, now: Time, lives: &BTreeMap<Rank, Incarnation>) {
+        let lives = lives.iter().map(|(&rank, &life)| (rank, life)).collect();
+        self.own =
+            Arc::new(Entry { card: self.me().clone(), version: self.own.version + 1, lives });
+        self.stir(now);
+    }
+
+    pub fn met(&mut self, card: &Card, out: &mut Outbox) {
+        self.met_anyone = true;
+        self.greet(card, false, out);
+    }
+
+    pub fn refused(&mut self, now: Time, agent: AgentId, seeds: &mut Seeds) {
+        self.forget(now, seeds, |card, _| card.id == agent);
+        for known in &mut self.acquaintances {
+            known.take_if(|card| card.id == agent);
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        from: &Card,
+        message: Message,
+        out: &mut Outbox,
+    ) -> Option<Outcome> {
+        let world_size = self.settings.world_size;
+        let parent = self.parent.as_mut().filter(|parent| parent.card.id == from.id);
+        let from_parent = parent.map(|parent| parent.heard_at = now).is_some();
+        match message {
+            Message::Hello { settings, root, answer } => {
+                if let Some(fault) = settings_differ((self.me(), &self.settings), (from, &settings))
+                {
+                    out.send_start(from, Message::Doom(Box::new(fault.clone())));
+                    return Some(self.doom(Box::new(fault), out));
+                }
+                if answer {
+                    self.met(from, out);
+                }
+                if root != self.root.id {
+                    self.acquaintances[1] = Some(from.clone());
+                    self.link(now, from.clone(), out);
+                }
+            }
+            Message::Link(card) => self.link(now, card, out),
+            Message::Muster(muster) => self.mustered(now, from, muster, out),
+            Message::Mustered { root, came }
+                if from_parent && root.fits() && came.fits(world_size) =>
+            {
+                (self.root, self.came) = (root, came);
+            }
+            Message::Redirect(card) if from_parent => self.adopt_parent(now, card),
+            Message::Propose(view) if from_parent && view.epoch == 0 && view.fits(world_size) => {
+                self.propose(now, view, out);
+            }
+            Message::Go(run) if self.run() == Some(run) => return self.go(out),
+            Message::Running(view) => return self.join_run(now, from, view, out),
+            Message::Ask(card) if card.fits() => self.greet(&card, true, out),
+            Message::Doom(fault)
+                if matches!(*fault, Fault::Config(_) | Fault::SettingsDiffer(_)) =>
+            {
+                return Some(self.doom(fault, out));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn poll(&mut self, now: Time, seeds: &mut Seeds, out: &mut Outbox) -> Option<Outcome> {
+        if seeds.poll(now, self.urge(), out) && self.parent.is_none() {
+            self.acquaintances.iter().flatten().for_each(|card| self.greet(card, true, out));
+        }
+        let beat = self.beat_at <= now;
+        if !beat && self.settled_at.is_none_or(|at| now < at) {
+            return None;
+        }
+        self.forget(now, seeds, |_, heard_at| heard_at + SILENCE <= now);
+        let rosters = self.children.values().map(|child| &child.muster.roster);
+        let roster = Roster::gather(&self.own, rosters, self.settings.world_size);
+        let changed = roster != std::mem::replace(&mut self.roster, roster.clone());
+        let stirred = self.settled_at.take().is_some();
+        let Some(parent) = &self.parent else {
+            self.beat_at = if beat { now + BEAT } else { self.beat_at };
+            return self.preside(now, changed, beat, out);
+        };
+        let at_rest = !stirred && self.proposal.is_none() && now < parent.heard_at + SLOW_BEAT;
+        self.beat_at = now + if at_rest { SLOW_BEAT } else { BEAT };
+        self.sequence += 1;
+        let consents = self.proposal.as_ref().map(|p| p.consents.clone()).unwrap_or_default();
+        let muster = Muster { sequence: self.sequence, roster, run: self.run(), consents };
+        out.send_start(&parent.card, Message::Muster(muster));
+        None
+    }
+
+    pub fn deadline(&self, seeds: &Seeds) -> Time {
+        seeds.deadline(self.urge()).min(self.beat_at).min(self.settled_at.unwrap_or(Time::MAX))
+    }
+
+    pub fn trouble(&self, seeds: &Seeds) -> Fault {
+        if !self.met_anyone && self.parent.is_none() && self.children.is_empty() {
+            return Fault::NoSeed { seeds: seeds.describe() };
+        }
+        let (near, _) = self.roster.count();
+        let absent = |&rank: &Rank| !self.came.contains(rank) && !near.contains(rank);
+        Fault::NeverCame { absent: (0..self.settings.world_size).filter(absent).collect() }
+    }
+
+    fn me(&self) -> &Card {
+        &self.own.card
+    }
+
+    fn run(&self) -> Option<u64> {
+        self.proposal.as_ref().map(|proposal| proposal.view.run)
+    }
+
+    fn stir(&mut self, now: Time) {
+        self.settled_at = Some(now + SETTLE);
+        self.beat_at = self.beat_at.min(now + BEAT);
+    }
+
+    /// Roots look for other trees. The rest knock only now and then, in case their seeds are not the root's.
+    fn urge(&self) -> Urge {
+        let rarely = Duration::from_secs(1) + Duration::from_millis(10) * self.settings.world_size;
+        match (&self.parent, self.children.is_empty()) {
+            (None, true) => Urge { batch: 32, gap: BEAT, eager: true },
+            (None, false) => Urge { batch: 3, gap: BEAT, eager: true },
+            (Some(_), _) => Urge { batch: 1, gap: rarely, eager: false },
+        }
+    }
+
+    fn greet(&self, card: &Card, answer: bool, out: &mut Outbox) {
+        if card.id != self.me().id {
+            let settings = self.settings.clone();
+            out.send_start(card, Message::Hello { settings, root: self.root.id, answer });
+        }
+    }
+
+    /// Makes one tree of this agent's and another's. The task moves to ever lower ids, until a root takes a parent.
+    fn link(&mut self, now: Time, card: Card, out: &mut Outbox) {
+        match &self.parent {
+            _ if card.id >= self.me().id || !card.fits() => {}
+            None => self.adopt_parent(now, card),
+            Some(parent) if parent.card.id > card.id => {
+                out.send_start(&parent.card, Message::Link(card));
+            }
+            Some(parent) if parent.card.id < card.id => {
+                out.send_start(&card, Message::Link(parent.card.clone()));
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn adopt_parent(&mut self, now: Time, card: Card) {
+        if card.id < self.me().id && card.fits() {
+            self.root = self.root.clone().min(card.clone());
+            self.parent = Some(Parent { card, heard_at: now });
+            (self.clash, self.settled_at) = (None, Some(now));
+        }
+    }
+
+    fn forget(&mut self, now: Time, seeds: &mut Seeds, lost: impl Fn(&Card, Time) -> bool) {
+        let children = self.children.len();
+        self.children.retain(|_, child| !lost(&child.card, child.heard_at));
+        if self.children.len() < children {
+            self.stir(now);
+        }
+        if self.parent.take_if(|parent| lost(&parent.card, parent.heard_at)).is_some() {
+            self.acquaintances[0] = Some(std::mem::replace(&mut self.root, self.own.card.clone()));
+            // A root judges its roster whenever that has changed.
+            (self.roster, self.proposal) = (Roster::default(), None);
+            self.stir(now);
+            seeds.begin_again();
+        }
+    }
+
+    fn mustered(&mut self, now: Time, from: &Card, muster: Muster, out: &mut Outbox) {
+        let world_size = self.settings.world_size;
+        let known = self.children.get(&from.id);
+        let sound = muster.roster.fits(world_size) && muster.consents.fits(world_size);
+        let stale = known.is_some_and(|child| child.muster.sequence >= muster.sequence);
+        if from.id <= self.me().id || !sound || stale {
+            return;
+        }
+        let changed = known.is_none_or(|child| child.muster.roster != muster.roster);
+        let answer_at = known.map_or(now, |child| child.answer_at);
+        let (run, consents) = (muster.run, muster.consents.clone());
+        let child = Child { card: from.clone(), muster, heard_at: now, answer_at };
+        self.children.insert(from.id, child);
+        if self.children.len() > MAX_CHILDREN
+            && let Some((id, extra)) = self.children.pop_last()
+        {
+            let pick = digest(&(id, self.me().id)) as usize % MAX_CHILDREN;
+            let heir = self.children.values().nth(pick).expect("it has that many children");
+            out.send_start(&extra.card, Message::Redirect(heir.card.clone()));
+            if id == from.id {
+                return;
+            }
+        }
+        if changed {
+            self.stir(now);
+        }
+        if run == self.run() {
+            self.consent(now, &consents);
+        }
+        if let Some(child) = self.children.get_mut(&from.id).filter(|_| answer_at <= now) {
+            child.answer_at = now + BEAT - SETTLE;
+            out.send_start(
+                from,
+                Message::Mustered { root: self.root.clone(), came: self.came.clone() },
+            );
+            if let Some(proposal) = self.proposal.as_ref().filter(|p| Some(p.view.run) != run) {
+                out.send_start(from, Message::Propose(proposal.view.clone()));
+            }
+        }
+    }
+
+    fn propose(&mut self, now: Time, view: Arc<View>, out: &mut Outbox) {
+        if self.run() == Some(view.run) {
+            return;
+        }
+        for child in self.children.values_mut() {
+            child.answer_at = now + BEAT - SETTLE;
+            out.send_start(&child.card, Message::Propose(view.clone()));
+        }
+        let own = self.own.host_in(&view).into_iter().collect();
+        self.proposal = Some(Proposal { view, consents: Bits::default(), received_at: now });
+        self.beat_at = self.beat_at.min(now + BEAT);
+        self.consent(now, &own);
+    }
+
+    /// Consents go up as soon as they are the whole subtree's.
+    fn consent(&mut self, now: Time, hosts: &Bits) {
+        if let Some(Proposal { view, consents, .. }) = &mut self.proposal
+            && hosts.fits(view.agents.len() as u32)
+            && consents.merge(hosts)
+            && consents.len() >= self.roster.len()
+        {
+            self.settled_at = Some(now);
+        }
+    }
+
+    /// The root's part: proposing, starting, and noticing a rank that has come twice.
+    fn preside(
+        &mut self,
+        now: Time,
+        changed: bool,
+        beat: bool,
+        out: &mut Outbox,
+    ) -> Option<Outcome> {
+        if changed {
+            let (came, clash) = self.roster.count();
+            let whole = clash.is_none() && came.len() == self.settings.world_size;
+            let same = self.clash.take().filter(|(old, _)| Some(old) == clash.as_ref());
+            (self.came, self.clash) = (Arc::new(came), same.or(clash.map(|clash| (clash, 0))));
+            match whole.then(|| self.roster.view()).flatten() {
+                Some(view) => self.propose(now, Arc::new(view), out),
+                None => self.proposal = None,
+            }
+        }
+        if let Some((clash, beats)) = &mut self.clash {
+            *beats += u32::from(beat);
+            let fault = (*beats > CLASH_BEATS).then(|| clash.fault())?;
+            return Some(self.doom(Box::new(fault), out));
+        }
+        let Proposal { view, consents, .. } = self.proposal.as_ref()?;
+        if consents.len() as usize == view.agents.len() { self.go(out) } else { None }
+    }
+
+    fn go(&self, out: &mut Outbox) -> Option<Outcome> {
+        let view = self.proposal.as_ref()?.view.clone();
+        self.tell_relatives(Message::Go(view.run), out);
+        Some(Outcome::Started(view))
+    }
+
+    fn join_run(
+        &self,
+        now: Time,
+        from: &Card,
+        view: Arc<View>,
+        out: &mut Outbox,
+    ) -> Option<Outcome> {
+        // A newer proposal may be about to start with this agent's consent, and the news may come from the dead.
+        let bound = |p: &Proposal| p.view.run != view.run && now < p.received_at + SILENCE;
+        if !view.fits(self.settings.world_size) || self.proposal.as_ref().is_some_and(bound) {
+            return None;
+        }
+        let founded = self.run() == Some(view.run);
+        self.tell_relatives(
+            if founded { Message::Go(view.run) } else { Message::Ask(from.clone()) },
+            out,
+        );
+        Some(Outcome::Started(view))
+    }
+
+    fn doom(&self, fault: Box<Fault>, out: &mut Outbox) -> Outcome {
+        self.tell_relatives(Message::Doom(fault.clone()), out);
+        Outcome::Doomed(fault)
+    }
+
+    fn tell_relatives(&self, message: Message, out: &mut Outbox) {
+        let children = self.children.values().map(|child| &child.card);
+        for card in children.chain(self.parent.as_ref().map(|parent| &parent.card)) {
+            out.send_start(card, message.clone());
+        }
+    }
+}

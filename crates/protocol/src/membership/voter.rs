@@ -1,0 +1,196 @@
+//! An agent's life in one view: it watches its neighbours, decides when to wedge, and drives the agreement.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::message::{Body, Outbox};
+use super::paxos::Ballot;
+use super::spread::{Neighbours, Spread};
+use super::watch::Watch;
+use super::{Action, Agreement, Bits, Change, Electorate, Waiting, Wishes};
+use crate::{Card, Group, Host, Step, Time};
+
+/// How long a wish waits for others before it starts a view change. Failures and restarts come in bunches.
+const GATHER: Duration = Duration::from_millis(30);
+
+/// The least time from one view to the start of the next change, so that the rest of a bunch goes together.
+const REST: Duration = Duration::from_millis(100);
+
+/// How long after a claim its host's agent is watched.
+const CLAIM_LEASE: Duration = Duration::from_secs(2);
+
+/// One agent's part in one view.
+pub(super) struct Voter {
+    pub watch: Watch,
+    pub neighbours: Arc<Neighbours>,
+    electorate: Arc<Electorate>,
+    me: Host,
+    patience: Duration,
+    agreement: Agreement,
+    spread: Spread<(Ballot, bool)>,
+    /// Whether the agreement has changed since it last acted.
+    stirred: bool,
+    phase: Option<(Ballot, bool)>,
+    installed_at: Time,
+    wedge_at: Option<Time>,
+    /// When this host stops waiting for the proposer, and how many it has seen passed over.
+    pass_over_at: Option<Time>,
+    ballots_seen: u32,
+    claimed_until: Time,
+}
+
+impl Voter {
+    pub fn new(now: Time, electorate: Arc<Electorate>, me: Host, patience: Duration) -> Voter {
+        let neighbours = Arc::new(Neighbours::new(&electorate, me, |_| true));
+        Voter {
+            watch: Watch::new(now, electorate.clone(), me, neighbours.clone(), patience),
+            agreement: Agreement::new(electorate.clone(), me),
+            spread: Spread::new(now, neighbours.flood_delay()),
+            neighbours,
+            electorate,
+            me,
+            patience,
+            stirred: false,
+            phase: None,
+            installed_at: now,
+            wedge_at: None,
+            pass_over_at: None,
+            ballots_seen: 0,
+            claimed_until: now,
+        }
+    }
+
+    /// Wants a view change that grants these wishes.
+    pub fn wish(&mut self, now: Time, wishes: &Wishes) {
+        if self.agreement.wish(wishes) {
+            self.wedge_at.get_or_insert((now + GATHER).max(self.installed_at + REST));
+            self.stirred = true;
+            self.spread.spoke(now);
+        }
+    }
+
+    /// Whether a view change has been asked for or is under way.
+    pub fn is_changing(&self) -> bool {
+        self.wedge_at.is_some() || self.agreement.has_begun()
+    }
+
+    /// An agent wants to be another host's. It may, unless that host's agent is alive.
+    pub fn sponsor(&mut self, now: Time, host: Host, card: &Card) {
+        if self.agreement.is_gone(host) || self.watch.silent(now).contains(host) {
+            self.wish(now, &Wishes { joins: [(host, card.clone())].into(), ..Wishes::default() });
+        } else {
+            self.watch.follow(now, host);
+            self.claimed_until = now + CLAIM_LEASE;
+        }
+    }
+
+    /// Takes in a message from another voter of this view.
+    pub fn receive(&mut self, now: Time, body: &Body) {
+        match body {
+            Body::RollCall { answers, again } => self.watch.receive(now, answers, *again),
+            Body::Round(round) if self.agreement.merge(round) => {
+                self.stirred = true;
+                self.spread.learned(now);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn report(&mut self, now: Time, prepared: Vec<(Group, Step)>) {
+        if self.is_changing() && !self.agreement.is_wedged() {
+            self.agreement.wedge(prepared);
+            self.watch.hurry(now);
+            self.stirred = true;
+        }
+    }
+
+    /// The hosts that are dead or seem silent.
+    pub fn unheard(&self, now: Time) -> Bits {
+        let mut hosts = self.watch.unheard(now);
+        hosts.merge(&self.agreement.wishes().dead);
+        hosts
+    }
+
+    /// Does what is due. Returns the next view's change, once it is chosen.
+    pub fn poll(&mut self, now: Time, waiting: Waiting, out: &mut Outbox) -> Option<Arc<Change>> {
+        let wedged = self.agreement.is_wedged();
+        let alert = wedged || waiting != Waiting::No || now < self.claimed_until;
+        if self.watch.poll(now, alert, out) {
+            self.accuse(now, waiting);
+        }
+        if wedged {
+            self.agree(now, out);
+            return self.agreement.chosen().cloned();
+        }
+        if self.agreement.has_begun() || self.wedge_at.is_some_and(|at| at <= now) {
+            out.push(Action::Wedge);
+        }
+        None
+    }
+
+    pub fn deadline(&self) -> Time {
+        let timers = match self.agreement.is_wedged() {
+            true => [self.spread.deadline(true), self.pass_over_at],
+            false => [self.wedge_at, None],
+        };
+        timers.into_iter().flatten().fold(self.watch.deadline(), Time::min)
+    }
+
+    /// Asks to go on without the silent hosts, if they hold something up and that would help.
+    fn accuse(&mut self, now: Time, waiting: Waiting) {
+        let held_up = matches!(waiting, Waiting::HeldUp(since) if since + self.patience <= now);
+        if !held_up && !self.agreement.is_wedged() {
+            return;
+        }
+        let silent = self.watch.silent(now);
+        if silent.is_empty() {
+            return;
+        }
+        // A wedge can't be taken back, so one that `max_missing` would leave hanging is not begun.
+        let affordable = || {
+            let idle = self.electorate.voters.minus(&self.electorate.working);
+            let missing = self.electorate.missing_without(&self.unheard(now));
+            !silent.minus(&idle).is_empty() && missing.len() <= self.electorate.max_missing
+        };
+        if self.is_changing() || affordable() {
+            self.wish(now, &Wishes { silent, ..Wishes::default() });
+            self.wedge_at = Some(now);
+        }
+    }
+
+    fn agree(&mut self, now: Time, out: &mut Outbox) {
+        if self.pass_over_at.take_if(|at| *at <= now).is_some() {
+            self.agreement.pass_over_proposer();
+            self.stirred = true;
+        }
+        if std::mem::take(&mut self.stirred) {
+            self.agreement.act();
+            let phase = self.agreement.phase();
+            if self.phase.replace(phase) != Some(phase) {
+                self.spread.began(now);
+                self.pass_over_at = None;
+                self.ballots_seen += u32::from(!phase.1);
+            }
+            // Each proposer gets longer than the last, so that a slow network still lets one finish.
+            if self.pass_over_at.is_none() && self.agreement.awaits_proposer() {
+                let turn = self.neighbours.flood_delay() * (1 << self.ballots_seen.min(6));
+                self.pass_over_at = Some(now + turn);
+            }
+            let done =
+                |&h: &Host| self.agreement.answered().contains(h) || self.agreement.is_gone(h);
+            self.spread.cross(phase, || self.neighbours.row.iter().all(done));
+        }
+        let Some(to) = self.spread.poll(now, true) else { return };
+        let (view, round) = (&self.electorate.view, Arc::new(self.agreement.round().clone()));
+        let dead = &self.agreement.wishes().dead;
+        if to.row {
+            let row = self.neighbours.row.iter().copied().filter(|&host| !dead.contains(host));
+            out.send_to(view, row, Body::Round(round.clone()));
+        }
+        if to.across {
+            // Whoever would have heard of this row from a host that is gone hears of it from another.
+            let left = Neighbours::new(&self.electorate, self.me, |h| !self.agreement.is_gone(h));
+            out.send_to(view, left.across, Body::Round(round));
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Failure detection: a host that waits pings its quiet neighbours, and calls the roll if one doesn't answer.
+//!
+//! Busy neighbours are heard anyway, so a healthy step costs nothing, and an idle host sends one ping in seconds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::message::{Body, Outbox};
+use super::roll_call::{Answers, RollCalls};
+use super::spread::{Neighbours, Spread};
+use super::{Bits, Electorate};
+use crate::{AgentId, Host, Time};
+
+/// How often a waiting host looks at its neighbours.
+const TICK: Duration = Duration::from_millis(40);
+
+/// A neighbour is pinged once it has been quiet for this long.
+const QUIET: Duration = Duration::from_millis(160);
+
+/// In a long wait, pings thin out until they are this far apart on average.
+const PING_SPACING: Duration = Duration::from_millis(30);
+
+/// An idle host pings one neighbour this often, which is how it learns of views that it missed.
+const IDLE_PING: Duration = Duration::from_secs(2);
+
+/// A tick that is later than this means that this host itself was not running.
+const STALL: Duration = Duration::from_millis(100);
+
+struct Peer {
+    host: Host,
+    /// When it was last heard or pinged.
+    touched_at: Time,
+    /// When the first ping went out that it hasn't answered.
+    asked_at: Option<Time>,
+}
+
+/// One host's watch over the others of one view.
+pub(super) struct Watch {
+    electorate: Arc<Electorate>,
+    neighbours: Arc<Neighbours>,
+    patience: Duration,
+    peers: BTreeMap<AgentId, Peer>,
+    calls: RollCalls,
+    spread: Spread<u32>,
+    /// Since when this host has been waiting, less any time in which it wasn't running.
+    alert_since: Option<Time>,
+    hurried_at: Time,
+    tick_at: Time,
+    idle_pings: usize,
+}
+
+impl Watch {
+    pub fn new(
+        now: Time,
+        electorate: Arc<Electorate>,
+        me: Host,
+        neighbours: Arc<Neighbours>,
+        patience: Duration,
+    ) -> Watch {
+        let mut watch = Watch {
+            calls: RollCalls::new(electorate.clone(), me, patience),
+            spread: Spread::new(now, neighbours.flood_delay().min(patience / 8).max(TICK / 8)),
+            electorate,
+            neighbours: neighbours.clone(),
+            patience,
+            peers: BTreeMap::new(),
+            alert_since: None,
+            hurried_at: now,
+            tick_at: now + IDLE_PING,
+            idle_pings: me as usize,
+        };
+        neighbours.all().for_each(|host| watch.follow(now, host));
+        watch
+    }
+
+    /// Watches this host too, if it doesn't already.
+    pub fn follow(&mut self, now: Time, host: Host) {
+        if let Some(card) = self.electorate.view.agent(host) {
+            self.peers.entry(card.id).or_insert(Peer { host, touched_at: now, asked_at: None });
+        }
+    }
+
+    /// A new wait has begun, so pings are frequent again.
+    pub fn hurry(&mut self, now: Time) {
+        self.hurried_at = now;
+    }
+
+    pub fn heard(&mut self, now: Time, agent: AgentId) {
+        let Some(peer) = self.peers.get_mut(&agent) else { return };
+        (peer.touched_at, peer.asked_at) = (now, None);
+        if self.calls.vouch(now, peer.host) {
+            self.spread.learned(now);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, answers: &Answers, again: bool) {
+        let newest = self.calls.newest().map(|(number, _)| number);
+        let news = self.calls.merge(now, answers);
+        if newest != self.calls.newest().map(|(number, _)| number) {
+            self.spread.began(now);
+        } else if news && self.calls.is_complete() && !self.neighbours.across.is_empty() {
+            // Two hops were enough here. Whoever they weren't enough for will ask again.
+            self.spread.settle();
+        } else if news || again {
+            self.spread.learned(now);
+        }
+    }
+
+    /// Runs timers, and says whether [`Watch::silent`] may have changed.
+    pub fn poll(&mut self, now: Time, alert: bool, out: &mut Outbox) -> bool {
+        if alert != self.alert_since.is_some() {
+            self.alert_since = alert.then_some(now);
+            self.hurried_at = now;
+            self.tick_at = if alert { now } else { now + IDLE_PING };
+            self.peers.values_mut().for_each(|peer| peer.asked_at = None);
+        }
+        let due = self.tick_at <= now;
+        if due && alert {
+            self.forgive_stall(now);
+            self.ping_the_quiet(now, out);
+            self.call_the_roll(now);
+            self.tick_at = now + TICK;
+        } else if due {
+            self.idle_pings += 1;
+            let peer = self.peers.values().cycle().nth(self.idle_pings % self.peers.len().max(1));
+            out.send_to(&self.electorate.view, peer.map(|peer| peer.host), Body::Ping);
+            self.tick_at = now + IDLE_PING;
+        }
+        self.pass_on(now, out);
+        due && alert
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.spread.deadline(self.insists()).map_or(self.tick_at, |at| at.min(self.tick_at))
+    }
+
+    /// The hosts that nobody has heard from for `patience`, as far as this host can swear to it.
+    pub fn silent(&self, now: Time) -> Bits {
+        let long_ago = |at: Option<Time>| at.is_some_and(|at| at + self.patience <= now);
+        // The second case is a host that has just woken, and has yet to read what it was sent.
+        if !long_ago(self.alert_since) || self.tick_at + STALL < now {
+            return Bits::default();
+        }
+        let mut silent = self.calls.absent_for(now, self.patience);
+        // For a neighbour, the time before the roll was called counts too.
+        let absent = self.calls.absent_for(now, self.patience - self.roll_delay());
+        let unanswered = self.peers.values().filter(|peer| long_ago(peer.asked_at));
+        silent.merge(&unanswered.map(|peer| peer.host).filter(|&h| absent.contains(h)).collect());
+        silent
+    }
+
+    /// The hosts that seem to be silent, though not necessarily for long.
+    pub fn unheard(&self, now: Time) -> Bits {
+        self.calls.unheard_for(now, (self.patience / 2).min(Duration::from_secs(1)))
+    }
+
+    /// How long a ping goes unanswered before the roll is called.
+    fn roll_delay(&self) -> Duration {
+        self.patience / 8
+    }
+
+    fn insists(&self) -> bool {
+        self.alert_since.is_some() && !self.calls.is_complete()
+    }
+
+    fn forgive_stall(&mut self, now: Time) {
+        let late = now - self.tick_at;
+        if late > STALL {
+            let asked = self.peers.values_mut().filter_map(|peer| peer.asked_at.as_mut());
+            asked.chain(&mut self.alert_since).for_each(|at| *at = now.min(*at + late));
+            self.calls.forgive(now, late);
+        }
+    }
+
+    fn ping_the_quiet(&mut self, now: Time, out: &mut Outbox) {
+        let longest = PING_SPACING * self.peers.len() as u32;
+        let quiet = (now.saturating_sub(self.hurried_at) / 4).min(longest).max(QUIET);
+        for peer in self.peers.values_mut().filter(|peer| peer.touched_at + quiet <= now) {
+            peer.touched_at = now;
+            peer.asked_at.get_or_insert(now);
+            out.send_to(&self.electorate.view, [peer.host], Body::Ping);
+        }
+    }
+
+    fn call_the_roll(&mut self, now: Time) {
+        let (delay, newest) = (self.roll_delay(), self.calls.newest().map(|(_, call)| call));
+        let mut doubt = false;
+        for peer in self.peers.values_mut() {
+            let Some(asked_at) = peer.asked_at else { continue };
+            match newest {
+                Some(call) if !call.present.contains(peer.host) => {}
+                // Others hear it, so it is only the path between us.
+                Some(call) if call.opened_at > asked_at => peer.asked_at = None,
+                _ => doubt |= asked_at + delay <= now,
+            }
+        }
+        let last = newest.map(|call| call.opened_at);
+        // A silent host may have no neighbour that is waiting, so a long wait is reason enough.
+        let overdue = last.max(self.alert_since).is_some_and(|at| at + self.patience / 2 <= now);
+        if (doubt || overdue) && last.is_none_or(|at| at + delay <= now) {
+            self.calls.call(now);
+            self.spread.began(now);
+        }
+    }
+
+    fn pass_on(&mut self, now: Time, out: &mut Outbox) {
+        let Some((number, call)) = self.calls.newest() else { return };
+        let Neighbours { row, across } = &*self.neighbours;
+        self.spread.cross(number, || row.iter().all(|&host| call.present.contains(host)));
+        let Some(to) = self.spread.poll(now, self.insists()) else { return };
+        let hosts = row.iter().filter(|_| to.row).chain(across.iter().filter(|_| to.across));
+        let body = Body::RollCall { answers: Arc::new(self.calls.answers()), again: to.again };
+        out.send_to(&self.electorate.view, hosts.copied(), body);
+    }
+}
