@@ -23,11 +23,15 @@ enum Command {
     Run(run::Args),
     /// Run a scenario on a shaped cluster, check every promise, and report wait against floor.
     Lab(lab::Args),
+    /// Serve one host's ranks. The first of them starts this.
+    #[command(hide = true)]
+    Agent,
 }
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Demo(args) => demo::run(args).map_err(Into::into),
+        Command::Agent => Ok(driftsum_agent::main()),
         Command::Run(args) => run::main(args),
         Command::Lab(args) => lab::run(args).map_err(Into::into),
     };
