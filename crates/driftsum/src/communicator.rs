@@ -86,9 +86,9 @@ impl Communicator {
         self.session().lag(self.seat.group)
     }
 
-    /// Whether this rank began after the job did, or has rejoined it.
-    pub fn is_newcomer(&self) -> bool {
-        !self.session().is_founder()
+    /// Whether this rank has been in the job from its start: it was not restarted, and has not rejoined.
+    pub fn is_founder(&self) -> bool {
+        self.session().is_founder()
     }
 
     /// How many ranks a step may lack.

@@ -1,0 +1,80 @@
+//! Calls, and the handles of those that are under way.
+
+use std::time::Duration;
+
+use driftsum::{Collective, Op, Rank, RawCall, Region, Report, Step};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::errors::detached;
+
+/// An address and a length in bytes.
+pub type Bytes = (usize, usize);
+
+/// The fields of `driftsum.Report`.
+pub type Fields = (Step, Vec<Rank>, bool, u32);
+
+pub fn fields(report: Report) -> Fields {
+    (report.step, report.missing, report.included, report.world_size)
+}
+
+/// `driftsum._native.Call`.
+#[derive(FromPyObject)]
+pub struct Call<'py>(String, Bound<'py, PyAny>, String, Bytes, Bytes, Py<PyAny>);
+
+impl Call<'_> {
+    pub fn into_raw(self) -> PyResult<RawCall> {
+        let Call(collective, argument, dtype, input, output, owner) = self;
+        let unknown = |name: &str| PyValueError::new_err(format!("{name:?} is unknown"));
+        let op = || {
+            let name: String = argument.extract()?;
+            let mut ops = [Op::Sum, Op::Avg, Op::Min, Op::Max].into_iter();
+            ops.find(|op| op.name() == name).ok_or_else(|| unknown(&name))
+        };
+        let collective = match collective.as_str() {
+            "all_reduce" => Collective::AllReduce(op()?),
+            "reduce_scatter" => Collective::ReduceScatter(op()?),
+            "all_gather" => Collective::AllGather,
+            "broadcast" => Collective::Broadcast { root: argument.extract()? },
+            "barrier" => Collective::Barrier,
+            name => return Err(unknown(name)),
+        };
+        let dtype = driftsum::dtype_named(&dtype).ok_or_else(|| unknown(&dtype))?;
+        let region = |(at, len): Bytes| Region::new(std::ptr::with_exposed_provenance_mut(at), len);
+        let (input, output) = (region(input), region(output));
+        Ok(RawCall { collective, dtype, input, output, owner: Some(Box::new(owner)) })
+    }
+}
+
+#[pyclass(frozen, module = "driftsum._native")]
+pub struct Handle(pub driftsum::Handle);
+
+#[pymethods]
+impl Handle {
+    #[getter]
+    fn step(&self) -> Step {
+        self.0.step()
+    }
+
+    fn wait(&self, py: Python<'_>, seconds: Option<f64>) -> PyResult<Fields> {
+        let limit = |it: f64| Duration::try_from_secs_f64(it.max(0.0)).unwrap_or(Duration::MAX);
+        let wait = || match seconds {
+            Some(seconds) => self.0.wait_for(limit(seconds)),
+            None => self.0.wait(),
+        };
+        detached(py, wait).map(fields)
+    }
+
+    fn done(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.0.is_done())
+    }
+
+    fn add_done_callback(&self, py: Python<'_>, callback: Py<PyAny>) {
+        let run = move |py: Python<'_>| {
+            if let Err(error) = callback.call0(py) {
+                error.write_unraisable(py, Some(callback.bind(py)));
+            }
+        };
+        py.detach(|| self.0.on_done(|_| _ = Python::try_attach(run)));
+    }
+}

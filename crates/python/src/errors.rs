@@ -1,0 +1,45 @@
+//! Turns the client's errors into the exceptions of `driftsum._errors`.
+
+use std::error::Error as _;
+
+use driftsum::{Error, ErrorKind};
+use pyo3::prelude::*;
+
+use crate::call::Handle;
+
+/// Runs `work` without the GIL.
+pub fn detached<T: Send>(
+    py: Python<'_>,
+    work: impl FnOnce() -> driftsum::Result<T> + Send,
+) -> PyResult<T> {
+    py.detach(work).map_err(|error| exception(py, &error).unwrap_or_else(|failure| failure))
+}
+
+fn exception(py: Python<'_>, error: &Error) -> PyResult<PyErr> {
+    let handle = error.handle().map(|handle| Handle(handle.clone()));
+    let module = py.import("driftsum._errors")?;
+    // The user's own exception, from a signal handler, `save` or `load`.
+    if let Some(original) = error.source().and_then(|source| source.downcast_ref::<PyErr>()) {
+        module.call_method1("attach_handle", (original.value(py), handle))?;
+        return Ok(original.clone_ref(py));
+    }
+    let class = match error.kind() {
+        ErrorKind::Timeout => "Timeout",
+        ErrorKind::TooManyMissing => "TooManyMissing",
+        ErrorKind::NoQuorum => "NoQuorum",
+        ErrorKind::GroupLost => "GroupLost",
+        ErrorKind::FellBehind => "FellBehind",
+        ErrorKind::Mismatch => "Mismatch",
+        ErrorKind::Incomplete => "Incomplete",
+        ErrorKind::OutOfMemory => "OutOfMemory",
+        ErrorKind::Config => "ConfigError",
+        ErrorKind::InvalidArgument => "InvalidArgument",
+        ErrorKind::Auth => "AuthError",
+        ErrorKind::AgentLost => "AgentLost",
+        ErrorKind::Closed => "Closed",
+        _ => "Error",
+    };
+    let value = module.call_method1(class, (error.to_string(), error.step(), error.ranks()))?;
+    module.call_method1("attach_handle", (&value, handle))?;
+    Ok(PyErr::from_value(value))
+}

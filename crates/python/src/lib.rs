@@ -1,0 +1,21 @@
+//! `driftsum._native`: the Rust client, as thin as Python can use it.
+//!
+//! Arrays cross as addresses. The package in `python/driftsum` checks them, and passes along the objects that keep
+//! them alive. Everything that can wait releases the GIL.
+
+mod call;
+mod errors;
+mod group;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::call::Handle;
+    #[pymodule_export]
+    use crate::group::{Group, Iteration, SharedMemory, init};
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

@@ -1,0 +1,78 @@
+"""Checks the caller's arrays, and describes them to the extension module by address."""
+
+from typing import TYPE_CHECKING, Any, get_args
+
+import numpy as np
+
+from driftsum._errors import InvalidArgument
+from driftsum._reference import Array, Op
+
+if TYPE_CHECKING:
+    from driftsum._native import Bytes, Call
+
+_NUMPY_TYPES = (
+    *("float16", "float32", "float64"),
+    *("int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
+)
+_TYPES = ("bfloat16", *_NUMPY_TYPES)
+# Looked up on every call, and `dtype.name` is slow.
+_NAMES = {np.dtype(name): name for name in _NUMPY_TYPES}
+_OPS = get_args(Op)
+
+BARRIER: "Call" = ("barrier", None, "uint8", (0, 0), (0, 0), ())
+
+
+def reduction(name: str, out: Array, array: Array, op: Op, dtype: str | None) -> "Call":
+    if op not in _OPS:
+        raise InvalidArgument(f"{name}: op is {op!r}, but must be one of {', '.join(_OPS)}")
+    source, target = _locate_both(name, out, array)
+    dtype = dtype or _NAMES.get(array.dtype) or str(array.dtype)
+    if dtype not in _TYPES:
+        raise InvalidArgument(f"{name}: dtype {dtype} is unsupported. Use {', '.join(_TYPES)}")
+    return name, op, dtype, source, target, (out, array)
+
+
+def copy(name: str, out: Array, array: Array, root: int | None = None) -> "Call":
+    """A collective without arithmetic, which can carry any plain type as bytes."""
+    source, target = _locate_both(name, out, array)
+    return name, root, _NAMES.get(array.dtype, "uint8"), source, target, (out, array)
+
+
+def locate(array: Array) -> "Bytes":
+    return array.ctypes.data, array.nbytes
+
+
+def at_address(address: int, size: int, owner: object = None) -> Array:
+    """An array of bytes that lies in memory which NumPy didn't allocate."""
+    return np.asarray(_Foreign(address, size, owner))
+
+
+class _Foreign:
+    def __init__(self, address: int, size: int, owner: object) -> None:
+        self.owner = owner
+        self.__array_interface__: dict[str, Any] = {
+            "version": 3,
+            "typestr": "|u1",
+            "shape": (size,),
+            "data": (address, False),
+        }
+
+
+def _locate_both(name: str, out: Array, array: Array) -> "tuple[Bytes, Bytes]":
+    source = _check(name, array)
+    target = source if out is array else _check(name, out)
+    if not out.flags.writeable:
+        raise InvalidArgument(f"{name}: the array for the result is read-only. Pass a copy")
+    if out.dtype != array.dtype:
+        raise InvalidArgument(f"{name}: out has dtype {out.dtype}, but the input {array.dtype}")
+    return source, target
+
+
+def _check(name: str, array: object) -> "Bytes":
+    if not isinstance(array, np.ndarray):
+        raise InvalidArgument(f"{name}: a {type(array).__name__} is unsupported. Use a NumPy array")
+    if array.dtype.hasobject:
+        raise InvalidArgument(f"{name}: dtype {array.dtype} is unsupported. Use plain numbers")
+    if not array.flags.c_contiguous:
+        raise InvalidArgument(f"{name}: the array is not contiguous. Use np.ascontiguousarray")
+    return locate(array)

@@ -1,0 +1,86 @@
+"""Everything that Driftsum raises. After any of these, the caller's buffers are as they were."""
+
+import contextlib
+from collections.abc import Sequence
+from typing import Any
+
+from driftsum import _native
+from driftsum._handle import Handle
+
+
+class Error(Exception):
+    """The base of all Driftsum's errors. The text names the step, the ranks and the remedy."""
+
+    step: int | None
+    """The step concerned, if there is one."""
+    ranks: list[int]
+    """The ranks concerned, numbered across the whole job."""
+    handle: Handle | None = None
+    """The call, if it is still bound to its step. Waiting on it again may yet give the result."""
+
+    def __init__(self, message: str, step: int | None = None, ranks: Sequence[int] = ()) -> None:
+        super().__init__(message)
+        self.step, self.ranks = step, list(ranks)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # A handle means nothing in another process.
+        return type(self), (str(self), self.step, self.ranks)
+
+
+class Timeout(Error):
+    """The wait ran out. A step's outcome is unknown: wait again on `handle`, or rejoin."""
+
+
+class TooManyMissing(Error):
+    """The wait ran out because more than `max_missing` ranks are gone. See `handle`."""
+
+
+class NoQuorum(Error):
+    """The wait ran out because half of the hosts or more can't be reached. See `handle`."""
+
+
+class GroupLost(Error):
+    """Every member of the group was lost at once."""
+
+
+class FellBehind(Error):
+    """The step's result is no longer kept. Call `rejoin`."""
+
+
+class Mismatch(Error):
+    """Ranks disagree on a call or on their settings. The next call works."""
+
+
+class Incomplete(Error):
+    """A collective that needs certain ranks lacked one. The step is used up."""
+
+
+class OutOfMemory(Error, MemoryError):
+    """There was no room for a buffer."""
+
+
+class ConfigError(Error):
+    """A mistake in how the job was started or called."""
+
+
+class InvalidArgument(ConfigError, ValueError, TypeError):
+    """A mistake in a call's arguments. No step was used."""
+
+
+class AuthError(Error):
+    """The token is wrong."""
+
+
+class AgentLost(Error):
+    """The host's agent has died. `rejoin` starts another."""
+
+
+class Closed(Error):
+    """The communicator was closed, or `rejoin` gave the call up."""
+
+
+def attach_handle(error: BaseException, handle: _native.Handle | None) -> None:
+    """Lets whoever catches an error, `KeyboardInterrupt` too, wait for the call that it ended."""
+    if handle is not None:
+        with contextlib.suppress(AttributeError):
+            error.handle = Handle(handle)  # type: ignore[attr-defined]

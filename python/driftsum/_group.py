@@ -1,0 +1,200 @@
+"""A rank's place in a group, and the collectives."""
+
+import contextlib
+import math
+import operator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import numpy as np
+import numpy.typing as npt
+
+from driftsum import _arrays, _native, _state
+from driftsum._errors import InvalidArgument
+from driftsum._handle import Handle, Report
+from driftsum._reference import Array, Op
+
+if TYPE_CHECKING:
+    from driftsum._native import Call
+
+_Self = TypeVar("_Self", bound="Group")
+
+# Copying less takes microseconds, and each shared array costs a file descriptor.
+_MIN_SHARED_BYTES = 64 << 10
+
+
+class Group:
+    """Ranks that make their own sequence of steps. Threads may use different groups at once.
+
+    Arrays must be C-contiguous. Where a method takes `dtype`, that name says how to read the
+    arrays' bytes, whatever their own type: it is the way to reduce `"bfloat16"`.
+    """
+
+    rank: int
+    """This rank's number in the group."""
+    world_size: int
+    """How many ranks the group has."""
+    ranks: list[int]
+    """The job's number for each of the group's ranks."""
+
+    def __init__(self, native: _native.Group) -> None:
+        self._native = native
+        self.rank, self.ranks = native.rank(), native.ranks()
+        self.world_size = len(self.ranks)
+
+    @property
+    def step(self) -> int:
+        """The step that this rank's next call to the group will be, from 0."""
+        return self._native.step()
+
+    @property
+    def lag(self) -> int:
+        """How many steps have completed without this rank, and are still to be handed to it.
+
+        While it is above 0, skip the next iteration's compute and just make its calls. They return
+        what the others got, and their arrays never enter a sum.
+        """
+        return self._native.lag()
+
+    @property
+    def layout(self) -> list[list[int]]:
+        """The group's ranks by host, as `reference_sum` takes them."""
+        return self._native.layout()
+
+    @property
+    def founder(self) -> bool:
+        """Whether this rank has been in the job from its start, with no restart or `rejoin`."""
+        return self._native.founder()
+
+    @property
+    def max_missing(self) -> int:
+        """How many ranks a step may lack."""
+        return self._native.max_missing()
+
+    @property
+    def agent_pid(self) -> int:
+        """The process id of this host's agent."""
+        return self._native.agent_pid()
+
+    def all_reduce(self, array: Array, op: Op = "sum", *, dtype: str | None = None) -> Report:
+        """Replaces `array` by the reduction of all members' arrays, the same bits on every rank."""
+        return self._call(_arrays.reduction("all_reduce", array, array, op, dtype))
+
+    def all_reduce_async(self, array: Array, op: Op = "sum", *, dtype: str | None = None) -> Handle:
+        """Starts an `all_reduce`. Many calls may be in flight, and they complete in order."""
+        return self._submit(_arrays.reduction("all_reduce", array, array, op, dtype))
+
+    def reduce_scatter(
+        self, out: Array, array: Array, op: Op = "sum", *, dtype: str | None = None
+    ) -> Report:
+        """Reduces all ranks' arrays, and gives rank i the ith of as many equal parts."""
+        return self._call(_arrays.reduction("reduce_scatter", out, array, op, dtype))
+
+    def reduce_scatter_async(
+        self, out: Array, array: Array, op: Op = "sum", *, dtype: str | None = None
+    ) -> Handle:
+        """Starts a `reduce_scatter`."""
+        return self._submit(_arrays.reduction("reduce_scatter", out, array, op, dtype))
+
+    def all_gather(self, out: Array, array: Array) -> Report:
+        """Fills `out` with all ranks' arrays, end to end in rank order."""
+        return self._call(_arrays.copy("all_gather", out, array))
+
+    def all_gather_async(self, out: Array, array: Array) -> Handle:
+        """Starts an `all_gather`."""
+        return self._submit(_arrays.copy("all_gather", out, array))
+
+    def broadcast(self, array: Array, root: int = 0) -> Report:
+        """Replaces `array` by that of `root`, which is numbered as in this group."""
+        return self._call(_arrays.copy("broadcast", array, array, self._index("root", root)))
+
+    def broadcast_async(self, array: Array, root: int = 0) -> Handle:
+        """Starts a `broadcast`."""
+        return self._submit(_arrays.copy("broadcast", array, array, self._index("root", root)))
+
+    def barrier(self) -> Report:
+        """Returns once every member has called it."""
+        return self._call(_arrays.BARRIER)
+
+    def barrier_async(self) -> Handle:
+        """Starts a `barrier`."""
+        return self._submit(_arrays.BARRIER)
+
+    def empty(self, shape: int | Sequence[int], dtype: npt.DTypeLike = np.float32) -> Array:
+        """An array in shared memory. It, or a contiguous view, is handed over without a copy."""
+        kind = np.dtype(dtype)
+        sides = [operator.index(side) for side in np.atleast_1d(shape)]
+        size = math.prod(sides) * kind.itemsize
+        if kind.hasobject or min(sides, default=0) < 0 or size >= 1 << 63:
+            raise InvalidArgument(f"empty: there can be no shared array of {shape} {kind}")
+        if size < _MIN_SHARED_BYTES:
+            return np.zeros(sides, kind)
+        memory = self._native.empty(size)
+        return _arrays.at_address(memory.address, size, memory).view(kind).reshape(sides)
+
+    def group(self, ranks: Iterable[int], name: str = "") -> "Group":
+        """A group of some of this group's ranks. It numbers them from 0 in ascending order.
+
+        Only its own ranks make it, and that takes no communication. The nth group that one process
+        makes of these ranks, with this `name`, is the same as the nth that another makes.
+        """
+        return Group(self._native.group([self._index("a rank", rank) for rank in ranks], name))
+
+    @contextlib.contextmanager
+    def iteration(self) -> Iterator[None]:
+        """Makes this rank's calls, in any group, one iteration. Outside, each call is its own.
+
+        Ranks are admitted, and state is saved, only between iterations.
+        """
+        iteration = self._native.iteration()
+        try:
+            yield
+        finally:
+            iteration.end()
+
+    def share_state(self, save: Callable[[], Any]) -> None:
+        """Offers this rank's state to newcomers: bytes, an array, or a list of those.
+
+        `save` gives it as of the last iteration boundary. It runs on your own thread, as that
+        begins an iteration's first call or waits for any call. So change the state only after an
+        iteration's last result is in.
+        """
+        self._native.share_state(lambda: _state.pack(save()))
+
+    def rejoin(self, load: Callable[[Any], object] | None = None) -> None:
+        """Gives up all unfinished calls, and goes on from where the job is, which `step` then says.
+
+        `load` gets a copy of what a live rank's `save` returned. If the agent has died, another is
+        started. A rank that started with the job, and has neither called nor been dropped, has
+        missed nothing. For it this does nothing, so a program may call it on every start.
+        """
+        self._native.rejoin(None if load is None else lambda parts: load(_state.unpack(parts)))
+
+    def close(self) -> None:
+        """Does nothing: a group lasts as long as the communicator that it came from."""
+
+    def __enter__(self: _Self) -> _Self:
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<driftsum.{type(self).__name__}: rank {self.rank} of {self.world_size}>"
+
+    def _call(self, call: "Call") -> Report:
+        return Report(*self._native.call(call))
+
+    def _submit(self, call: "Call") -> Handle:
+        return Handle(self._native.submit(call))
+
+    def _index(self, what: str, rank: object) -> int:
+        if not isinstance(rank, int | np.integer) or not 0 <= rank < self.world_size:
+            raise InvalidArgument(f"{what} is {rank!r}, but must be 0 to {self.world_size - 1}")
+        return int(rank)

@@ -1,0 +1,61 @@
+"""Calls that are under way, and what they report."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from driftsum import _native
+
+
+@dataclass(frozen=True, slots=True)
+class Report:
+    """Who is in a step's result. Ranks are numbered as in the group that made the step."""
+
+    step: int
+    """The step's number in its group, from 0."""
+    missing: list[int]
+    """The ranks that are not in the result, ascending."""
+    included: bool
+    """Whether this call's contribution is in the result."""
+    world_size: int
+    """How many ranks the group has."""
+
+    @property
+    def members(self) -> list[int]:
+        """The ranks that are in the result, ascending."""
+        missing = set(self.missing)
+        return [rank for rank in range(self.world_size) if rank not in missing]
+
+
+class Handle:
+    """A call that is bound to its step. It goes on, and keeps its arrays, if this is dropped.
+
+    Leave the arrays alone until it is done. Once a wait has failed they are yours again, and
+    nothing is written to them until somebody waits once more.
+    """
+
+    def __init__(self, native: _native.Handle) -> None:
+        self._native = native
+
+    @property
+    def step(self) -> int:
+        """The call's step."""
+        return self._native.step
+
+    def wait(self, timeout: float | None = None) -> Report:
+        """Waits for the result: for `timeout` seconds, or else as the job's `timeout` says."""
+        return Report(*self._native.wait(timeout))
+
+    def done(self) -> bool:
+        """Whether `wait` would return or raise at once."""
+        return self._native.done()
+
+    def add_done_callback(self, callback: Callable[["Handle"], object]) -> None:
+        """Calls `callback(handle)` once the call has ended or timed out, even if nobody waits.
+
+        It runs on a background thread, in step order, or here and now if the call is done.
+        Inside it, `handle.wait()` gives the outcome at once.
+        """
+        self._native.add_done_callback(lambda: callback(self))
+
+    def __repr__(self) -> str:
+        return f"<driftsum.Handle of step {self.step}>"
