@@ -40,8 +40,7 @@ impl Commit {
         let mates = grid.rows()[my_row as usize].iter().map(|&at| (at, cut)).collect();
         let occupied = (0..).zip(grid.rows()).filter(|(_, row)| !row.is_empty());
         let rows = occupied.map(|(row, _)| (row, cut)).collect();
-        let listens = |&at: &u32| grid.row_of(at) != my_row && grid.contact(at, my_row) == Some(me);
-        let listeners = grid.rows().iter().flatten().copied().filter(listens).collect();
+        let listeners = grid.callers(me).collect();
         Commit { grid, me, mates, rows, listeners, wedged: false }
     }
 
@@ -77,6 +76,14 @@ impl Commit {
     /// How many steps may be released: those that everyone has acknowledged, this host included.
     pub fn committed(&self) -> Step {
         *self.rows.values().min().expect("my own row is there")
+    }
+
+    /// What an acknowledgement to the host at `to` would say now.
+    pub fn ack_for(&self, to: u32) -> Ack {
+        let my_row = self.grid.row_of(self.me);
+        let steps =
+            if self.grid.row_of(to) == my_row { self.prepared() } else { self.rows[&my_row] };
+        Ack { from: self.me, steps }
     }
 
     fn record(&mut self, ack: Ack) -> Vec<(u32, Ack)> {

@@ -57,6 +57,14 @@ impl Grid {
         let other_rows = (0..self.rows.len() as u32).filter(move |&row| row != my_row);
         mates.chain(other_rows.filter_map(move |row| self.contact(me, row)))
     }
+
+    /// The hosts of other rows whose contact in `me`'s row is `me`.
+    pub fn callers(&self, me: u32) -> impl Iterator<Item = u32> {
+        let my_row = self.row_of(me);
+        let calls =
+            move |&at: &u32| self.row_of(at) != my_row && self.contact(at, my_row) == Some(me);
+        self.rows.iter().flatten().copied().filter(calls)
+    }
 }
 
 #[cfg(test)]

@@ -5,16 +5,24 @@
 //! it only names them, through [`Memory`].
 #![forbid(unsafe_code)]
 
+mod arrivals;
 pub mod commit;
 mod fault;
+mod fetch;
 pub mod grid;
+mod history;
 mod ids;
+mod ledger;
+mod links;
 pub mod local;
 pub mod membership;
 mod memory;
 mod node;
+mod seat;
 mod settings;
 mod signature;
+mod team;
+mod transfer;
 pub mod view;
 pub mod wire;
 

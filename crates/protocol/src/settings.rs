@@ -1,5 +1,6 @@
 //! What a node is told when it starts.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -33,4 +34,12 @@ pub struct Config {
     pub timeout: Duration,
     /// How many bytes of past results to keep for ranks that fell behind.
     pub history_bytes: u64,
+}
+
+impl fmt::Display for Settings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Settings { world_size, max_missing, patience, max_slowdown } = self;
+        write!(f, "world_size={world_size}, max_missing={max_missing}, patience={patience:?}")?;
+        max_slowdown.map_or(Ok(()), |factor| write!(f, ", max_slowdown={factor}"))
+    }
 }

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::commit::Ack;
+use crate::{Epoch, Fault, Group, GroupId, Host, Rank, Ranks, Signature, Step, membership};
+
 /// The longest encoded [`Packet`]. Only a whole view of a huge job comes near it.
 pub const MAX_PACKET_BYTES: usize = 16 << 20;
 
@@ -10,7 +13,16 @@ pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 
 /// One message on a lane, without its payload. Most are under 100 bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Packet {}
+pub struct Packet {
+    pub(crate) beacon: Beacon,
+    /// How many letters have arrived on this lane since the last packet that was sent on it.
+    pub(crate) received: u32,
+    /// The sender's load in the step of the last frame among those.
+    pub(crate) received_load: Option<Load>,
+    pub(crate) letter: Option<Letter>,
+    /// The sender's load in the step of this packet's own frame.
+    pub(crate) load: Option<Load>,
+}
 
 impl Packet {
     /// Appends the packet to `out`.
@@ -27,4 +39,154 @@ impl Packet {
     pub fn decode(bytes: &[u8]) -> Option<Packet> {
         postcard::from_bytes(bytes).ok()
     }
+}
+
+/// What every packet says about its sender's network.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Beacon {
+    /// Counts the packets to this peer on all lanes, so that news from a slow lane can be told to be stale.
+    pub serial: u32,
+    /// The hosts that the sender cannot reach well, and so should not be asked to relay to.
+    pub troubled: Vec<Host>,
+}
+
+/// How many frames of one step a host has yet to take in, and to send.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub inward: u32,
+    pub outward: u32,
+}
+
+/// A message on its way. It is acknowledged hop by hop, and may arrive more than once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub message: Message,
+    /// Set if the receiver is to pass it on.
+    pub detour: Option<Detour>,
+}
+
+impl Letter {
+    pub fn encoded_bytes(&self) -> usize {
+        postcard::experimental::serialized_size(self).expect("plain data always encodes")
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Detour {
+    pub to: Host,
+    pub hops: u8,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Best effort: membership repeats itself.
+    Membership(Box<membership::Message>),
+    /// Delivered at least once, as long as its epoch lasts.
+    Team(Stamp, TeamMessage),
+    /// Best effort: whoever wants something asks again.
+    Past { run: u64, message: Box<PastMessage> },
+}
+
+impl Message {
+    /// The step that this message carries a frame of.
+    pub fn frame_of(&self) -> Option<(Stamp, Step)> {
+        match self {
+            Message::Team(stamp, TeamMessage::Frame(heading, _)) => Some((*stamp, heading.step)),
+            _ => None,
+        }
+    }
+}
+
+/// Which group, in which view. Messages of another run or epoch are never acted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub run: u64,
+    pub epoch: Epoch,
+    pub group: GroupId,
+}
+
+/// Between the hosts that take part in a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum TeamMessage {
+    /// A named value. Its payload is absent if it is empty.
+    Frame(Heading, Frame),
+    /// The sender is prepared, and its ranks have had their answers to `served` steps.
+    Prepared { ack: Ack, served: Step },
+    /// No host can complete this step, so it is used up.
+    Void(Step, Box<Fault>),
+    /// One bit for each of the group's ranks that is known to have called a step that is taking long.
+    Arrived(Step, Vec<u64>),
+    /// What the stamp's group is, for a host whose ranks have yet to say.
+    Introduce(Group),
+}
+
+/// Enough about a step for a host to start on it before its own ranks have called.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Heading {
+    pub step: Step,
+    pub signature: Signature,
+    /// A member that made this call, to be named if another made a different one.
+    pub witness: Rank,
+}
+
+/// The name of a value within its step.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Frame {
+    pub slice: u32,
+    pub part: Part,
+}
+
+/// A node of the sum tree.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Part {
+    /// The sum over the ranks of the host in this column of the receiver's row.
+    Leaf { column: u8 },
+    /// The sum over a row's hosts.
+    Row { row: u8 },
+    /// The result, with the duty to get it to these columns of the receiver's row, and to all of these rows.
+    Result { columns: u128, rows: u128 },
+}
+
+/// Between a host whose rank is catching up and one that may have what it missed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PastMessage {
+    /// How far has this group come?
+    HowFar(GroupId),
+    /// This far.
+    Head { group: GroupId, completed: Step, resume: Step },
+    /// Send this piece.
+    Want(Item, u32),
+    /// A piece, whose payload is absent if it is empty. Piece 0 says what the whole is.
+    Piece(Item, u32, Option<About>),
+    /// It isn't here. If `later`, it may yet be.
+    Lack { item: Item, later: bool },
+}
+
+/// Something that can be fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Item {
+    /// A committed step's result.
+    Result(GroupId, Step),
+    /// The application's state, saved for whoever made up this ticket.
+    State(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct About {
+    pub bytes: u64,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Result(Verdict),
+    /// Each group's next step when the state was saved.
+    State(Vec<(GroupId, Step)>),
+}
+
+/// How a step ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    Summed { signature: Signature, witness: Rank, epoch: Epoch, missing: Ranks },
+    Skipped(Fault),
 }

@@ -1,13 +1,36 @@
-//! One host's share of a job.
-#![allow(unused_variables, dead_code)]
+//! One host's share of a job: the small machines, wired together.
 
+mod answers;
+mod comeback;
+mod ranks;
+mod snapshots;
+mod steps;
+mod watch;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::local::{Notice, Request};
-use crate::wire::Packet;
-use crate::{
-    AgentId, Card, Config, Fault, Incarnation, LaneId, Memory, Rail, Rank, Settings, Time,
-};
+use self::snapshots::Snapshots;
+use self::watch::Watch;
+use crate::fetch::Fetch;
+use crate::history::History;
+use crate::ledger::Ledger;
+use crate::links::{Command, Links, Parcel};
+use crate::local::{Notice, Role};
+use crate::membership::{Action, Membership};
+use crate::seat::{Phase, Seat};
+use crate::transfer::{Supply, Transfers};
+use crate::view::View;
+use crate::wire::{Item, Letter, Message, Packet, PastMessage, TeamMessage};
+use crate::{AgentId, Card, Config, Fault, Group, GroupId, Host, LaneId, Memory, Rail, Rank, Time};
+
+/// How long an agent that is no longer needed waits for its last letters to be acknowledged.
+const FAREWELL: Duration = Duration::from_millis(500);
+/// Bounds on letters that came before their view or their group. Honest peers stay far below them.
+const MAX_EARLY_LETTERS: usize = 1 << 20;
+const MAX_EARLY_BYTES: u64 = 4 << 30;
 
 /// What a node needs its driver to do.
 pub enum Output<M: Memory> {
@@ -27,13 +50,54 @@ pub enum Output<M: Memory> {
 
 /// One host's share of a job.
 pub struct Node<M: Memory> {
+    config: Config,
     memory: M,
+    membership: Membership,
+    links: Links<M::Value>,
+    view: Option<Arc<View>>,
+    /// This agent's position, if it votes in the view.
+    host: Option<Host>,
+    wedged: bool,
+    seats: BTreeMap<Rank, Seat<M::Input>>,
+    ledgers: BTreeMap<GroupId, Ledger<M::Buffer>>,
+    transfers: Transfers<M>,
+    history: History<M::Buffer>,
+    fetches: BTreeMap<Item, Fetch<M>>,
+    snapshots: Snapshots<M>,
+    watch: Watch,
+    /// Letters for a view or a group that this host doesn't know yet, and their payloads' bytes.
+    early: (Vec<Parcel<M::Value>>, u64),
+    /// What this host says to itself, when it is its own donor.
+    loopback: VecDeque<(PastMessage, Option<M::Value>)>,
+    leave_by: Option<Time>,
+    fetch_alarm: Option<Time>,
+    outputs: VecDeque<Output<M>>,
 }
 
 impl<M: Memory> Node<M> {
     /// A node that has no ranks yet, and knows only its seeds.
     pub fn new(now: Time, config: Config, memory: M) -> Self {
-        Node { memory }
+        Node {
+            memory,
+            membership: Membership::new(now, &config),
+            links: Links::new(config.me.clone()),
+            view: None,
+            host: None,
+            wedged: false,
+            seats: BTreeMap::new(),
+            ledgers: BTreeMap::new(),
+            transfers: Transfers::new(),
+            history: History::new(config.history_bytes),
+            fetches: BTreeMap::new(),
+            snapshots: Snapshots::new(),
+            watch: Watch::new(&config),
+            early: Default::default(),
+            loopback: VecDeque::new(),
+            leave_by: None,
+            fetch_alarm: None,
+            outputs: VecDeque::new(),
+            config,
+        }
     }
 
     /// The driver's own storage.
@@ -41,45 +105,190 @@ impl<M: Memory> Node<M> {
         &mut self.memory
     }
 
-    /// A local process wants to be this rank. After an error, the node knows nothing of that process.
-    pub fn rank_joined(
-        &mut self,
-        now: Time,
-        rank: Rank,
-        incarnation: Incarnation,
-        settings: &Settings,
-    ) -> Result<(), Box<Fault>> {
-        Ok(())
+    /// A knock, ours or theirs, found this agent.
+    pub fn met(&mut self, now: Time, card: Card) {
+        self.membership.met(now, card);
     }
 
-    /// A local rank has sent something. One that breaks the rules gets [`Notice::Refused`].
-    pub fn request(&mut self, now: Time, rank: Rank, request: Request<M::Input>) {}
-
-    /// A local rank's process has gone. Not owed after [`Request::Close`] or [`Notice::Refused`].
-    pub fn rank_lost(&mut self, now: Time, rank: Rank) {}
-
-    /// A knock, ours or theirs, found this agent.
-    pub fn met(&mut self, now: Time, card: Card) {}
-
     /// An authenticated lane is open, whichever side dialled.
-    pub fn lane_up(&mut self, now: Time, lane: LaneId, peer: Card, rail: Rail) {}
+    pub fn lane_up(&mut self, now: Time, lane: LaneId, peer: Card, rail: Rail) {
+        self.links.lane_up(now, lane, peer, rail);
+    }
 
     /// A lane broke, or delivered something damaged. What was in flight on it is sent again.
-    pub fn lane_down(&mut self, now: Time, lane: LaneId) {}
+    pub fn lane_down(&mut self, now: Time, lane: LaneId) {
+        self.links.lane_down(now, lane);
+    }
 
     /// A dial came to nothing. `refused`: the machine answered, but that agent isn't there.
-    pub fn dial_failed(&mut self, now: Time, peer: AgentId, rail: Rail, refused: bool) {}
+    pub fn dial_failed(&mut self, now: Time, peer: AgentId, rail: Rail, refused: bool) {
+        self.links.dial_failed(now, peer, rail, refused);
+        if refused {
+            self.membership.refused(now, peer);
+        }
+    }
 
     /// A packet has arrived intact. A lane delivers its packets in order, each once, until it goes down.
-    pub fn receive(&mut self, now: Time, lane: LaneId, packet: Packet, payload: Option<M::Value>) {}
+    pub fn receive(&mut self, now: Time, lane: LaneId, packet: Packet, payload: Option<M::Value>) {
+        let Some(delivery) = self.links.receive(now, lane, packet) else { return };
+        if delivery.vouch {
+            self.membership.heard(now, delivery.from);
+        }
+        for ((stamp, step), load) in delivery.loads.into_iter().flatten() {
+            let transfer = self.transfers.get_mut(stamp.group, step);
+            if let Some((transfer, host)) =
+                transfer.filter(|open| open.team.stamp == stamp).zip(delivery.host)
+            {
+                transfer.hear_load(host, load);
+            }
+        }
+        let Some(Letter { message, detour }) = delivery.letter else { return };
+        if let Message::Team(..) = message {
+            let mut parcel = self.parcel(message, payload);
+            parcel.letter.detour = detour;
+            return self.route(now, parcel);
+        }
+        let Some(from) = self.links.card(delivery.from).cloned() else { return };
+        match message {
+            Message::Membership(message) => self.membership.receive(now, &from, *message),
+            Message::Past { run, message }
+                if self.view.as_ref().is_some_and(|view| view.run == run) =>
+            {
+                self.hear_past(now, &from, *message, payload);
+            }
+            _ => {}
+        }
+    }
 
     /// The next thing to do. Call it until it gives nothing, after any batch of events and at the deadline.
     pub fn poll(&mut self, now: Time) -> Option<Output<M>> {
-        None
+        if self.outputs.is_empty() {
+            self.run(now);
+        }
+        self.outputs.pop_front()
     }
 
     /// When [`Node::poll`] must next be called, if nothing else happens.
     pub fn deadline(&self) -> Option<Time> {
-        None
+        let machines = [self.membership.deadline(), self.links.deadline(), self.watch.deadline()];
+        machines.into_iter().chain([self.fetch_alarm, self.leave_by]).flatten().min()
+    }
+
+    fn run(&mut self, now: Time) {
+        self.look_around(now);
+        while let Some(action) = self.membership.poll(now) {
+            self.act(now, action);
+        }
+        self.run_fetches(now);
+        self.links
+            .pump(now, &mut Supply { transfers: &mut self.transfers, memory: &mut self.memory });
+        while let Some(command) = self.links.next_command() {
+            self.outputs.push_back(match command {
+                Command::Dial(card, rail) => Output::Dial(card, rail),
+                Command::HangUp(lane) => Output::HangUp(lane),
+                Command::Send(lane, packet, payload) => Output::Send(lane, packet, payload),
+            });
+        }
+        if self.leave_by.take_if(|by| now >= *by || self.links.drained()).is_some() {
+            self.outputs.push_back(Output::Exit);
+        }
+    }
+
+    fn act(&mut self, now: Time, action: Action) {
+        match action {
+            Action::Knock(address) => self.outputs.push_back(Output::Knock(address)),
+            Action::Send(to, message) => {
+                self.links.post(now, &to, Parcel::control(Message::Membership(Box::new(message))));
+            }
+            Action::Wedge => {
+                self.wedged = true;
+                let report = |ledger: &mut Ledger<_>| Some((ledger.group.clone(), ledger.wedge()?));
+                self.membership.report(now, self.ledgers.values_mut().filter_map(report).collect());
+            }
+            Action::Install(view) => self.install(now, view),
+            Action::Refuse(rank, fault) => self.refuse(now, rank, fault),
+            Action::Exit => self.leave_by = Some(now + FAREWELL),
+        }
+    }
+
+    fn install(&mut self, now: Time, view: Arc<View>) {
+        tracing::debug!(view.epoch, "installing a view");
+        let first = self.view.replace(view.clone()).is_none();
+        (self.host, self.wedged) = (view.host_of(self.config.me.id), false);
+        self.transfers.clear();
+        self.fetches.retain(|item, _| matches!(item, Item::State(_)));
+        self.links.install(now, view.clone());
+        self.watch.forget_arrivals();
+        for (&rank, seat) in &mut self.seats {
+            seat.follow(now, view.members.get(rank as usize).copied().flatten());
+            if first && seat.role == Role::Applicant {
+                seat.role = Role::Outsider;
+            }
+        }
+        self.seats.retain(|&rank, seat| seat.phase != Phase::Closed || view.has(rank));
+
+        let max_missing = self.config.settings.max_missing;
+        for (&id, ledger) in &mut self.ledgers {
+            for (step, record) in ledger.install(&view, self.host, max_missing) {
+                self.history.insert(id, step, record);
+            }
+        }
+        self.learn_group(Group::world(self.config.settings.world_size));
+        for cut in view.cuts.values() {
+            self.learn_group(cut.group.clone());
+        }
+        for group in Vec::from_iter(self.ledgers.keys().copied()) {
+            self.restart_steps(now, group);
+            self.answer(now, group);
+            self.ask_how_far(now, group);
+        }
+        self.history.trim();
+        self.update_ranks(now);
+        self.replay_early(now);
+    }
+
+    /// Acts on a letter between teams, passes it on, keeps it for later or drops it, according to its stamp.
+    fn route(&mut self, now: Time, parcel: Parcel<M::Value>) {
+        let Message::Team(stamp, message) = &parcel.letter.message else { return };
+        let current = match &self.view {
+            Some(view) if view.run != stamp.run || view.epoch > stamp.epoch => return,
+            view => view.as_ref().is_some_and(|view| view.epoch == stamp.epoch),
+        };
+        let onward =
+            parcel.letter.detour.map(|detour| detour.to).filter(|&to| Some(to) != self.host);
+        let known =
+            self.ledgers.contains_key(&stamp.group) || matches!(message, TeamMessage::Introduce(_));
+        if let Some(to) = onward.filter(|_| current) {
+            self.links.post_to(now, to, parcel);
+        } else if current && known {
+            if let Message::Team(stamp, message) = parcel.letter.message {
+                self.hear_team(now, stamp.group, message, parcel.payload);
+            }
+        } else if self.early.0.len() < MAX_EARLY_LETTERS && self.early.1 < MAX_EARLY_BYTES {
+            self.early.1 += parcel.bytes + parcel.letter.encoded_bytes() as u64;
+            self.early.0.push(parcel);
+        }
+    }
+
+    fn replay_early(&mut self, now: Time) {
+        for parcel in std::mem::take(&mut self.early).0 {
+            self.route(now, parcel);
+        }
+    }
+
+    fn parcel(&self, message: Message, payload: Option<M::Value>) -> Parcel<M::Value> {
+        let bytes = payload.as_ref().map_or(0, |payload| self.memory.value_bytes(payload));
+        Parcel::new(message, payload, bytes)
+    }
+
+    fn notify(&mut self, rank: Rank, notice: Notice<M::Buffer>) {
+        if self.seats.get(&rank).is_some_and(|seat| seat.phase != Phase::Closed) {
+            self.outputs.push_back(Output::Notify(rank, notice));
+        }
+    }
+
+    fn refuse(&mut self, now: Time, rank: Rank, fault: Fault) {
+        self.notify(rank, Notice::Refused(fault));
+        self.rank_lost(now, rank);
     }
 }

@@ -1,0 +1,89 @@
+//! Committed results, kept for ranks that have yet to be handed them.
+
+use std::collections::BTreeMap;
+
+use crate::wire::Verdict;
+use crate::{Fault, GroupId, Step};
+
+/// However small results are, each has a cost of its own.
+const MAX_RECORDS: usize = 4096;
+
+/// How a step ended, and its bytes.
+#[derive(Clone)]
+pub(crate) struct Record<B> {
+    pub verdict: Verdict,
+    /// Nothing if the step was skipped.
+    pub result: Option<B>,
+    pub bytes: u64,
+    pub attempt: u64,
+}
+
+impl<B> Record<B> {
+    pub fn skipped(fault: Fault) -> Self {
+        Record { verdict: Verdict::Skipped(fault), result: None, bytes: 0, attempt: 0 }
+    }
+}
+
+type Key = (GroupId, Step);
+
+pub(crate) struct History<B> {
+    records: BTreeMap<Key, (u64, Record<B>)>,
+    by_age: BTreeMap<u64, Key>,
+    added: u64,
+    bytes: u64,
+    limit_bytes: u64,
+}
+
+impl<B> History<B> {
+    pub fn new(limit_bytes: u64) -> Self {
+        History {
+            records: BTreeMap::new(),
+            by_age: BTreeMap::new(),
+            added: 0,
+            bytes: 0,
+            limit_bytes,
+        }
+    }
+
+    pub fn get(&self, group: GroupId, step: Step) -> Option<&Record<B>> {
+        self.records.get(&(group, step)).map(|(_, record)| record)
+    }
+
+    /// Adds a record. It stays at least until the next [`History::trim`], so that waiting calls can be answered.
+    pub fn insert(&mut self, group: GroupId, step: Step, record: Record<B>) {
+        self.remove((group, step));
+        self.added += 1;
+        self.bytes += record.bytes;
+        self.by_age.insert(self.added, (group, step));
+        self.records.insert((group, step), (self.added, record));
+    }
+
+    /// Every member has been handed the steps before `served`. The iteration that holds that step is kept whole,
+    /// since the replacement of a rank that dies in it will have to go through it again.
+    pub fn forget_served(&mut self, group: GroupId, served: Step) {
+        let keep_from = match self.get(group, served).map(|record| &record.verdict) {
+            Some(Verdict::Summed { signature, .. }) => {
+                served.saturating_sub(signature.place.offset())
+            }
+            _ => return,
+        };
+        while let Some((&key, _)) = self.records.range((group, 0)..(group, keep_from)).next() {
+            self.remove(key);
+        }
+    }
+
+    /// Forgets the oldest records until the rest fit.
+    pub fn trim(&mut self) {
+        while self.bytes > self.limit_bytes || self.records.len() > MAX_RECORDS {
+            let Some((_, &oldest)) = self.by_age.first_key_value() else { return };
+            self.remove(oldest);
+        }
+    }
+
+    fn remove(&mut self, key: Key) {
+        if let Some((age, record)) = self.records.remove(&key) {
+            self.by_age.remove(&age);
+            self.bytes -= record.bytes;
+        }
+    }
+}

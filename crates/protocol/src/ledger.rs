@@ -1,0 +1,188 @@
+//! One host's account of one group: which steps it holds, which are committed, and what a new view does to them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::commit::{Ack, Commit};
+use crate::history::Record;
+use crate::team::{self, Team};
+use crate::view::View;
+use crate::wire::{TeamMessage, Verdict};
+use crate::{Group, Host, Place, Step};
+
+/// How many of a group's steps may be under way at once.
+pub(crate) const STEPS_IN_FLIGHT: Step = 64;
+
+/// A host's part in a group, for one epoch.
+pub(crate) struct Term {
+    pub team: Arc<Team>,
+    commit: Commit,
+    /// Rides on the same acknowledgements: how many steps every member has had its answer to.
+    served: Commit,
+    /// The neighbours have been told what the group is.
+    pub introduced: bool,
+}
+
+pub(crate) struct Ledger<B> {
+    pub group: Group,
+    /// Nothing, if this host takes no part.
+    pub term: Option<Term>,
+    /// How many steps are known to be committed.
+    pub completed: Step,
+    /// The latest step known to be an iteration boundary.
+    pub resume: Step,
+    /// This host takes no part, and has yet to learn how far the others have come.
+    pub adrift: bool,
+    /// The view lacks too many ranks for any step to complete.
+    pub stalled: bool,
+    pub lost: bool,
+    /// The results of this epoch that are not yet released.
+    held: BTreeMap<Step, Record<B>>,
+}
+
+impl<B> Ledger<B> {
+    /// A group that this host has had nothing to do with. `me` is this host, if it votes in `view`.
+    pub fn new(group: Group, view: &View, me: Option<Host>, max_missing: u32) -> Self {
+        let mut ledger = Ledger {
+            group,
+            term: None,
+            completed: 0,
+            resume: 0,
+            adrift: false,
+            stalled: false,
+            lost: false,
+            held: BTreeMap::new(),
+        };
+        ledger.install(view, me, max_missing);
+        if ledger.term.is_some() {
+            ledger.resume = ledger.completed;
+        }
+        ledger
+    }
+
+    /// Moves on to a new view, and returns the results that its cut commits.
+    pub fn install(
+        &mut self,
+        view: &View,
+        me: Option<Host>,
+        max_missing: u32,
+    ) -> Vec<(Step, Record<B>)> {
+        let (id, before) = (self.group.id(), self.term.take());
+        let cut = view.cut(id);
+        // After a view that this host missed, the same step numbers may have been computed again without it.
+        let consecutive =
+            before.as_ref().is_some_and(|term| term.team.stamp.epoch + 1 == view.epoch);
+        let released = if consecutive { self.release(cut) } else { Vec::new() };
+        self.held.clear();
+
+        // Only hosts that were left out can have completed steps of a group that no survivor reported.
+        let forgotten = before.is_some() && self.completed > 0 && !view.cuts.contains_key(&id);
+        self.lost |= forgotten || view.cuts.get(&id).is_some_and(|cut| cut.lost);
+        self.completed = self.completed.max(cut);
+        let absent = team::absent(view, &self.group).0.len();
+        self.stalled = absent > max_missing as usize || absent == self.group.ranks.len();
+        let team =
+            me.filter(|_| !self.lost).and_then(|me| Team::new(view, &self.group, me, max_missing));
+        self.term = team.map(|team| Term {
+            commit: Commit::new(team.grid.clone(), team.me, cut),
+            served: Commit::new(team.grid.clone(), team.me, 0),
+            team: Arc::new(team),
+            introduced: false,
+        });
+        self.adrift = self.term.is_none() && !self.lost && absent < self.group.ranks.len();
+        released
+    }
+
+    /// The team, if this host takes part and steps may run.
+    pub fn working_team(&self) -> Option<&Arc<Team>> {
+        self.term.as_ref().map(|term| &term.team).filter(|_| !self.stalled)
+    }
+
+    /// How many steps this host has acknowledged.
+    pub fn prepared(&self) -> Step {
+        self.term.as_ref().map_or(self.completed, |term| term.commit.prepared())
+    }
+
+    /// Whether another host could rightly be working on this step.
+    pub fn expects(&self, step: Step) -> bool {
+        (self.completed..self.prepared() + STEPS_IN_FLIGHT).contains(&step)
+    }
+
+    pub fn held(&self, step: Step) -> Option<&Record<B>> {
+        self.held.get(&step)
+    }
+
+    /// This host has all of a step's result.
+    pub fn hold(&mut self, step: Step, record: Record<B>) {
+        self.held.entry(step).or_insert(record);
+    }
+
+    /// Acknowledges the first `steps` steps, all of which are held. `served` of them have been answered here.
+    pub fn prepare(&mut self, steps: Step, served: Step) -> Vec<(Host, TeamMessage)> {
+        let Some(term) = &mut self.term else { return Vec::new() };
+        term.served.prepare(served);
+        let acks = term.commit.prepare(steps);
+        term.address(acks)
+    }
+
+    /// Takes in another host's acknowledgement.
+    pub fn hear(&mut self, ack: Ack, served: Step) -> Vec<(Host, TeamMessage)> {
+        let Some(term) = &mut self.term else { return Vec::new() };
+        term.served.receive(Ack { steps: served, ..ack });
+        let acks = term.commit.receive(ack);
+        term.address(acks)
+    }
+
+    /// Acknowledges nothing more in this epoch. Returns how many steps were acknowledged, if this host takes part.
+    pub fn wedge(&mut self) -> Option<Step> {
+        self.term.as_mut().map(|term| term.commit.wedge())
+    }
+
+    /// The results that every host has now acknowledged.
+    pub fn take_committed(&mut self) -> Vec<(Step, Record<B>)> {
+        self.release(self.term.as_ref().map_or(0, |term| term.commit.committed()))
+    }
+
+    /// The first step that anybody may still ask for, unless a rank is missing: it could need any of them.
+    pub fn served(&self) -> Option<Step> {
+        let term = self.term.as_ref().filter(|term| term.team.absent.0.is_empty())?;
+        Some(term.served.committed())
+    }
+
+    /// Another host has said how far the group has come.
+    pub fn follow(&mut self, completed: Step, resume: Step) {
+        if self.term.is_none() {
+            self.completed = self.completed.max(completed);
+            self.resume = self.resume.max(resume.min(completed));
+            self.adrift = false;
+        }
+    }
+
+    fn release(&mut self, steps: Step) -> Vec<(Step, Record<B>)> {
+        let mut released = Vec::new();
+        while let Some(entry) = self.held.first_entry().filter(|entry| *entry.key() < steps) {
+            let (step, record) = entry.remove_entry();
+            self.completed = step + 1;
+            self.resume = match record.verdict {
+                Verdict::Summed { signature, .. } if signature.place != Place::Alone => {
+                    step.saturating_sub(signature.place.offset())
+                }
+                Verdict::Summed { .. } => step + 1,
+                // Its place is not known, so only a boundary just before it is carried past it.
+                Verdict::Skipped(_) => self.resume + u64::from(self.resume == step),
+            };
+            released.push((step, record));
+        }
+        released
+    }
+}
+
+impl Term {
+    fn address(&self, acks: Vec<(u32, Ack)>) -> Vec<(Host, TeamMessage)> {
+        let letter = |(to, ack): (u32, Ack)| {
+            let served = self.served.ack_for(to).steps;
+            (self.team.hosts[to as usize], TeamMessage::Prepared { ack, served })
+        };
+        acks.into_iter().map(letter).collect()
+    }
+}

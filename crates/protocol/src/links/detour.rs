@@ -1,0 +1,131 @@
+//! Going through a third host when the direct way to a peer fails.
+
+use std::time::Duration;
+
+use super::peer::{Path, Peer};
+use super::{Feed, Links, Parcel};
+use crate::wire::{Detour, Message};
+use crate::{AgentId, Host, Time};
+
+/// A path is dead once an answer has been due for this long. A wrong guess only costs some bytes.
+const DEAD_AFTER: Duration = Duration::from_millis(400);
+/// After this long, even a host that is cut off from the peer too is worth a try: it may know one that isn't.
+const DESPERATE_AFTER: Duration = Duration::from_secs(1);
+/// A letter that has made this many hops rests until the next look at its path, so that it can't spin.
+const MAX_HOPS: u8 = 4;
+
+impl<V: Clone> Links<V> {
+    /// Names the hosts that nobody hears from.
+    pub fn set_lost(&mut self, hosts: Vec<Host>) {
+        self.lost = hosts;
+    }
+
+    /// Notices a path that has died, and finds other ways for what waits for it.
+    pub(super) fn watch_path(&mut self, now: Time, agent: AgentId, feed: &impl Feed<V>) {
+        let Some(peer) = self.peers.get_mut(&agent).filter(|peer| peer.host.is_some()) else {
+            return;
+        };
+        if peer.drained() && peer.queue(feed).is_none() {
+            return;
+        }
+        let due = *peer.expected.get_or_insert(now) + DEAD_AFTER;
+        if now >= due {
+            peer.expected = Some(now);
+            peer.recall();
+            if !matches!(peer.path, Path::Dead(_)) {
+                tracing::debug!(host = peer.host, "path is dead");
+                peer.path = Path::Dead(now);
+                self.list_troubled();
+            }
+        }
+        self.set_alarm(if now >= due { now + DEAD_AFTER } else { due });
+        if self.peers[&agent].path != Path::Good {
+            self.divert_control(now, agent);
+            let relays = self.peers.iter().filter(|(_, via)| via.path == Path::Good);
+            self.stirred.extend(relays.map(|(id, _)| *id));
+        }
+    }
+
+    fn divert_control(&mut self, now: Time, agent: AgentId) {
+        let peer = &self.peers[&agent];
+        let Some(to) = peer.host else { return };
+        let relays = self.peers.values().filter(|via| self.may_relay(now, via, peer));
+        let informed = |via: &&Peer<V>| !via.troubled.contains(&to);
+        // Taking turns keeps a letter from being passed around the same circle for ever.
+        let turn = |via: &Peer<V>| via.posted;
+        let Some(via) = relays.min_by_key(|via| (!informed(via), turn(via))) else { return };
+        let via = via.card.clone();
+        let Some(peer) = self.peers.get_mut(&agent) else { return };
+        let (movable, fixed) = peer.control.drain(..).partition(Parcel::may_detour);
+        peer.control = fixed;
+        for parcel in Vec::from(movable) {
+            self.post(now, &via, parcel.detoured(to));
+        }
+    }
+
+    /// A frame for a troubled host that `agent` should carry now, and the lane for it.
+    pub(super) fn next_detour(
+        &mut self,
+        now: Time,
+        agent: AgentId,
+        feed: &mut impl Feed<V>,
+    ) -> Option<(usize, Parcel<V>)> {
+        let via = self.peers.get(&agent).filter(|_| !self.troubled.is_empty())?;
+        let (to, id, lane) = self.troubled.iter().find_map(|&to| {
+            let peer = self.peers.get(&self.agent_at(to)?.id)?;
+            let movable = peer.bulk.front().is_none_or(Parcel::may_detour);
+            let queue = peer.queue(feed).filter(|_| movable && self.may_relay(now, via, peer))?;
+            Some((to, peer.card.id, via.lane_for(now, queue)?))
+        })?;
+        Some((lane, self.peers.get_mut(&id)?.take(feed)?.detoured(to)))
+    }
+
+    fn may_relay(&self, now: Time, via: &Peer<V>, peer: &Peer<V>) -> bool {
+        let Some(to) = peer.host else { return false };
+        let desperate = matches!(peer.path, Path::Dead(since) if now >= since + DESPERATE_AFTER);
+        via.host.is_some()
+            && via.path == Path::Good
+            && !via.lanes.is_empty()
+            && !self.lost.contains(&to)
+            && (desperate || !via.troubled.contains(&to))
+    }
+}
+
+impl<V: Clone> Peer<V> {
+    /// Takes back what is stuck on a dead path, so that it can go another way.
+    fn recall(&mut self) {
+        let flights = self.lanes.iter_mut().flat_map(|lane| &mut lane.flights);
+        let stuck = flights.map(|flight| &mut flight.parcel).filter(|parcel| !parcel.settled);
+        let stuck = stuck.filter(|parcel| matches!(parcel.letter.message, Message::Team(..)));
+        for parcel in Vec::from_iter(stuck.map(Parcel::hand_over)) {
+            self.enqueue(parcel);
+        }
+        // A fetch asks somebody else by itself, and its pieces would block the frames behind them.
+        self.bulk.retain(|parcel| matches!(parcel.letter.message, Message::Team(..)));
+        for parcel in self.control.iter_mut().chain(&mut self.bulk) {
+            if let Some(detour) = &mut parcel.letter.detour {
+                detour.hops = detour.hops.min(MAX_HOPS - 1);
+            }
+        }
+    }
+}
+
+impl<V: Clone> Parcel<V> {
+    /// A copy that takes over from this one.
+    pub(super) fn hand_over(&mut self) -> Self {
+        let copy = self.clone();
+        self.settled = true;
+        copy
+    }
+
+    fn may_detour(&self) -> bool {
+        matches!(self.letter.message, Message::Team(..))
+            && self.letter.detour.is_none_or(|detour| detour.hops < MAX_HOPS)
+    }
+
+    /// The same letter, for a relay. One that was on a detour already keeps its destination.
+    fn detoured(mut self, to: Host) -> Self {
+        self.letter.detour.get_or_insert(Detour { to, hops: 0 }).hops += 1;
+        self
+    }
+}

@@ -1,0 +1,96 @@
+//! One connection: what is in flight on it, how long that takes, and how much more it should carry.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Parcel;
+use crate::wire::Stamp;
+use crate::{LaneId, Rail, Step, Time};
+
+/// Queueing that a lane always allows itself, to ride out the scheduling of both ends' processes.
+const JITTER: Duration = Duration::from_millis(1);
+
+pub(super) struct Flight<V> {
+    pub parcel: Parcel<V>,
+    pub sent: Time,
+    /// The lane's bytes in flight once this was sent.
+    with_bytes: u64,
+    /// This host had no other frame in flight, so the round trip may show the bare path.
+    quiet: bool,
+}
+
+pub(super) struct Lane<V> {
+    pub id: LaneId,
+    pub rail: Rail,
+    pub flights: VecDeque<Flight<V>>,
+    flight_bytes: u64,
+    /// The smoothed round trip, queues included.
+    rtt: Duration,
+    /// The round trip with empty queues.
+    bare_rtt: Duration,
+    /// How many bytes are on the path itself, as opposed to waiting in its queues.
+    path_bytes: u64,
+    /// When a frame was last sent or acknowledged.
+    pub used: Time,
+    /// Letters that have arrived since the last packet went out, and the step of the last frame among them.
+    pub owed: u32,
+    pub owed_step: Option<(Stamp, Step)>,
+}
+
+impl<V> Lane<V> {
+    pub fn new(now: Time, id: LaneId, rail: Rail) -> Self {
+        Lane {
+            id,
+            rail,
+            flights: VecDeque::new(),
+            flight_bytes: 0,
+            rtt: Duration::ZERO,
+            bare_rtt: Duration::MAX,
+            path_bytes: 0,
+            used: now,
+            owed: 0,
+            owed_step: None,
+        }
+    }
+
+    /// How long a letter sent now is likely to take. It starts to grow as soon as the lane stalls.
+    pub fn delay(&self, now: Time) -> Duration {
+        let oldest = self.flights.front().map(|flight| now.saturating_sub(flight.sent));
+        self.rtt.max(oldest.unwrap_or_default())
+    }
+
+    /// Whether another frame fits, if the lane is to fill its path and keep `queue_bytes` waiting.
+    pub fn has_room(&self, frame_bytes: u64, queue_bytes: u64) -> bool {
+        self.flight_bytes == 0
+            || self.flight_bytes + frame_bytes / 2 <= self.path_bytes + queue_bytes
+    }
+
+    pub fn launch(&mut self, now: Time, parcel: Parcel<V>, quiet: bool) {
+        self.flight_bytes += parcel.bytes;
+        if parcel.bytes > 0 {
+            self.used = now;
+        }
+        self.flights.push_back(Flight { parcel, sent: now, with_bytes: self.flight_bytes, quiet });
+    }
+
+    /// The oldest letter in flight has been acknowledged.
+    pub fn land(&mut self, now: Time) -> Option<Flight<V>> {
+        let flight = self.flights.pop_front()?;
+        let rtt = now.saturating_sub(flight.sent);
+        self.flight_bytes -= flight.parcel.bytes;
+        if rtt < self.bare_rtt {
+            self.bare_rtt = rtt;
+        } else if flight.quiet && flight.parcel.bytes == 0 {
+            // Paths do get longer, but one late answer must not open the window wide.
+            self.bare_rtt += (rtt - self.bare_rtt).min(self.bare_rtt) / 4;
+        }
+        if flight.parcel.bytes > 0 {
+            self.used = now;
+            self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
+            // Little's law. The quarter more lets the window grow until a queue does form.
+            let on_path = (self.bare_rtt.mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
+            self.path_bytes = (flight.with_bytes as f32 * on_path) as u64;
+        }
+        Some(flight)
+    }
+}

@@ -1,0 +1,254 @@
+//! Getting letters to other agents, over whichever lanes work.
+//!
+//! Nothing is assigned to a rail in advance. A frame waits in its step's queue for a peer until one of that peer's
+//! lanes has room, and lanes keep very little in flight, so traffic leaves a NIC as soon as the NIC slows.
+
+mod detour;
+mod lane;
+mod peer;
+mod pump;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::lane::Lane;
+use self::peer::{Dial, Path, Peer};
+pub(crate) use self::pump::{Feed, Queue};
+use crate::grid::Grid;
+use crate::view::View;
+use crate::wire::{Letter, Load, Message, Packet, Stamp};
+use crate::{AgentId, Card, Host, LaneId, Rail, Step, Time};
+
+/// Lanes that nobody keeps are closed after this long without a letter.
+const IDLE: Duration = Duration::from_secs(10);
+/// How long to wait before dialling again after no answer, and after a refusal.
+const REDIAL: Duration = Duration::from_millis(100);
+const REDIAL_REFUSED: Duration = Duration::from_millis(500);
+/// How often membership is told that a peer is still there.
+const VOUCH: Duration = Duration::from_millis(50);
+
+/// A letter and its payload.
+#[derive(Clone)]
+pub(crate) struct Parcel<V> {
+    pub letter: Letter,
+    pub payload: Option<V>,
+    pub bytes: u64,
+    /// Another copy has taken over, or it is no longer needed, so it is never sent again.
+    settled: bool,
+}
+
+impl<V> Parcel<V> {
+    pub fn new(message: Message, payload: Option<V>, bytes: u64) -> Self {
+        Parcel { letter: Letter { message, detour: None }, payload, bytes, settled: false }
+    }
+
+    pub fn control(message: Message) -> Self {
+        Parcel::new(message, None, 0)
+    }
+}
+
+/// What the driver must do about lanes.
+pub(crate) enum Command<V> {
+    Dial(Card, Rail),
+    HangUp(LaneId),
+    Send(LaneId, Packet, Option<V>),
+}
+
+/// What a packet brought.
+pub(crate) struct Delivery {
+    pub from: AgentId,
+    pub host: Option<Host>,
+    /// Membership is due to be told that this peer is there.
+    pub vouch: bool,
+    pub loads: [Option<((Stamp, Step), Load)>; 2],
+    pub letter: Option<Letter>,
+}
+
+pub(crate) struct Links<V> {
+    me: Card,
+    view: Option<Arc<View>>,
+    peers: BTreeMap<AgentId, Peer<V>>,
+    lanes: BTreeMap<LaneId, AgentId>,
+    /// The peers for which there may be something to do now, and the earliest time for the others.
+    stirred: BTreeSet<AgentId>,
+    alarm: Option<Time>,
+    /// The hosts whose path is not good.
+    troubled: Vec<Host>,
+    /// The hosts that nobody reaches, so that no detour would help.
+    lost: Vec<Host>,
+    frames_in_flight: usize,
+    commands: std::collections::VecDeque<Command<V>>,
+}
+
+impl<V: Clone> Links<V> {
+    pub fn new(me: Card) -> Self {
+        Links {
+            me,
+            view: None,
+            peers: BTreeMap::new(),
+            lanes: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            alarm: None,
+            troubled: Vec::new(),
+            lost: Vec::new(),
+            frames_in_flight: 0,
+            commands: Default::default(),
+        }
+    }
+
+    /// Forgets the letters of earlier epochs, and opens lanes to this host's neighbours.
+    pub fn install(&mut self, now: Time, view: Arc<View>) {
+        let lasts = |parcel: &Parcel<V>| !matches!(parcel.letter.message, Message::Team(..));
+        let voters = (0..).zip(&view.agents).filter_map(|(at, card)| Some((card.as_ref()?.id, at)));
+        let hosts: BTreeMap<_, Host> =
+            voters.filter(|(id, _)| self.peers.contains_key(id)).collect();
+        for (id, peer) in &mut self.peers {
+            peer.host = hosts.get(id).copied();
+            peer.kept &= peer.host.is_some();
+            peer.control.retain(lasts);
+            peer.bulk.retain(lasts);
+            for flight in peer.lanes.iter_mut().flat_map(|lane| &mut lane.flights) {
+                flight.parcel.settled |= !lasts(&flight.parcel);
+            }
+            self.stirred.insert(*id);
+        }
+        self.view = Some(view.clone());
+        self.list_troubled();
+        let Some(me) = view.host_of(self.me.id) else { return };
+        let grid = Grid::new(view.agents.len() as u32, |at| view.agents[at as usize].is_some());
+        for host in grid.neighbours(me).chain(grid.callers(me)) {
+            self.stir(now, host);
+        }
+    }
+
+    /// Sends a letter straight to an agent, which need not be in the view.
+    pub fn post(&mut self, now: Time, to: &Card, parcel: Parcel<V>) {
+        let peer = self.peer(now, to);
+        peer.posted = Some(now);
+        peer.enqueue(parcel);
+    }
+
+    /// Sends a letter to a host of the view, by any route.
+    pub fn post_to(&mut self, now: Time, host: Host, parcel: Parcel<V>) {
+        if let Some(peer) = self.voter(now, host) {
+            peer.posted = Some(now);
+            peer.enqueue(parcel);
+        }
+    }
+
+    /// The [`Feed`] has new frames for this host.
+    pub fn stir(&mut self, now: Time, host: Host) {
+        if let Some(peer) = self.voter(now, host) {
+            peer.kept = true;
+        }
+    }
+
+    pub fn card(&self, agent: AgentId) -> Option<&Card> {
+        self.peers.get(&agent).map(|peer| &peer.card)
+    }
+
+    /// Whether every letter to a peer that answers has been acknowledged.
+    pub fn drained(&self) -> bool {
+        self.peers.values().all(|peer| peer.lanes.is_empty() || peer.drained())
+    }
+
+    pub fn lane_up(&mut self, now: Time, id: LaneId, card: Card, rail: Rail) {
+        if rail >= self.me.rails.len() || card.id == self.me.id {
+            return self.commands.push_back(Command::HangUp(id));
+        }
+        // If both sides dial at once, only the lower one hangs up, so that they don't each close a different lane.
+        let spare = usize::from(self.me.id > card.id);
+        self.lanes.insert(id, card.id);
+        let peer = self.peer(now, &card);
+        peer.heard = now;
+        peer.lanes.push(Lane::new(now, id, rail));
+        let mut on_rail = peer.lanes.iter().filter(|lane| lane.rail == rail).map(|lane| lane.id);
+        if let Some(oldest) = on_rail.next().filter(|_| on_rail.count() > spare) {
+            self.lane_down(now, oldest);
+            self.commands.push_back(Command::HangUp(oldest));
+        }
+    }
+
+    pub fn lane_down(&mut self, now: Time, id: LaneId) {
+        let Some(agent) = self.lanes.remove(&id) else { return };
+        let Some(peer) = self.peers.get_mut(&agent) else { return };
+        let Some(index) = peer.lanes.iter().position(|lane| lane.id == id) else { return };
+        let flights = peer.lanes[index].flights.iter();
+        self.frames_in_flight -= flights.filter(|flight| flight.parcel.bytes > 0).count();
+        peer.remove_lane(now, index);
+        self.stirred.insert(agent);
+    }
+
+    pub fn dial_failed(&mut self, now: Time, agent: AgentId, rail: Rail, refused: bool) {
+        if let Some(dial) = self.peers.get_mut(&agent).and_then(|peer| peer.dials.get_mut(rail)) {
+            *dial = Dial::Due(now + if refused { REDIAL_REFUSED } else { REDIAL });
+            self.stirred.insert(agent);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, id: LaneId, packet: Packet) -> Option<Delivery> {
+        let from = *self.lanes.get(&id)?;
+        let peer = self.peers.get_mut(&from)?;
+        let lane = peer.lanes.iter_mut().find(|lane| lane.id == id)?;
+        self.stirred.insert(from);
+
+        let mut landed_step = None;
+        for flight in (0..packet.received).map_while(|_| lane.land(now)) {
+            self.frames_in_flight -= usize::from(flight.parcel.bytes > 0);
+            landed_step = flight.parcel.letter.message.frame_of().or(landed_step);
+        }
+        let step = packet.letter.as_ref().and_then(|letter| letter.message.frame_of());
+        lane.owed += u32::from(packet.letter.is_some());
+        lane.owed_step = step.or(lane.owed_step);
+
+        (peer.heard, peer.expected) = (now, None);
+        peer.kept |= step.is_some() && peer.host.is_some();
+        let vouch = peer.vouched.is_none_or(|at| now >= at + VOUCH);
+        if vouch {
+            peer.vouched = Some(now);
+        }
+        let mut loads = [None; 2];
+        if packet.beacon.serial.wrapping_sub(peer.serial_in).cast_signed() > 0 {
+            peer.serial_in = packet.beacon.serial;
+            peer.troubled = packet.beacon.troubled;
+            loads = [landed_step.zip(packet.received_load), step.zip(packet.load)];
+        }
+        let host = peer.host;
+        if let Path::Dead(_) = peer.path {
+            peer.path = Path::Good;
+            self.list_troubled();
+        }
+        Some(Delivery { from, host, vouch, loads, letter: packet.letter })
+    }
+
+    pub fn next_command(&mut self) -> Option<Command<V>> {
+        self.commands.pop_front()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.alarm
+    }
+
+    fn peer(&mut self, now: Time, card: &Card) -> &mut Peer<V> {
+        self.stirred.insert(card.id);
+        self.peers.entry(card.id).or_insert_with(|| {
+            let host = self.view.as_ref().and_then(|view| view.host_of(card.id));
+            Peer::new(now, card.clone(), host, self.me.rails.len())
+        })
+    }
+
+    fn agent_at(&self, host: Host) -> Option<&Card> {
+        self.view.as_ref()?.agents.get(host as usize)?.as_ref()
+    }
+
+    fn voter(&mut self, now: Time, host: Host) -> Option<&mut Peer<V>> {
+        let card = self.agent_at(host).filter(|card| card.id != self.me.id)?.clone();
+        Some(self.peer(now, &card))
+    }
+
+    fn list_troubled(&mut self) {
+        let troubled = self.peers.values().filter(|peer| peer.path != Path::Good);
+        self.troubled = troubled.filter_map(|peer| peer.host).collect();
+    }
+}

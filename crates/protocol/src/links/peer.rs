@@ -1,0 +1,133 @@
+//! Another agent: the lanes to it, and the letters that wait for them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Parcel;
+use super::lane::Lane;
+use crate::wire::Message;
+use crate::{Card, Host, Rail, Time};
+
+/// How many best-effort letters may wait for a peer. Gossip is superseded by later gossip, so little is kept.
+const WAITING_GOSSIP: usize = 8;
+const WAITING_OTHERS: usize = 256;
+
+/// How well the direct way to a peer works, on all rails together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Path {
+    Good,
+    /// Nothing has come back, though something should have, since then.
+    Dead(Time),
+}
+
+/// The state of one rail while it has no lane.
+#[derive(Clone, Copy)]
+pub(super) enum Dial {
+    Due(Time),
+    Ringing,
+}
+
+pub(super) struct Peer<V> {
+    pub card: Card,
+    /// Its position, if it votes in the current view.
+    pub host: Option<Host>,
+    pub lanes: Vec<Lane<V>>,
+    pub dials: Vec<Dial>,
+    /// Letters without a payload, which go at once.
+    pub control: VecDeque<Parcel<V>>,
+    /// Letters with a payload, which wait for room, but go before the steps' new frames.
+    pub bulk: VecDeque<Parcel<V>>,
+    /// Its lanes stay open even when idle.
+    pub kept: bool,
+    /// When a letter was last posted to it.
+    pub posted: Option<Time>,
+    pub heard: Time,
+    /// When membership was last told that it had been heard.
+    pub vouched: Option<Time>,
+    /// Since when an answer has been due.
+    pub expected: Option<Time>,
+    pub path: Path,
+    pub troubled: Vec<Host>,
+    pub serial_out: u32,
+    pub serial_in: u32,
+}
+
+impl<V> Peer<V> {
+    pub fn new(now: Time, card: Card, host: Option<Host>, rails: usize) -> Self {
+        Peer {
+            dials: vec![Dial::Due(now); rails.min(card.rails.len())],
+            card,
+            host,
+            lanes: Vec::new(),
+            control: VecDeque::new(),
+            bulk: VecDeque::new(),
+            kept: false,
+            posted: None,
+            heard: now,
+            vouched: None,
+            expected: None,
+            path: Path::Good,
+            troubled: Vec::new(),
+            serial_out: 0,
+            serial_in: 0,
+        }
+    }
+
+    pub fn enqueue(&mut self, parcel: Parcel<V>) {
+        let queue = if parcel.payload.is_some() { &mut self.bulk } else { &mut self.control };
+        let kind = std::mem::discriminant(&parcel.letter.message);
+        let limit = match parcel.letter.message {
+            Message::Membership(_) => WAITING_GOSSIP,
+            Message::Past { .. } => WAITING_OTHERS,
+            Message::Team(..) => usize::MAX,
+        };
+        if queue.len() >= limit {
+            let alike = |other: &Parcel<V>| std::mem::discriminant(&other.letter.message) == kind;
+            if queue.iter().filter(|other| alike(other)).count() >= limit {
+                queue.remove(queue.iter().position(alike).expect("there are some"));
+            }
+        }
+        queue.push_back(parcel);
+    }
+
+    /// Takes a lane out, and queues again whatever it had not delivered.
+    pub fn remove_lane(&mut self, now: Time, index: usize) {
+        let lane = self.lanes.remove(index);
+        if let Some(dial) = self.dials.get_mut(lane.rail) {
+            *dial = Dial::Due(now);
+        }
+        let undelivered = lane.flights.into_iter().map(|flight| flight.parcel);
+        undelivered.filter(|parcel| !parcel.settled).for_each(|parcel| self.enqueue(parcel));
+    }
+
+    /// The rails that have neither a lane nor a dial under way, and when each may be dialled.
+    pub fn undialled(&self) -> impl Iterator<Item = (Rail, Time)> {
+        self.dials.iter().enumerate().filter_map(|(rail, dial)| match dial {
+            Dial::Due(at) if self.lanes.iter().all(|lane| lane.rail != rail) => Some((rail, *at)),
+            _ => None,
+        })
+    }
+
+    /// Whether this host has a reason to hold lanes to it.
+    pub fn wanted(&self, now: Time, idle: Duration) -> bool {
+        let undelivered = self.host.is_some() && self.expected.is_some();
+        self.kept || undelivered || self.posted.is_some_and(|at| now < at + idle)
+    }
+
+    /// Whether every letter for it has been acknowledged.
+    pub fn drained(&self) -> bool {
+        self.control.is_empty()
+            && self.bulk.is_empty()
+            && self.lanes.iter().all(|lane| lane.flights.is_empty())
+    }
+
+    /// The lane on which a letter would arrive first, among those that pass `usable`.
+    pub fn quickest(&self, now: Time, usable: impl Fn(&Lane<V>) -> bool) -> Option<usize> {
+        let cost = |lane: &Lane<V>| {
+            let ahead = lane.flights.len() as u32;
+            (lane.delay(now).saturating_mul(1 + ahead), ahead)
+        };
+        let lanes = self.lanes.iter().enumerate().filter(|(_, lane)| usable(lane));
+        lanes.min_by_key(|(_, lane)| cost(lane)).map(|(index, _)| index)
+    }
+}

@@ -1,0 +1,176 @@
+//! Deciding what goes on which lane, and when.
+
+use std::time::Duration;
+
+use super::lane::Lane;
+use super::peer::{Dial, Path, Peer};
+use super::{Command, IDLE, Links, Parcel};
+use crate::wire::{Beacon, Load, Packet, Stamp};
+use crate::{AgentId, Host, Step, Time};
+
+/// Letters without a payload ignore the window, but a peer that has stopped must not be buried in them.
+const MAX_FLIGHTS: usize = 256;
+/// The longest that a slow lane goes untried.
+const MAX_PROBE_GAP: Duration = Duration::from_millis(400);
+
+/// The steps' frames, which stay with their step until a lane has room: until then they can still be redirected,
+/// and need not even have been computed.
+pub(crate) trait Feed<V> {
+    /// What is waiting for a host, if anything.
+    fn queue(&self, host: Host) -> Option<Queue>;
+    /// The first frame that is waiting for a host.
+    fn take(&mut self, host: Host) -> Option<Parcel<V>>;
+    /// This host's load in a step that is still under way.
+    fn load(&self, step: (Stamp, Step)) -> Option<Load>;
+}
+
+/// The frames that are waiting for one host.
+#[derive(Clone, Copy)]
+pub(crate) struct Queue {
+    pub frames: usize,
+    /// The size of the first one.
+    pub frame_bytes: u64,
+    /// How many bytes each lane may keep waiting in the network's queues.
+    pub allowance_bytes: u64,
+}
+
+impl<V: Clone> Links<V> {
+    /// Sends what can be sent, and runs timers.
+    pub fn pump(&mut self, now: Time, feed: &mut impl Feed<V>) {
+        if self.alarm.is_some_and(|at| at <= now) {
+            self.alarm = None;
+            self.stirred.extend(self.peers.keys());
+        }
+        while let Some(agent) = self.stirred.pop_first() {
+            self.watch_path(now, agent, feed);
+            self.fill_lanes(now, agent, feed);
+            self.tend_lanes(now, agent);
+        }
+    }
+
+    pub(super) fn set_alarm(&mut self, at: Time) {
+        self.alarm = Some(self.alarm.map_or(at, |alarm| alarm.min(at)));
+    }
+
+    fn fill_lanes(&mut self, now: Time, agent: AgentId, feed: &mut impl Feed<V>) {
+        while let Some((lane, parcel)) =
+            self.next_control(now, agent).or_else(|| self.next_frame(now, agent, feed))
+        {
+            self.transmit(now, agent, lane, Some(parcel), feed);
+        }
+        let owing = |peer: &Peer<V>| peer.lanes.iter().position(|lane| lane.owed > 0);
+        while let Some(lane) = self.peers.get(&agent).and_then(owing) {
+            self.transmit(now, agent, lane, None, feed);
+        }
+    }
+
+    fn next_control(&mut self, now: Time, agent: AgentId) -> Option<(usize, Parcel<V>)> {
+        let peer = self.peers.get_mut(&agent).filter(|peer| !peer.control.is_empty())?;
+        let lane = peer.quickest(now, |lane| peer.may_load(lane))?;
+        Some((lane, peer.control.pop_front()?))
+    }
+
+    fn next_frame(
+        &mut self,
+        now: Time,
+        agent: AgentId,
+        feed: &mut impl Feed<V>,
+    ) -> Option<(usize, Parcel<V>)> {
+        if let Some(next) = self.next_detour(now, agent, feed) {
+            return Some(next);
+        }
+        let peer = self.peers.get_mut(&agent)?;
+        let lane = peer.lane_for(now, peer.queue(feed)?)?;
+        Some((lane, peer.take(feed)?))
+    }
+
+    fn transmit(
+        &mut self,
+        now: Time,
+        agent: AgentId,
+        lane: usize,
+        parcel: Option<Parcel<V>>,
+        feed: &impl Feed<V>,
+    ) {
+        let Some(peer) = self.peers.get_mut(&agent) else { return };
+        let lane = &mut peer.lanes[lane];
+        peer.serial_out = peer.serial_out.wrapping_add(1);
+        let letter = parcel.as_ref().map(|parcel| parcel.letter.clone());
+        let packet = Packet {
+            beacon: Beacon { serial: peer.serial_out, troubled: self.troubled.clone() },
+            received: std::mem::take(&mut lane.owed),
+            received_load: lane.owed_step.take().and_then(|step| feed.load(step)),
+            load: letter.as_ref().and_then(|letter| feed.load(letter.message.frame_of()?)),
+            letter,
+        };
+        let payload = parcel.as_ref().and_then(|parcel| parcel.payload.clone());
+        self.commands.push_back(Command::Send(lane.id, packet, payload));
+        if let Some(parcel) = parcel {
+            let quiet = self.frames_in_flight == 0;
+            self.frames_in_flight += usize::from(parcel.bytes > 0);
+            lane.launch(now, parcel, quiet);
+        }
+    }
+
+    /// Dials the rails of a peer that is wanted, and forgets one that has long been idle.
+    fn tend_lanes(&mut self, now: Time, agent: AgentId) {
+        let Some(peer) = self.peers.get_mut(&agent) else { return };
+        if peer.wanted(now, IDLE) {
+            loop {
+                let Some((rail, _)) = peer.undialled().find(|&(_, due)| due <= now) else { break };
+                peer.dials[rail] = Dial::Ringing;
+                self.commands.push_back(Command::Dial(peer.card.clone(), rail));
+            }
+            let redial = peer.undialled().map(|(_, due)| due);
+            let expiry = (!peer.kept).then_some(now + IDLE);
+            if let Some(at) = redial.chain(expiry).min() {
+                self.set_alarm(at);
+            }
+        } else if now < peer.heard + IDLE {
+            self.set_alarm(now + IDLE);
+        } else {
+            for lane in Vec::from_iter(peer.lanes.iter().map(|lane| lane.id)) {
+                self.lane_down(now, lane);
+                self.commands.push_back(Command::HangUp(lane));
+            }
+            self.peers.remove(&agent);
+            self.list_troubled();
+        }
+    }
+}
+
+impl<V> Peer<V> {
+    /// On a dead path, one letter a lane is enough to learn when it is back.
+    fn may_load(&self, lane: &Lane<V>) -> bool {
+        lane.flights.len() < if matches!(self.path, Path::Dead(_)) { 1 } else { MAX_FLIGHTS }
+    }
+
+    /// What is waiting for this peer, here and in the steps.
+    pub(super) fn queue(&self, feed: &impl Feed<V>) -> Option<Queue> {
+        let fresh = self.host.and_then(|host| feed.queue(host));
+        let Some(first) = self.bulk.front() else { return fresh };
+        Some(Queue {
+            frames: self.bulk.len() + fresh.map_or(0, |queue| queue.frames),
+            frame_bytes: first.bytes,
+            allowance_bytes: fresh.map_or(first.bytes, |queue| queue.allowance_bytes),
+        })
+    }
+
+    pub(super) fn take(&mut self, feed: &mut impl Feed<V>) -> Option<Parcel<V>> {
+        self.bulk.pop_front().or_else(|| feed.take(self.host?))
+    }
+
+    /// The lane that should carry the first frame of `queue` now, if any should.
+    pub(super) fn lane_for(&self, now: Time, queue: Queue) -> Option<usize> {
+        let best = self.lanes.iter().map(|lane| lane.delay(now)).min()?;
+        // A slow lane helps only if the quick ones will be busy for as long as it takes.
+        let tolerable = best.saturating_mul(3 + queue.frames as u32);
+        self.quickest(now, |lane| {
+            let delay = lane.delay(now);
+            let untried = lane.flights.is_empty() && now > lane.used + MAX_PROBE_GAP.min(2 * delay);
+            lane.has_room(queue.frame_bytes, queue.allowance_bytes)
+                && self.may_load(lane)
+                && (delay <= tolerable || untried)
+        })
+    }
+}

@@ -1,0 +1,151 @@
+//! What local ranks are told.
+
+use super::{Node, Output};
+use crate::history::Record;
+use crate::ledger::Ledger;
+use crate::local::{Completed, Notice, Role, Standing};
+use crate::seat::{Call, Phase, Seat};
+use crate::wire::Verdict;
+use crate::{Fault, GroupId, Memory, Rank, Ranks, Step, Time};
+
+impl<M: Memory> Node<M> {
+    /// Answers each rank's calls to a group, in order, for as long as their steps are committed and at hand.
+    pub(super) fn answer(&mut self, now: Time, group: GroupId) {
+        let Some(ledger) = self.ledgers.get(&group) else { return };
+        let mut wanted = Vec::new();
+        for (&rank, seat) in &mut self.seats {
+            tell_standing(&mut self.outputs, rank, seat, group, ledger);
+            let Some(calls) = seat.groups.get_mut(&group) else { continue };
+            while let Some(call) = calls.waiting.front() {
+                let (step, committed) = (call.step, call.step < ledger.completed);
+                let outcome = match self.history.get(group, step).filter(|_| committed) {
+                    _ if seat.phase == Phase::Behind
+                        && (committed || seat.role == Role::Outsider) =>
+                    {
+                        Err(Fault::FellBehind { step })
+                    }
+                    Some(record) => outcome(rank, call, record, ledger.group.ranks.len()),
+                    None if ledger.lost => {
+                        Err(Fault::GroupLost { step, ranks: Ranks(ledger.group.ranks.to_vec()) })
+                    }
+                    None => {
+                        wanted.extend(
+                            Some(step).filter(|_| committed && seat.phase != Phase::Closed),
+                        );
+                        break;
+                    }
+                };
+                calls.waiting.pop_front();
+                seat.free_since = now;
+                if seat.phase != Phase::Closed {
+                    self.outputs
+                        .push_back(Output::Notify(rank, Notice::Done { group, step, outcome }));
+                }
+            }
+        }
+        wanted.into_iter().for_each(|step| self.fetch_result(now, group, step));
+    }
+
+    /// A committed result is nowhere to be had, so the ranks that wait for it can't go on.
+    pub(super) fn give_up_on_result(&mut self, now: Time, group: GroupId, step: Step) {
+        for seat in self.seats.values_mut().filter(|seat| seat.phase == Phase::Running) {
+            if seat.call_mut(group, step).is_some() {
+                seat.phase = Phase::Behind;
+            }
+        }
+        self.answer(now, group);
+    }
+
+    /// Tells each rank what has changed about its standing, and lets those go on whose new life can begin.
+    pub(super) fn update_ranks(&mut self, now: Time) {
+        let Some(view) = self.view.clone() else { return };
+        for rank in Vec::from_iter(self.seats.keys().copied()) {
+            let seat = &self.seats[&rank];
+            let adrift = seat
+                .groups
+                .keys()
+                .any(|group| self.ledgers.get(group).is_some_and(|ledger| ledger.adrift));
+            let notice = match seat.phase {
+                Phase::Starting if !adrift => Some(Notice::Ready {
+                    layout: view.layout.hosts().to_vec(),
+                    founder: seat.role == Role::Member,
+                }),
+                // Until the old life is out of the view, its inputs may still be read.
+                Phase::Rejoining { .. } if adrift || view.has(rank) => None,
+                Phase::Rejoining { with_state: false } => {
+                    Some(Notice::Rejoined { steps: Vec::new(), state: None })
+                }
+                Phase::Rejoining { with_state: true } => {
+                    let snapshot = self.snapshot_for(now, rank);
+                    snapshot.map(|(steps, state)| Notice::Rejoined { steps, state: Some(state) })
+                }
+                _ => None,
+            };
+            let Some(seat) = self.seats.get_mut(&rank) else { continue };
+            if notice.is_some() {
+                seat.phase = Phase::Running;
+            }
+            for group in Vec::from_iter(seat.groups.keys().copied()) {
+                if let Some(ledger) = self.ledgers.get(&group) {
+                    tell_standing(&mut self.outputs, rank, seat, group, ledger);
+                }
+            }
+            self.outputs.extend(notice.map(|notice| Output::Notify(rank, notice)));
+        }
+    }
+}
+
+fn tell_standing<M: Memory>(
+    outputs: &mut impl Extend<Output<M>>,
+    rank: Rank,
+    seat: &mut Seat<M::Input>,
+    group: GroupId,
+    ledger: &Ledger<M::Buffer>,
+) {
+    let listening = matches!(seat.phase, Phase::Running | Phase::Behind);
+    let Some(calls) = seat.groups.get_mut(&group).filter(|_| listening) else { return };
+    let role = if seat.role == Role::Outsider && ledger.adrift { Role::Adrift } else { seat.role };
+    let standing = Standing {
+        role,
+        completed: ledger.completed,
+        resume: ledger.resume,
+        stalled: ledger.stalled,
+    };
+    let news = match calls.standing {
+        // The first standing says where the rank starts, so it has to be right.
+        None => !ledger.adrift,
+        Some(told) if role == Role::Member => (told.role, told.stalled) != (role, standing.stalled),
+        Some(told) => told != standing,
+    };
+    if news {
+        calls.standing = Some(standing);
+        outputs.extend([Output::Notify(rank, Notice::Standing { group, standing })]);
+    }
+}
+
+fn outcome<I, B: Clone>(
+    rank: Rank,
+    call: &Call<I>,
+    record: &Record<B>,
+    ranks: usize,
+) -> Result<Completed<B>, Fault> {
+    let step = call.step;
+    match (&record.verdict, &record.result) {
+        (Verdict::Skipped(fault), _) => Err(fault.clone()),
+        (&Verdict::Summed { signature, witness, .. }, _) if signature != call.signature => {
+            Err(Fault::Mismatch { step, one: (witness, signature), other: (rank, call.signature) })
+        }
+        (Verdict::Summed { epoch, missing, .. }, Some(result))
+            if record.bytes == call.signature.result_bytes(ranks) =>
+        {
+            let included = call.offered == Some(*epoch);
+            Ok(Completed {
+                result: result.clone(),
+                attempt: record.attempt,
+                missing: missing.clone(),
+                included,
+            })
+        }
+        (Verdict::Summed { .. }, _) => Err(Fault::FellBehind { step }),
+    }
+}

@@ -1,0 +1,225 @@
+//! What local ranks ask for.
+
+use super::Node;
+use crate::ledger::Ledger;
+use crate::local::{MAX_CALLS_IN_FLIGHT, Notice, Request, Role};
+use crate::seat::{Call, Phase, Seat};
+use crate::{Fault, Group, GroupId, Incarnation, Memory, Rank, Settings, Signature, Step, Time};
+
+/// The most groups that a host keeps an account of.
+const MAX_GROUPS: usize = 1 << 14;
+
+impl<M: Memory> Node<M> {
+    /// A local process wants to be this rank. After an error, the node knows nothing of that process.
+    pub fn rank_joined(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        incarnation: Incarnation,
+        settings: &Settings,
+    ) -> Result<(), Box<Fault>> {
+        let ours = &self.config.settings;
+        if settings != ours {
+            let fault = Fault::SettingsDiffer(format!(
+                "rank {rank} was started with {settings}, but another rank of its host with {ours}. \
+                 Give every rank the same settings"
+            ));
+            return Err(self.spoil_start(now, fault));
+        }
+        if rank >= ours.world_size {
+            let text = format!(
+                "there is no rank {rank} in a world of {}. Check DRIFTSUM_RANK",
+                ours.world_size
+            );
+            return Err(Box::new(Fault::Config(text)));
+        }
+        if self.seats.get(&rank).is_some_and(|seat| seat.phase != Phase::Closed) {
+            let text = format!("two processes claim rank {rank}. Give each its own DRIFTSUM_RANK");
+            return Err(self.spoil_start(now, Fault::Config(text)));
+        }
+        // Being there is all that it takes to be in the first view.
+        let role = if self.view.is_none() { Role::Applicant } else { Role::Outsider };
+        self.leave_by = None;
+        self.begin_life(now, rank, Seat::new(now, incarnation, Phase::Starting, role));
+        Ok(())
+    }
+
+    /// A local rank has sent something. One that breaks the rules gets [`Notice::Refused`].
+    pub fn request(&mut self, now: Time, rank: Rank, request: Request<M::Input>) {
+        if let Err(mistake) = self.try_request(now, rank, request) {
+            let text = format!(
+                "rank {rank} broke the rules of its agent: {mistake}. This is a bug in its client"
+            );
+            self.refuse(now, rank, Fault::Config(text));
+        }
+    }
+
+    /// A local rank's process has gone. Not owed after [`Request::Close`] or [`Notice::Refused`].
+    pub fn rank_lost(&mut self, now: Time, rank: Rank) {
+        if self.seats.get(&rank).is_some_and(|seat| seat.phase != Phase::Closed) {
+            self.seats.remove(&rank);
+            self.membership.rank_left(now, rank, false);
+        }
+    }
+
+    /// Opens an account of a group that has a rank on this host. Says whether the group was new.
+    pub(super) fn learn_group(&mut self, group: Group) -> bool {
+        let Some(view) = &self.view else { return false };
+        let is_local = |&rank: &Rank| {
+            self.seats.contains_key(&rank) || Some(view.layout.home(rank)) == self.host
+        };
+        let id = group.id();
+        if self.ledgers.contains_key(&id)
+            || self.ledgers.len() >= MAX_GROUPS
+            || !group.fits(self.config.settings.world_size)
+            || !(id == GroupId::WORLD || group.ranks.iter().any(is_local))
+        {
+            return false;
+        }
+        let mut ledger = Ledger::new(group, view, self.host, self.config.settings.max_missing);
+        if self.wedged {
+            ledger.wedge();
+        }
+        self.ledgers.insert(id, ledger);
+        true
+    }
+
+    /// Before the job runs there is no telling which process is in the wrong, so all of this host's are told.
+    fn spoil_start(&mut self, now: Time, fault: Fault) -> Box<Fault> {
+        if self.view.is_none() {
+            for rank in Vec::from_iter(self.seats.keys().copied()) {
+                self.refuse(now, rank, fault.clone());
+            }
+        }
+        Box::new(fault)
+    }
+
+    fn begin_life(&mut self, now: Time, rank: Rank, seat: Seat<M::Input>) {
+        self.membership.rank_joined(now, rank, seat.incarnation);
+        self.snapshots.forget_rank(rank);
+        let groups = Vec::from_iter(seat.groups.keys().copied());
+        self.seats.insert(rank, seat);
+        groups.into_iter().for_each(|group| self.find_bearings(now, group));
+        self.watch.wake(now);
+        self.update_ranks(now);
+    }
+
+    fn try_request(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        request: Request<M::Input>,
+    ) -> Result<(), &'static str> {
+        let Some(seat) = self.seats.get_mut(&rank).filter(|seat| seat.phase != Phase::Closed)
+        else {
+            return Ok(());
+        };
+        match request {
+            Request::Explain { group } => {
+                let fault = self.explain(now, rank, group);
+                self.notify(rank, Notice::Stuck { group, fault });
+            }
+            Request::Close => {
+                seat.phase = Phase::Closed;
+                self.membership.rank_left(now, rank, true);
+            }
+            _ if seat.phase == Phase::Starting => return Err("it spoke before the job was ready"),
+            Request::Join(group) => self.join(now, rank, group)?,
+            Request::Call { group, step, signature, input, filled } => {
+                self.call(rank, group, step, signature, input)?;
+                self.fill(now, rank, group, step, filled);
+                self.watch.wake(now);
+                self.answer(now, group);
+            }
+            Request::Filled { group, step, filled } => self.fill(now, rank, group, step, filled),
+            Request::Apply => self.apply(now, rank),
+            Request::Rejoin { incarnation, with_state } => {
+                let mut next =
+                    Seat::new(now, incarnation, Phase::Rejoining { with_state }, Role::Outsider);
+                next.groups.extend(seat.groups.keys().map(|&group| (group, Default::default())));
+                next.sharing = seat.sharing;
+                self.begin_life(now, rank, next);
+            }
+            Request::Sharing => seat.sharing = true,
+            Request::State { ticket, steps, bytes } => self.snapshots.saved(ticket, steps, bytes),
+        }
+        Ok(())
+    }
+
+    fn join(&mut self, now: Time, rank: Rank, group: Group) -> Result<(), &'static str> {
+        let id = group.id();
+        if !group.fits(self.config.settings.world_size) || group.index_of(rank).is_none() {
+            return Err("it joined a group that it can't be in");
+        }
+        let new = self.learn_group(group);
+        let seat = self.seats.get_mut(&rank).filter(|_| self.ledgers.contains_key(&id));
+        seat.ok_or("it joined too many groups")?.groups.entry(id).or_default().standing = None;
+        if new {
+            self.replay_early(now);
+        }
+        self.find_bearings(now, id);
+        self.update_ranks(now);
+        Ok(())
+    }
+
+    fn call(
+        &mut self,
+        rank: Rank,
+        group: GroupId,
+        step: Step,
+        signature: Signature,
+        input: M::Input,
+    ) -> Result<(), &'static str> {
+        let calls = self.seats.get_mut(&rank).and_then(|seat| seat.groups.get_mut(&group));
+        let (calls, ledger) =
+            calls.zip(self.ledgers.get(&group)).ok_or("it called a group before joining it")?;
+        let index = ledger.group.index_of(rank).ok_or("it called a group that it isn't in")?;
+        let unfilled = signature.input_bytes(index);
+        if !signature.fits(ledger.group.ranks.len()) || self.memory.input_bytes(&input) < unfilled {
+            return Err("its call doesn't fit its group or its bytes");
+        }
+        if calls.next.is_some_and(|next| next != step) || calls.waiting.len() >= MAX_CALLS_IN_FLIGHT
+        {
+            return Err("its calls are out of order, or too many");
+        }
+        calls.next = Some(step.checked_add(1).ok_or("its step is out of range")?);
+        calls.waiting.push_back(Call {
+            step,
+            signature,
+            input,
+            unfilled,
+            filled: 0,
+            offered: None,
+        });
+        Ok(())
+    }
+
+    fn fill(&mut self, now: Time, rank: Rank, group: GroupId, step: Step, filled: u64) {
+        // A call that fails, or that is answered from history, may be gone before its input is all there.
+        let Some(call) = self.seats.get_mut(&rank).and_then(|seat| seat.call_mut(group, step))
+        else {
+            return;
+        };
+        let more = filled.saturating_sub(call.filled).min(call.unfilled);
+        (call.filled, call.unfilled) = (call.filled + more, call.unfilled - more);
+        self.work_on(now, group, step);
+        self.settle(now, group);
+    }
+
+    fn apply(&mut self, now: Time, rank: Rank) {
+        let Some(seat) = self.seats.get_mut(&rank).filter(|seat| seat.role == Role::Outsider)
+        else {
+            return;
+        };
+        seat.role = Role::Applicant;
+        seat.follow(now, self.view.as_ref().and_then(|view| view.members[rank as usize]));
+        if seat.role == Role::Member {
+            for group in Vec::from_iter(seat.groups.keys().copied()) {
+                self.restart_steps(now, group);
+            }
+        } else {
+            self.membership.apply(now, rank);
+        }
+        self.update_ranks(now);
+    }
+}

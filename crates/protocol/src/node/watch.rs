@@ -1,0 +1,242 @@
+//! Looking into waits that go on: who is holding a step up, and what to tell a caller whose time has run out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Node;
+use crate::arrivals::Arrivals;
+use crate::membership::Waiting;
+use crate::seat::{Phase, Seat};
+use crate::team::{self, Team};
+use crate::wire::TeamMessage;
+use crate::{Config, Fault, GroupId, Memory, Rank, Ranks, Step, Time};
+
+/// How often a host looks around while anything is under way.
+const LOOK: Duration = Duration::from_millis(100);
+/// A look that comes this late means that this host itself was stopped, and can't blame anyone for the time.
+const OVERSLEPT: Duration = Duration::from_secs(1);
+
+/// The oldest step of a group that has not completed.
+struct Wait {
+    step: Step,
+    /// When arrivals are next passed on.
+    gossip: Time,
+    /// Since when most members have been known to be waiting.
+    held_up: Option<Time>,
+}
+
+pub(super) struct Watch {
+    next_look: Option<Time>,
+    looks: u64,
+    /// How often arrivals are passed on: often enough to be right by the time that anything depends on them.
+    pace: Duration,
+    waits: BTreeMap<GroupId, Wait>,
+    arrivals: BTreeMap<(GroupId, Step), Arrivals>,
+    /// What membership was last told.
+    waiting: Waiting,
+    given_up: Vec<Rank>,
+}
+
+impl Watch {
+    pub fn new(config: &Config) -> Watch {
+        Watch {
+            next_look: None,
+            looks: 0,
+            pace: (config.settings.patience.min(config.timeout) / 20).clamp(LOOK, 5 * LOOK),
+            waits: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            waiting: Waiting::No,
+            given_up: Vec::new(),
+        }
+    }
+
+    /// Something has begun that may turn into a wait.
+    pub fn wake(&mut self, now: Time) {
+        self.next_look.get_or_insert(now + LOOK);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.next_look
+    }
+
+    pub fn looks(&self) -> u64 {
+        self.looks
+    }
+
+    /// A new view has other members. The clock on a step that was already held up keeps running.
+    pub fn forget_arrivals(&mut self) {
+        self.arrivals.clear();
+        self.given_up.clear();
+    }
+}
+
+impl<M: Memory> Node<M> {
+    pub(super) fn hear_arrivals(&mut self, now: Time, group: GroupId, step: Step, words: &[u64]) {
+        if let Some(ledger) = self.ledgers.get(&group).filter(|ledger| ledger.expects(step)) {
+            let ranks = ledger.group.ranks.len();
+            self.watch
+                .arrivals
+                .entry((group, step))
+                .or_insert_with(|| Arrivals::new(ranks))
+                .merge(words);
+            self.watch.wake(now);
+        }
+    }
+
+    pub(super) fn look_around(&mut self, now: Time) {
+        let Some(due) = self.watch.next_look.take_if(|due| *due <= now) else { return };
+        self.watch.looks += 1;
+        if now > due + OVERSLEPT {
+            self.watch.waits.clear();
+        }
+        let (mut waiting, mut given_up, mut busy) = (Waiting::No, Vec::new(), false);
+        for group in Vec::from_iter(self.ledgers.keys().copied()) {
+            busy |= self.ask_how_far(now, group);
+            if self.watch_step(now, group) {
+                waiting = Waiting::Early;
+                given_up.extend(self.culprits(now, group));
+            }
+        }
+        let is_joining =
+            |seat: &Seat<_>| matches!(seat.phase, Phase::Starting | Phase::Rejoining { .. });
+        if let Some(since) = self.watch.waits.values().filter_map(|wait| wait.held_up).min() {
+            waiting = Waiting::HeldUp(since);
+        } else if self.seats.values().any(is_joining) {
+            waiting = Waiting::Early;
+        }
+        if std::mem::replace(&mut self.watch.waiting, waiting) != waiting {
+            self.membership.set_waiting(now, waiting);
+        }
+        given_up.sort_unstable();
+        given_up.dedup();
+        if given_up != self.watch.given_up {
+            self.watch.given_up = given_up.clone();
+            self.membership.give_up_on(now, given_up);
+        }
+        self.links.set_lost(self.membership.silent(now).0);
+        self.expire_snapshots(now);
+        self.update_ranks(now);
+        if busy
+            || !self.watch.waits.is_empty()
+            || !self.snapshots.is_idle()
+            || self.seats.values().any(Seat::is_waiting)
+        {
+            self.watch.wake(now);
+        }
+    }
+
+    /// What a rank's oldest call to a group is waiting for.
+    pub(super) fn explain(&self, now: Time, rank: Rank, group: GroupId) -> Fault {
+        let (Some(view), Some(ledger)) = (&self.view, self.ledgers.get(&group)) else {
+            let unknown =
+                || Fault::Config(format!("rank {rank} waits for a group that it has not joined"));
+            return self.membership.start_trouble().unwrap_or_else(unknown);
+        };
+        let seat = self.seats.get(&rank);
+        let oldest = seat.and_then(|seat| seat.groups.get(&group)?.waiting.front());
+        let step = oldest.map_or(ledger.completed, |call| call.step);
+        let (silent_hosts, quorum) = self.membership.silent(now);
+        let hosts = silent_hosts.iter().filter_map(|&host| view.layout.hosts().get(host as usize));
+        let silent = Ranks::from_iter(hosts.flatten().copied());
+        if ledger.lost {
+            Fault::GroupLost { step, ranks: Ranks(ledger.group.ranks.to_vec()) }
+        } else if !quorum {
+            Fault::NoQuorum { step, unreachable: silent }
+        } else if seat.is_some_and(|seat| seat.phase == Phase::Rejoining { with_state: true })
+            && !view.has(rank)
+        {
+            Fault::Config(format!(
+                "no live rank gave rank {rank} its state. Have every rank call share_state()"
+            ))
+        } else if ledger.stalled {
+            let (missing, max_missing) =
+                (team::absent(view, &ledger.group), self.config.settings.max_missing);
+            Fault::TooManyMissing { step, missing, max_missing }
+        } else {
+            let arrivals = self.watch.arrivals.get(&(group, ledger.completed));
+            let late = |&(index, &rank): &(usize, &Rank)| {
+                view.has(rank)
+                    && silent.0.binary_search(&rank).is_err()
+                    && arrivals.is_some_and(|arrivals| !arrivals.contains(index))
+            };
+            let absent =
+                ledger.group.ranks.iter().enumerate().filter(late).map(|(_, &rank)| rank).collect();
+            Fault::Timeout { step, absent, silent }
+        }
+    }
+
+    /// Follows a group's oldest step, and says whether it has been under way since the last look.
+    fn watch_step(&mut self, now: Time, group: GroupId) -> bool {
+        let ledger = &self.ledgers[&group];
+        let step = ledger.completed;
+        self.watch.arrivals.retain(|&(of, at), _| of != group || at >= step);
+        let called =
+            |seat: &Seat<_>| seat.groups.get(&group).is_some_and(|calls| !calls.waiting.is_empty());
+        let under_way = self.seats.values().any(|seat| seat.phase != Phase::Closed && called(seat))
+            || self.transfers.get(group, step).is_some()
+            || self.watch.arrivals.contains_key(&(group, step));
+        let known = self.watch.waits.remove(&group).filter(|wait| wait.step == step);
+        if !under_way {
+            return false;
+        }
+        let Some(mut wait) = known else {
+            self.watch
+                .waits
+                .insert(group, Wait { step, gossip: now + self.watch.pace, held_up: None });
+            return false;
+        };
+        match ledger.working_team().cloned() {
+            Some(team) => self.count_arrivals(now, &team, &mut wait),
+            None => wait.held_up = None,
+        }
+        self.watch.waits.insert(group, wait);
+        true
+    }
+
+    fn count_arrivals(&mut self, now: Time, team: &Arc<Team>, wait: &mut Wait) {
+        let (group, step, ranks) = (team.stamp.group, wait.step, &team.group.ranks);
+        let arrivals =
+            self.watch.arrivals.entry((group, step)).or_insert_with(|| Arrivals::new(ranks.len()));
+        let has_result =
+            self.transfers.get(group, step).is_some_and(|transfer| transfer.verdict().is_some());
+        for (index, rank) in ranks.iter().enumerate() {
+            if self.seats.get(rank).is_some_and(|seat| seat.has_arrived(group, step)) {
+                arrivals.insert(index);
+            }
+        }
+        // Nobody has a result before everyone has called.
+        if has_result || 2 * arrivals.count() as usize > team.members() {
+            wait.held_up.get_or_insert(now);
+        }
+        if now >= wait.gossip
+            && let Some(words) = arrivals.news()
+        {
+            wait.gossip = now + self.watch.pace;
+            self.introduce(now, team);
+            self.tell_neighbours(now, team, &TeamMessage::Arrived(step, words));
+        }
+    }
+
+    /// The local members that have held up a group's oldest step for too long.
+    fn culprits(&mut self, now: Time, group: GroupId) -> Vec<Rank> {
+        let (wait, mut culprits) = (&self.watch.waits[&group], Vec::new());
+        let team = self.ledgers[&group].working_team();
+        for &(_, rank) in team.iter().flat_map(|team| &team.local) {
+            let Some(seat) =
+                self.seats.get(&rank).filter(|seat| !seat.has_arrived(group, wait.step))
+            else {
+                continue;
+            };
+            let since = wait.held_up.map(|since| since.max(seat.free_since));
+            if seat.phase == Phase::Closed {
+                self.membership.rank_needed(now, rank);
+            } else if !seat.is_blocked()
+                && since.is_some_and(|since| now - since >= self.config.settings.patience)
+            {
+                culprits.push(rank);
+            }
+        }
+        culprits
+    }
+}

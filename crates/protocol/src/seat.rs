@@ -1,0 +1,112 @@
+//! A local rank, as its agent sees it: one life, and the calls that it is waiting on.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::local::{Role, Standing};
+use crate::{Epoch, GroupId, Incarnation, Signature, Step, Time};
+
+pub(crate) struct Call<I> {
+    pub step: Step,
+    pub signature: Signature,
+    pub input: I,
+    /// How many of the input's bytes have yet to be handed over.
+    pub unfilled: u64,
+    pub filled: u64,
+    /// The last epoch in whose sum it took part.
+    pub offered: Option<Epoch>,
+}
+
+/// A rank's unanswered calls to one group, for consecutive steps.
+pub(crate) struct Calls<I> {
+    pub waiting: VecDeque<Call<I>>,
+    /// The step of its next call, once it has made one.
+    pub next: Option<Step>,
+    /// What it was last told.
+    pub standing: Option<Standing>,
+}
+
+impl<I> Default for Calls<I> {
+    fn default() -> Self {
+        Calls { waiting: VecDeque::new(), next: None, standing: None }
+    }
+}
+
+/// How far a life has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// It waits for `Ready`.
+    Starting,
+    /// It waits for `Rejoined`, and if `with_state`, for a snapshot.
+    Rejoining {
+        with_state: bool,
+    },
+    Running,
+    /// It has missed a step for good, so it may be handed no later one.
+    Behind,
+    /// It has left on purpose. The calls that it completed still count.
+    Closed,
+}
+
+pub(crate) struct Seat<I> {
+    pub incarnation: Incarnation,
+    pub phase: Phase,
+    /// Never [`Role::Adrift`], which depends on the group.
+    pub role: Role,
+    pub sharing: bool,
+    pub groups: BTreeMap<GroupId, Calls<I>>,
+    /// Since when nothing has kept it from making its next call.
+    pub free_since: Time,
+}
+
+impl<I> Seat<I> {
+    pub fn new(now: Time, incarnation: Incarnation, phase: Phase, role: Role) -> Self {
+        let groups = [(GroupId::WORLD, Calls::default())].into();
+        Seat { incarnation, phase, role, sharing: false, groups, free_since: now }
+    }
+
+    /// Follows a view in which the rank's place is held by `member`.
+    ///
+    /// Only a rank that has asked becomes a member. Any other may be passing buffers with no gradient in them.
+    pub fn follow(&mut self, now: Time, member: Option<Incarnation>) {
+        match (self.role, member == Some(self.incarnation)) {
+            (Role::Applicant, true) => (self.role, self.free_since) = (Role::Member, now),
+            (Role::Member, false) => self.role = Role::Outsider,
+            _ => {}
+        }
+    }
+
+    /// The call by which it takes part in a step, if it is a member and has made one.
+    pub fn call(&self, group: GroupId, step: Step) -> Option<&Call<I>> {
+        let waiting = &self.groups.get(&group).filter(|_| self.role == Role::Member)?.waiting;
+        waiting.get(step.checked_sub(waiting.front()?.step)? as usize)
+    }
+
+    /// Any unanswered call.
+    pub fn call_mut(&mut self, group: GroupId, step: Step) -> Option<&mut Call<I>> {
+        let waiting = &mut self.groups.get_mut(&group)?.waiting;
+        waiting.get_mut(step.checked_sub(waiting.front()?.step)? as usize)
+    }
+
+    /// Whether it has handed over all of its input to a step.
+    pub fn has_arrived(&self, group: GroupId, step: Step) -> bool {
+        self.call(group, step).is_some_and(|call| call.unfilled == 0)
+    }
+
+    /// Whether it has done its part in some step, and waits for others.
+    pub fn is_blocked(&self) -> bool {
+        self.groups
+            .values()
+            .any(|calls| calls.waiting.front().is_some_and(|call| call.unfilled == 0))
+    }
+
+    /// Whether it is owed any answer.
+    pub fn is_waiting(&self) -> bool {
+        match self.phase {
+            Phase::Starting | Phase::Rejoining { .. } => true,
+            Phase::Running | Phase::Behind => {
+                self.groups.values().any(|calls| !calls.waiting.is_empty())
+            }
+            Phase::Closed => false,
+        }
+    }
+}

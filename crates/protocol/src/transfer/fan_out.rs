@@ -1,0 +1,55 @@
+//! The way down: from a slice's result to every host.
+
+use super::duties::{Set, Way};
+use super::{Context, Transfer};
+use crate::Memory;
+use crate::wire::{Frame, Part};
+
+impl<M: Memory> Transfer<M> {
+    /// This host is the first to hold a result, and must see that everyone gets it.
+    pub(super) fn publish(&mut self, cx: &mut Context<M>, slice: u32, value: Option<M::Value>) {
+        self.fan_out(cx, slice, value, u128::MAX, u128::MAX);
+    }
+
+    /// Stores a result, and discharges the duty that came with it: to get it to `columns` of this row, and to all of
+    /// `rows`. Each host is named in the duty of exactly one copy, so a second copy is only ever a repeat.
+    pub(super) fn fan_out(
+        &mut self,
+        cx: &mut Context<M>,
+        slice: u32,
+        value: Option<M::Value>,
+        columns: u128,
+        rows: u128,
+    ) {
+        if !self.result.fill(cx.memory, slice, self.plan.slice(slice).offset, value.as_ref()) {
+            return;
+        }
+        let columns = self.duties.mates.and(columns);
+        let rows = self.duties.rows.and(rows).without(self.row);
+        let copy = |columns: Set, rows: Set| Frame {
+            slice,
+            part: Part::Result { columns: columns.0, rows: rows.0 },
+        };
+
+        // One copy to a mate who has time passes on the whole duty, and costs no more bytes in all.
+        let load = self.load();
+        if let Some(heir) = self.duties.heir(columns, load, Way::Out) {
+            let rest = columns.without(heir);
+            self.duties.charge(heir, Way::Out, rest.len() + rows.len());
+            return self.send(cx, self.mate(heir), copy(rest, rows), value);
+        }
+        for row in rows.iter() {
+            if let Some(contact) = self.team.grid.contact(self.team.me, row) {
+                self.send(
+                    cx,
+                    contact,
+                    copy(Set::first(self.team.grid.width()), Set::EMPTY),
+                    value.clone(),
+                );
+            }
+        }
+        for column in columns.iter() {
+            self.send(cx, self.mate(column), copy(Set::EMPTY, Set::EMPTY), value.clone());
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The way up: from the ranks' inputs to a slice's result.
+
+use super::duties::Set;
+use super::{Context, Transfer};
+use crate::Memory;
+use crate::wire::{Frame, Part};
+
+/// The children of one node of the sum tree. A child in which no member has a part has no value.
+struct Slots<V> {
+    lacking: Set,
+    values: Vec<(u32, V)>,
+}
+
+impl<V> Slots<V> {
+    fn new(lacking: Set) -> Self {
+        Slots { lacking, values: Vec::new() }
+    }
+
+    /// Says whether the slot was empty. This is why nothing can be counted twice.
+    fn fill(&mut self, at: u32, value: Option<V>) -> bool {
+        let empty = self.lacking.remove(at);
+        self.values.extend(value.filter(|_| empty).map(|value| (at, value)));
+        empty
+    }
+}
+
+/// What the owner of a slice holds of it.
+pub(super) struct Gather<V> {
+    leaves: Slots<V>,
+    /// Lacks nothing from the start, unless this is the slice's top row.
+    rows: Slots<V>,
+}
+
+impl<V> Gather<V> {
+    fn lacking(&self) -> u32 {
+        self.leaves.lacking.len() + self.rows.lacking.len()
+    }
+}
+
+impl<M: Memory> Transfer<M> {
+    pub(super) fn start_gathering(&mut self, slice: u32) {
+        let rows = if self.is_top(slice) { self.duties.rows } else { Set::EMPTY };
+        let everyone = self.duties.mates.with(self.column(self.team.me));
+        let gather = Gather { leaves: Slots::new(everyone), rows: Slots::new(rows) };
+        self.awaited += gather.lacking();
+        self.gathers.insert(slice, gather);
+    }
+
+    /// The sum over this host's ranks.
+    pub(super) fn own_leaf(&self, memory: &mut M, slice: u32) -> Option<M::Value> {
+        let bytes = Some(self.plan.slice(slice).input).filter(|bytes| !bytes.is_empty())?;
+        let parts = self.contributions.iter();
+        let parts =
+            parts.map(|own| (own.position, memory.read(&own.input, bytes.clone()))).collect();
+        self.add(memory, slice, parts)
+    }
+
+    /// Gets this host's leaf to the slice's owner.
+    pub(super) fn send_leaf(&mut self, cx: &mut Context<M>, slice: u32) {
+        let (owner, column) = (self.owner(slice), self.column(self.team.me));
+        if owner == self.team.me {
+            // Its value is worked out last, so that it is still in the cache when it is added in.
+            self.take_leaf(cx, slice, column, None);
+        } else {
+            self.send(cx, owner, Frame { slice, part: Part::Leaf { column: column as u8 } }, None);
+        }
+    }
+
+    pub(super) fn take_leaf(
+        &mut self,
+        cx: &mut Context<M>,
+        slice: u32,
+        column: u32,
+        value: Option<M::Value>,
+    ) {
+        let Some(Gather { leaves, .. }) = self.gathers.get_mut(&slice) else { return };
+        if !leaves.fill(column, value) {
+            return;
+        }
+        self.awaited -= 1;
+        if !leaves.lacking.is_empty() {
+            return;
+        }
+        let mut parts = std::mem::take(&mut leaves.values);
+        parts.extend(self.own_leaf(cx.memory, slice).map(|own| (self.column(self.team.me), own)));
+        let sum = self.add(cx.memory, slice, parts);
+        if !self.is_top(slice) {
+            self.gathers.remove(&slice);
+        }
+        self.take_row_sum(cx, slice, self.row, sum);
+    }
+
+    /// Adds in a row's sum if this is its slice's owner in the top row, or else sends it one hop nearer.
+    pub(super) fn take_row_sum(
+        &mut self,
+        cx: &mut Context<M>,
+        slice: u32,
+        row: u32,
+        value: Option<M::Value>,
+    ) {
+        let next = match self.is_top(slice) {
+            true => Some(self.owner(slice)),
+            false => self.team.grid.contact(self.team.me, self.plan.top(&self.team.grid, slice)),
+        };
+        if let Some(next) = next.filter(|&next| next != self.team.me) {
+            return self.send(cx, next, Frame { slice, part: Part::Row { row: row as u8 } }, value);
+        }
+        let Some(Gather { rows, .. }) = self.gathers.get_mut(&slice) else { return };
+        if !rows.fill(row, value) {
+            return;
+        }
+        self.awaited -= 1;
+        if !rows.lacking.is_empty() {
+            return;
+        }
+        let parts = std::mem::take(&mut rows.values);
+        self.gathers.remove(&slice);
+        let members = (self.team.group.ranks.len() - self.missing.0.len()) as u32;
+        let how = self.plan.reduction(&self.plan.slice(slice));
+        let result =
+            self.add(cx.memory, slice, parts).map(|root| cx.memory.finish(how, root, members));
+        self.publish(cx, slice, result);
+    }
+
+    fn add(&self, memory: &mut M, slice: u32, mut parts: Vec<(u32, M::Value)>) -> Option<M::Value> {
+        if parts.len() < 2 {
+            return parts.pop().map(|(_, value)| value);
+        }
+        parts.sort_unstable_by_key(|&(at, _)| at);
+        Some(memory.combine(self.plan.reduction(&self.plan.slice(slice)), parts))
+    }
+
+    fn is_top(&self, slice: u32) -> bool {
+        self.plan.top(&self.team.grid, slice) == self.row
+    }
+}

@@ -1,0 +1,215 @@
+//! The data path of one step, in one epoch, on one host.
+//!
+//! Every value has a name (a slice and a node of the sum tree), and a name has exactly one value. So a frame may
+//! come twice, late or by any route: it fills its slot, or finds it full. Who does what is only a matter of speed.
+//!
+//! A slice goes up to its owner in each row ([`gather`]), on to the owner in its top row, and comes back down as a
+//! result ([`fan_out`]). Hosts that would finish late pass these duties to their row-mates ([`duties`]).
+
+mod duties;
+mod fan_out;
+mod gather;
+mod outbox;
+mod plan;
+mod result;
+mod set;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use self::duties::Duties;
+use self::gather::Gather;
+use self::outbox::Outbox;
+use self::plan::{Plan, Source};
+use self::result::Assembly;
+pub(crate) use self::set::{Supply, Transfers};
+use crate::links::Links;
+use crate::team::Team;
+use crate::wire::{Frame, Heading, Load, Part, Verdict};
+use crate::{Collective, Fault, Host, Memory, Rank, Ranks, Time};
+
+/// The rest of the node, as far as a transfer needs it.
+pub(crate) struct Context<'a, M: Memory> {
+    pub now: Time,
+    pub memory: &'a mut M,
+    pub links: &'a mut Links<M::Value>,
+}
+
+/// What one local member handed over.
+pub(crate) struct Contribution<I> {
+    pub rank: Rank,
+    /// Its position among the group's ranks on this host.
+    pub position: u32,
+    pub input: I,
+}
+
+pub(crate) struct Transfer<M: Memory> {
+    pub team: Arc<Team>,
+    pub heading: Heading,
+    /// The ranks that are not in the sum.
+    pub missing: Ranks,
+    pub result: Assembly<M>,
+    plan: Plan,
+    row: u32,
+    contributions: Vec<Contribution<M::Input>>,
+    /// The first so many slices have all that this host's ranks put into them.
+    offered: u32,
+    /// The slices that this host owns and has not finished.
+    gathers: BTreeMap<u32, Gather<M::Value>>,
+    /// How many frames those still lack.
+    awaited: u32,
+    outbox: Outbox<M::Value>,
+    duties: Duties,
+}
+
+impl<M: Memory> Transfer<M> {
+    /// Starts a step whose signature fits the group. Fails with the bytes that could not be allocated.
+    pub fn open(
+        team: Arc<Team>,
+        heading: Heading,
+        attempt: u64,
+        memory: &mut M,
+    ) -> Result<Self, u64> {
+        let Heading { step, signature, .. } = heading;
+        let missing = team.missing(step, signature.place);
+        let possible = Plan::possible(&signature, &team.group.ranks, &missing);
+        let plan = Plan::new(&team.grid, team.group.ranks.len(), step, signature, possible);
+        let buffer = memory.allocate(plan.result_bytes).ok_or(plan.result_bytes)?;
+        let mut transfer = Transfer {
+            heading,
+            missing,
+            result: Assembly::new(buffer, attempt, plan.slices, plan.result_bytes),
+            row: team.grid.row_of(team.me),
+            contributions: Vec::new(),
+            offered: 0,
+            gathers: BTreeMap::new(),
+            awaited: 0,
+            outbox: Outbox::default(),
+            duties: Duties::new(&team, step),
+            plan,
+            team,
+        };
+        for slice in 0..transfer.plan.summed {
+            if transfer.owner(slice) == transfer.team.me {
+                transfer.start_gathering(slice);
+            }
+        }
+        transfer.duties.assume(transfer.load());
+        Ok(transfer)
+    }
+
+    /// Whether [`Transfer::contribute`] has been called.
+    pub fn has_contributions(&self) -> bool {
+        self.offered > 0 || !self.contributions.is_empty()
+    }
+
+    /// Every local member has called. These are the ones that are in the sum.
+    pub fn contribute(&mut self, contributions: Vec<Contribution<M::Input>>) {
+        self.contributions = contributions;
+    }
+
+    /// Sends off the slices that lie within the first `filled` bytes of the inputs.
+    pub fn offer(&mut self, cx: &mut Context<M>, filled: u64) {
+        let start = self.offered;
+        while self.offered < self.plan.slices && self.plan.slice(self.offered).input.end <= filled {
+            self.offered += 1;
+        }
+        // Queue everything for others first, so that my load is whole by the time my own slices complete.
+        let summed = start.min(self.plan.summed)..self.offered.min(self.plan.summed);
+        let (mine, theirs): (Vec<_>, Vec<_>) =
+            summed.partition(|slice| self.gathers.contains_key(slice));
+        for slice in theirs.into_iter().chain(mine) {
+            self.send_leaf(cx, slice);
+        }
+        for slice in start.max(self.plan.summed)..self.offered {
+            self.publish_copy(cx, slice);
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context<M>, frame: Frame, value: Option<M::Value>) {
+        if !self.is_well_formed(frame, value.as_ref().map(|value| cx.memory.value_bytes(value))) {
+            return tracing::warn!(?frame, "ignored a frame that doesn't fit its step");
+        }
+        match frame.part {
+            Part::Leaf { column } => self.take_leaf(cx, frame.slice, column.into(), value),
+            Part::Row { row } => self.take_row_sum(cx, frame.slice, row.into(), value),
+            Part::Result { columns, rows } => self.fan_out(cx, frame.slice, value, columns, rows),
+        }
+    }
+
+    /// Another host has said how much of this step it has left to do.
+    pub fn hear_load(&mut self, host: Host, load: Load) {
+        if let Some(at) = self.team.position(host) {
+            self.duties.hear(at, load);
+        }
+    }
+
+    /// How much of this step this host has left to do.
+    pub fn load(&self) -> Load {
+        let unoffered = match self.heading.signature.collective {
+            Collective::AllReduce(_) | Collective::ReduceScatter(_) => {
+                self.plan.slices - self.offered
+            }
+            _ => 0,
+        };
+        Load {
+            inward: self.result.lacking() + self.awaited,
+            outward: self.outbox.len() + unoffered,
+        }
+    }
+
+    /// How the step ends, once this host holds all of its result.
+    pub fn verdict(&self) -> Option<Verdict> {
+        if self.result.lacking() > 0 {
+            return None;
+        }
+        let (Heading { step, signature, witness }, missing) = (self.heading, self.missing.clone());
+        Some(match Plan::possible(&signature, &self.team.group.ranks, &missing) {
+            true => Verdict::Summed { signature, witness, epoch: self.team.stamp.epoch, missing },
+            false => Verdict::Skipped(Fault::Incomplete { step, signature, missing }),
+        })
+    }
+
+    fn publish_copy(&mut self, cx: &mut Context<M>, index: u32) {
+        let slice = self.plan.slice(index);
+        let Source::Rank(sender) = slice.source else { return };
+        if self.team.homes[sender] != self.team.me {
+            return;
+        }
+        let rank = self.team.group.ranks[sender];
+        if let Some(own) = self.contributions.iter().find(|own| own.rank == rank) {
+            let value = cx.memory.read(&own.input, slice.input);
+            self.publish(cx, index, Some(value));
+        }
+    }
+
+    fn is_well_formed(&self, frame: Frame, bytes: Option<u64>) -> bool {
+        if frame.slice >= self.plan.slices {
+            return false;
+        }
+        let slice = self.plan.slice(frame.slice);
+        let how = self.plan.reduction(&slice);
+        let widths = [slice.bytes(), how.elements * how.dtype.widened().bytes()];
+        let partial_sum = slice.source == Source::Everyone
+            && bytes.is_none_or(|bytes| bytes > 0 && widths.contains(&bytes));
+        match frame.part {
+            Part::Leaf { column } => partial_sum && self.duties.mates.contains(column.into()),
+            Part::Row { row } => partial_sum && self.duties.rows.contains(row.into()),
+            Part::Result { .. } => bytes == Some(slice.bytes()).filter(|&bytes| bytes > 0),
+        }
+    }
+
+    /// The position of a column of this host's row.
+    fn mate(&self, column: u32) -> u32 {
+        self.row * self.team.grid.width() + column
+    }
+
+    fn column(&self, at: u32) -> u32 {
+        at % self.team.grid.width()
+    }
+
+    /// The host that gathers a slice in this row.
+    fn owner(&self, slice: u32) -> u32 {
+        self.plan.owner(&self.team.grid, self.row, slice)
+    }
+}

@@ -1,0 +1,85 @@
+//! The frames of one step that wait for a lane.
+
+use std::collections::BTreeMap;
+
+use super::{Context, Transfer};
+use crate::Memory;
+use crate::links::{Parcel, Queue};
+use crate::wire::{Frame, Message, Part, TeamMessage};
+
+/// Frames leave in this order. Every host works through the slices alike, so each one completes soon after it starts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    /// Nobody but the receiver is waiting for it.
+    can_wait: bool,
+    slice: u32,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Leaf,
+    Row(u8),
+    Result,
+}
+
+impl Turn {
+    fn of(Frame { slice, part }: Frame) -> Turn {
+        let (can_wait, kind) = match part {
+            Part::Leaf { .. } => (true, Kind::Leaf),
+            Part::Row { row } => (false, Kind::Row(row)),
+            Part::Result { columns, rows } => (columns | rows == 0, Kind::Result),
+        };
+        Turn { can_wait, slice, kind }
+    }
+}
+
+/// This host's own leaves have no value here: each is summed only as it leaves.
+pub(super) struct Outbox<V> {
+    queues: BTreeMap<u32, BTreeMap<Turn, (Part, Option<V>)>>,
+    len: u32,
+}
+
+impl<V> Default for Outbox<V> {
+    fn default() -> Self {
+        Outbox { queues: BTreeMap::new(), len: 0 }
+    }
+}
+
+impl<V> Outbox<V> {
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+}
+
+impl<M: Memory> Transfer<M> {
+    pub(super) fn send(
+        &mut self,
+        cx: &mut Context<M>,
+        to: u32,
+        frame: Frame,
+        value: Option<M::Value>,
+    ) {
+        let queue = self.outbox.queues.entry(to).or_default();
+        self.outbox.len += u32::from(queue.insert(Turn::of(frame), (frame.part, value)).is_none());
+        cx.links.stir(cx.now, self.team.hosts[to as usize]);
+    }
+
+    pub(super) fn queue(&self, to: u32) -> Option<Queue> {
+        let queue = self.outbox.queues.get(&to).filter(|queue| !queue.is_empty())?;
+        Some(Queue {
+            frames: queue.len(),
+            frame_bytes: self.plan.frame_bytes.min(self.plan.result_bytes),
+            allowance_bytes: self.plan.allowance_bytes,
+        })
+    }
+
+    pub(super) fn take(&mut self, memory: &mut M, to: u32) -> Option<Parcel<M::Value>> {
+        let (Turn { slice, .. }, (part, value)) = self.outbox.queues.get_mut(&to)?.pop_first()?;
+        self.outbox.len -= 1;
+        let value = if let Part::Leaf { .. } = part { self.own_leaf(memory, slice) } else { value };
+        let bytes = value.as_ref().map_or(0, |value| memory.value_bytes(value));
+        let message = TeamMessage::Frame(self.heading, Frame { slice, part });
+        Some(Parcel::new(Message::Team(self.team.stamp, message), value, bytes))
+    }
+}

@@ -1,0 +1,206 @@
+//! How a step is cut into slices, and who owns each to begin with.
+//!
+//! Every host works this out for itself from the call and the view, in constant time a slice. Nothing measured goes
+//! into it, so it can't go stale and nobody has to agree on it.
+
+use std::ops::Range;
+
+use crate::grid::Grid;
+use crate::{Collective, Op, Ranks, Reduction, Signature, Step};
+
+/// Frames shorter than this cost too much processor time, and longer ones gain nothing.
+const MIN_FRAME_BYTES: u64 = 8 << 10;
+const MAX_FRAME_BYTES: u64 = 256 << 10;
+/// Filling the pipeline should take about this fraction of a step.
+const ROUNDS_PER_HOP: u64 = 64;
+/// How many frames should be waiting at a NIC: enough that it never idles, and few enough for a switch's buffer.
+const FRAMES_PER_NIC: u64 = 12;
+
+/// Where a slice's result comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Source {
+    /// Every member's input. Each step has such a slice, if only an empty one, so whoever holds a whole result
+    /// knows that every member made the same call.
+    Everyone,
+    /// The input of the group's rank with this index.
+    Rank(usize),
+}
+
+pub(super) struct Slice {
+    pub source: Source,
+    /// Its bytes in an input.
+    pub input: Range<u64>,
+    /// Where those go in the result.
+    pub offset: u64,
+}
+
+impl Slice {
+    pub fn bytes(&self) -> u64 {
+        self.input.end - self.input.start
+    }
+}
+
+pub(super) struct Plan {
+    pub slices: u32,
+    /// The first so many slices are summed. The rest are copied.
+    pub summed: u32,
+    pub result_bytes: u64,
+    pub frame_bytes: u64,
+    /// How many bytes a lane may keep waiting in the network.
+    pub allowance_bytes: u64,
+    signature: Signature,
+    /// The bytes of one input, and of one slice of it.
+    input_bytes: u64,
+    slice_bytes: u64,
+    /// The ranks whose inputs are copied.
+    senders: Range<usize>,
+    /// Shifts the owners, so that one host doesn't own every tiny step.
+    shift: u64,
+    /// The rows that take turns to add up the rows' sums.
+    tops: Vec<u32>,
+}
+
+impl Plan {
+    /// With `possible` false, the step carries no data and only takes the roll.
+    pub fn new(
+        grid: &Grid,
+        ranks: usize,
+        step: Step,
+        signature: Signature,
+        possible: bool,
+    ) -> Plan {
+        let widest = grid.rows().iter().map(Vec::len).max().unwrap_or(1) as u64;
+        let hops = if grid.rows().len() == 1 { 2 } else { 4 };
+        let (input_bytes, result_bytes) = match possible {
+            true => (signature.count * signature.dtype.bytes(), signature.result_bytes(ranks)),
+            false => (0, 0),
+        };
+        let senders = match signature.collective {
+            Collective::AllGather => 0..ranks,
+            Collective::Broadcast { root } => root as usize..root as usize + 1,
+            _ => 0..0,
+        };
+        let widening = signature.dtype.widened().bytes() / signature.dtype.bytes();
+        let ideal = (result_bytes / (ROUNDS_PER_HOP * hops * widest)).max(1);
+        let frame_bytes = (1 << ideal.ilog2()).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
+        let slice_bytes = if senders.is_empty() { frame_bytes / widening } else { frame_bytes };
+        let pieces = input_bytes.div_ceil(slice_bytes) as u32;
+        let summed = if senders.is_empty() { pieces.max(1) } else { 1 };
+        // A row with few hosts has enough to do already.
+        let nearly_full = |row: &Vec<u32>| row.len() as u64 * 8 >= widest * 7;
+        let tops = (0..).zip(grid.rows()).filter(|(_, row)| nearly_full(row)).map(|(top, _)| top);
+        Plan {
+            slices: summed + pieces * senders.len() as u32,
+            summed,
+            result_bytes,
+            frame_bytes,
+            allowance_bytes: FRAMES_PER_NIC * frame_bytes / (widest - 1).max(1),
+            signature,
+            input_bytes,
+            slice_bytes,
+            senders,
+            shift: step % (1 << 32),
+            tops: tops.collect(),
+        }
+    }
+
+    /// Whether a call can be carried out without these ranks of `group`.
+    pub fn possible(signature: &Signature, group: &[u32], missing: &Ranks) -> bool {
+        match signature.collective {
+            Collective::AllReduce(_) | Collective::Barrier => true,
+            Collective::ReduceScatter(_) | Collective::AllGather => missing.0.is_empty(),
+            Collective::Broadcast { root } => !missing.0.contains(&group[root as usize]),
+        }
+    }
+
+    /// Slices ascend by their place in the input, so that they can leave while the rest is still being filled.
+    pub fn slice(&self, index: u32) -> Slice {
+        let piece = |n: u64| n * self.slice_bytes..self.input_bytes.min((n + 1) * self.slice_bytes);
+        if self.senders.is_empty() {
+            let input = piece(index.into());
+            return Slice { source: Source::Everyone, offset: input.start, input };
+        }
+        let Some(copied) = u64::from(index).checked_sub(1) else {
+            return Slice { source: Source::Everyone, input: 0..0, offset: 0 };
+        };
+        let senders = self.senders.len() as u64;
+        let (sender, input) = (copied % senders, piece(copied / senders));
+        let source = Source::Rank(self.senders.start + sender as usize);
+        Slice { source, offset: sender * self.input_bytes + input.start, input }
+    }
+
+    pub fn reduction(&self, slice: &Slice) -> Reduction {
+        let op = match self.signature.collective {
+            Collective::AllReduce(op) | Collective::ReduceScatter(op) => op,
+            _ => Op::Sum,
+        };
+        let dtype = self.signature.dtype;
+        Reduction { dtype, op, elements: slice.bytes() / dtype.bytes() }
+    }
+
+    /// The row whose owner of a slice also adds up the rows' sums.
+    pub fn top(&self, grid: &Grid, slice: u32) -> u32 {
+        let round = (u64::from(slice) + self.shift) / u64::from(grid.width());
+        self.tops[(round % self.tops.len() as u64) as usize]
+    }
+
+    /// The first owner of a slice in a row that is not empty.
+    pub fn owner(&self, grid: &Grid, row: u32, slice: u32) -> u32 {
+        let present = &grid.rows()[row as usize];
+        let (turn, width) = (u64::from(slice) + self.shift, u64::from(grid.width()));
+        let nth = |n: u64| present[(n % present.len() as u64) as usize];
+        if grid.rows().len() == 1 {
+            return nth(turn);
+        }
+        // The same column in every row, so that a row's sum needs one hop. Empty columns are dealt out evenly.
+        let column = turn % width;
+        match present.binary_search(&(row * grid.width() + column as u32)) {
+            Ok(found) => present[found],
+            Err(before) => {
+                nth(turn / width * (width - present.len() as u64) + column - before as u64)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{DataType, Place};
+
+    fn signature(collective: Collective, count: u64) -> Signature {
+        Signature { collective, dtype: DataType::F16, count, place: Place::Alone }
+    }
+
+    proptest! {
+        #[test]
+        fn slices_cover_the_result_exactly_once(count in 0u64..100_000, kind in 0usize..3) {
+            let collective =
+                [Collective::AllReduce(Op::Sum), Collective::AllGather, Collective::Broadcast { root: 2 }][kind];
+            let plan = Plan::new(&Grid::new(3, |_| true), 5, 0, signature(collective, count), true);
+            let mut slices: Vec<_> = (0..plan.slices).map(|index| plan.slice(index)).collect();
+            slices.sort_by_key(|slice| (slice.offset, slice.bytes()));
+            let mut covered = 0;
+            for slice in slices {
+                prop_assert_eq!(slice.offset, covered);
+                covered += slice.bytes();
+            }
+            prop_assert_eq!(covered, plan.result_bytes);
+        }
+
+        #[test]
+        fn a_row_s_hosts_start_with_equal_shares(hosts in 2u32..200, gone in 2u32..9, step in 0u64..99) {
+            let grid = Grid::new(hosts, |at| at % gone != 1);
+            let call = signature(Collective::AllReduce(Op::Sum), 1 << 24);
+            let plan = Plan::new(&grid, hosts as usize, step, call, true);
+            for (row, present) in (0..).zip(grid.rows()) {
+                for &host in present {
+                    let owned = (0..plan.slices).filter(|&at| plan.owner(&grid, row, at) == host).count();
+                    prop_assert!(owned.abs_diff(plan.slices as usize / present.len()) <= 2);
+                }
+            }
+        }
+    }
+}
