@@ -1,5 +1,6 @@
 //! `driftsum lab`.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -47,6 +48,10 @@ pub struct Args {
     /// Print the scenario, and don't run it
     #[arg(long)]
     print: bool,
+    /// Run this program as the ranks, in the scenario's cluster and under its faults. A rank prints
+    /// the line `step N` to start the events up to step N
+    #[arg(last = true, conflicts_with_all = ["library", "python", "json", "table", "steps"])]
+    command: Vec<OsString>,
 }
 
 /// Runs the command. The exit code says whether the scenario passed.
@@ -58,6 +63,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let python = args.python.clone().unwrap_or_else(python::find);
     let job = Job { logs: args.logs.clone(), ..Job::new(scenario, args.library, python) };
+    if !args.command.is_empty() {
+        let crashes = Job { command: args.command, ..job }.run_command()?;
+        crashes.iter().for_each(|crash| eprintln!("{crash}"));
+        return Ok(if crashes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
     if !args.json {
         println!("{}\n", text::heading(&name, &job));
     }

@@ -12,7 +12,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::unistd::Pid;
 use serde_json::json;
 
-use super::{Job, Library, mpi};
+use super::{Job, Library, command, mpi};
 use crate::error::{Doing, Error, Result};
 use crate::fabric::{self, Fabric};
 use crate::record::LIVES_A_PROCESS;
@@ -54,7 +54,9 @@ impl<'a> Ranks<'a> {
         let token = format!("{:032x}", fastrand::u128(..));
         let ranks = Self { job, folder, fabric, token, ports, slots: Mutex::new(slots) };
         ranks.write_files().doing("writing the rank program")?;
-        ranks.check_python()?;
+        if job.command.is_empty() {
+            ranks.check_python()?;
+        }
         Ok(ranks)
     }
 
@@ -134,9 +136,7 @@ impl<'a> Ranks<'a> {
                 } else if slot.child.is_some() {
                     continue;
                 }
-                let mut command = Command::new(&self.job.python);
-                let life = slot.starts * LIVES_A_PROCESS;
-                self.run_rank_program(&mut command, life, &format!("rank-{rank}"))?;
+                let mut command = self.rank_command(rank, slot.starts)?;
                 let child =
                     command.envs(self.settings(host, rank)).spawn().doing("starting a rank")?;
                 let pid = Some(Pid::from_raw(child.id() as i32));
@@ -146,9 +146,20 @@ impl<'a> Ranks<'a> {
         })
     }
 
+    fn rank_command(&self, rank: usize, starts: u64) -> Result<Command> {
+        let log = format!("rank-{rank}");
+        let Some((program, arguments)) = self.job.command.split_first() else {
+            let mut command = Command::new(&self.job.python);
+            self.run_rank_program(&mut command, starts * LIVES_A_PROCESS, &log)?;
+            return Ok(command);
+        };
+        let mut command = Command::new(program);
+        command.args(arguments).envs(command::environment(&self.job.scenario, rank));
+        self.attach(&mut command, &log)?;
+        Ok(command)
+    }
+
     fn run_rank_program(&self, command: &mut Command, life: u64, log: &str) -> Result<()> {
-        let path = self.log_folder().join(format!("{log}.log"));
-        let log = File::options().create(true).append(true).open(path).doing("opening a log")?;
         let inherited = std::env::var_os("PYTHONPATH").unwrap_or_default();
         let folders = std::env::split_paths(&inherited).filter(|p| !p.as_os_str().is_empty());
         let folders = [self.folder.to_owned()].into_iter().chain(folders);
@@ -156,7 +167,13 @@ impl<'a> Ranks<'a> {
             .args(["-m", "rank"])
             .arg(self.folder)
             .arg(life.to_string())
-            .env("PYTHONPATH", std::env::join_paths(folders).doing("setting PYTHONPATH")?)
+            .env("PYTHONPATH", std::env::join_paths(folders).doing("setting PYTHONPATH")?);
+        self.attach(command, log)
+    }
+
+    fn attach(&self, command: &mut Command, log: &str) -> Result<()> {
+        let log = self.open_log(log)?;
+        command
             .envs(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"].map(|name| (name, "1")))
             .stdin(Stdio::null())
             .stdout(log.try_clone().doing("opening a log")?)
@@ -254,6 +271,12 @@ impl<'a> Ranks<'a> {
             (!tail.is_empty()).then_some((name, tail))
         };
         names.chain(["mpirun".to_owned()]).filter_map(tail).collect()
+    }
+
+    /// For appending, and for reading from the start.
+    pub fn open_log(&self, name: &str) -> Result<File> {
+        let path = self.log_folder().join(format!("{name}.log"));
+        File::options().create(true).read(true).append(true).open(path).doing("opening a log")
     }
 
     fn log_folder(&self) -> PathBuf {

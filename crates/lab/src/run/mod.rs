@@ -2,12 +2,14 @@
 
 mod board;
 mod census;
+mod command;
 mod injector;
 mod launch;
 mod listener;
 mod mpi;
 mod recorder;
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
@@ -15,6 +17,8 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::data::Data;
 use crate::error::{Doing, Result};
@@ -35,7 +39,7 @@ const WIND_DOWN_S: f64 = 20.0;
 const HANG_MARGIN_S: f64 = 30.0;
 const TICK_S: f64 = 0.05;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Library {
     Driftsum,
@@ -55,6 +59,8 @@ pub struct Job {
     pub python: PathBuf,
     /// Where to keep every process's whole output.
     pub logs: Option<PathBuf>,
+    /// The user's own rank program and its arguments. Empty for the lab's.
+    pub command: Vec<OsString>,
 }
 
 impl Job {
@@ -63,16 +69,28 @@ impl Job {
             // Other libraries add in orders of their own, and are to be checked bit for bit too.
             scenario.data = Data::Whole;
         }
-        Self { scenario, library, python, logs: None }
+        Self { scenario, library, python, logs: None, command: Vec::new() }
     }
 
     pub fn run(&self) -> Result<Record> {
+        self.in_sandbox(|folder, fabric| self.conduct(folder, Some(fabric)))
+    }
+
+    /// Runs `command` as the ranks, and returns what went wrong with them.
+    pub fn run_command(&self) -> Result<Vec<String>> {
+        self.in_sandbox(|folder, fabric| command::conduct(self, folder, fabric))
+    }
+
+    fn in_sandbox<T: Serialize + DeserializeOwned>(
+        &self,
+        work: impl FnOnce(&Path, &Fabric) -> Result<T>,
+    ) -> Result<T> {
         sandbox::run(|| {
             let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).doing("reading limits")?;
             setrlimit(Resource::RLIMIT_NOFILE, most, most).doing("raising limits")?;
             let folder = Path::new(sandbox::SCRATCH).join("lab");
             std::fs::create_dir(&folder).doing("making a scratch folder")?;
-            self.conduct(&folder, Some(&Fabric::build(&self.scenario)?))
+            work(&folder, &Fabric::build(&self.scenario)?)
         })
     }
 
