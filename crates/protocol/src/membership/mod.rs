@@ -267,6 +267,10 @@ impl Membership {
         if self.out.actions.is_empty() {
             self.advance(now);
         }
+        // One machine's timer can make another's due without there being anything to send yet.
+        while self.out.actions.is_empty() && self.deadline().is_some_and(|at| at <= now) {
+            self.advance(now);
+        }
         self.out.actions.pop_front()
     }
 

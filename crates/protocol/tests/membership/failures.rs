@@ -1,0 +1,158 @@
+//! Crashes, pauses and partitions: who is left out, how soon, and how they come back.
+
+use crate::world::{PATIENCE, State, World, ms};
+
+#[test]
+fn a_dead_rank_is_dropped_and_its_replacement_admitted() {
+    for hosts in [1, 2, 3, 40] {
+        let mut world = World::started(hosts, 2, 0);
+        world.end_rank(0, 1, false);
+        world.run_until(ms(100), |world| world.lacks([1]));
+        world.start_rank(0, 1);
+        world.run_until(ms(300), World::is_whole);
+        let cut = world.newest().cuts.values().next().unwrap();
+        assert_eq!(Vec::from_iter(&cut.admitted), [(&1, &cut.steps)]);
+    }
+}
+
+#[test]
+fn a_rank_that_closed_is_dropped_only_when_needed() {
+    let mut world = World::started(3, 2, 1);
+    world.end_rank(1, 2, true);
+    world.run(ms(5000));
+    assert_eq!(world.views.len(), 1);
+    world.tell(1, |membership, now| membership.rank_needed(now, 2));
+    world.run_until(ms(100), |world| world.lacks([2]));
+}
+
+#[test]
+fn late_ranks_are_dropped_only_within_the_limit() {
+    let mut world = World::started(4, 2, 1);
+    world.tell(0, |membership, now| membership.give_up_on(now, vec![0, 1]));
+    world.run(ms(1000));
+    assert_eq!(world.views.len(), 1);
+    world.tell(1, |membership, now| membership.give_up_on(now, vec![2]));
+    world.tell(2, |membership, now| membership.give_up_on(now, vec![4]));
+    world.run_until(ms(100), |world| world.lacks([2]));
+}
+
+#[test]
+fn hosts_that_die_during_a_change_cost_at_most_one_more() {
+    for hosts in [16, 125] {
+        for gap in 0..20 {
+            let mut world = World::started(hosts, 1, 0);
+            for at in 0..6 {
+                world.run(ms(gap));
+                world.kill(at);
+            }
+            world.run_until(ms(400), |world| world.lacks(0..6));
+            world.run(ms(3000));
+            assert!(world.views.len() <= 3, "{} views", world.views.len());
+        }
+    }
+}
+
+#[test]
+fn a_host_comes_back_on_any_address() {
+    for (state, machine) in [(State::Dead, 0), (State::Dead, 9), (State::Off, 0), (State::Off, 9)] {
+        let mut world = World::started(3, 2, 0);
+        world.stepping = machine == 0;
+        world.agents[0].state = state;
+        // On its old address it is its own only seed, and has to be found.
+        world.seeds = vec![machine.min(1)];
+        world.launch(machine, 0..2);
+        let silent = state == State::Off && machine == 9;
+        world.run_until(if silent { PATIENCE + ms(1000) } else { ms(1500) }, World::is_whole);
+    }
+}
+
+#[test]
+fn an_agent_without_ranks_gives_way_to_their_new_host() {
+    let mut world = World::started(2, 1, 0);
+    world.end_rank(1, 1, false);
+    world.launch(9, [1]);
+    world.run_until(ms(1000), World::is_whole);
+    world.run_until(ms(2000), |world| world.running().count() == 2);
+}
+
+#[test]
+fn a_paused_host_is_left_out_after_patience_and_comes_back() {
+    for (hosts, at) in [(3, 0), (8, 6), (125, 0), (125, 77)] {
+        let mut world = World::started(hosts, 1, 1);
+        world.agents[at].state = State::Paused;
+        let took = world.run_until(PATIENCE + ms(500), |world| world.lacks([at as u32]));
+        assert!(took >= PATIENCE);
+        world.run(ms(10_000));
+        world.wake(at);
+        world.run_until(ms(1000), World::is_whole);
+        world.run(ms(5000));
+        assert_eq!(world.views.len(), 4);
+    }
+}
+
+#[test]
+fn a_pause_is_waited_for_if_it_is_short_or_harmless_or_too_costly() {
+    for (pause, stepping, max_missing) in [(1900, true, 8), (30_000, false, 8), (30_000, true, 1)] {
+        let mut world = World::started(8, 2, max_missing);
+        world.stepping = stepping;
+        for at in [3, 4, 3] {
+            world.agents[at].state = State::Paused;
+            world.run(ms(pause));
+            world.wake(at);
+            world.run(ms(20));
+        }
+        world.run(ms(5000));
+        assert!(world.agents.iter().all(|agent| agent.wedges == 0));
+    }
+}
+
+#[test]
+fn a_silent_host_without_members_holds_up_no_change() {
+    let mut world = World::started(5, 1, 0);
+    world.end_rank(1, 1, false);
+    world.run(ms(500));
+    world.agents[1].state = State::Paused;
+    world.kill(4);
+    world.run_until(ms(400), |world| world.lacks([1, 4]));
+}
+
+#[test]
+fn the_majority_goes_on_and_the_minority_rejoins() {
+    for (hosts, island) in [(8, vec![0, 3, 4]), (64, (0..31).collect()), (64, vec![9])] {
+        let mut world = World::started(hosts, 1, hosts);
+        world.island = island.iter().copied().collect();
+        let lacks = |world: &World| world.lacks(island.iter().map(|&at| at as u32));
+        world.run_until(PATIENCE + ms(500), lacks);
+        world.run(ms(8000));
+        assert!(island.iter().all(|&at| world.agents[at].wedges == 0));
+        assert!(!world.agents[island[0]].membership.silent(world.now).1);
+        world.island.clear();
+        world.run_until(ms(2000), World::is_whole);
+        assert!(world.views.values().all(|view| view.has(hosts - 1)));
+    }
+}
+
+#[test]
+fn an_even_split_heals_without_evicting_anyone() {
+    let mut world = World::started(40, 1, 40);
+    world.island = (0..20).collect();
+    world.run(ms(10_000));
+    for at in 0..20 {
+        world.island.remove(&at);
+        world.run(ms(50));
+    }
+    world.run(ms(5000));
+    assert_eq!(world.views.len(), 1);
+}
+
+#[test]
+fn a_host_that_anyone_reaches_is_not_evicted() {
+    for hosts in [5, 64] {
+        let mut world = World::started(hosts, 1, hosts);
+        world.cut_paths = (2..hosts as usize).map(|other| (0, other)).collect();
+        world.agents[3].state = State::Paused;
+        world.run_until(PATIENCE + ms(1000), |world| world.lacks([3]));
+        world.run(ms(10_000));
+        assert_eq!(world.views.len(), 2);
+    }
+}

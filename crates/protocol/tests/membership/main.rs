@@ -1,0 +1,7 @@
+//! Membership by itself: start-up, failures and exits, as short stories and as seeded runs.
+
+mod failures;
+mod random;
+mod scale;
+mod start;
+mod world;

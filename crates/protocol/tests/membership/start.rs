@@ -1,0 +1,154 @@
+//! Starting a job, starting it wrongly, and ending it.
+
+use driftsum_protocol::Fault;
+
+use crate::world::{State, World, ms};
+
+fn refusals(world: &World) -> Vec<String> {
+    let faults = world.agents.iter().flat_map(|agent| &agent.refusals);
+    faults.map(|(_, fault)| fault.to_string()).collect()
+}
+
+#[test]
+fn jobs_of_any_size_start() {
+    for (hosts, per_host) in [(1, 1), (1, 4), (2, 1), (3, 2), (33, 1), (70, 3)] {
+        assert_eq!(World::started(hosts, per_host, 0).views.len(), 1);
+    }
+}
+
+#[test]
+fn one_live_seed_is_enough_and_may_come_last() {
+    let mut world = World::new(1, 12, 0, (100..400).chain([11]).collect());
+    for host in 0..12 {
+        world.run(ms(700));
+        world.launch(host as usize, [host]);
+    }
+    world.run_until(ms(4000), World::is_whole);
+}
+
+#[test]
+fn hosts_may_have_different_seeds() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 5, 0, Vec::new());
+        for host in (0..5usize).rev() {
+            world.seeds = vec![host.saturating_sub(1)];
+            world.launch(host, [host as u32]);
+            world.run(ms(300));
+        }
+        world.run_until(ms(3000), World::is_whole);
+    }
+}
+
+#[test]
+fn hosts_killed_in_the_middle_of_start_up_do_not_stop_it() {
+    for seed in 0..300 {
+        let mut world = World::new(seed, 20, 0, vec![0, 1, 2]);
+        (0..20).for_each(|host| _ = world.launch(host as usize, [host]));
+        world.run(ms(seed % 100));
+        let victims = [0, 1, 3 + seed as usize % 17];
+        for at in victims {
+            match seed % 3 {
+                0 => world.agents[at].state = State::Off,
+                _ => world.kill(at),
+            }
+        }
+        world.run(ms(seed % 7 * 100));
+        victims
+            .into_iter()
+            .for_each(|at| _ = world.launch(at + seed as usize % 2 * 50, [at as u32]));
+        world.run_until(ms(12_000), World::is_whole);
+        assert!(refusals(&world).is_empty());
+    }
+}
+
+#[test]
+fn an_incomplete_start_names_what_is_missing() {
+    let mut world = World::new(1, 30, 0, vec![0]);
+    let lonely = world.launch(5, [5]);
+    world.run(ms(1000));
+    assert!(matches!(world.agents[lonely].membership.start_trouble(), Some(Fault::NoSeed { .. })));
+    (0..27).filter(|&host| host != 5).for_each(|host| _ = world.launch(host as usize, [host]));
+    world.run(ms(5000));
+    for agent in world.running() {
+        let absent = (27..30).collect();
+        assert_eq!(agent.membership.start_trouble(), Some(Fault::NeverCame { absent }));
+    }
+}
+
+#[test]
+fn a_rank_that_comes_twice_is_an_error_everywhere() {
+    let mut world = World::new(1, 20, 0, vec![0]);
+    (0..20).for_each(|host| _ = world.launch(host as usize, [host.max(1)]));
+    world.run_until(ms(8000), |world| world.running().count() == 0);
+    assert_eq!(refusals(&world).iter().filter(|text| text.contains("claim rank 1,")).count(), 20);
+}
+
+#[test]
+fn different_settings_are_an_error_everywhere() {
+    for seed in 0..50 {
+        let mut world = World::new(seed, 20, 0, vec![0, 1, 2]);
+        for host in 0..20 {
+            world.settings.max_missing = u32::from(u64::from(host) == seed % 20);
+            world.launch(host as usize, [host]);
+            world.run(ms(seed % 4 * 10));
+        }
+        world.run_until(ms(5000), |world| world.running().count() == 0);
+        assert_eq!(refusals(&world).iter().filter(|text| text.contains("MAX_MISSING")).count(), 20);
+    }
+}
+
+#[test]
+fn strays_are_refused_and_disturb_nobody() {
+    let mut world = World::started(4, 2, 8);
+    let twin = world.launch(9, [3]);
+    world.settings.world_size = 9;
+    let misfit = world.launch(10, [8]);
+    world.settings.world_size = 8;
+    world.start_rank(0, 7);
+    world.run(ms(8000));
+    assert!(matches!(world.agents[twin].refusals[..], [(3, Fault::Config(_))]));
+    assert!(matches!(world.agents[misfit].refusals[..], [(8, Fault::SettingsDiffer(_))]));
+    assert!(matches!(world.agents[0].refusals[..], [(7, Fault::Config(_))]));
+    assert!(world.agents[twin].view.is_none());
+    assert_eq!((world.running().count(), world.views.len()), (4, 1));
+}
+
+#[test]
+fn agents_end_soon_after_the_last_rank() {
+    for (hosts, on_purpose) in [(1, true), (2, false), (5, true), (40, true), (40, false)] {
+        let mut world = World::started(hosts, 1, 0);
+        (1..hosts).for_each(|host| world.end_rank(host as usize, host, on_purpose));
+        world.run(ms(20_000));
+        assert_eq!(world.running().count(), hosts as usize);
+        world.end_rank(0, 0, on_purpose);
+        world.run_until(ms(2000), |world| world.running().count() == 0);
+        assert!(!on_purpose || world.views.len() == 1);
+    }
+}
+
+#[test]
+fn an_agent_keeps_its_vote_no_longer_than_the_timeout() {
+    let mut world = World::started(3, 1, 1);
+    world.end_rank(2, 2, false);
+    let took = world.run_until(ms(61_000), |world| world.running().count() == 2);
+    assert!(took >= ms(60_000));
+}
+
+#[test]
+fn the_next_job_is_not_drawn_into_the_end_of_the_last() {
+    let mut world = World::started(3, 1, 0);
+    (0..3).for_each(|host| world.end_rank(host as usize, host, true));
+    world.views.clear();
+    world.seeds = vec![0, 10];
+    (0..3).for_each(|host| _ = world.launch(10 + host as usize, [host]));
+    world.run_until(ms(1000), World::is_whole);
+    assert_ne!(world.agents[0].view.as_ref().unwrap().run, world.newest().run);
+}
+
+#[test]
+fn an_idle_job_is_almost_silent() {
+    let mut world = World::started(40, 1, 0);
+    world.agents.iter_mut().for_each(|agent| agent.messages = 0);
+    world.run(ms(60_000));
+    assert!(world.agents.iter().map(|agent| agent.messages).sum::<u64>() <= 40 * 60 * 2);
+}
