@@ -1,6 +1,7 @@
 //! `driftsum lab`.
 
 use std::ffi::OsString;
+use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use crate::measure::Summary;
 use crate::python;
 use crate::run::{Job, Library};
 use crate::scenario::{Scenario, generate};
-use crate::show::text;
+use crate::show::{page, text, trace};
 
 /// The options of `driftsum lab`.
 #[derive(Debug, clap::Args)]
@@ -42,6 +43,12 @@ pub struct Args {
     /// Also print each step's wait, floor and faults
     #[arg(long, conflicts_with = "json")]
     table: bool,
+    /// Write a page with each step's wait, the faults, and a heat map of NIC rates
+    #[arg(long, value_name = "FILE.html")]
+    report: Option<PathBuf>,
+    /// Write a trace that Perfetto opens
+    #[arg(long, value_name = "FILE.json")]
+    trace: Option<PathBuf>,
     /// Keep what each rank and its agent wrote, in this folder
     #[arg(long, value_name = "FOLDER")]
     logs: Option<PathBuf>,
@@ -69,7 +76,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(if crashes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
     if !args.json {
-        println!("{}\n", text::heading(&name, &job));
+        println!("{name}: {}\n{}\n", job.scenario.about, text::cluster(&job));
     }
     let record = job.run()?;
     let summary = Summary::new(&name, &job, &record);
@@ -82,6 +89,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match args.json {
         true => println!("{}", serde_json::to_string(&summary).doing("writing JSON")?),
         false => println!("{}", text::summary(&summary)),
+    }
+    if let Some(path) = &args.report {
+        fs::write(path, page::render(&job, &record, &summary)).doing(path.display())?;
+    }
+    if let Some(path) = &args.trace {
+        fs::write(path, trace::render(&job.scenario, &record)).doing(path.display())?;
     }
     Ok(if summary.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

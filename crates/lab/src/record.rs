@@ -59,6 +59,11 @@ pub struct Call {
 }
 
 impl Call {
+    /// When it returned or failed, if its process lived to see either.
+    pub fn ended(&self) -> Option<f64> {
+        self.returned.or(self.failure.as_ref().map(|failure| failure.at))
+    }
+
     pub fn source(&self, scenario: &Scenario) -> Source {
         Source { seed: scenario.seed, number: self.number, rank: self.rank, life: self.life }
     }

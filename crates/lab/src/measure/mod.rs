@@ -2,6 +2,7 @@
 
 pub mod floor;
 mod reaction;
+pub mod timeline;
 
 use std::collections::BTreeMap;
 

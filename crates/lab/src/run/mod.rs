@@ -10,6 +10,7 @@ mod mpi;
 mod recorder;
 
 use std::ffi::OsString;
+use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
@@ -49,6 +50,17 @@ pub enum Library {
     Mpi,
     /// Open MPI over every rail, told to use its ring
     MpiRing,
+}
+
+impl fmt::Display for Library {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Driftsum => "Driftsum",
+            Self::Gloo => "Gloo",
+            Self::Mpi => "Open MPI",
+            Self::MpiRing => "Open MPI's ring",
+        })
+    }
 }
 
 /// A scenario, and how to run it.

@@ -1,6 +1,8 @@
 //! A run, as a person reads it.
 
+pub mod page;
 pub mod text;
+pub mod trace;
 
 /// Ranks or hosts, with runs shortened: `0-3, 8`.
 pub fn list(numbers: &[usize]) -> String {

@@ -14,12 +14,11 @@ const MOST_FAULTS: usize = 4;
 /// A run with more counts of the agents than this gets a table of them.
 const LONG_RUN: usize = 60;
 
-pub fn heading(name: &str, job: &Job) -> String {
+pub fn cluster(job: &Job) -> String {
     let scenario = &job.scenario;
     let speeds: Vec<_> = scenario.rail_mbit.values().iter().map(f64::to_string).collect();
     format!(
-        "{name}: {}\n{:?} on {} ranks, {} hosts, {} x {} Mbit/s",
-        scenario.about,
+        "{} on {} ranks, {} hosts, {} x {} Mbit/s",
         job.library,
         scenario.world_size(),
         scenario.hosts,
