@@ -1,0 +1,38 @@
+"""The five promises on real processes, while ranks, hosts and links fail."""
+
+from __future__ import annotations
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from lab_support import COMMAND, assert_passed, run_lab
+
+SCENARIOS = Path(__file__).parents[1] / "scenarios"
+
+
+@pytest.mark.parametrize(
+    "name", ["pause", "crash", "partition", "over-limit", "replacement", "tcp-resets"]
+)
+def test_the_promises_hold(name: str) -> None:
+    assert_passed(run_lab(SCENARIOS / f"{name}.toml"))
+
+
+def test_the_promises_hold_in_chaos() -> None:
+    summary = run_lab(SCENARIOS / "crash.toml", "--chaos", 1, "--duration", "20s")
+    assert_passed(summary)
+    assert sum(summary["faults"].values()) >= 10
+
+
+def test_stragglers_change_no_bit() -> None:
+    names = ["healthy", "moving"]
+    healthy, moving = (run_lab(SCENARIOS / f"{name}.toml", "--steps", 6) for name in names)
+    assert_passed(healthy)
+    assert_passed(moving)
+    assert healthy["digest"] == moving["digest"]
+
+
+def test_the_demo_runs() -> None:
+    done = subprocess.run([COMMAND, "demo"], capture_output=True, text=True, timeout=600)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "all but rank 5" in done.stdout
