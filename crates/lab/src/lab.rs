@@ -57,7 +57,7 @@ pub struct Args {
     print: bool,
     /// Run this program as the ranks, in the scenario's cluster and under its faults. A rank prints
     /// the line `step N` to start the events up to step N
-    #[arg(last = true, conflicts_with_all = ["library", "python", "json", "table", "steps"])]
+    #[arg(last = true, conflicts_with_all = ["library", "python", "json", "table", "steps", "report", "trace"])]
     command: Vec<OsString>,
 }
 
