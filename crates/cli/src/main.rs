@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use driftsum_lab::{demo, lab};
+use driftsum_sim::command as sim;
 
 /// All-reduce that keeps its speed when links or ranks fall behind.
 #[derive(Parser)]
@@ -23,6 +24,8 @@ enum Command {
     Run(run::Args),
     /// Run a scenario on a shaped cluster, check every promise, and report wait against floor.
     Lab(lab::Args),
+    /// Run the real protocol code on a simulated network, from a seed.
+    Sim(sim::Args),
     /// Serve one host's ranks. The first of them starts this.
     #[command(hide = true)]
     Agent,
@@ -34,6 +37,7 @@ fn main() -> ExitCode {
         Command::Agent => Ok(driftsum_agent::main()),
         Command::Run(args) => run::main(args),
         Command::Lab(args) => lab::run(args).map_err(Into::into),
+        Command::Sim(args) => sim::main(args).map_err(Into::into),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("driftsum: {error:#}");

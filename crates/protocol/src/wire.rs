@@ -35,6 +35,11 @@ impl Packet {
         postcard::experimental::serialized_size(self).expect("plain data always encodes")
     }
 
+    /// Whether it only acknowledges what arrived on its lane.
+    pub fn is_receipt(&self) -> bool {
+        self.letter.is_none()
+    }
+
     /// Reads a packet, or nothing if these bytes aren't one.
     pub fn decode(bytes: &[u8]) -> Option<Packet> {
         postcard::from_bytes(bytes).ok()

@@ -105,6 +105,11 @@ impl<M: Memory> Node<M> {
         &mut self.memory
     }
 
+    /// The view that is installed.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
     /// A knock, ours or theirs, found this agent.
     pub fn met(&mut self, now: Time, card: Card) {
         self.membership.met(now, card);

@@ -1,0 +1,111 @@
+//! `driftsum sim`.
+
+use std::num::NonZero;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use driftsum_lab::scenario::{Each, Scenario};
+use indicatif::ProgressBar;
+use tracing::Level;
+
+use crate::faults::{run_seed, sweep};
+use crate::speed::{Machines, Timed, run_scenario};
+
+/// The command's arguments.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Time this lab scenario. Without one, draw clusters and faults from seeds, and check every promise.
+    scenario: Option<PathBuf>,
+    /// Run this one seed, and print what happens. For a scenario, it seeds the jitter.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How much to print of one run: `info` (faults), `debug` (ranks and nodes) or `trace` (every packet).
+    #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
+    log: Option<Level>,
+
+    /// Run these seeds.
+    #[arg(long, value_name = "A..B", value_parser = range, default_value = "0..1000")]
+    #[arg(conflicts_with_all = ["scenario", "seed"], help_heading = "Many seeds")]
+    seeds: Range<u64>,
+    /// How many seeds to run at once. [default: one a core]
+    #[arg(long, short, help_heading = "Many seeds")]
+    jobs: Option<NonZero<usize>>,
+    /// Stop once this many seeds have failed.
+    #[arg(long, default_value_t = 20, help_heading = "Many seeds")]
+    most_failures: usize,
+    /// List the protocol's log statements, and in how many seeds each ran.
+    #[arg(long, help_heading = "Many seeds")]
+    marks: bool,
+
+    /// Run only this many of the scenario's steps.
+    #[arg(long, requires = "scenario", help_heading = "A scenario")]
+    steps: Option<u64>,
+    /// Give every NIC this speed.
+    #[arg(long, requires = "scenario", help_heading = "A scenario")]
+    rail_mbit: Option<NonZero<u32>>,
+    /// Give the scenario this many hosts, if it has fewer.
+    #[arg(long, requires = "scenario", help_heading = "A scenario")]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=16384))]
+    hosts: Option<u16>,
+    #[command(flatten, next_help_heading = "A scenario")]
+    machines: Machines,
+}
+
+fn range(text: &str) -> Result<Range<u64>, String> {
+    let (start, end) = text.split_once("..").ok_or("expected a range, such as 0..1000")?;
+    let number = |text: &str| text.replace('_', "").parse().map_err(|error| format!("{error}"));
+    Ok(number(start)?..number(end)?)
+}
+
+/// Runs the command.
+pub fn main(args: Args) -> Result<ExitCode, driftsum_lab::Error> {
+    let passed = match (&args.scenario, args.seed) {
+        (Some(path), _) => time(Scenario::load(path)?, &args),
+        (None, Some(seed)) => replay(seed, args.log.unwrap_or(Level::DEBUG)),
+        (None, None) => search(&args),
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn time(mut scenario: Scenario, args: &Args) -> bool {
+    scenario.steps = scenario.steps.min(args.steps.unwrap_or(u64::MAX));
+    if let Some(mbit) = args.rail_mbit {
+        scenario.rail_mbit = Each::Same(mbit.get().into());
+    }
+    if let Each::Same(_) = scenario.ranks_per_host {
+        scenario.hosts = scenario.hosts.max(args.hosts.unwrap_or(0).into());
+    }
+    println!("{}", Timed::HEADING);
+    let seed = args.seed.unwrap_or(scenario.seed);
+    let report = run_scenario(&scenario, &args.machines, seed, args.log, |step| println!("{step}"));
+    println!("{report}");
+    report.stopped.is_none()
+}
+
+fn replay(seed: u64, level: Level) -> bool {
+    let run = run_seed(seed, Some(level));
+    println!("{} steps, {} views, {} events", run.steps, run.views, run.events);
+    match &run.outcome {
+        Ok(ending) => println!("seed {seed} passed at {:.3?}: {ending:?}", run.end),
+        Err(violation) => println!("seed {seed} failed at {:.6?}: {violation}", run.end),
+    }
+    run.outcome.is_ok()
+}
+
+fn search(args: &Args) -> bool {
+    let cores = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let bar = ProgressBar::new(args.seeds.end.saturating_sub(args.seeds.start));
+    let started = Instant::now();
+    let total = sweep(args.seeds.clone(), cores, args.most_failures, || bar.inc(1));
+    bar.finish_and_clear();
+    for (mark, seeds) in total.marks.iter().filter(|_| args.marks) {
+        println!("{seeds:9} {mark}");
+    }
+    println!("{total}. It took {:.1?} on {cores} cores.", started.elapsed());
+    if let Some(seed) = total.failures.keys().next() {
+        println!("To see what happened: driftsum sim --seed {seed}");
+    }
+    total.failures.is_empty()
+}

@@ -1,0 +1,130 @@
+//! Slow is not dead: every rank that a view drops, and every agent that it evicts, must have given cause.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftsum_protocol::view::View;
+use driftsum_protocol::{Host, Incarnation, Rank, Step, Time};
+
+use super::{Rule, Verdict, require};
+use crate::memory::Call;
+use crate::memory::symbolic::Symbolic;
+use crate::net::Impairment;
+use crate::world::{Trouble, World};
+
+/// What an outage may cost on top of its length. TCP doubles its timeout, so a link stays silent for up to twice as
+/// long as it was dead, plus the first timeout.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// A time during which a host could not be relied on to answer.
+struct Outage {
+    hosts: Vec<Host>,
+    began: Time,
+    ended: Option<Time>,
+    /// Whether packets were lost, and not just held.
+    lossy: bool,
+}
+
+#[derive(Default)]
+pub struct Causes {
+    view: Option<Arc<View>>,
+    outages: BTreeMap<usize, Outage>,
+    slowed: bool,
+    /// When each step was called, in order of time.
+    called: BTreeMap<(usize, Step), Vec<Time>>,
+    filled: BTreeMap<(Incarnation, usize, Step), Time>,
+    /// When each member was admitted, and with which cuts.
+    admitted: BTreeMap<Incarnation, Arc<View>>,
+}
+
+impl Causes {
+    pub fn began(&mut self, world: &World<Symbolic>, id: usize, trouble: &Trouble) {
+        let (hosts, lossy) = match trouble {
+            Trouble::PauseHost(host) => (vec![*host], false),
+            Trouble::Network(Impairment::Cut { from, to, rail, .. }) => {
+                let dead_rails = self.dead_rails(rail.is_some());
+                let spared = rail.is_some() && dead_rails < world.cluster.wiring.rails;
+                if spared {
+                    (Vec::new(), true)
+                } else {
+                    ([from.clone(), to.clone()].concat(), true)
+                }
+            }
+            Trouble::Network(Impairment::Loss { host, .. }) => (Vec::from_iter(*host), true),
+            Trouble::Network(_) => return self.slowed = true,
+            _ => return,
+        };
+        self.outages.insert(id, Outage { hosts, began: world.now(), ended: None, lossy });
+    }
+
+    /// How many rails may have been dead so far, with a new one if `more`.
+    fn dead_rails(&self, more: bool) -> usize {
+        self.outages.values().filter(|outage| outage.lossy).count() + usize::from(more)
+    }
+
+    pub fn ended(&mut self, now: Time, id: usize) {
+        self.outages.entry(id).and_modify(|outage| outage.ended = Some(now));
+    }
+
+    pub fn called(&mut self, now: Time, call: Call) {
+        self.called.entry((call.group, call.step)).or_default().push(now);
+    }
+
+    pub fn filled(&mut self, now: Time, call: Call) {
+        self.filled.insert((call.incarnation, call.group, call.step), now);
+    }
+
+    pub fn new_view(&mut self, world: &World<Symbolic>, view: Arc<View>) -> Verdict {
+        for &member in view.members.iter().flatten() {
+            self.admitted.entry(member).or_insert_with(|| view.clone());
+        }
+        let Some(old) = self.view.replace(view.clone()) else { return Ok(()) };
+        let epoch = view.epoch;
+        require(old.run == view.run, Rule::OneRun, || format!("view {epoch} is of another run"))?;
+        for (host, (was, is)) in (0..).zip(old.agents.iter().zip(&view.agents)) {
+            let is_alive = was.as_ref().is_some_and(|card| world.agent(host) == Some(card.id));
+            let has_ranks =
+                world.cluster.hosts[host as usize].iter().any(|&r| world.process(r).is_some());
+            let is_just = !is_alive || was == is || !has_ranks || self.was_silent(world, host);
+            require(is_just, Rule::Cause, || format!("view {epoch} evicts host {host}"))?;
+        }
+        for (rank, (&was, &is)) in (0..).zip(old.members.iter().zip(&view.members)) {
+            let Some(was) = was.filter(|_| was != is) else { continue };
+            let is_just = world.process(rank).is_none_or(|process| process.incarnation != was)
+                || self.was_silent(world, world.home(rank))
+                || self.was_late(world, rank, was)
+                || self.slowed && world.cluster.settings.max_slowdown.is_some();
+            require(is_just, Rule::Cause, || format!("view {epoch} drops rank {rank}"))?;
+            self.admitted.remove(&was);
+        }
+        Ok(())
+    }
+
+    /// Allows for the time between a host's last word and the outage, and for messages on their way.
+    fn threshold(world: &World<Symbolic>) -> Duration {
+        world.cluster.settings.patience.mul_f64(0.75)
+    }
+
+    fn was_silent(&self, world: &World<Symbolic>, host: Host) -> bool {
+        let outages = self.outages.values().filter(|outage| outage.hosts.contains(&host));
+        let lengths = outages.map(|outage| {
+            let length = outage.ended.unwrap_or(world.now()) - outage.began;
+            if outage.lossy { 2 * length + FIRST_TIMEOUT } else { length }
+        });
+        lengths.sum::<Duration>() >= Self::threshold(world)
+    }
+
+    /// Whether some step has waited for this life of the rank after half of its members had called.
+    fn was_late(&self, world: &World<Symbolic>, rank: Rank, life: Incarnation) -> bool {
+        let max_missing = world.cluster.settings.max_missing as usize;
+        self.called.iter().any(|(&(at, step), calls)| {
+            let group = &world.program.groups[at];
+            let half = group.ranks.len().saturating_sub(max_missing).div_ceil(2).max(1);
+            let filled = self.filled.get(&(life, at, step)).copied().unwrap_or(world.now());
+            group.index_of(rank).is_some()
+                && step >= self.admitted[&life].cut(group.id())
+                && calls.get(half - 1).is_some_and(|&due| filled >= due + Self::threshold(world))
+        })
+    }
+}

@@ -1,0 +1,324 @@
+//! Turns a seed into a cluster, a program and a list of faults.
+//!
+//! Each seed first picks which kinds of things it will have at all. A run with everything in it mostly shows its
+//! worst fault, while a run of nothing but resets, or nothing but crashes, goes deep into one corner.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftsum_protocol::{Collective, DataType, Group, Host, Op, Place, Rank, Settings, Signature};
+
+use crate::dice::Dice;
+use crate::net::{Impairment, Wiring};
+use crate::program::{Lateness, Planned, Program, Round};
+use crate::world::{Cluster, Trouble};
+
+const SECOND_US: u64 = 1_000_000;
+
+/// What sets a fault off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    Launch,
+    /// The first call of this round.
+    Round(u64),
+    /// The fault before it begins, or ends.
+    PreviousBegins,
+    PreviousEnds,
+    /// Nodes have logged this often since the fault before it began. Something rare is then under way, such as a
+    /// view change, and the fault strikes the host that logged last.
+    Logged(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    SlowNic,
+    SlowPath,
+    Delay,
+    Loss,
+    DeadRail,
+    DeadPath,
+    Isolation,
+    Partition,
+    Reset,
+    Late,
+    PauseRank,
+    PauseHost,
+    KillRank,
+    KillHost,
+    Rejoin,
+    NoMemory,
+}
+
+/// A fault whose victim may not be known yet.
+#[derive(Clone, Debug)]
+pub struct Strike {
+    pub kind: Kind,
+    pub trigger: Trigger,
+    pub delay: Duration,
+    /// Nothing if it lasts as long as it may: until the calm, or for a crash, for good.
+    pub length: Option<Duration>,
+}
+
+/// All that a seed stands for.
+#[derive(Clone, Debug)]
+pub struct Case {
+    pub cluster: Cluster,
+    pub program: Program,
+    pub strikes: Vec<Strike>,
+}
+
+impl Case {
+    pub fn draw(dice: &mut Dice) -> Case {
+        let cluster = cluster(dice);
+        let program = program(dice, &cluster);
+        let strikes = strikes(dice, &cluster);
+        Case { cluster, program, strikes }
+    }
+}
+
+fn cluster(dice: &mut Dice) -> Cluster {
+    let count = match dice.below(100) {
+        0..2 => 1,
+        2..8 => 2,
+        8..80 => dice.within(3..=6),
+        80..96 => dice.within(7..=12),
+        96..98 => dice.within(13..=32),
+        _ => dice.within(33..=42),
+    };
+    let (most_ranks, most_rails) = if count > 12 { (2, 2) } else { (dice.pick(&[1, 2, 4]), 4) };
+    let sizes: Vec<u32> = (0..count).map(|_| dice.within(1..=most_ranks)).collect();
+    let world_size = sizes.iter().sum();
+    let mut ranks: Vec<Rank> = (0..world_size).collect();
+    if dice.chance(25) {
+        dice.shuffle(&mut ranks);
+    }
+    let mut hosts: Vec<Vec<Rank>> =
+        sizes.iter().map(|&n| ranks.drain(..n as usize).collect()).collect();
+    hosts.iter_mut().for_each(|ranks| ranks.sort_unstable());
+    hosts.sort_unstable();
+
+    let mut seeds: Vec<Host> = (0..count).collect();
+    if dice.chance(30) {
+        dice.shuffle(&mut seeds);
+    }
+    if dice.chance(40) {
+        seeds.truncate(dice.within(1..=3) as usize);
+    }
+    let rails = dice.spread(1, most_rails) as usize;
+    let max_missing = [0, 1, most_ranks, world_size / 2, world_size / 2, world_size - 1];
+    Cluster {
+        hosts,
+        seeds,
+        wiring: Wiring {
+            rails,
+            nic_bytes_per_s: vec![
+                dice.spread(10_000_000, 10_000_000_000) as f64;
+                count as usize * rails
+            ],
+            delay: dice.micros(5, 2000),
+            jitter: dice.micros(1, 2000),
+        },
+        settings: Settings {
+            world_size,
+            max_missing: dice.pick(&max_missing).min(world_size - 1),
+            patience: dice.micros(SECOND_US / 2, 5 * SECOND_US),
+            max_slowdown: dice.chance(5).then_some(3.0),
+        },
+        timeout: Duration::from_secs(600),
+        history_bytes: dice.pick(&[0, 20_000, 1 << 20, 1 << 30, 1 << 30]),
+        local_delay: dice.micros(1, 2000),
+        batching: if dice.chance(50) { dice.micros(1, 1000) } else { Duration::ZERO },
+        launch_spread: dice.micros(1, SECOND_US),
+    }
+}
+
+fn program(dice: &mut Dice, cluster: &Cluster) -> Program {
+    let world_size = cluster.settings.world_size;
+    let mut groups = vec![Group::world(world_size)];
+    for number in 0..dice.pick(&[0, 0, 0, 1, 2]) {
+        let share = dice.pick(&[30, 60, 100]);
+        let ranks: Vec<Rank> = (0..world_size).filter(|_| dice.chance(share)).collect();
+        if !ranks.is_empty() {
+            groups.push(Group { ranks: ranks.into(), name: format!("group {number}") });
+        }
+    }
+    let most_bytes = dice.spread(64, (2 << 20) / cluster.hosts.len() as u64);
+    let taste = Taste { most_bytes, variety: dice.chance(50), mistakes: dice.chance(15) };
+    let mut cycle: Vec<Round> =
+        (0..dice.within(1..=4)).map(|_| round(dice, &groups, taste)).collect();
+    // Every rank needs something to call, and a sum shows best who is a member.
+    let sum = signature(dice, world_size, Taste { variety: false, ..taste }, Place::Alone);
+    let calls = vec![Planned { group: 0, signature: sum, deviant: None }];
+    cycle.push(Round { calls, is_iteration: false, window: 1 });
+    dice.shuffle(&mut cycle);
+
+    let compute = dice.micros(1, 100_000);
+    Program {
+        groups,
+        cycle,
+        rounds: u64::MAX,
+        compute,
+        compute_jitter: if dice.chance(50) { dice.micros(1, 50_000) } else { Duration::ZERO },
+        lateness: BTreeMap::new(),
+        copy_bytes_per_s: if dice.chance(50) {
+            dice.spread(1 << 24, 1 << 33) as f64
+        } else {
+            f64::INFINITY
+        },
+        copy_chunk_bytes: dice.spread(most_bytes / 8, most_bytes),
+        state_bytes: dice.chance(50).then(|| dice.spread(1, 3 << 20) - 1),
+    }
+}
+
+/// What sort of calls a program makes.
+#[derive(Clone, Copy)]
+struct Taste {
+    most_bytes: u64,
+    variety: bool,
+    mistakes: bool,
+}
+
+fn round(dice: &mut Dice, groups: &[Group], taste: Taste) -> Round {
+    let is_iteration = dice.chance(50);
+    let mut earlier = vec![0; groups.len()];
+    let calls = (0..dice.spread(1, 5)).map(|_| {
+        let group = dice.below(groups.len()) as usize;
+        let ranks = &groups[group].ranks;
+        let place = if is_iteration { Place::Within(earlier[group]) } else { Place::Alone };
+        earlier[group] += 1;
+        let planned = signature(dice, ranks.len() as u32, taste, place);
+        let deviant = (taste.mistakes && dice.chance(30))
+            .then(|| (dice.pick(ranks), signature(dice, ranks.len() as u32, taste, place)));
+        Planned { group, signature: planned, deviant }
+    });
+    Round { calls: calls.collect(), is_iteration, window: dice.pick(&[1, 2, 8]) }
+}
+
+fn signature(dice: &mut Dice, ranks: u32, taste: Taste, place: Place) -> Signature {
+    use DataType::*;
+    let op = dice.pick(&[Op::Sum, Op::Sum, Op::Avg, Op::Min, Op::Max]);
+    let dtype = dice.pick(&[F32, F32, F64, F16, Bf16, U8, I64]);
+    let most_bytes = taste.most_bytes;
+    let bytes = if dice.chance(50) { most_bytes } else { dice.spread(1, most_bytes) };
+    let elements = bytes / dtype.bytes();
+    let part = elements.div_ceil(ranks.into());
+    let (collective, count) = match dice.below(if taste.variety { 7 } else { 1 }) {
+        0..3 => (Collective::AllReduce(op), elements),
+        3 => (Collective::ReduceScatter(op), part * u64::from(ranks)),
+        4 => (Collective::AllGather, part),
+        5 => (Collective::Broadcast { root: dice.below(ranks as usize) }, elements),
+        _ => (Collective::Barrier, 0),
+    };
+    Signature { collective, dtype, count, place }
+}
+
+fn strikes(dice: &mut Dice, cluster: &Cluster) -> Vec<Strike> {
+    use Kind::*;
+    let all = [
+        SlowNic, SlowPath, Delay, Loss, DeadRail, DeadPath, Isolation, Isolation, Partition, Reset,
+        Reset, Late, PauseRank, PauseHost, PauseHost, KillRank, KillRank, KillHost, KillHost,
+        Rejoin, NoMemory,
+    ];
+    let kinds: Vec<Kind> = (0..dice.spread(1, 8)).map(|_| dice.pick(&all)).collect();
+    let patience_us = cluster.settings.patience.as_micros() as u64;
+    let count = dice.spread(1, 10);
+    let strike = |number| {
+        let trigger = match dice.below(if number == 0 { 5 } else { 12 }) {
+            0 => Trigger::Launch,
+            1..5 => Trigger::Round(dice.below(8).into()),
+            5..7 => Trigger::PreviousBegins,
+            7 => Trigger::PreviousEnds,
+            _ => Trigger::Logged(dice.spread(1, 8 * cluster.hosts.len() as u64) as u32),
+        };
+        let most_delay_us = match trigger {
+            Trigger::Logged(_) => 2000,
+            Trigger::Round(_) => 30_000,
+            _ => 2 * patience_us,
+        };
+        let length = match dice.below(10) {
+            0 => None,
+            1..5 => Some(dice.micros(100, patience_us)),
+            _ => Some(dice.micros(patience_us, 3 * patience_us)),
+        };
+        Strike { kind: dice.pick(&kinds), trigger, delay: dice.micros(1, most_delay_us), length }
+    };
+    (0..count).map(strike).collect()
+}
+
+impl Kind {
+    /// A fault of this kind, at or around `host`.
+    pub fn at(self, host: Host, cluster: &Cluster, dice: &mut Dice) -> Trouble {
+        let rank = dice.pick(&cluster.hosts[host as usize]);
+        let rail = dice.below(cluster.wiring.rails) as usize;
+        let factor = dice.pick(&[0.5, 0.1, 0.1, 0.02]);
+        let mut others: Vec<Host> =
+            (0..cluster.hosts.len() as Host).filter(|&h| h != host).collect();
+        dice.shuffle(&mut others);
+        let peer = others.first().copied().unwrap_or(host);
+        let both_ways = dice.chance(70);
+        let cut = |from, to, rail| Trouble::Network(Impairment::Cut { from, to, rail, both_ways });
+        match self {
+            Kind::SlowNic => {
+                let (inward, outward) = dice.pick(&[(true, true), (true, false), (false, true)]);
+                let rail = dice.chance(60).then_some(rail);
+                Trouble::Network(Impairment::Slow { host, rail, inward, outward, factor })
+            }
+            Kind::SlowPath => {
+                Trouble::Network(Impairment::SlowPair { hosts: [host, peer], factor })
+            }
+            Kind::Delay => {
+                Trouble::Network(Impairment::Delay { host, most: dice.micros(100, 100_000) })
+            }
+            Kind::Loss => Trouble::Network(Impairment::Loss { host: Some(host), percent: 2.0 }),
+            Kind::DeadRail => cut(vec![host], others, Some(rail)),
+            Kind::DeadPath => cut(vec![host], vec![peer], None),
+            Kind::Isolation => cut(vec![host], others, None),
+            Kind::Partition => {
+                let mut side = others.split_off(dice.below(others.len() + 1) as usize);
+                side.push(host);
+                // In a partial partition, some hosts still reach both sides.
+                if dice.chance(40) {
+                    others.truncate(dice.below(others.len() + 1) as usize);
+                }
+                cut(side, others, None)
+            }
+            Kind::Reset => {
+                let percent = dice.pick(&[20, 100]);
+                Trouble::ResetLanes { host, percent, spread: dice.micros(1, 100_000) }
+            }
+            Kind::Late => {
+                let everyone = 0..cluster.settings.world_size;
+                let ranks = if dice.chance(25) { everyone.collect() } else { vec![rank] };
+                let delay = dice.micros(1000, 3 * cluster.settings.patience.as_micros() as u64);
+                Trouble::Late(Lateness { ranks, rounds: 0..u64::MAX, delay })
+            }
+            Kind::PauseRank => Trouble::PauseRank(rank),
+            Kind::PauseHost => Trouble::PauseHost(host),
+            Kind::KillRank => Trouble::KillRank(rank),
+            Kind::KillHost => {
+                // A job whose seeds have all moved can't be found.
+                let moves = dice.chance(40) && host != cluster.seeds[0];
+                Trouble::KillHost { host, loses_power: dice.chance(50), moves }
+            }
+            Kind::Rejoin => Trouble::Rejoin(rank),
+            Kind::NoMemory => Trouble::NoMemory(host),
+        }
+    }
+}
+
+impl std::fmt::Display for Case {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Cluster { hosts, seeds, wiring, settings, history_bytes, .. } = &self.cluster;
+        let (rails, rate, delay) = (wiring.rails, wiring.nic_bytes_per_s[0] / 1e6, wiring.delay);
+        writeln!(
+            f,
+            "hosts {hosts:?}, seeds {seeds:?}, {rails} rails of {rate:.0} MB/s and {delay:?}"
+        )?;
+        let state_bytes = self.program.state_bytes;
+        write!(f, "  {settings:?}, history {history_bytes}, state {state_bytes:?}")?;
+        for (number, group) in self.program.groups.iter().enumerate() {
+            write!(f, "\n  group {number} is {:?}: {:?}", group.id(), group.ranks)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! Seeded runs under faults, with a checker for each promise.
+
+mod causes;
+mod draw;
+mod promises;
+mod run;
+mod sweep;
+
+use std::fmt;
+
+pub use run::{Ending, Run, run_seed};
+pub use sweep::{Sweep, sweep};
+
+/// Something that must hold in every run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// A step ends the same way, with the same bits, on every rank.
+    SameBits,
+    /// A result is its members' inputs, each byte in its place, added in the fixed order.
+    ExactSum,
+    /// No contribution is dropped silently or counted twice.
+    ExactlyOnce,
+    /// Steps complete in order.
+    InOrder,
+    /// No result has a hole, or lacks more than the limit.
+    NeverPartial,
+    /// A buffer passed by a rank that was catching up is never added in.
+    NoJunk,
+    /// Nobody is dropped without cause.
+    Cause,
+    /// A step fails only for a true reason.
+    Errors,
+    /// A snapshot is whole, and of the steps that it claims.
+    State,
+    /// There is never a rival run.
+    OneRun,
+    /// Once the faults stop, every live rank is a member again, steps complete, and agents exit in the end.
+    Progress,
+    /// A node keeps to its side of the driver's interfaces, and never panics.
+    Interfaces,
+}
+
+/// A rule that was broken, and how.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which rule.
+    pub rule: Rule,
+    /// What happened.
+    pub detail: String,
+}
+
+type Verdict<T = ()> = Result<T, Violation>;
+
+impl Rule {
+    fn broken(self, detail: String) -> Violation {
+        Violation { rule: self, detail }
+    }
+}
+
+fn require(holds: bool, rule: Rule, detail: impl FnOnce() -> String) -> Verdict {
+    if holds { Ok(()) } else { Err(rule.broken(detail())) }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.rule, self.detail)
+    }
+}

@@ -1,0 +1,400 @@
+//! One seed's run: a storm of faults, a calm in which everyone must come back, and an orderly end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use driftsum_protocol::{Fault, Host, Rank, Time};
+use tracing::Level;
+
+use super::causes::Causes;
+use super::draw::{Case, Strike, Trigger};
+use super::promises::{Promises, check_state};
+use super::{Rule, Verdict, Violation, require};
+use crate::dice::Dice;
+use crate::memory::Call;
+use crate::memory::symbolic::Symbolic;
+use crate::rank::Phase;
+use crate::trace::{self, Marks};
+use crate::world::{Observation, Trouble, World};
+
+/// No fault begins or lasts past this.
+const LONGEST_STORM: Duration = Duration::from_secs(30);
+/// How long everyone has to come back, and then again to leave. TCP may stay silent for as long as the storm lasted.
+const GRACE: Duration = Duration::from_secs(90);
+const TICK: Duration = Duration::from_secs(1);
+/// More events than this in one run mean that something feeds on itself.
+const MOST_EVENTS: u64 = 30_000_000;
+/// From this round on, compute grows, so that a long fault doesn't cost thousands of steps.
+const BRISK_ROUNDS: u64 = 12;
+
+/// How a run that broke no rule ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ending {
+    /// Everyone came back and finished.
+    Finished,
+    /// Half of a view's agents died, which ends a run.
+    QuorumLost,
+    /// No member of the world survived, which ends a run.
+    WorldLost,
+}
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// How it ended, or the first rule that it broke.
+    pub outcome: Result<Ending, Violation>,
+    /// How many steps were checked.
+    pub steps: u64,
+    /// How many views there were.
+    pub views: u64,
+    /// How many events were simulated.
+    pub events: u64,
+    /// When it ended, on the simulated clock.
+    pub end: Time,
+    /// How often each of the protocol's log statements ran.
+    pub marks: Marks,
+}
+
+/// Runs one seed, and prints what happens at `level` or above.
+pub fn run_seed(seed: u64, level: Option<Level>) -> Run {
+    let ((director, outcome), marks) = trace::record(level, || {
+        let mut dice = Dice::new(seed);
+        let case = Case::draw(&mut dice);
+        tracing::info!("seed {seed}: {case}");
+        let mut director = Director::new(case, dice);
+        let outcome = catch_unwind(AssertUnwindSafe(|| director.run())).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+            Err(Rule::Interfaces.broken(text.into()))
+        });
+        (director, outcome)
+    });
+    let Director { world, promises, .. } = director;
+    let views = world.view().map_or(0, |view| u64::from(view.epoch) + 1);
+    Run { outcome, steps: promises.steps(), views, events: world.events(), end: world.now(), marks }
+}
+
+#[derive(Clone, Copy)]
+enum Alarm {
+    Begin(usize, Option<Host>),
+    End(usize),
+    Tick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Weather {
+    Storm,
+    /// Since then, and from this round on, nothing is wrong.
+    Calm {
+        since: Time,
+        round: u64,
+    },
+    /// Everyone is back, and the program has been told to end.
+    Closing {
+        since: Time,
+    },
+}
+
+struct Director {
+    world: World<Symbolic>,
+    promises: Promises,
+    causes: Causes,
+    dice: Dice,
+    weather: Weather,
+    strikes: Vec<Strike>,
+    /// The strikes that have been set off, those that have begun, and the troubles still in force.
+    triggered: BTreeSet<usize>,
+    begun: BTreeSet<usize>,
+    active: BTreeMap<usize, Trouble>,
+    /// A strike that waits for nodes to log, and how many more times.
+    countdowns: BTreeMap<usize, u32>,
+    alarms: Vec<Alarm>,
+    /// When the last strike began or ended.
+    last_strike: Time,
+    /// The latest round that any rank has entered.
+    round: u64,
+    /// The ranks that have been in a step since the calm began.
+    back: BTreeSet<Rank>,
+    complaints: BTreeMap<Rank, Fault>,
+}
+
+impl Director {
+    fn new(case: Case, mut dice: Dice) -> Director {
+        Director {
+            world: World::new(case.cluster, case.program, dice.fork()),
+            promises: Promises::default(),
+            causes: Causes::default(),
+            dice,
+            weather: Weather::Storm,
+            strikes: case.strikes,
+            triggered: BTreeSet::new(),
+            begun: BTreeSet::new(),
+            active: BTreeMap::new(),
+            countdowns: BTreeMap::new(),
+            alarms: Vec::new(),
+            last_strike: Time::ZERO,
+            round: 0,
+            back: BTreeSet::new(),
+            complaints: BTreeMap::new(),
+        }
+    }
+
+    fn run(&mut self) -> Verdict<Ending> {
+        self.trigger_all(Trigger::Launch);
+        self.set_alarm(TICK, Alarm::Tick);
+        loop {
+            let observation = self.world.observe().expect("there is always a next tick");
+            if let Some(ending) = self.observe(observation)? {
+                return Ok(ending);
+            }
+        }
+    }
+
+    fn observe(&mut self, observation: Observation<Symbolic>) -> Verdict<Option<Ending>> {
+        let now = self.world.now();
+        match observation {
+            Observation::Alarm(id) => match self.alarms[id] {
+                Alarm::Begin(strike, host) => self.begin(strike, host),
+                Alarm::End(strike) => self.end(strike),
+                Alarm::Tick => return self.tick(),
+            },
+            Observation::Entered { round, .. } => self.entered(round),
+            Observation::Called(call) => {
+                self.promises.called(call);
+                self.causes.called(now, call);
+            }
+            Observation::Filled(call) => self.causes.filled(now, call),
+            Observation::Partial { call, attempt, result, bytes } => {
+                self.promises.partial(call, attempt, result, bytes)?;
+            }
+            Observation::Answered { call, step, outcome } => {
+                self.promises.answered(&self.world, call, step, &outcome)?;
+                match outcome {
+                    Ok(completed) if completed.included => self.included(call),
+                    Err(Fault::GroupLost { .. }) => return self.group_lost(call),
+                    _ => {}
+                }
+            }
+            Observation::Rejoined { rank, steps, state: Some(state) } => {
+                check_state(rank, &steps, &state, self.world.program.state_bytes.unwrap_or(0))?;
+            }
+            Observation::Rejoined { .. } | Observation::Left { .. } => {}
+            Observation::Stuck { rank, fault } => drop(self.complaints.insert(rank, fault)),
+            Observation::Confused { rank, why } => {
+                return Err(Rule::Interfaces.broken(format!("rank {rank} was {why}")));
+            }
+            Observation::View(view) => self.causes.new_view(&self.world, view)?,
+            Observation::Logged(host) => self.logged(host),
+        }
+        Ok(None)
+    }
+
+    fn set_alarm(&mut self, delay: Duration, alarm: Alarm) {
+        self.world.alarm(delay, self.alarms.len());
+        self.alarms.push(alarm);
+    }
+
+    fn trigger_all(&mut self, trigger: Trigger) {
+        (0..self.strikes.len()).for_each(|strike| self.trigger_if(strike, trigger));
+    }
+
+    fn trigger_if(&mut self, strike: usize, trigger: Trigger) {
+        if self.strikes.get(strike).is_some_and(|it| it.trigger == trigger) {
+            self.trigger(strike, None);
+        }
+    }
+
+    fn trigger(&mut self, strike: usize, host: Option<Host>) {
+        if self.triggered.insert(strike) {
+            self.set_alarm(self.strikes[strike].delay, Alarm::Begin(strike, host));
+        }
+    }
+
+    fn logged(&mut self, host: Host) {
+        self.countdowns.values_mut().for_each(|left| *left -= 1);
+        let due: Vec<_> = self.countdowns.extract_if(.., |_, left| *left == 0).collect();
+        due.into_iter().for_each(|(strike, _)| self.trigger(strike, Some(host)));
+    }
+
+    fn entered(&mut self, round: u64) {
+        self.trigger_all(Trigger::Round(round));
+        if round <= self.round {
+            return;
+        }
+        self.round = round;
+        let (patience, program) = (self.world.cluster.settings.patience, &mut self.world.program);
+        if round >= BRISK_ROUNDS {
+            program.compute = (program.compute * 2 + Duration::from_millis(1)).min(patience / 2);
+        }
+    }
+
+    fn begin(&mut self, strike: usize, host: Option<Host>) {
+        if self.weather != Weather::Storm {
+            return;
+        }
+        let Strike { kind, length, .. } = self.strikes[strike];
+        let host = host.unwrap_or_else(|| self.dice.below(self.world.cluster.hosts.len()));
+        let trouble = kind.at(host, &self.world.cluster, &mut self.dice);
+        self.promises.shortage |= matches!(trouble, Trouble::NoMemory(_));
+        self.causes.began(&self.world, strike, &trouble);
+        self.world.begin(strike, &trouble);
+        self.active.insert(strike, trouble);
+        self.begun.insert(strike);
+        self.last_strike = self.world.now();
+        if let Some(length) = length {
+            self.set_alarm(length, Alarm::End(strike));
+        }
+        self.trigger_if(strike + 1, Trigger::PreviousBegins);
+        if let Some(Strike { trigger: Trigger::Logged(count), .. }) = self.strikes.get(strike + 1) {
+            self.countdowns.insert(strike + 1, *count);
+        }
+    }
+
+    fn end(&mut self, strike: usize) {
+        let Some(trouble) = self.active.remove(&strike) else { return };
+        self.causes.ended(self.world.now(), strike);
+        self.world.end(strike, &trouble);
+        self.last_strike = self.world.now();
+        self.trigger_if(strike + 1, Trigger::PreviousEnds);
+    }
+
+    fn tick(&mut self) -> Verdict<Option<Ending>> {
+        let now = self.world.now();
+        self.set_alarm(TICK, Alarm::Tick);
+        require(self.world.events() < MOST_EVENTS, Rule::Progress, || "events without end".into())?;
+        let rank = self.dice.below(self.world.cluster.settings.world_size as usize);
+        self.world.explain(rank);
+        match self.weather {
+            Weather::Storm if self.has_storm_passed() => self.calm_down(),
+            Weather::Storm => {}
+            Weather::Calm { since, .. } | Weather::Closing { since } if now > since + GRACE => {
+                return if self.has_quorum() {
+                    Err(self.stuck())
+                } else {
+                    Ok(Some(Ending::QuorumLost))
+                };
+            }
+            Weather::Calm { since, .. } if !self.has_quorum() && now > since + 5 * TICK => {
+                return Ok(Some(Ending::QuorumLost));
+            }
+            Weather::Calm { .. } => self.help_out(),
+            Weather::Closing { .. } if self.is_everyone_gone() => {
+                return Ok(Some(Ending::Finished));
+            }
+            Weather::Closing { .. } => {}
+        }
+        Ok(None)
+    }
+
+    fn has_storm_passed(&self) -> bool {
+        let (now, patience) = (self.world.now(), self.world.cluster.settings.patience);
+        let is_over = |strike: &usize| {
+            self.begun.contains(strike)
+                && (!self.active.contains_key(strike) || self.strikes[*strike].length.is_none())
+        };
+        let is_spent = self.begun.len() == self.strikes.len() && self.active.is_empty();
+        let is_quiet =
+            self.triggered.iter().all(is_over) && now > self.last_strike + patience + TICK;
+        is_spent || is_quiet || now >= LONGEST_STORM
+    }
+
+    /// Ends every fault, but for crashes that the job should be able to live with.
+    fn calm_down(&mut self) {
+        tracing::info!("the faults stop");
+        self.weather = Weather::Calm { since: self.world.now(), round: self.round + 1 };
+        for (strike, trouble) in self.active.clone() {
+            let is_crash = matches!(trouble, Trouble::KillRank(_) | Trouble::KillHost { .. });
+            if !is_crash || self.strikes[strike].length.is_some() {
+                self.end(strike);
+            }
+        }
+        if !self.can_do_without_the_dead() {
+            self.active.clone().into_keys().for_each(|strike| self.end(strike));
+        }
+    }
+
+    fn dead(&self) -> BTreeSet<Rank> {
+        let ranks = self.active.values().flat_map(|trouble| match *trouble {
+            Trouble::KillRank(rank) => vec![rank],
+            Trouble::KillHost { host, .. } => self.world.cluster.hosts[host as usize].clone(),
+            _ => Vec::new(),
+        });
+        ranks.collect()
+    }
+
+    fn can_do_without_the_dead(&self) -> bool {
+        let (cluster, dead) = (&self.world.cluster, self.dead());
+        let is_gone = |ranks: &&Vec<Rank>| ranks.iter().all(|rank| dead.contains(rank));
+        let homeless: usize = cluster.hosts.iter().filter(is_gone).map(Vec::len).sum();
+        self.world.view().is_some()
+            && dead.len() <= cluster.settings.max_missing as usize
+            && 2 * homeless < cluster.settings.world_size as usize
+            && !is_gone(&&cluster.hosts[cluster.seeds[0] as usize])
+    }
+
+    fn has_quorum(&self) -> bool {
+        let Some(view) = self.world.view() else { return true };
+        let voters =
+            (0..).zip(&view.agents).filter_map(|(host, card)| Some((host, card.as_ref()?)));
+        let alive = voters.clone().filter(|(host, card)| self.world.agent(*host) == Some(card.id));
+        2 * alive.count() > voters.count()
+    }
+
+    /// Where nobody is left who has the state, newcomers start afresh.
+    fn help_out(&mut self) {
+        let ranks = 0..self.world.cluster.settings.world_size;
+        let processes = || ranks.clone().filter_map(|rank| Some((rank, self.world.process(rank)?)));
+        if processes().any(|(_, process)| process.sharing && process.is_member()) {
+            return;
+        }
+        let waiting = processes().filter(|(_, process)| process.phase == Phase::AwaitingState);
+        let waiting: Vec<Rank> = waiting.map(|(rank, _)| rank).collect();
+        waiting.into_iter().for_each(|rank| self.world.forgo_state(rank));
+    }
+
+    fn included(&mut self, call: Call) {
+        let Weather::Calm { round, .. } = self.weather else { return };
+        if call.group != 0 || call.step < self.world.program.first_step(0, round) {
+            return;
+        }
+        self.back.insert(call.rank);
+        if self.back.len() + self.dead().len() == self.world.cluster.settings.world_size as usize {
+            tracing::info!("everyone is back");
+            self.world.program.rounds = self.round + 1;
+            self.weather = Weather::Closing { since: self.world.now() };
+        }
+    }
+
+    fn group_lost(&self, call: Call) -> Verdict<Option<Ending>> {
+        let id = self.world.program.groups[call.group].id();
+        let is_lost = self.world.view().and_then(|view| view.cuts.get(&id)).is_some_and(|c| c.lost);
+        require(is_lost, Rule::Errors, || format!("{call} was told that its group is lost"))?;
+        Ok((call.group == 0).then_some(Ending::WorldLost))
+    }
+
+    /// An agent whose ranks crashed keeps its vote for a long time, so it need not have gone.
+    fn is_everyone_gone(&self) -> bool {
+        let dead = self.dead();
+        (0..).zip(&self.world.cluster.hosts).all(|(host, ranks)| {
+            ranks.iter().all(|&rank| self.world.process(rank).is_none())
+                && (self.world.agent(host).is_none() || ranks.iter().any(|r| dead.contains(r)))
+        })
+    }
+
+    fn stuck(&self) -> Violation {
+        let mut detail = format!("stuck while {:?}", self.weather);
+        for (host, ranks) in (0..).zip(&self.world.cluster.hosts) {
+            let agent = self.world.agent(host);
+            let votes = self.world.view().zip(agent).and_then(|(view, id)| view.host_of(id));
+            let role = if votes.is_some() { "votes" } else { "has no vote" };
+            detail += &format!("\n  host {host} {}", agent.map_or("has no agent", |_| role));
+            for &rank in ranks {
+                let Some(process) = self.world.process(rank) else { continue };
+                detail += &format!("\n    rank {rank}: {}", process.describe());
+                detail.extend(self.complaints.get(&rank).map(|fault| format!("\n      {fault}")));
+            }
+        }
+        Rule::Progress.broken(detail)
+    }
+}

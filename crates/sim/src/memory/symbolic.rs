@@ -1,0 +1,244 @@
+//! Memory that holds formulas in place of numbers.
+//!
+//! Real floats can hide a mistake: two orders of addition often round alike, and a doubled zero changes nothing.
+//! A formula can't. Misuse that the agent's real memory would not survive panics at once. Whatever would only give
+//! wrong bits becomes [`Formula::Garbage`], which is harmless until it reaches a rank.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+use std::rc::Rc;
+
+use driftsum_protocol::wire::MAX_PAYLOAD_BYTES;
+use driftsum_protocol::{DataType, Memory, Op, Reduction, pairwise};
+
+use super::{Origin, Simulated};
+
+/// How some elements were computed. It is the same for every slice of a sound result.
+#[derive(Debug)]
+pub struct Term {
+    pub formula: Formula,
+    digest: u64,
+}
+
+#[derive(Debug, Hash)]
+pub enum Formula {
+    Input(Origin),
+    Combine(Op, DataType, Rc<Term>, Rc<Term>),
+    /// Rounded, and for an average, divided by this many members.
+    Finish(Op, DataType, u32, Rc<Term>),
+    /// Bytes of a buffer that were never stored.
+    Hole,
+    Garbage(String),
+}
+
+impl Term {
+    pub fn new(formula: Formula) -> Rc<Term> {
+        let mut hasher = DefaultHasher::new();
+        formula.hash(&mut hasher);
+        Rc::new(Term { formula, digest: hasher.finish() })
+    }
+
+    /// Every input that it was computed from, left to right.
+    pub fn origins(&self) -> Vec<&Origin> {
+        match &self.formula {
+            Formula::Input(origin) => vec![origin],
+            Formula::Combine(_, _, left, right) => [left.origins(), right.origins()].concat(),
+            Formula::Finish(.., root) => root.origins(),
+            Formula::Hole | Formula::Garbage(_) => Vec::new(),
+        }
+    }
+
+    pub fn is_hole(&self) -> bool {
+        matches!(self.formula, Formula::Hole)
+    }
+}
+
+impl Hash for Term {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.digest.hash(hasher);
+    }
+}
+
+impl PartialEq for Term {
+    fn eq(&self, other: &Term) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.formula {
+            Formula::Input(Origin::Call(call)) => {
+                let (junk, life) = (if call.junk { "JUNK:" } else { "" }, call.incarnation.0 as u8);
+                write!(f, "{junk}r{}.{life:02x}@g{}s{}", call.rank, call.group, call.step)
+            }
+            Formula::Input(Origin::State { rank, steps }) => {
+                write!(f, "state of r{rank} {steps:?}")
+            }
+            Formula::Combine(_, _, left, right) => write!(f, "({left} + {right})"),
+            Formula::Finish(op, _, members, root) => write!(f, "{} of {members} {root}", op.name()),
+            Formula::Hole => write!(f, "<a hole>"),
+            Formula::Garbage(why) => write!(f, "<{why}>"),
+        }
+    }
+}
+
+/// A run of bytes that share a formula.
+#[derive(Clone, Debug)]
+pub struct Piece {
+    pub term: Rc<Term>,
+    /// Where in the inputs it starts.
+    pub source: u64,
+    pub bytes: u64,
+}
+
+impl Piece {
+    fn garbage(why: String, bytes: u64) -> Piece {
+        Piece { term: Term::new(Formula::Garbage(why)), source: 0, bytes }
+    }
+}
+
+pub struct Input {
+    term: Rc<Term>,
+    bytes: u64,
+    valid_bytes: Cell<u64>,
+}
+
+#[derive(Debug)]
+pub struct Buffer {
+    pub bytes: u64,
+    pieces: RefCell<BTreeMap<u64, Piece>>,
+}
+
+impl Buffer {
+    /// What these bytes hold, in order.
+    pub fn pieces(&self, range: Range<u64>) -> Vec<Piece> {
+        let stored = self.pieces.borrow();
+        let first = stored.range(..=range.start).next_back().map_or(0, |(&start, _)| start);
+        let hole =
+            |from, to| Piece { term: Term::new(Formula::Hole), source: from, bytes: to - from };
+        let (mut pieces, mut at) = (Vec::new(), range.start);
+        for (&start, piece) in stored.range(first..range.end) {
+            if start > at {
+                pieces.push(hole(at, start));
+                at = start;
+            }
+            let end = range.end.min(start + piece.bytes);
+            if end > at {
+                let source = piece.source + (at - start);
+                pieces.push(Piece { term: piece.term.clone(), source, bytes: end - at });
+                at = end;
+            }
+        }
+        pieces.extend((at < range.end).then(|| hole(at, range.end)));
+        pieces
+    }
+}
+
+/// One agent's memory.
+#[derive(Default)]
+pub struct Symbolic {
+    exhausted: bool,
+}
+
+impl Memory for Symbolic {
+    type Input = Rc<Input>;
+    type Value = Rc<[Piece]>;
+    type Buffer = Rc<Buffer>;
+
+    fn allocate(&mut self, bytes: u64) -> Option<Rc<Buffer>> {
+        (!self.exhausted).then(|| Rc::new(Buffer { bytes, pieces: RefCell::default() }))
+    }
+
+    fn input_bytes(&self, input: &Rc<Input>) -> u64 {
+        input.bytes
+    }
+
+    fn value_bytes(&self, value: &Rc<[Piece]>) -> u64 {
+        value.iter().map(|piece| piece.bytes).sum()
+    }
+
+    fn read(&mut self, input: &Rc<Input>, range: Range<u64>) -> Rc<[Piece]> {
+        let bytes = length_within(&range, input.bytes);
+        Rc::new([if range.end <= input.valid_bytes.get() {
+            Piece { term: input.term.clone(), source: range.start, bytes }
+        } else {
+            Piece::garbage(format!("{range:?} of {}, read too early or late", input.term), bytes)
+        }])
+    }
+
+    fn combine(&mut self, how: Reduction, parts: Vec<(u32, Rc<[Piece]>)>) -> Rc<[Piece]> {
+        assert!(parts.len() >= 2, "combined {} values", parts.len());
+        assert!(parts.is_sorted_by(|a, b| a.0 < b.0), "combined values out of order");
+        let bytes = how.elements * how.dtype.widened().bytes();
+        assert!(bytes <= MAX_PAYLOAD_BYTES as u64, "a sum of {bytes} bytes fits no frame");
+        let mut add = |a: Piece, b: Piece| {
+            if a.source != b.source {
+                let why = format!("{} at {} added to {} at {}", a.term, a.source, b.term, b.source);
+                return Piece::garbage(why, bytes);
+            }
+            let term = Term::new(Formula::Combine(how.op, how.dtype, a.term, b.term));
+            Piece { term, source: a.source, bytes }
+        };
+        Rc::new([pairwise(&parts, &mut |part| operand(how, part), &mut add).expect("two or more")])
+    }
+
+    fn finish(&mut self, how: Reduction, root: Rc<[Piece]>, members: u32) -> Rc<[Piece]> {
+        let Piece { term, source, .. } = operand(how, &root);
+        let term = Term::new(Formula::Finish(how.op, how.dtype, members, term));
+        Rc::new([Piece { term, source, bytes: how.elements * how.dtype.bytes() }])
+    }
+
+    fn store(&mut self, buffer: &Rc<Buffer>, mut offset: u64, value: &Rc<[Piece]>) {
+        let end = offset + self.value_bytes(value);
+        assert!(end <= buffer.bytes, "stored up to {end} in a buffer of {}", buffer.bytes);
+        let mut stored = buffer.pieces.borrow_mut();
+        let taken = stored.range(..end).next_back().map_or(0, |(start, last)| start + last.bytes);
+        assert!(taken <= offset || end == offset, "stored {offset}..{end} twice");
+        for piece in value.iter().filter(|piece| piece.bytes > 0) {
+            stored.insert(offset, piece.clone());
+            offset += piece.bytes;
+        }
+    }
+
+    fn load(&mut self, buffer: &Rc<Buffer>, range: Range<u64>) -> Rc<[Piece]> {
+        length_within(&range, buffer.bytes);
+        buffer.pieces(range).into()
+    }
+}
+
+fn length_within(range: &Range<u64>, limit: u64) -> u64 {
+    assert!(range.start <= range.end && range.end <= limit, "took {range:?} of {limit} bytes");
+    assert!(range.end - range.start <= MAX_PAYLOAD_BYTES as u64, "{range:?} fits no frame");
+    range.end - range.start
+}
+
+/// A value as one side of an addition, whose length must say truly whether it is widened.
+fn operand(how: Reduction, value: &[Piece]) -> Piece {
+    let [piece] = value else { panic!("did arithmetic on a value of {} pieces", value.len()) };
+    let fits = |dtype: DataType| how.elements > 0 && piece.bytes == how.elements * dtype.bytes();
+    let sound = match piece.term.formula {
+        Formula::Input(_) | Formula::Finish(..) => fits(how.dtype),
+        Formula::Combine(..) => fits(how.dtype.widened()),
+        Formula::Hole | Formula::Garbage(_) => fits(how.dtype) || fits(how.dtype.widened()),
+    };
+    assert!(sound, "took {} bytes of {} for {how:?}", piece.bytes, piece.term);
+    piece.clone()
+}
+
+impl Simulated for Symbolic {
+    fn input(origin: Origin, bytes: u64) -> Rc<Input> {
+        Rc::new(Input { term: Term::new(Formula::Input(origin)), bytes, valid_bytes: Cell::new(0) })
+    }
+
+    fn set_valid(input: &Rc<Input>, bytes: u64) {
+        input.valid_bytes.set(bytes);
+    }
+
+    fn set_exhausted(&mut self, exhausted: bool) {
+        self.exhausted = exhausted;
+    }
+}

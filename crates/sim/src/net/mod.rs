@@ -1,0 +1,249 @@
+//! TCP over the fabric: a connection delivers its messages in order, each once, until it goes down.
+
+mod fabric;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use driftsum_protocol::{Host, Rail};
+pub use fabric::{Fabric, Impairment, Wiring};
+use fabric::{Segment, Stage};
+
+use crate::agenda::Agenda;
+
+/// The TCP payload of a packet at an MTU of 9000.
+const PACKET_PAYLOAD_BYTES: u32 = 8948;
+/// Ethernet, IP, and TCP with timestamps.
+const PACKET_HEADER_BYTES: u32 = 66;
+/// Linux passes this many packets through its queues as one.
+const SEGMENT_PAYLOAD_BYTES: u32 = 7 * PACKET_PAYLOAD_BYTES;
+/// Linux's least retransmission timeout. It doubles with each loss, up to the greatest.
+const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
+const GREATEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often Linux sends a segment again before it gives up, for an open socket and for a closed one.
+const RETRIES: u8 = 15;
+const RETRIES_WHEN_CLOSED: u8 = 7;
+
+/// One end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct End(pub u32);
+
+impl End {
+    pub fn other(self) -> End {
+        End(self.0 ^ 1)
+    }
+}
+
+/// The network's own events.
+#[derive(Clone, Copy, Debug)]
+pub enum Hop {
+    /// A bucket may have earned the head of its queue.
+    Tokens(Stage),
+    Arrive(Segment),
+    /// The segment was dropped: by a live link with this much backlog, or else by a dead one.
+    Lost(Segment, Option<Duration>),
+    Resend(Segment),
+}
+
+/// What a hop means for a host.
+pub enum Signal {
+    /// [`Network::read`] may have something.
+    Readable(End),
+    /// The end's own kernel has given up.
+    TimedOut(End),
+}
+
+struct Socket<T> {
+    host: Host,
+    /// Which of the machines that have stood in for this host.
+    machine: u32,
+    rail: u8,
+    closed: bool,
+    /// Messages on their way to this end, and how many segments of each have yet to arrive.
+    inbound: VecDeque<(T, u32)>,
+    /// The number of the first of them.
+    head: u32,
+}
+
+/// Connections that carry messages of type `T`.
+pub struct Network<T> {
+    pub fabric: Fabric,
+    sockets: Vec<Socket<T>>,
+    /// The machine that stands in for each host, if one has power.
+    pub machines: Vec<Option<u32>>,
+}
+
+impl<T> Network<T> {
+    pub fn new(hosts: usize, fabric: Fabric) -> Self {
+        Network { fabric, sockets: Vec::new(), machines: vec![Some(0); hosts] }
+    }
+
+    /// A connection between two machines. Returns the end at `from`.
+    pub fn connect(&mut self, from: (Host, u32), to: (Host, u32), rail: Rail) -> End {
+        let end = End(self.sockets.len() as u32);
+        self.sockets.extend([from, to].map(|(host, machine)| {
+            let (rail, inbound) = (rail as u8, VecDeque::new());
+            Socket { host, machine, rail, closed: false, inbound, head: 0 }
+        }));
+        end
+    }
+
+    pub fn host(&self, end: End) -> Host {
+        self.socket(end).host
+    }
+
+    pub fn rail(&self, end: End) -> Rail {
+        self.socket(end).rail.into()
+    }
+
+    /// Makes what this end has already sent less persistent.
+    pub fn close(&mut self, end: End) {
+        self.sockets[end.0 as usize].closed = true;
+    }
+
+    /// Sends a message of `bytes` from this end to the other.
+    pub fn write(&mut self, end: End, message: T, bytes: u32, agenda: &mut Agenda<impl From<Hop>>) {
+        let from = self.host(end);
+        let there = &mut self.sockets[end.other().0 as usize];
+        let number = there.head + there.inbound.len() as u32;
+        there.inbound.push_back((message, bytes.div_ceil(SEGMENT_PAYLOAD_BYTES)));
+        let (to, rail, end) = (there.host, there.rail, end.other().0);
+        for start in (0..bytes).step_by(SEGMENT_PAYLOAD_BYTES as usize) {
+            let payload = SEGMENT_PAYLOAD_BYTES.min(bytes - start);
+            let bytes = payload + payload.div_ceil(PACKET_PAYLOAD_BYTES) * PACKET_HEADER_BYTES;
+            let segment = Segment { from, to, rail, losses: 0, bytes, end, message: number };
+            self.fabric.send(segment, agenda);
+        }
+    }
+
+    /// The next message that has wholly arrived at this end.
+    pub fn read(&mut self, end: End) -> Option<T> {
+        let socket = &mut self.sockets[end.0 as usize];
+        socket.inbound.front().filter(|(_, missing)| *missing == 0)?;
+        socket.head += 1;
+        socket.inbound.pop_front().map(|(message, _)| message)
+    }
+
+    pub fn hop(&mut self, hop: Hop, agenda: &mut Agenda<impl From<Hop>>) -> Option<Signal> {
+        match hop {
+            Hop::Tokens(stage) => self.fabric.tokens_due(stage, agenda),
+            Hop::Arrive(segment) if self.has_power(End(segment.end)) => {
+                let socket = &mut self.sockets[segment.end as usize];
+                socket.inbound[(segment.message - socket.head) as usize].1 -= 1;
+                return Some(Signal::Readable(End(segment.end)));
+            }
+            Hop::Arrive(segment) => return self.lost(segment, None, agenda),
+            Hop::Lost(segment, backlog) => return self.lost(segment, backlog, agenda),
+            Hop::Resend(segment) if self.has_power(End(segment.end).other()) => {
+                self.fabric.send(segment, agenda);
+            }
+            Hop::Resend(_) => {}
+        }
+        None
+    }
+
+    fn lost(
+        &mut self,
+        mut segment: Segment,
+        backlog: Option<Duration>,
+        agenda: &mut Agenda<impl From<Hop>>,
+    ) -> Option<Signal> {
+        let (there, sender) = (self.socket(End(segment.end)), End(segment.end).other());
+        let retries = if self.socket(sender).closed { RETRIES_WHEN_CLOSED } else { RETRIES };
+        if segment.losses >= retries {
+            return Some(Signal::TimedOut(sender));
+        }
+        // A later segment that gets through the queue shows the gap. Otherwise only a timeout does.
+        let followed = (segment.message - there.head) as usize + 1 < there.inbound.len();
+        let timeout = (LEAST_TIMEOUT * (1 << segment.losses)).min(GREATEST_TIMEOUT);
+        let delay = match backlog {
+            Some(backlog) if followed && segment.losses == 0 => {
+                backlog + 2 * self.fabric.wiring().delay
+            }
+            _ => timeout + backlog.unwrap_or_default(),
+        };
+        segment.losses += 1;
+        agenda.after(delay, Hop::Resend(segment));
+        None
+    }
+
+    fn socket(&self, end: End) -> &Socket<T> {
+        &self.sockets[end.0 as usize]
+    }
+
+    fn has_power(&self, end: End) -> bool {
+        let socket = self.socket(end);
+        self.machines[socket.host as usize] == Some(socket.machine)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::Dice;
+
+    /// Three hosts with one NIC each, of 10 MB/s.
+    struct Bench {
+        network: Network<usize>,
+        agenda: Agenda<Hop>,
+    }
+
+    impl Bench {
+        fn new(jitter: Duration) -> Bench {
+            let nic_bytes_per_s = vec![1e7; 3];
+            let wiring = Wiring { rails: 1, nic_bytes_per_s, delay: Duration::ZERO, jitter };
+            let network = Network::new(3, Fabric::new(3, wiring, Dice::new(1)));
+            Bench { network, agenda: Agenda::new() }
+        }
+
+        fn impair(&mut self, impairment: Impairment) {
+            self.network.fabric.impair(0, Some(&impairment), &mut self.agenda);
+        }
+
+        /// Sends 1,000 messages of 10 kB from each sender to host 0, ten at a time. Returns the seconds taken.
+        fn stream(&mut self, senders: &[Host]) -> f64 {
+            let mut expected = vec![0; senders.len()];
+            for &from in senders {
+                let end = self.network.connect((from, 0), (0, 0), 0);
+                (0..10).for_each(|n| self.network.write(end, n, 10_000, &mut self.agenda));
+            }
+            while let Some(hop) = self.agenda.pop() {
+                let signal = self.network.hop(hop, &mut self.agenda);
+                let Some(Signal::Readable(end)) = signal else { continue };
+                while let Some(number) = self.network.read(end) {
+                    let next = &mut expected[end.0 as usize / 2];
+                    assert_eq!(std::mem::replace(next, number + 1), number);
+                    if number + 10 < 1000 {
+                        self.network.write(end.other(), number + 10, 10_000, &mut self.agenda);
+                    }
+                }
+            }
+            assert!(expected.iter().all(|&count| count == 1000));
+            self.agenda.now().as_secs_f64()
+        }
+    }
+
+    fn assert_near(seconds: f64, expected: f64) {
+        assert!((seconds / expected - 1.0).abs() < 0.02, "{seconds} s, and not {expected} s");
+    }
+
+    #[test]
+    fn senders_share_the_receiver_s_way_in() {
+        assert_near(Bench::new(Duration::ZERO).stream(&[1]), 1.0);
+        assert_near(Bench::new(Duration::ZERO).stream(&[1, 2]), 2.0);
+    }
+
+    #[test]
+    fn a_slow_pair_leaves_the_rest_of_the_nic_to_others() {
+        let mut bench = Bench::new(Duration::ZERO);
+        bench.impair(Impairment::SlowPair { hosts: [0, 1], factor: 0.1 });
+        assert_near(bench.stream(&[1, 2]), 10.0);
+    }
+
+    #[test]
+    fn loss_and_jitter_leave_a_connection_in_order() {
+        let mut bench = Bench::new(Duration::from_millis(5));
+        bench.impair(Impairment::Loss { host: None, percent: 10.0 });
+        assert!(bench.stream(&[1]) > 1.1);
+    }
+}

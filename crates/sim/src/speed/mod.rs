@@ -1,0 +1,285 @@
+//! A lab scenario on the simulated network, without payloads: how long each step waits, against its floor.
+
+mod report;
+mod translate;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftsum_lab::scenario::{Event, Scenario};
+use driftsum_lab::{Capacity, Spell};
+use driftsum_protocol::{Host, Time};
+pub use report::{Report, Timed};
+use tracing::Level;
+
+use crate::dice::Dice;
+use crate::memory::Lengths;
+use crate::trace;
+use crate::world::{Observation, Trouble, World};
+
+/// What the lab gets from its machine, and the simulator has to be told.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Machines {
+    /// Microseconds from one agent to another on an idle network.
+    #[arg(long, default_value_t = Machines::default().delay_us)]
+    pub delay_us: u64,
+    /// The most microseconds that chance adds to a packet, and to a message between a rank and its agent.
+    #[arg(long, default_value_t = Machines::default().jitter_us)]
+    pub jitter_us: u64,
+    /// Gigabytes a second that a rank copies to and from shared memory.
+    #[arg(long, default_value_t = Machines::default().copy_gb_s)]
+    pub copy_gb_s: f64,
+}
+
+impl Default for Machines {
+    fn default() -> Self {
+        Machines { delay_us: 30, jitter_us: 100, copy_gb_s: 4.0 }
+    }
+}
+
+/// Runs a scenario, and prints what happens at `level` or above. `each` sees every step as it ends.
+pub fn run_scenario(
+    scenario: &Scenario,
+    machines: &Machines,
+    seed: u64,
+    level: Option<Level>,
+    mut each: impl FnMut(&Timed),
+) -> Report {
+    let work = || {
+        let (cluster, program) =
+            (translate::cluster(scenario, machines), translate::program(scenario, machines));
+        Timer::new(scenario, World::new(cluster, program, Dice::new(seed))).run(&mut each)
+    };
+    trace::record(level, work).0
+}
+
+#[derive(Clone, Copy)]
+enum Alarm {
+    Begin(usize),
+    End(usize),
+    /// A flapping fault turns on or off.
+    Flap(usize),
+    Tick,
+}
+
+/// What has been seen of a step that some rank is still in.
+struct Underway {
+    began: Time,
+    /// When each rank made its first call, and whether the step includes it.
+    entered: BTreeMap<u32, Time>,
+    included: BTreeMap<u32, bool>,
+    /// How many ranks it lacks, once it has completed.
+    missing: Vec<Option<usize>>,
+    /// The members that have returned, and when the last did.
+    left: Vec<u32>,
+    ended: Time,
+}
+
+struct Timer<'a> {
+    scenario: &'a Scenario,
+    world: World<Lengths>,
+    troubles: Vec<Trouble>,
+    alarms: Vec<Alarm>,
+    /// The events that have begun and not ended, each with its spell unless it is flapping and off.
+    active: BTreeMap<usize, Option<usize>>,
+    spells: Vec<Spell>,
+    /// The first step that no rank has entered.
+    fresh: u64,
+    underway: BTreeMap<u64, Underway>,
+    /// Each host's control packets when the last step ended.
+    control: Vec<u64>,
+    last_progress: Time,
+    report: Report,
+}
+
+impl<'a> Timer<'a> {
+    fn new(scenario: &'a Scenario, world: World<Lengths>) -> Self {
+        Timer {
+            troubles: scenario.events.iter().map(|it| translate::trouble(scenario, it)).collect(),
+            alarms: Vec::new(),
+            active: BTreeMap::new(),
+            spells: Vec::new(),
+            fresh: 0,
+            underway: BTreeMap::new(),
+            control: vec![0; scenario.hosts],
+            last_progress: Time::ZERO,
+            report: Report::default(),
+            scenario,
+            world,
+        }
+    }
+
+    fn run(mut self, each: &mut impl FnMut(&Timed)) -> Report {
+        for (id, event) in self.scenario.events.iter().enumerate() {
+            if event.is_planned_lateness() {
+                self.world.begin(id, &self.troubles[id]);
+            }
+        }
+        self.set_alarm(1.0, Alarm::Tick);
+        while (self.report.steps.len() as u64) < self.scenario.steps
+            && self.report.stopped.is_none()
+        {
+            let observation = self.world.observe().expect("there is always a next tick");
+            self.observe(observation);
+            if let Some(timed) = self.finish_a_step() {
+                each(&timed);
+                self.report.steps.push(timed);
+            }
+        }
+        self.report.wire_bytes = self.world.fabric().sent_bytes;
+        self.report.overflows = self.world.fabric().overflows;
+        self.report.frames = self.world.traffic().map(|traffic| traffic.frames).sum::<u64>() / 2;
+        self.report.receipts =
+            self.world.traffic().map(|traffic| traffic.receipts).sum::<u64>() / 2;
+        self.report
+    }
+
+    fn observe(&mut self, observation: Observation<Lengths>) {
+        let now = self.world.now();
+        match observation {
+            Observation::Alarm(id) => self.ring(self.alarms[id]),
+            Observation::Entered { rank, round } => {
+                while self.fresh <= round {
+                    self.begin_step();
+                }
+                if let Some(step) = self.underway.get_mut(&round) {
+                    step.entered.insert(rank, now);
+                }
+            }
+            Observation::Answered { call, outcome: Ok(completed), .. } => {
+                if let Some(step) = self.underway.get_mut(&(call.step / self.scenario.buckets)) {
+                    step.included.insert(call.rank, completed.included);
+                    step.missing[call.group.saturating_sub(1)] = Some(completed.missing.0.len());
+                }
+            }
+            Observation::Left { rank, round } => {
+                let step = self.underway.get_mut(&round);
+                if let Some(step) = step.filter(|step| step.included.get(&rank) == Some(&true)) {
+                    step.left.push(rank);
+                    step.ended = now;
+                }
+            }
+            Observation::Stuck { fault, .. } => self.report.stopped = Some(fault.to_string()),
+            Observation::Confused { rank, why } => {
+                self.report.stopped = Some(format!("rank {rank} was {why}"));
+            }
+            _ => {}
+        }
+    }
+
+    fn begin_step(&mut self) {
+        let (step, now) = (self.fresh, self.world.now());
+        self.fresh += 1;
+        if step == 0 {
+            self.report.start_up = now.saturating_sub(self.world.program.compute);
+            self.report.start_up_control = self.most_control();
+        }
+        let (entered, included, left) = Default::default();
+        let missing = vec![None; self.scenario.groups];
+        self.underway
+            .insert(step, Underway { began: now, entered, included, missing, left, ended: now });
+        for (id, event) in self.scenario.events.iter().enumerate() {
+            if event.step == step && !event.is_planned_lateness() {
+                self.set_alarm(event.after_ms / 1e3, Alarm::Begin(id));
+            }
+            if event.end_step() == Some(step) {
+                self.ring(Alarm::End(id));
+            }
+        }
+    }
+
+    /// The most control packets that any host has handled since the last call.
+    fn most_control(&mut self) -> u64 {
+        let totals = self.world.traffic().zip(&mut self.control);
+        let news = totals.map(|(now, before)| now.control - std::mem::replace(before, now.control));
+        news.max().unwrap_or(0)
+    }
+
+    /// A step is over once all its members have returned, or a later step has completed without those that never will.
+    fn finish_a_step(&mut self) -> Option<Timed> {
+        let (&number, step) = self.underway.first_key_value()?;
+        let missing: usize = step.missing.iter().copied().sum::<Option<_>>()?;
+        let is_overtaken = self.underway.get(&(number + 1)).is_some_and(|it| !it.left.is_empty());
+        if step.left.len() + missing < self.world.cluster.settings.world_size as usize
+            && !is_overtaken
+        {
+            return None;
+        }
+        let (_, step) = self.underway.pop_first()?;
+        let mut arrivals = vec![BTreeMap::<usize, f64>::new(); self.scenario.groups];
+        for &rank in &step.left {
+            let host: Host = self.world.home(rank);
+            let arrival =
+                arrivals[self.scenario.group_of(rank as usize)].entry(host as usize).or_default();
+            *arrival = arrival.max(step.entered[&rank].as_secs_f64());
+        }
+        let arrivals: Vec<Vec<_>> = arrivals.into_iter().map(Vec::from_iter).collect();
+        let arrived = arrivals.iter().flatten().map(|&(_, at)| at).fold(0.0, f64::max);
+        let bytes = self.scenario.step_bytes(number);
+        let earliest =
+            Capacity::new(self.scenario, &self.spells).earliest_end(&arrivals, bytes as f64);
+        let buffers: usize = arrivals.iter().map(|hosts| 2 * hosts.len().saturating_sub(1)).sum();
+        self.last_progress = self.world.now();
+        Some(Timed {
+            step: number,
+            began: step.began,
+            wait_s: step.ended.as_secs_f64() - arrived,
+            floor_s: (earliest - arrived).max(0.0),
+            ideal_bytes: buffers as u64 * bytes,
+            missing,
+            epoch: self.world.view().map_or(0, |view| view.epoch),
+            control: self.most_control(),
+        })
+    }
+
+    fn set_alarm(&mut self, seconds: f64, alarm: Alarm) {
+        self.world.alarm(Duration::from_secs_f64(seconds), self.alarms.len());
+        self.alarms.push(alarm);
+    }
+
+    fn ring(&mut self, alarm: Alarm) {
+        match alarm {
+            Alarm::Begin(id) => {
+                let event: &Event = &self.scenario.events[id];
+                if event.end_step().is_none_or(|end| end >= self.fresh) {
+                    self.active.insert(id, None);
+                    self.ring(Alarm::Flap(id));
+                    event.seconds().inspect(|&seconds| self.set_alarm(seconds, Alarm::End(id)));
+                }
+            }
+            Alarm::Flap(id) if self.active.contains_key(&id) => {
+                self.toggle(id);
+                let period = self.scenario.events[id].flap_ms;
+                period.inspect(|ms| self.set_alarm(ms / 1e3, Alarm::Flap(id)));
+            }
+            Alarm::Flap(_) => {}
+            Alarm::End(id) => {
+                if let Some(Some(_)) = self.active.get(&id) {
+                    self.toggle(id);
+                }
+                self.active.remove(&id);
+            }
+            Alarm::Tick => {
+                self.set_alarm(1.0, Alarm::Tick);
+                let allowed = self.world.cluster.timeout + self.world.program.compute;
+                if self.world.now() > self.last_progress + allowed {
+                    (0..self.world.cluster.settings.world_size)
+                        .for_each(|rank| self.world.explain(rank));
+                }
+            }
+        }
+    }
+
+    fn toggle(&mut self, event: usize) {
+        let now = self.world.now().as_secs_f64();
+        let spell = self.active.get_mut(&event).expect("only an event that has begun is toggled");
+        if let Some(spell) = spell.take() {
+            self.spells[spell].until = now;
+            self.world.end(event, &self.troubles[event]);
+        } else {
+            *spell = Some(self.spells.len());
+            self.spells.push(Spell { event, from: now, until: f64::INFINITY, overdue_s: 0.0 });
+            self.world.begin(event, &self.troubles[event]);
+        }
+    }
+}

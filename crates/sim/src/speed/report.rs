@@ -1,0 +1,97 @@
+//! The figures of a simulated scenario, defined as the lab defines them.
+
+use std::fmt;
+use std::time::Duration;
+
+use driftsum_protocol::{Epoch, Time};
+
+/// One step of a scenario.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Timed {
+    /// Its number.
+    pub step: u64,
+    /// The first rank's call.
+    pub began: Time,
+    /// From the last member's call to the slowest member's return.
+    pub wait_s: f64,
+    /// The least that any exact all-reduce could have waited.
+    pub floor_s: f64,
+    /// The least that has to cross the network.
+    pub ideal_bytes: u64,
+    /// How many ranks it lacked.
+    pub missing: usize,
+    /// The latest view when it ended.
+    pub epoch: Epoch,
+    /// The most control packets that any host sent and received since the step before.
+    pub control: u64,
+}
+
+impl Timed {
+    /// Goes above the lines that steps print as.
+    pub const HEADING: &str =
+        " step   began s     wait ms    floor ms   ratio  missing  view  control";
+}
+
+impl fmt::Display for Timed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Timed { step, wait_s, floor_s, missing, epoch, control, .. } = self;
+        let (began, wait, floor) = (self.began.as_secs_f64(), wait_s * 1e3, floor_s * 1e3);
+        write!(f, "{step:5} {began:9.3} {wait:11.3} {floor:11.3} {:7.3}", wait / floor)?;
+        write!(f, " {missing:8} {epoch:5} {control:8}")
+    }
+}
+
+/// What came of a scenario.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    /// The steps that completed.
+    pub steps: Vec<Timed>,
+    /// Why the rest did not.
+    pub stopped: Option<String>,
+    /// From the launch until the first rank was told that the job runs.
+    pub start_up: Duration,
+    /// The most control packets that any host sent and received before the first step.
+    pub start_up_control: u64,
+    /// Bytes that left a NIC, headers included.
+    pub wire_bytes: u64,
+    /// Packets with a payload.
+    pub frames: u64,
+    /// Packets with nothing but a lane's acknowledgements.
+    pub receipts: u64,
+    /// Segments that found a queue full.
+    pub overflows: u64,
+}
+
+impl Report {
+    /// The first step is not timed, unless it is the only one.
+    fn timed(&self) -> &[Timed] {
+        &self.steps[usize::from(self.steps.len() > 1)..]
+    }
+
+    /// The mean wait over the mean floor.
+    pub fn ratio(&self) -> f64 {
+        let total = |of: fn(&Timed) -> f64| self.timed().iter().map(of).sum::<f64>();
+        total(|step| step.wait_s) / total(|step| step.floor_s)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Report { start_up, start_up_control, frames, receipts, overflows, .. } = self;
+        writeln!(
+            f,
+            "start-up {start_up:.1?}, with {start_up_control} control packets on the busiest host"
+        )?;
+        writeln!(f, "{frames} frames, {receipts} receipts, {overflows} queue overflows")?;
+        if let Some(why) = &self.stopped {
+            writeln!(f, "stopped: {why}")?;
+        }
+        let timed = self.timed();
+        let wait_ms = timed.iter().map(|step| step.wait_s * 1e3).sum::<f64>() / timed.len() as f64;
+        let worst = timed.iter().map(|step| step.wait_s / step.floor_s).fold(f64::NAN, f64::max);
+        let ideal_bytes: u64 = self.steps.iter().map(|step| step.ideal_bytes).sum();
+        let (ratio, bytes) = (self.ratio(), self.wire_bytes as f64 / ideal_bytes as f64);
+        write!(f, "simulated: mean wait {wait_ms:.3} ms, {ratio:.3} x the floor, ")?;
+        write!(f, "worst step {worst:.3}, bytes {bytes:.3} x the ideal")
+    }
+}

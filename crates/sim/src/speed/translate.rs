@@ -1,0 +1,135 @@
+//! A lab scenario in the simulator's terms.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftsum_lab::scenario::{Direction, Event, Fault, Scenario};
+use driftsum_protocol::{Collective, DataType, Group, Host, Op, Place, Rank, Settings, Signature};
+
+use super::Machines;
+use crate::net::{Impairment, Wiring};
+use crate::program::{Lateness, Planned, Program, Round};
+use crate::world::{Cluster, Trouble};
+
+const DEFAULT_HISTORY_BYTES: u64 = 1 << 30;
+const COPY_CHUNK_BYTES: u64 = 1 << 20;
+
+fn milliseconds(ms: f64) -> Duration {
+    Duration::from_secs_f64(ms / 1e3)
+}
+
+pub fn cluster(scenario: &Scenario, machines: &Machines) -> Cluster {
+    let (hosts, rails) = (0..scenario.hosts, scenario.rails);
+    let nics =
+        hosts.clone().flat_map(|host| (0..rails).map(move |rail| scenario.full_rate(host, rail)));
+    let jitter = Duration::from_micros(machines.jitter_us);
+    Cluster {
+        hosts: hosts
+            .map(|host| scenario.ranks_of(host).map(|rank| rank as Rank).collect())
+            .collect(),
+        seeds: (0..scenario.hosts.min(scenario.seeds.unwrap_or(usize::MAX)) as Host).collect(),
+        wiring: Wiring {
+            rails,
+            nic_bytes_per_s: nics.collect(),
+            delay: Duration::from_micros(machines.delay_us) + milliseconds(scenario.rtt_ms / 2.0),
+            jitter,
+        },
+        settings: Settings {
+            world_size: scenario.world_size() as u32,
+            max_missing: scenario.max_missing as u32,
+            patience: Duration::from_secs_f64(scenario.patience_s),
+            max_slowdown: scenario.max_slowdown,
+        },
+        timeout: Duration::from_secs_f64(scenario.timeout_s),
+        history_bytes: scenario.history.unwrap_or(DEFAULT_HISTORY_BYTES),
+        local_delay: jitter,
+        batching: Duration::ZERO,
+        launch_spread: Duration::from_millis(10),
+    }
+}
+
+pub fn program(scenario: &Scenario, machines: &Machines) -> Program {
+    let mut groups = vec![Group::world(scenario.world_size() as u32)];
+    if scenario.groups > 1 {
+        groups.extend((0..scenario.groups).map(|group| Group {
+            ranks: scenario.layout(group).into_iter().flatten().map(|rank| rank as Rank).collect(),
+            name: format!("group {group}"),
+        }));
+    }
+    let (buckets, busy) = (scenario.buckets, groups.len() - scenario.groups..groups.len());
+    let round = |step: u64| {
+        let call = |group, bucket| {
+            let place = if buckets > 1 { Place::Within(bucket as u32) } else { Place::Alone };
+            let count = scenario.bytes_of(step * buckets + bucket) / 4;
+            let collective = Collective::AllReduce(Op::Sum);
+            let signature = Signature { collective, dtype: DataType::F32, count, place };
+            Planned { group, signature, deviant: None }
+        };
+        let calls = busy.clone().flat_map(|group| (0..buckets).map(move |at| call(group, at)));
+        Round { calls: calls.collect(), is_iteration: buckets > 1, window: buckets as usize }
+    };
+    Program {
+        cycle: (0..scenario.bytes.values().len() as u64).map(round).collect(),
+        groups,
+        rounds: scenario.steps,
+        compute: milliseconds(scenario.compute_ms),
+        compute_jitter: Duration::ZERO,
+        lateness: BTreeMap::new(),
+        copy_bytes_per_s: if scenario.shared_buffers {
+            f64::INFINITY
+        } else {
+            machines.copy_gb_s * 1e9
+        },
+        copy_chunk_bytes: COPY_CHUNK_BYTES,
+        state_bytes: None,
+    }
+}
+
+pub fn trouble(scenario: &Scenario, event: &Event) -> Trouble {
+    let host = |host: usize| host as Host;
+    let rest =
+        |these: &[usize]| (0..scenario.hosts).filter(|it| !these.contains(it)).map(host).collect();
+    let slow = |at, rail, factor, direction: Direction| {
+        let (inward, outward) = (direction.covers(Direction::In), direction.covers(Direction::Out));
+        Trouble::Network(Impairment::Slow { host: host(at), rail, inward, outward, factor })
+    };
+    let cut =
+        |from, to, rail, both_ways| Trouble::Network(Impairment::Cut { from, to, rail, both_ways });
+    match event.fault {
+        Fault::SlowRail { host, rail, factor, direction } => {
+            slow(host, Some(rail), factor, direction)
+        }
+        Fault::SlowHost { host, factor, direction } => slow(host, None, factor, direction),
+        Fault::SlowPair { host: one, peer, factor } => {
+            Trouble::Network(Impairment::SlowPair { hosts: [one, peer].map(host), factor })
+        }
+        Fault::RailDown { host: at, rail } => cut(vec![host(at)], rest(&[at]), Some(rail), true),
+        Fault::DeadPath { host: one, peer } => cut(vec![host(one)], vec![host(peer)], None, true),
+        Fault::Partition { ref hosts, ref peers, direction } => {
+            let inside = hosts.iter().copied().map(host).collect();
+            let outside =
+                peers.as_ref().map_or(rest(hosts), |it| it.iter().copied().map(host).collect());
+            match direction {
+                Direction::In => cut(outside, inside, None, false),
+                _ => cut(inside, outside, None, direction == Direction::Both),
+            }
+        }
+        Fault::Loss { host: at, percent } => {
+            Trouble::Network(Impairment::Loss { host: at.map(host), percent })
+        }
+        Fault::ResetTcp { host: at } => {
+            Trouble::ResetLanes { host: host(at), percent: 100, spread: Duration::from_millis(1) }
+        }
+        Fault::Late { ref ranks, delay_ms } => Trouble::Late(Lateness {
+            ranks: ranks.iter().map(|&rank| rank as Rank).collect(),
+            rounds: event.step..event.end_step().unwrap_or(u64::MAX),
+            delay: milliseconds(delay_ms),
+        }),
+        Fault::PauseRank { rank } => Trouble::PauseRank(rank as Rank),
+        Fault::PauseHost { host: at } => Trouble::PauseHost(host(at)),
+        Fault::KillRank { rank, .. } => Trouble::KillRank(rank as Rank),
+        Fault::KillHost { host: at, .. } => {
+            Trouble::KillHost { host: host(at), loses_power: false, moves: false }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The driver of a node: what the real agent does with sockets and threads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftsum_protocol::local::{Notice, Request};
+use driftsum_protocol::{AgentId, Card, Config, Host, Incarnation, Node, Output, Rank, Time};
+
+use super::lanes::{Message, address};
+use super::{Event, Observation, World};
+use crate::memory::Simulated;
+use crate::net::End;
+use crate::rank::Cue;
+use crate::trace::{self, Actor};
+
+/// How often in a row a node may name a deadline that has passed, before it counts as spinning.
+const MOST_SPINS: u32 = 1000;
+/// More outputs than this from one round of polling mean that it would never end.
+const MOST_OUTPUTS: u32 = 1 << 24;
+
+pub struct Agent<M: Simulated> {
+    pub node: Node<M>,
+    pub card: Card,
+    /// Its ends of connections, closed ones too.
+    pub ends: Vec<End>,
+    /// The number of the process that is connected as each rank.
+    clients: BTreeMap<Rank, u32>,
+    /// What came while its host was paused.
+    pub held: Vec<Stimulus<M>>,
+    /// When it will next poll. Alarms for any other moment are stale.
+    wake: Option<Time>,
+    spins: u32,
+}
+
+/// Something for an agent to deal with.
+pub enum Stimulus<M: Simulated> {
+    Joined(Rank, u32, Incarnation),
+    Request(Rank, Request<M::Input>),
+    Lost(Rank),
+    Message(End, Message<M>),
+    /// The connection was reset, or timed out.
+    Broken(End),
+    /// A dial or a knock has had its time.
+    Impatient(End),
+}
+
+impl<M: Simulated> World<M> {
+    pub(super) fn start_agent(&mut self, host: Host) -> AgentId {
+        let (now, cluster) = (self.now(), &self.cluster);
+        let machine = &mut self.machines[host as usize];
+        let rails = (0..cluster.wiring.rails).map(|rail| address(host, machine.number, rail));
+        let card = Card { id: AgentId(self.dice.word()), rails: rails.collect() };
+        let config = Config {
+            me: card.clone(),
+            seeds: cluster.seeds.iter().map(|&seed| address(seed, 0, 0)).collect(),
+            settings: cluster.settings.clone(),
+            timeout: cluster.timeout,
+            history_bytes: cluster.history_bytes,
+        };
+        trace::enter(now, Actor::Agent(host));
+        tracing::debug!("starts as {:?} at {}", card.id, card.rails[0]);
+        let mut memory = M::default();
+        memory.set_exhausted(machine.shortages > 0);
+        let (id, node) = (card.id, Node::new(now, config, memory));
+        let (ends, clients, held) = Default::default();
+        machine.agent = Some(Agent { node, card, ends, clients, held, wake: None, spins: 0 });
+        id
+    }
+
+    /// Ends a host's agent. Its kernel closes its connections, if it can.
+    pub(super) fn stop_agent(&mut self, host: Host, has_power: bool) {
+        let Some(agent) = self.machines[host as usize].agent.take() else { return };
+        for end in agent.ends {
+            self.close(end, has_power);
+        }
+    }
+
+    pub(super) fn agent_mut(&mut self, host: Host) -> &mut Agent<M> {
+        self.machines[host as usize].agent.as_mut().expect("only a running agent acts")
+    }
+
+    pub(super) fn stimulate(&mut self, host: Host, stimulus: Stimulus<M>) {
+        if self.machines[host as usize].pauses > 0 {
+            return self.agent_mut(host).held.push(stimulus);
+        }
+        self.feed(host, stimulus);
+        if self.cluster.batching.is_zero() {
+            self.poll(host);
+        } else {
+            let soon = self.now() + self.dice.up_to(self.cluster.batching);
+            self.wake_by(host, soon);
+        }
+    }
+
+    pub(super) fn feed(&mut self, host: Host, stimulus: Stimulus<M>) {
+        let now = self.now();
+        trace::enter(now, Actor::Agent(host));
+        let agent = self.machines[host as usize].agent.as_mut().expect("only a running agent acts");
+        match stimulus {
+            Stimulus::Joined(rank, number, incarnation) => {
+                agent.clients.insert(rank, number);
+                let joined = agent.node.rank_joined(now, rank, incarnation, &self.cluster.settings);
+                if let Err(fault) = joined {
+                    self.notify(host, rank, Notice::Refused(*fault));
+                }
+            }
+            Stimulus::Request(rank, request) if agent.clients.contains_key(&rank) => {
+                if matches!(request, Request::Close) {
+                    agent.clients.remove(&rank);
+                }
+                agent.node.request(now, rank, request);
+            }
+            Stimulus::Lost(rank) if agent.clients.remove(&rank).is_some() => {
+                agent.node.rank_lost(now, rank);
+            }
+            Stimulus::Request(..) | Stimulus::Lost(_) => {}
+            Stimulus::Message(end, message) => self.deliver(host, end, message),
+            Stimulus::Broken(end) => self.broken(host, end, false),
+            Stimulus::Impatient(end) => self.impatient(host, end),
+        }
+    }
+
+    pub(super) fn wake(&mut self, host: Host) {
+        let (now, machine) = (self.now(), &mut self.machines[host as usize]);
+        let Some(agent) = machine.agent.as_mut().filter(|agent| agent.wake == Some(now)) else {
+            return;
+        };
+        agent.wake = None;
+        if machine.pauses == 0 {
+            self.poll(host);
+        }
+    }
+
+    pub(super) fn poll(&mut self, host: Host) {
+        let now = self.now();
+        trace::enter(now, Actor::Agent(host));
+        for outputs in 0.. {
+            assert!(outputs < MOST_OUTPUTS, "host {host} never runs out of things to do");
+            match self.agent_mut(host).node.poll(now) {
+                Some(Output::Knock(address)) => self.knock(host, address),
+                Some(Output::Dial(card, rail)) => self.dial(host, card, rail),
+                Some(Output::HangUp(lane)) => self.hang_up(host, lane),
+                Some(Output::Send(lane, packet, payload)) => self.send(host, lane, packet, payload),
+                Some(Output::Notify(rank, notice)) => self.notify(host, rank, notice),
+                Some(Output::Exit) => return self.exit(host),
+                None => break,
+            }
+        }
+        if trace::take_protocol_logged() {
+            self.observations.push_back(Observation::Logged(host));
+        }
+        self.look_for_a_new_view(host);
+        let agent = self.agent_mut(host);
+        let Some(deadline) = agent.node.deadline() else { return };
+        agent.spins = if deadline <= now { agent.spins + 1 } else { 0 };
+        assert!(agent.spins < MOST_SPINS, "host {host} spins on a deadline of {deadline:?}");
+        self.wake_by(host, deadline.max(now + Duration::from_micros(1)));
+    }
+
+    fn look_for_a_new_view(&mut self, host: Host) {
+        let agent = self.machines[host as usize].agent.as_ref();
+        let Some(view) = agent.and_then(|agent| agent.node.view()) else { return };
+        match &self.view {
+            Some(latest) if view.epoch <= latest.epoch => {}
+            _ => {
+                self.view = Some(view.clone());
+                self.observations.push_back(Observation::View(view.clone()));
+            }
+        }
+    }
+
+    fn wake_by(&mut self, host: Host, time: Time) {
+        let agent = self.agent_mut(host);
+        if agent.wake.is_none_or(|wake| time < wake) {
+            agent.wake = Some(time);
+            self.agenda.at(time, Event::Wake(host));
+        }
+    }
+
+    fn notify(&mut self, host: Host, rank: Rank, notice: Notice<M::Buffer>) {
+        let clients = &mut self.agent_mut(host).clients;
+        let Some(&number) = clients.get(&rank) else { return };
+        if matches!(notice, Notice::Refused(_)) {
+            clients.remove(&rank);
+        }
+        let due = self.now() + self.dice.up_to(self.cluster.local_delay);
+        let slot = &mut self.slots[rank as usize];
+        slot.notice_due = slot.notice_due.max(due);
+        self.agenda.at(slot.notice_due, Event::Rank(rank, number, Box::new(Cue::Notice(notice))));
+    }
+
+    fn exit(&mut self, host: Host) {
+        tracing::debug!("exits");
+        let clients = std::mem::take(&mut self.agent_mut(host).clients);
+        assert!(clients.is_empty(), "host {host} exits under its ranks {:?}", clients.keys());
+        self.stop_agent(host, true);
+        // A rank that was just connecting finds nobody there, and starts another agent.
+        for rank in self.cluster.hosts[host as usize].clone() {
+            if self.slots[rank as usize].process.take().is_some() {
+                self.agenda.after(Duration::from_millis(1), Event::Launch(rank));
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Knocks, dials and lanes, as an agent makes them from connections.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use driftsum_protocol::wire::{MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, Packet};
+use driftsum_protocol::{AgentId, Card, Host, LaneId, Rail};
+
+use super::agent::Stimulus;
+use super::{Event, Traffic, World};
+use crate::memory::Simulated;
+use crate::net::{End, Hop, Signal};
+
+/// What the agent puts around each packet: lengths, a checksum and a tag.
+const FRAMING_BYTES: usize = 20;
+/// One direction of a handshake, roughly.
+const HANDSHAKE_BYTES: u32 = 200;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const FIRST_PORT: u16 = 7000;
+
+/// What travels on a connection.
+pub enum Message<M: Simulated> {
+    /// Who calls, and for which agent. A knock is for whoever is there.
+    Hello(Card, Option<AgentId>),
+    Welcome(Card),
+    Refused,
+    Packet(Packet, Option<M::Value>),
+    Goodbye,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LaneEnd {
+    Knocking,
+    Dialling(AgentId),
+    /// No agent has accepted it yet.
+    Listening,
+    Open,
+    Closed,
+}
+
+/// Where one of the machines that stand in for a host listens.
+pub fn address(host: Host, machine: u32, rail: Rail) -> SocketAddr {
+    let ip = Ipv4Addr::from_bits(10 << 24 | (rail as u32) << 16 | host);
+    SocketAddr::new(ip.into(), FIRST_PORT + machine as u16)
+}
+
+fn locate(address: SocketAddr) -> (Host, u32, Rail) {
+    let SocketAddr::V4(address) = address else { panic!("{address} is nobody's address") };
+    let bits = address.ip().to_bits();
+    (bits & 0xffff, (address.port() - FIRST_PORT).into(), (bits >> 16 & 0xff) as Rail)
+}
+
+impl<M: Simulated> World<M> {
+    pub(super) fn knock(&mut self, host: Host, address: SocketAddr) {
+        self.call(host, address, None);
+    }
+
+    pub(super) fn dial(&mut self, host: Host, peer: Card, rail: Rail) {
+        self.call(host, peer.rails[rail], Some(peer.id));
+    }
+
+    fn call(&mut self, host: Host, address: SocketAddr, peer: Option<AgentId>) {
+        let (to, machine, rail) = locate(address);
+        let from = (host, self.machines[host as usize].number);
+        let end = self.network.connect(from, (to, machine), rail);
+        self.ends.extend([peer.map_or(LaneEnd::Knocking, LaneEnd::Dialling), LaneEnd::Listening]);
+        let agent = self.agent_mut(host);
+        agent.ends.push(end);
+        let card = agent.card.clone();
+        let impatient = Event::Agent(host, card.id, Box::new(Stimulus::Impatient(end)));
+        self.agenda.after(HANDSHAKE_TIMEOUT, impatient);
+        self.count(end, |traffic| &mut traffic.control);
+        self.network.write(end, Message::Hello(card, peer), HANDSHAKE_BYTES, &mut self.agenda);
+    }
+
+    pub(super) fn send(
+        &mut self,
+        host: Host,
+        lane: LaneId,
+        packet: Packet,
+        data: Option<M::Value>,
+    ) {
+        let end = self.own_end(host, lane);
+        let memory = self.agent_mut(host).node.memory();
+        let payload_bytes = data.as_ref().map_or(0, |value| memory.value_bytes(value) as usize);
+        let packet_bytes = packet.encoded_bytes();
+        assert!(packet_bytes <= MAX_PACKET_BYTES && payload_bytes <= MAX_PAYLOAD_BYTES);
+        tracing::trace!(to = self.network.host(end.other()), lane = end.0, "{packet:?}");
+        if self.ends[end.0 as usize] != LaneEnd::Open {
+            return;
+        }
+        match (&data, packet.is_receipt()) {
+            (Some(_), _) => self.count(end, |traffic| &mut traffic.frames),
+            (None, true) => self.count(end, |traffic| &mut traffic.receipts),
+            (None, false) => self.count(end, |traffic| &mut traffic.control),
+        }
+        let bytes = (FRAMING_BYTES + packet_bytes + payload_bytes) as u32;
+        self.network.write(end, Message::Packet(packet, data), bytes, &mut self.agenda);
+    }
+
+    fn count(&mut self, end: End, counter: impl Fn(&mut Traffic) -> &mut u64) {
+        for host in [end, end.other()].map(|end| self.network.host(end)) {
+            *counter(&mut self.machines[host as usize].traffic) += 1;
+        }
+    }
+
+    pub(super) fn hang_up(&mut self, host: Host, lane: LaneId) {
+        let end = self.own_end(host, lane);
+        self.close(end, true);
+    }
+
+    fn own_end(&self, host: Host, lane: LaneId) -> End {
+        let end = End(lane.0 as u32);
+        assert_eq!(self.network.host(end), host, "{lane:?} belongs to another host");
+        end
+    }
+
+    pub(super) fn close(&mut self, end: End, say_goodbye: bool) {
+        let was = std::mem::replace(&mut self.ends[end.0 as usize], LaneEnd::Closed);
+        self.network.close(end);
+        if was != LaneEnd::Closed && say_goodbye {
+            self.network.write(end, Message::Goodbye, 1, &mut self.agenda);
+        }
+    }
+
+    pub(super) fn hop(&mut self, hop: Hop) {
+        match self.network.hop(hop, &mut self.agenda) {
+            Some(Signal::Readable(end)) => {
+                while let Some(message) = self.network.read(end) {
+                    self.arrived(end, message);
+                }
+            }
+            Some(Signal::TimedOut(end)) => self.reset(end, Duration::ZERO),
+            None => {}
+        }
+    }
+
+    /// The kernel's part, which goes on while the agent is paused or gone.
+    fn arrived(&mut self, end: End, message: Message<M>) {
+        let host = self.network.host(end);
+        match self.ends[end.0 as usize] {
+            LaneEnd::Closed if matches!(message, Message::Packet(..) | Message::Welcome(_)) => {
+                self.reset(end.other(), self.cluster.wiring.delay);
+            }
+            LaneEnd::Closed => {}
+            _ if self.agent(host).is_none() => self.refuse(end),
+            state => {
+                if state == LaneEnd::Listening && matches!(message, Message::Hello(..)) {
+                    self.agent_mut(host).ends.push(end);
+                }
+                self.stimulate(host, Stimulus::Message(end, message));
+            }
+        }
+    }
+
+    fn refuse(&mut self, end: End) {
+        self.network.write(end, Message::Refused, 1, &mut self.agenda);
+        self.close(end, false);
+    }
+
+    /// Breaks one end of a connection after a while. Whatever has not reached it by then is lost.
+    pub(super) fn reset(&mut self, end: End, delay: Duration) {
+        let host = self.network.host(end);
+        let is_held = !matches!(self.ends[end.0 as usize], LaneEnd::Closed | LaneEnd::Listening);
+        if let Some(agent) = self.agent(host).filter(|_| is_held) {
+            self.agenda.after(delay, Event::Agent(host, agent, Box::new(Stimulus::Broken(end))));
+        }
+    }
+
+    pub(super) fn deliver(&mut self, host: Host, end: End, message: Message<M>) {
+        let (now, lane, rail) = (self.now(), LaneId(end.0.into()), self.network.rail(end));
+        let state = self.ends[end.0 as usize];
+        let agent = self.agent_mut(host);
+        match (state, message) {
+            (LaneEnd::Open, Message::Packet(packet, payload)) => {
+                agent.node.receive(now, lane, packet, payload);
+            }
+            (LaneEnd::Listening, Message::Hello(_, Some(wanted))) if wanted != agent.card.id => {
+                self.refuse(end);
+            }
+            (LaneEnd::Listening, Message::Hello(card, wanted)) => {
+                let welcome = Message::Welcome(agent.card.clone());
+                match wanted {
+                    Some(_) => agent.node.lane_up(now, lane, card, rail),
+                    None => agent.node.met(now, card),
+                }
+                self.network.write(end, welcome, HANDSHAKE_BYTES, &mut self.agenda);
+                self.ends[end.0 as usize] = wanted.map_or(LaneEnd::Closed, |_| LaneEnd::Open);
+            }
+            (LaneEnd::Dialling(_), Message::Welcome(card)) => {
+                agent.node.lane_up(now, lane, card, rail);
+                self.ends[end.0 as usize] = LaneEnd::Open;
+            }
+            (LaneEnd::Knocking, Message::Welcome(card)) => {
+                agent.node.met(now, card);
+                self.close(end, false);
+            }
+            (_, Message::Refused) => self.broken(host, end, true),
+            (_, Message::Goodbye) => self.broken(host, end, false),
+            (state, _) => assert_eq!(state, LaneEnd::Closed, "a handshake out of order"),
+        }
+    }
+
+    pub(super) fn impatient(&mut self, host: Host, end: End) {
+        if matches!(self.ends[end.0 as usize], LaneEnd::Knocking | LaneEnd::Dialling(_)) {
+            self.broken(host, end, false);
+        }
+    }
+
+    pub(super) fn broken(&mut self, host: Host, end: End, refused: bool) {
+        let (now, rail, state) = (self.now(), self.network.rail(end), self.ends[end.0 as usize]);
+        let node = &mut self.agent_mut(host).node;
+        match state {
+            LaneEnd::Open => node.lane_down(now, LaneId(end.0.into())),
+            LaneEnd::Dialling(peer) => node.dial_failed(now, peer, rail, refused),
+            LaneEnd::Knocking | LaneEnd::Listening | LaneEnd::Closed => {}
+        }
+        self.close(end, !refused);
+    }
+}

@@ -1,0 +1,340 @@
+//! The engine: hosts, their agents and their ranks on one clock.
+//!
+//! An experiment builds a [`World`], takes one [`Observation`] after another from it, and causes [`Trouble`] in
+//! between. Nothing else in here depends on what the experiment is for.
+
+mod agent;
+mod lanes;
+mod trouble;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use agent::{Agent, Stimulus};
+use driftsum_protocol::local::Completed;
+use driftsum_protocol::view::View;
+use driftsum_protocol::{AgentId, Fault, GroupId, Host, Incarnation, Rank, Settings, Step, Time};
+use lanes::{LaneEnd, Message};
+pub use trouble::Trouble;
+
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+use crate::memory::{Call, Simulated};
+use crate::net::{Fabric, Hop, Network, Wiring};
+use crate::program::Program;
+use crate::rank::{Cue, Effect, Process};
+use crate::trace::{self, Actor};
+
+/// Everything about a job but its program.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    /// The ranks of each host.
+    pub hosts: Vec<Vec<Rank>>,
+    /// The hosts whose first addresses every agent is given.
+    pub seeds: Vec<Host>,
+    pub wiring: Wiring,
+    pub settings: Settings,
+    pub timeout: Duration,
+    pub history_bytes: u64,
+    /// The longest that a message takes between a rank and its agent.
+    pub local_delay: Duration,
+    /// The longest that an agent gathers events before it polls its node.
+    pub batching: Duration,
+    /// The longest that a rank takes to start.
+    pub launch_spread: Duration,
+}
+
+/// What an experiment gets to see.
+pub enum Observation<M: Simulated> {
+    /// The experiment's own alarm.
+    Alarm(usize),
+    /// A rank makes the first call of a round.
+    Entered {
+        rank: Rank,
+        round: u64,
+    },
+    Called(Call),
+    /// All of a call's input is there.
+    Filled(Call),
+    Partial {
+        call: Call,
+        attempt: u64,
+        result: M::Buffer,
+        bytes: Range<u64>,
+    },
+    /// `step` is what the agent said, and `call` is the oldest that was unanswered.
+    Answered {
+        call: Call,
+        step: Step,
+        outcome: Result<Completed<M::Buffer>, Fault>,
+    },
+    /// A rank has copied out the last result of a round.
+    Left {
+        rank: Rank,
+        round: u64,
+    },
+    Rejoined {
+        rank: Rank,
+        steps: Vec<(GroupId, Step)>,
+        state: Option<M::Buffer>,
+    },
+    Stuck {
+        rank: Rank,
+        fault: Fault,
+    },
+    /// An agent has told a rank something that the local protocol rules out.
+    Confused {
+        rank: Rank,
+        why: String,
+    },
+    /// An agent has installed a view later than any before.
+    View(Arc<View>),
+    /// An agent's node has logged something.
+    Logged(Host),
+}
+
+enum Event<M: Simulated> {
+    Hop(Hop),
+    /// An agent's deadline may have come.
+    Wake(Host),
+    Agent(Host, AgentId, Box<Stimulus<M>>),
+    /// For the process of this number, if it is still the rank's.
+    Rank(Rank, u32, Box<Cue<M>>),
+    Launch(Rank),
+    Alarm(usize),
+}
+
+impl<M: Simulated> From<Hop> for Event<M> {
+    fn from(hop: Hop) -> Self {
+        Event::Hop(hop)
+    }
+}
+
+/// A host's machine, or the place where one was.
+struct Machine<M: Simulated> {
+    /// How many machines, each at another address, stood here before.
+    number: u32,
+    agent: Option<Agent<M>>,
+    /// How many troubles hold it still, keep it dead, and keep it out of memory.
+    pauses: u32,
+    kills: u32,
+    shortages: u32,
+    traffic: Traffic,
+}
+
+/// A rank's process, or the place where one was.
+struct Slot<M: Simulated> {
+    host: Host,
+    /// How many processes have been this rank.
+    number: u32,
+    process: Option<Process<M>>,
+    agent: AgentId,
+    finished: bool,
+    pauses: u32,
+    kills: u32,
+    /// What came while it was paused.
+    held: Vec<Cue<M>>,
+    /// When the latest message in each direction arrives. Later ones may not pass it.
+    request_due: Time,
+    notice_due: Time,
+}
+
+/// The packets that a host has sent and received.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Those that carry a payload.
+    pub frames: u64,
+    /// Those that carry nothing but acknowledgements for their own lane.
+    pub receipts: u64,
+    /// The rest, with dials and knocks.
+    pub control: u64,
+}
+
+/// A simulated job.
+pub struct World<M: Simulated> {
+    pub cluster: Cluster,
+    pub program: Program,
+    agenda: Agenda<Event<M>>,
+    dice: Dice,
+    network: Network<Message<M>>,
+    ends: Vec<LaneEnd>,
+    machines: Vec<Machine<M>>,
+    slots: Vec<Slot<M>>,
+    view: Option<Arc<View>>,
+    observations: VecDeque<Observation<M>>,
+}
+
+impl<M: Simulated> World<M> {
+    /// A job whose ranks are about to be launched.
+    pub fn new(cluster: Cluster, program: Program, mut dice: Dice) -> Self {
+        let hosts = cluster.hosts.len();
+        let mut homes = vec![0; cluster.settings.world_size as usize];
+        for (host, ranks) in (0..).zip(&cluster.hosts) {
+            ranks.iter().for_each(|&rank| homes[rank as usize] = host);
+        }
+        let mut agenda = Agenda::new();
+        for rank in 0..cluster.settings.world_size {
+            agenda.after(dice.up_to(cluster.launch_spread), Event::Launch(rank));
+        }
+        World {
+            network: Network::new(hosts, Fabric::new(hosts, cluster.wiring.clone(), dice.fork())),
+            ends: Vec::new(),
+            machines: (0..hosts).map(|_| Machine::new()).collect(),
+            slots: homes.into_iter().map(Slot::new).collect(),
+            view: None,
+            observations: VecDeque::new(),
+            cluster,
+            program,
+            agenda,
+            dice,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub fn events(&self) -> u64 {
+        self.agenda.added()
+    }
+
+    pub fn fabric(&self) -> &Fabric {
+        &self.network.fabric
+    }
+
+    pub fn traffic(&self) -> impl Iterator<Item = Traffic> {
+        self.machines.iter().map(|machine| machine.traffic)
+    }
+
+    pub fn home(&self, rank: Rank) -> Host {
+        self.slots[rank as usize].host
+    }
+
+    pub fn process(&self, rank: Rank) -> Option<&Process<M>> {
+        self.slots[rank as usize].process.as_ref()
+    }
+
+    pub fn agent(&self, host: Host) -> Option<AgentId> {
+        self.machines[host as usize].agent.as_ref().map(|agent| agent.card.id)
+    }
+
+    /// The latest view that any agent has installed.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
+    /// Asks for an [`Observation::Alarm`].
+    pub fn alarm(&mut self, delay: Duration, id: usize) {
+        self.agenda.after(delay, Event::Alarm(id));
+    }
+
+    /// Has a rank ask what it is waiting for.
+    pub fn explain(&mut self, rank: Rank) {
+        self.cue(rank, Cue::Explain);
+    }
+
+    /// Runs until there is something to see. Nothing once nothing can happen any more.
+    pub fn observe(&mut self) -> Option<Observation<M>> {
+        while self.observations.is_empty() {
+            let event = self.agenda.pop()?;
+            self.handle(event);
+        }
+        trace::enter(self.now(), Actor::Experiment);
+        self.observations.pop_front()
+    }
+
+    fn handle(&mut self, event: Event<M>) {
+        match event {
+            Event::Hop(hop) => self.hop(hop),
+            Event::Wake(host) => self.wake(host),
+            Event::Agent(host, agent, stimulus) => {
+                if self.agent(host) == Some(agent) {
+                    self.stimulate(host, *stimulus);
+                }
+            }
+            Event::Rank(rank, number, cue) => {
+                if self.slots[rank as usize].number == number {
+                    self.cue(rank, *cue);
+                }
+            }
+            Event::Launch(rank) => self.launch(rank),
+            Event::Alarm(id) => self.observations.push_back(Observation::Alarm(id)),
+        }
+    }
+
+    /// Starts a rank's process, and its host's agent if there is none.
+    fn launch(&mut self, rank: Rank) {
+        let slot = &self.slots[rank as usize];
+        let (host, machine) = (slot.host, &self.machines[slot.host as usize]);
+        if slot.process.is_some() || slot.finished || slot.kills + machine.kills > 0 {
+            return;
+        }
+        let agent = self.agent(host).unwrap_or_else(|| self.start_agent(host));
+        let incarnation = Incarnation(self.dice.word());
+        trace::enter(self.now(), Actor::Rank(rank));
+        tracing::debug!(host, "starts as {:02x}", incarnation.0 as u8);
+        let slot = &mut self.slots[rank as usize];
+        slot.number += 1;
+        slot.agent = agent;
+        slot.process = Some(Process::new(rank, incarnation, &self.program, self.dice.fork()));
+        let number = slot.number;
+        self.tell_agent(rank, Stimulus::Joined(rank, number, incarnation));
+    }
+
+    fn cue(&mut self, rank: Rank, cue: Cue<M>) {
+        let now = self.now();
+        let slot = &mut self.slots[rank as usize];
+        let Some(process) = &mut slot.process else { return };
+        if slot.pauses + self.machines[slot.host as usize].pauses > 0 {
+            return slot.held.push(cue);
+        }
+        trace::enter(now, Actor::Rank(rank));
+        let number = slot.number;
+        for effect in process.handle(now, cue, &self.program) {
+            match effect {
+                Effect::Request(request) => self.tell_agent(rank, Stimulus::Request(rank, request)),
+                Effect::Alarm(time, cue) => {
+                    self.agenda.at(time, Event::Rank(rank, number, Box::new(cue)));
+                }
+                Effect::Observe(observation) => self.observations.push_back(observation),
+                Effect::Exit => {
+                    let slot = &mut self.slots[rank as usize];
+                    (slot.process, slot.finished) = (None, true);
+                }
+            }
+        }
+    }
+
+    fn tell_agent(&mut self, rank: Rank, stimulus: Stimulus<M>) {
+        let due = self.now() + self.dice.up_to(self.cluster.local_delay);
+        let slot = &mut self.slots[rank as usize];
+        slot.request_due = slot.request_due.max(due);
+        self.agenda.at(slot.request_due, Event::Agent(slot.host, slot.agent, Box::new(stimulus)));
+    }
+}
+
+impl<M: Simulated> Machine<M> {
+    fn new() -> Self {
+        let traffic = Traffic::default();
+        Machine { number: 0, agent: None, pauses: 0, kills: 0, shortages: 0, traffic }
+    }
+}
+
+impl<M: Simulated> Slot<M> {
+    fn new(host: Host) -> Self {
+        Slot {
+            host,
+            number: 0,
+            process: None,
+            agent: AgentId(0),
+            finished: false,
+            pauses: 0,
+            kills: 0,
+            held: Vec::new(),
+            request_due: Time::ZERO,
+            notice_due: Time::ZERO,
+        }
+    }
+}
