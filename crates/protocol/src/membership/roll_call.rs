@@ -1,8 +1,9 @@
 //! Roll calls: finding out who cannot be heard by anybody.
 //!
 //! Every host that hears of a roll call adds itself and passes it on, so a host stays absent only if no chain of
-//! neighbours reaches it. Absence counts only from the moment that those present are a quorum. Hence one host with a
-//! bad link, a minority, and a partition that is just healing can never accuse anyone.
+//! neighbours reaches it. Absence counts only from the moment that those present are a majority of the voters. Hence one
+//! host with a bad link, a minority, and a partition that is just healing can never accuse anyone. They need not house
+//! most ranks: the replacements that would make up the rest can't be let in until the hosts they replace count as silent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -85,7 +86,7 @@ impl RollCalls {
             }
             for (_, call) in self.open.range_mut(..=number) {
                 changed |= call.present.merge(present);
-                if call.quorate_at.is_none() && self.electorate.is_quorum(&call.present) {
+                if call.quorate_at.is_none() && self.electorate.is_majority(&call.present) {
                     call.quorate_at = Some(now);
                 }
             }
@@ -96,7 +97,7 @@ impl RollCalls {
         changed
     }
 
-    /// The hosts that have been absent for this long from a roll call that a quorum answered.
+    /// The hosts that have been absent for this long from a roll call that a majority answered.
     pub fn absent_for(&self, now: Time, time: Duration) -> Bits {
         self.absent(|call| call.quorate_at.is_some_and(|at| at + time <= now))
     }
