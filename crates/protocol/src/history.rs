@@ -1,12 +1,19 @@
 //! Committed results, kept for ranks that have yet to be handed them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::wire::Verdict;
-use crate::{Fault, GroupId, Step};
+use crate::{Fault, GroupId, Place, Step, Time};
 
 /// However small results are, each has a cost of its own.
 const MAX_RECORDS: usize = 4096;
+/// A newcomer needs the steps from where it starts until it is admitted, so a limit below that would keep it out for
+/// good. For its sake, and for an unfinished iteration, the limit is at least this, and at least a few results.
+const RESERVE_BYTES: u64 = 32 << 20;
+const RESERVE_RESULTS: u64 = 4;
+/// How long a sign of somebody catching up keeps the reserve open.
+const RESERVE_LEASE: Duration = Duration::from_secs(5);
 
 /// How a step ended, and its bytes.
 #[derive(Clone)]
@@ -32,6 +39,8 @@ pub(crate) struct History<B> {
     added: u64,
     bytes: u64,
     limit_bytes: u64,
+    reserve_bytes: u64,
+    reserved_until: Time,
 }
 
 impl<B> History<B> {
@@ -42,6 +51,8 @@ impl<B> History<B> {
             added: 0,
             bytes: 0,
             limit_bytes,
+            reserve_bytes: RESERVE_BYTES,
+            reserved_until: Time::ZERO,
         }
     }
 
@@ -54,6 +65,7 @@ impl<B> History<B> {
         self.remove((group, step));
         self.added += 1;
         self.bytes += record.bytes;
+        self.reserve_bytes = self.reserve_bytes.max(RESERVE_RESULTS * record.bytes);
         self.by_age.insert(self.added, (group, step));
         self.records.insert((group, step), (self.added, record));
     }
@@ -72,12 +84,36 @@ impl<B> History<B> {
         }
     }
 
+    /// Somebody is catching up, and will want the next steps too.
+    pub fn reserve(&mut self, now: Time) {
+        self.reserved_until = now + RESERVE_LEASE;
+    }
+
     /// Forgets the oldest records until the rest fit.
-    pub fn trim(&mut self) {
-        while self.bytes > self.limit_bytes || self.records.len() > MAX_RECORDS {
+    pub fn trim(&mut self, now: Time) {
+        let most_bytes = self.limit_bytes.max(self.reserve_bytes);
+        while self.bytes > most_bytes || self.records.len() > MAX_RECORDS {
             let Some((_, &oldest)) = self.by_age.first_key_value() else { return };
             self.remove(oldest);
         }
+        while self.bytes > self.limit_bytes && now >= self.reserved_until {
+            let spent = self.by_age.values().find(|&&key| !self.is_in_last_iteration(key));
+            let Some(&oldest) = spent else { return };
+            self.remove(oldest);
+        }
+    }
+
+    /// Whether a step is part of an iteration that may be unfinished, which is where a newcomer would start.
+    fn is_in_last_iteration(&self, (group, step): Key) -> bool {
+        let mut latest_first = self.records.range((group, step)..=(group, Step::MAX)).rev();
+        let start = latest_first.find_map(|(&(_, last), (_, record))| match record.verdict {
+            Verdict::Summed { signature, .. } if signature.place == Place::Alone => Some(last + 1),
+            Verdict::Summed { signature, .. } => {
+                Some(last.saturating_sub(signature.place.offset()))
+            }
+            Verdict::Skipped(_) => None,
+        });
+        start.is_none_or(|start| step >= start)
     }
 
     fn remove(&mut self, key: Key) {

@@ -99,6 +99,13 @@ impl<I> Seat<I> {
             .any(|calls| calls.waiting.front().is_some_and(|call| call.unfilled == 0))
     }
 
+    /// Whether it has yet to make the first call of its life, and will then have to catch up.
+    pub fn is_newcomer(&self) -> bool {
+        self.role == Role::Outsider
+            && self.phase != Phase::Closed
+            && self.groups.values().all(|calls| calls.next.is_none())
+    }
+
     /// Whether it is owed any answer.
     pub fn is_waiting(&self) -> bool {
         match self.phase {

@@ -155,8 +155,8 @@ pub(crate) enum Part {
 /// Between a host whose rank is catching up and one that may have what it missed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PastMessage {
-    /// How far has this group come?
-    HowFar(GroupId),
+    /// How far has this group come? A `newcomer` will start there, and want every step from then on.
+    HowFar { group: GroupId, newcomer: bool },
     /// This far.
     Head { group: GroupId, completed: Step, resume: Step },
     /// Send this piece.

@@ -35,6 +35,9 @@ impl<M: Memory> Node<M> {
                         break;
                     }
                 };
+                if outcome.as_ref().is_ok_and(|completed| !completed.included) {
+                    self.history.reserve(now);
+                }
                 calls.waiting.pop_front();
                 seat.free_since = now;
                 if seat.phase != Phase::Closed {

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::fetch::{Fetch, piece_of};
 use crate::history::Record;
-use crate::seat::Phase;
+use crate::seat::{Phase, Seat};
 use crate::wire::{About, Content, Item, Message, PastMessage};
 use crate::{Card, GroupId, Memory, Step, Time};
 
@@ -19,7 +19,12 @@ impl<M: Memory> Node<M> {
         value: Option<M::Value>,
     ) {
         match message {
-            PastMessage::HowFar(group) => self.tell_head(now, from, group),
+            PastMessage::HowFar { group, newcomer } => {
+                if newcomer {
+                    self.history.reserve(now);
+                }
+                self.tell_head(now, from, group);
+            }
             PastMessage::Head { group, completed, resume } => {
                 if let Some(ledger) = self.ledgers.get_mut(&group) {
                     ledger.follow(completed, resume);
@@ -68,7 +73,8 @@ impl<M: Memory> Node<M> {
         }
         let turn = self.watch.looks();
         let Some((donor, true)) = self.donors(group, turn).into_iter().next() else { return false };
-        self.tell_past(now, &donor, PastMessage::HowFar(group), None);
+        let newcomer = self.seats.values().any(Seat::is_newcomer);
+        self.tell_past(now, &donor, PastMessage::HowFar { group, newcomer }, None);
         self.watch.wake(now);
         true
     }
@@ -162,7 +168,7 @@ impl<M: Memory> Node<M> {
                     Record { verdict, result: Some(buffer), bytes, attempt },
                 );
                 self.answer(now, group);
-                self.history.trim();
+                self.history.trim(now);
             }
             (Item::Result(group, step), _) => self.give_up_on_result(now, group, step),
             (Item::State(ticket), Some((About { content: Content::State(steps), .. }, buffer))) => {
@@ -201,6 +207,7 @@ impl<M: Memory> Node<M> {
             content: Content::Result(record.verdict.clone()),
         });
         if piece == 0 {
+            self.history.reserve(now);
             self.tell_head(now, to, group);
         }
         self.tell_past(now, to, PastMessage::Piece(item, piece, about), value);

@@ -247,7 +247,7 @@ impl<M: Memory> Node<M> {
             self.answer(now, group);
             self.ask_how_far(now, group);
         }
-        self.history.trim();
+        self.history.trim(now);
         self.update_ranks(now);
         self.replay_early(now);
     }

@@ -97,6 +97,9 @@ impl<M: Memory> Node<M> {
     fn begin_life(&mut self, now: Time, rank: Rank, seat: Seat<M::Input>) {
         self.membership.rank_joined(now, rank, seat.incarnation);
         self.snapshots.forget_rank(rank);
+        if seat.is_newcomer() {
+            self.history.reserve(now);
+        }
         let groups = Vec::from_iter(seat.groups.keys().copied());
         self.seats.insert(rank, seat);
         groups.into_iter().for_each(|group| self.find_bearings(now, group));

@@ -105,6 +105,7 @@ impl<M: Memory> Node<M> {
 
     pub(super) fn give_state(&mut self, now: Time, to: &Card, ticket: u64, piece: u32) {
         let item = Item::State(ticket);
+        self.history.reserve(now);
         if piece == 0
             && !self.snapshots.offers.contains_key(&ticket)
             && self.snapshots.offers.len() < MAX_OFFERS

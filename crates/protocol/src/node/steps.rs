@@ -106,7 +106,7 @@ impl<M: Memory> Node<M> {
             if let Some(served) = served {
                 self.history.forget_served(group, served.min(after - 1));
             }
-            self.history.trim();
+            self.history.trim(now);
             for step in before + STEPS_IN_FLIGHT..after + STEPS_IN_FLIGHT {
                 self.work_on(now, group, step);
             }

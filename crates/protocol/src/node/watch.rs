@@ -115,6 +115,10 @@ impl<M: Memory> Node<M> {
             self.membership.give_up_on(now, given_up);
         }
         self.links.set_lost(self.membership.silent(now).0);
+        if self.seats.values().any(Seat::is_newcomer) {
+            self.history.reserve(now);
+            busy = true;
+        }
         self.expire_snapshots(now);
         self.update_ranks(now);
         if busy
