@@ -75,13 +75,22 @@ impl Causes {
         self.filled.insert((call.incarnation, call.group, call.step), now);
     }
 
+    pub fn is_of_another_run(&self, view: &View) -> bool {
+        self.view.as_ref().is_some_and(|latest| latest.run != view.run)
+    }
+
+    /// Whether a host's agent is alive, and in the run's latest view.
+    pub fn votes(&self, world: &World<Symbolic>, host: Host) -> bool {
+        let voter = self.view.as_ref().and_then(|view| view.agent(host));
+        voter.is_some_and(|card| world.agent(host) == Some(card.id))
+    }
+
     pub fn new_view(&mut self, world: &World<Symbolic>, view: Arc<View>) -> Verdict {
         for &member in view.members.iter().flatten() {
             self.admitted.entry(member).or_insert_with(|| view.clone());
         }
         let Some(old) = self.view.replace(view.clone()) else { return Ok(()) };
         let epoch = view.epoch;
-        require(old.run == view.run, Rule::OneRun, || format!("view {epoch} is of another run"))?;
         for (host, (was, is)) in (0..).zip(old.agents.iter().zip(&view.agents)) {
             let is_alive = was.as_ref().is_some_and(|card| world.agent(host) == Some(card.id));
             let has_ranks =

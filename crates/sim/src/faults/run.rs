@@ -37,6 +37,8 @@ pub enum Ending {
     QuorumLost,
     /// No member of the world survived, which ends a run.
     WorldLost,
+    /// Every agent died, and their replacements began a new run.
+    StartedOver,
 }
 
 /// What came of one seed.
@@ -183,6 +185,9 @@ impl Director {
             Observation::Stuck { rank, fault } => drop(self.complaints.insert(rank, fault)),
             Observation::Confused { rank, why } => {
                 return Err(Rule::Interfaces.broken(format!("rank {rank} was {why}")));
+            }
+            Observation::View(view) if self.causes.is_of_another_run(&view) => {
+                return self.started_over();
             }
             Observation::View(view) => self.causes.new_view(&self.world, view)?,
             Observation::Logged(host) => self.logged(host),
@@ -361,7 +366,9 @@ impl Director {
         self.back.insert(call.rank);
         if self.back.len() + self.dead().len() == self.world.cluster.settings.world_size as usize {
             tracing::info!("everyone is back");
-            self.world.program.rounds = self.round + 1;
+            let processes = self.back.iter().filter_map(|&rank| self.world.process(rank));
+            self.world.program.rounds =
+                processes.map(|process| process.round + 1).max().unwrap_or(0);
             self.weather = Weather::Closing { since: self.world.now() };
         }
     }
@@ -371,6 +378,16 @@ impl Director {
         let is_lost = self.world.view().and_then(|view| view.cuts.get(&id)).is_some_and(|c| c.lost);
         require(is_lost, Rule::Errors, || format!("{call} was told that its group is lost"))?;
         Ok((call.group == 0).then_some(Ending::WorldLost))
+    }
+
+    /// Processes that remember nothing may start the job again, but only if nobody is left who remembers.
+    fn started_over(&self) -> Verdict<Option<Ending>> {
+        let witness = (0..self.world.cluster.hosts.len() as Host)
+            .find(|&host| self.causes.votes(&self.world, host));
+        require(witness.is_none(), Rule::OneRun, || {
+            format!("a rival run began, with {witness:?} alive")
+        })?;
+        Ok(Some(Ending::StartedOver))
     }
 
     /// An agent whose ranks crashed keeps its vote for a long time, so it need not have gone.

@@ -1,6 +1,7 @@
 //! The driver of a node: what the real agent does with sockets and threads.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::local::{Notice, Request};
@@ -161,7 +162,11 @@ impl<M: Simulated> World<M> {
         let agent = self.machines[host as usize].agent.as_ref();
         let Some(view) = agent.and_then(|agent| agent.node.view()) else { return };
         match &self.view {
-            Some(latest) if view.epoch <= latest.epoch => {}
+            Some(latest) if view.run == latest.run && view.epoch < latest.epoch => {}
+            Some(latest) if (view.run, view.epoch) == (latest.run, latest.epoch) => {
+                let is_same = Arc::ptr_eq(view, latest) || view == latest;
+                assert!(is_same, "there are two views of epoch {}", view.epoch);
+            }
             _ => {
                 self.view = Some(view.clone());
                 self.observations.push_back(Observation::View(view.clone()));

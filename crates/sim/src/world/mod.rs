@@ -233,6 +233,7 @@ impl<M: Simulated> World<M> {
     /// Has a rank ask what it is waiting for.
     pub fn explain(&mut self, rank: Rank) {
         self.cue(rank, Cue::Explain);
+        trace::enter(self.now(), Actor::Experiment);
     }
 
     /// Runs until there is something to see. Nothing once nothing can happen any more.
