@@ -12,7 +12,7 @@ use crate::crew::Crew;
 use crate::log;
 use crate::memory::{Buffer, HostMemory};
 use crate::net::{self, Lanes, Network, Site};
-use crate::poller::{Poller, Ready, Source};
+use crate::poller::{Interest, Poller, Ready, Source};
 use crate::process::Signals;
 use crate::ranks::{self, Ranks};
 
@@ -40,15 +40,21 @@ struct Agent {
     end: Option<End>,
 }
 
-/// Serves a host's ranks until the job no longer needs it.
-pub fn serve(options: Options, listener: OwnedFd) -> io::Result<()> {
+/// Serves a host's ranks until the job no longer needs it, or else tells them why it cannot.
+pub fn serve(
+    options: Options,
+    listener: OwnedFd,
+    site: Result<Site, Box<Fault>>,
+    signals: Signals,
+) -> io::Result<()> {
     let poller = Poller::new()?;
     let ranks = Ranks::new(&poller, listener, options.token.clone())?;
-    let site = match Site::survey(&options) {
+    let site = match site {
         Ok(site) => site,
         Err(fault) => return turn_away(poller, ranks, &fault),
     };
     tracing::debug!("agent {:x} listens at {:?}", site.me.id.0, site.me.rails);
+    poller.add(&signals, Source::Signal, Interest::Read)?;
     let config = Config {
         me: site.me.clone(),
         seeds: site.seeds.iter().map(|seed| seed.address).collect(),
@@ -57,7 +63,7 @@ pub fn serve(options: Options, listener: OwnedFd) -> io::Result<()> {
         history_bytes: options.history_bytes,
     };
     let agent = Agent {
-        signals: Signals::catch(&poller)?,
+        signals,
         node: Node::new(poller.now(), config, HostMemory::default()),
         network: Network::new(&poller, site, options.token)?,
         ranks,

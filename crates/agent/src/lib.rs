@@ -11,9 +11,14 @@ pub mod net;
 mod poller;
 mod process;
 pub mod ranks;
+#[cfg(test)]
+mod tests;
 
 use std::process::ExitCode;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use net::Site;
+use process::Signals;
 
 /// Runs the agent that a rank has started, until its job no longer needs it.
 pub fn main() -> ExitCode {
@@ -23,10 +28,15 @@ pub fn main() -> ExitCode {
     };
     log::start();
     process::settle_in();
-    let outcome = agent::serve(options, listener);
-    outcome
-        .inspect_err(|error| tracing::error!("the agent has failed: {error}"))
-        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+    let site = Site::survey(&options);
+    let signals = Signals::new().and_then(Signals::catch);
+    match signals.and_then(|signals| agent::serve(options, listener, site, signals)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            tracing::error!("the agent has failed: {error}");
+            ExitCode::FAILURE
+        }
+    }
 }
 
 /// A panic on any thread ends the agent, so there is no point in noticing poison.

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::Level;
@@ -17,8 +18,12 @@ use tracing_subscriber::layer::SubscriberExt;
 /// A pipe that has any room takes this much without blocking.
 const MAX_LINE_BYTES: usize = 4096;
 
+/// Standard error is the agent's to redirect only if it has the process to itself.
+static STARTED: AtomicBool = AtomicBool::new(false);
+
 /// Logs what `DRIFTSUM_LOG` selects (warnings by default), appending to `DRIFTSUM_LOG_FILE` if that is set.
 pub fn start() {
+    STARTED.store(true, Ordering::Relaxed);
     let chosen = std::env::var("DRIFTSUM_LOG").ok().filter(|text| !text.is_empty());
     let filter = chosen.and_then(|text| text.parse().ok());
     let filter = filter.unwrap_or_else(|| Targets::new().with_default(Level::WARN));
@@ -34,6 +39,9 @@ pub fn start() {
 
 /// Sends the log, and any panic's message, to a rank's standard error, or nowhere.
 pub fn redirect(to: Option<BorrowedFd>) {
+    if !STARTED.load(Ordering::Relaxed) {
+        return;
+    }
     // There is nowhere to report a failure.
     let _ = match to {
         Some(file) => rustix::stdio::dup2_stderr(file).map_err(io::Error::from),

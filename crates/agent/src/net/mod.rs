@@ -10,6 +10,8 @@ mod search;
 mod seeds;
 mod site;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,6 +31,7 @@ use crate::memory::Value;
 use crate::poller::{Interest, Poller, Ready, Source};
 
 /// What the node must be told.
+#[allow(clippy::large_enum_variant, reason = "nearly all are frames")]
 pub(crate) enum Event {
     Met(Card),
     LaneUp(LaneId, Card, Rail),

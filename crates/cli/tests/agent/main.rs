@@ -1,0 +1,97 @@
+//! The agent as a real process: how it starts and ends, and what it does with strangers.
+
+mod lifetime;
+mod start_up;
+mod strangers;
+
+use std::net::TcpListener;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use driftsum::{Communicator, Op, Options};
+use driftsum_handover::Token;
+use driftsum_protocol::Settings;
+
+const DRIFTSUM: &str = env!("CARGO_BIN_EXE_driftsum");
+const LONG: Duration = Duration::from_secs(60);
+
+/// A job that no other test can be confused with.
+#[derive(Clone)]
+struct Job {
+    token: String,
+    world_size: u32,
+}
+
+impl Job {
+    fn new(world_size: u32) -> Job {
+        Job { token: u128::from_le_bytes(driftsum_handover::random()).to_string(), world_size }
+    }
+
+    fn rank(&self, rank: u32, host: u32) -> Options {
+        let options = Options::new().rank(rank).world_size(self.world_size).token(&self.token);
+        let options = options.host(&host.to_string()).patience(LONG).timeout(LONG);
+        options.agent_command([DRIFTSUM, "agent"])
+    }
+
+    /// Starts every rank at once, each as `adjust` says.
+    fn start(&self, adjust: impl Fn(u32) -> Options + Sync) -> Vec<Communicator> {
+        each(0..self.world_size, |rank| adjust(rank).init().unwrap())
+    }
+
+    /// What a rank of this host would tell an agent.
+    fn agent(&self, host: u32, port: Option<u16>) -> driftsum_handover::Options {
+        let world_size = self.world_size;
+        driftsum_handover::Options {
+            token: Token::new(&self.token),
+            seeds: Vec::new(),
+            nics: Vec::new(),
+            port,
+            host: Some(host.to_string()),
+            settings: Settings { world_size, max_missing: 0, patience: LONG, max_slowdown: None },
+            timeout: LONG,
+            history_bytes: 0,
+        }
+    }
+}
+
+/// Runs `work` on all of the items at once.
+fn each<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+fn check_a_step(ranks: &[Communicator]) {
+    let sum = (1..=ranks.len() as u32).sum::<u32>();
+    each(ranks, |comm| {
+        let mut buffer = vec![comm.rank() + 1; 100_000];
+        comm.all_reduce(&mut buffer, Op::Sum).unwrap();
+        assert!(buffer.iter().all(|&element| element == sum));
+    });
+}
+
+fn close(ranks: Vec<Communicator>) {
+    let agents = each(ranks, |comm| comm.close().map(|()| comm.agent_pid()).unwrap());
+    wait_until("the agents have gone", || !agents.iter().copied().any(is_running));
+}
+
+fn free_port() -> u16 {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+}
+
+/// Whoever adopts an agent may be slow to reap it, but a zombie holds nothing.
+fn is_running(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < LONG / 2, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
