@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use driftsum_handover::Options;
+use driftsum_handover::greeting::Hello;
 use driftsum_protocol::local::Notice;
 use driftsum_protocol::{Config, Fault, Node, Output, Time};
 
@@ -18,6 +19,9 @@ use crate::ranks::{self, Ranks};
 
 /// Memory and threads are kept for at least this long after their last use, since steps may be far apart.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+/// How often the node is asked about a rank that it keeps waiting.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// How long a departing agent waits for its last packets to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -113,9 +117,7 @@ impl Agent {
         self.obey(now);
         // Only now, so that nothing meant for a rank's last process reaches its next.
         if self.end.is_none() && self.ranks.has_newcomers() {
-            let node = &mut self.node;
-            self.ranks
-                .admit(|rank| node.rank_joined(now, rank.rank, rank.incarnation, &rank.settings));
+            self.admit(now);
             self.obey(now);
         }
         self.tidy(now);
@@ -129,10 +131,9 @@ impl Agent {
         if !self.network.events.is_empty() || !self.ranks.events.is_empty() {
             return Some(Time::ZERO);
         }
-        [self.node.deadline(), self.network.deadline(), Some(self.next_sweep)]
-            .into_iter()
-            .flatten()
-            .min()
+        let ask_again = self.ranks.has_newcomers().then(|| self.poller.now() + ASK_AGAIN_AFTER);
+        let deadlines = [self.node.deadline(), self.network.deadline(), ask_again];
+        deadlines.into_iter().flatten().chain([self.next_sweep]).min()
     }
 
     fn inform(&mut self, now: Time) {
@@ -156,6 +157,14 @@ impl Agent {
                 }
             }
         }
+    }
+
+    fn admit(&mut self, now: Time) {
+        let node = &mut self.node;
+        self.ranks.admit(|Hello { rank, incarnation, settings, .. }, since| {
+            let is_welcome = node.welcomes(now, *rank, since);
+            is_welcome.then(|| node.rank_joined(now, *rank, *incarnation, settings))
+        });
     }
 
     fn obey(&mut self, now: Time) {
@@ -229,7 +238,7 @@ fn turn_away(mut poller: Poller, mut ranks: Ranks, fault: &Fault) -> io::Result<
     loop {
         poller.wait(deadline.take(), &mut ready)?;
         ready.iter().for_each(|&ready| ranks.handle(&poller, ready));
-        ranks.admit(|_| Err(fault.clone().into()));
+        ranks.admit(|_, _| Some(Err(fault.clone().into())));
         ranks.flush(&poller);
         if ranks.is_empty() {
             return Ok(());

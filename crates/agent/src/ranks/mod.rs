@@ -10,7 +10,7 @@ use std::time::Duration;
 use driftsum_handover::greeting::{self, Answer, Challenge, Hello, Nonce, Side};
 use driftsum_handover::{SegmentId, Token, random};
 use driftsum_protocol::local::{Notice, Request};
-use driftsum_protocol::{Fault, Rank};
+use driftsum_protocol::{Fault, Rank, Time};
 use rustix::io::Errno;
 use rustix::net::{SocketFlags, accept_with};
 use rustix::process::{PidfdFlags, pidfd_open};
@@ -44,6 +44,7 @@ enum Stage {
 struct Connection {
     session: Session,
     stage: Stage,
+    since: Time,
     stderr: Option<OwnedFd>,
     /// Tells of the rank's death even while a child that it forked keeps the socket open.
     _process: Option<OwnedFd>,
@@ -93,11 +94,14 @@ impl Ranks {
             && self.connections.values().any(|at| matches!(at.stage, Stage::Proved(..)))
     }
 
-    /// Answers those who have proved themselves, as `judge` decides.
-    pub fn admit(&mut self, mut judge: impl FnMut(&Hello) -> Result<(), Box<Fault>>) {
+    /// Answers those who have proved themselves, as `judge` decides from their hello and when they came. Those on
+    /// whom it gives no verdict go on waiting.
+    pub fn admit(&mut self, mut judge: impl FnMut(&Hello, Time) -> Option<Result<(), Box<Fault>>>) {
         for (&id, connection) in &mut self.connections {
             let Stage::Proved(hello, proof) = &connection.stage else { continue };
-            let (rank, verdict) = (hello.rank, judge(hello));
+            let (rank, Some(verdict)) = (hello.rank, judge(hello, connection.since)) else {
+                continue;
+            };
             let outcome = verdict.map(|()| std::process::id()).map_err(|fault| *fault);
             let answer = Answer { proof: *proof, outcome };
             connection.session.sender.push(&answer);
@@ -167,8 +171,9 @@ impl Ranks {
         }
         let (mut session, nonce) = (Session::new(socket), random());
         session.sender.push(&Challenge { version: greeting::VERSION.into(), nonce });
-        let stage = Stage::Challenged(nonce);
-        let connection = Connection { session, stage, stderr: None, _process, is_blocked: false };
+        let (stage, since) = (Stage::Challenged(nonce), poller.now());
+        let connection =
+            Connection { session, stage, since, stderr: None, _process, is_blocked: false };
         self.connections.insert(self.next_id, connection);
         Ok(())
     }

@@ -22,6 +22,20 @@ fn a_job_can_start_while_the_last_ones_agent_is_leaving() {
 }
 
 #[test]
+fn ranks_that_close_and_start_again_get_a_new_job() {
+    let job = Job::new(6);
+    each(0..6, |rank| {
+        for _ in 0..3 {
+            let comm = job.rank(rank, rank / 2).init().unwrap();
+            let report = comm.barrier().unwrap();
+            assert_eq!((report.step, report.missing.len(), comm.is_founder()), (0, 0, true));
+            thread::sleep(Duration::from_millis(20) * rank);
+            comm.close().unwrap();
+        }
+    });
+}
+
+#[test]
 fn several_jobs_of_several_hosts_share_loopback() {
     each([Job::new(4), Job::new(5), Job::new(6)], |job| {
         let ranks = job.start(|rank| job.rank(rank, rank));

@@ -23,6 +23,9 @@ const HOP: Duration = Duration::from_millis(60);
 /// How long a new agent waits for its first rank.
 const FIRST_RANK: Duration = Duration::from_secs(5);
 
+/// How long a rank that closed waits before it may come back, so that the others have time to close too.
+pub(super) const BETWEEN_JOBS: Duration = Duration::from_secs(2);
+
 pub(super) struct Linger {
     timeout: Duration,
     /// Since when this agent has had no ranks.
@@ -63,6 +66,11 @@ impl Linger {
     /// Whether the job is known to have a rank still.
     pub fn job_lives(&self, now: Time) -> bool {
         self.empty_since.is_none() || self.witness.is_some() && now < self.seen_at + STALE
+    }
+
+    /// Whether this agent has no ranks.
+    pub fn is_empty(&self) -> bool {
+        self.empty_since.is_some()
     }
 
     /// Asks for news if that is due, and says whether the agent should end.

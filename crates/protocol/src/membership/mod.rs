@@ -180,6 +180,20 @@ impl Membership {
         self.ranks_changed(now);
     }
 
+    /// Whether a process that has asked `since` then to be this rank may join. If the job is ending, the process
+    /// belongs to the next one, and must wait for this agent to go.
+    pub fn welcomes(&self, now: Time, rank: Rank, since: Time) -> bool {
+        match self.stage {
+            Stage::Starting(_) | Stage::Doomed(_) => true,
+            Stage::Running(_) => {
+                let just_closed =
+                    self.local.ranks.closed.contains(&rank) && now < since + linger::BETWEEN_JOBS;
+                self.local.linger.job_lives(now) && !just_closed
+            }
+            Stage::Ended => false,
+        }
+    }
+
     /// A local rank's process has gone. One that left on purpose is dropped only once a step needs it.
     pub fn rank_left(&mut self, now: Time, rank: Rank, on_purpose: bool) {
         let Some(&life) = self.local.ranks.lives.get(&rank) else { return };
@@ -291,6 +305,8 @@ impl Membership {
         let Membership { local, seeds, stage, waiting, out } = self;
         out.stamp.rank_seen_ms = local.linger.rank_seen_ms(now);
         let ends = match stage {
+            // The only host of a job has nobody to stay for.
+            Stage::Running(run) if run.view().agents.len() == 1 && local.linger.is_empty() => true,
             Stage::Running(run) => local.linger.poll(now, run.neighbours(), out),
             Stage::Starting(_) | Stage::Doomed(_) => local.linger.poll(now, [].into_iter(), out),
             Stage::Ended => false,

@@ -10,6 +10,12 @@ use crate::{Fault, Group, GroupId, Incarnation, Memory, Rank, Settings, Signatur
 const MAX_GROUPS: usize = 1 << 14;
 
 impl<M: Memory> Node<M> {
+    /// Whether a process that has asked `since` then to be this rank may be passed to [`Node::rank_joined`]. If not,
+    /// the job may be ending: the driver keeps the process waiting and asks again, until it exits.
+    pub fn welcomes(&self, now: Time, rank: Rank, since: Time) -> bool {
+        self.membership.welcomes(now, rank, since)
+    }
+
     /// A local process wants to be this rank. After an error, the node knows nothing of that process.
     pub fn rank_joined(
         &mut self,
