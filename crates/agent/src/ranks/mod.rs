@@ -14,7 +14,7 @@ use driftsum_protocol::{Fault, Rank, Time};
 use rustix::io::Errno;
 use rustix::net::{SocketFlags, accept_with};
 use rustix::process::{PidfdFlags, pidfd_open};
-pub use session::Session;
+pub use session::{Session, resolve};
 
 use crate::log;
 use crate::memory::{Buffer, Input};

@@ -44,7 +44,11 @@ impl Session {
                 }
                 ToAgent::Detach(id) => drop(self.theirs.remove(&id)),
                 ToAgent::Release(span) => self.release(span),
-                ToAgent::Request(request) => return self.resolve(request).map(Some),
+                ToAgent::Request(request) => {
+                    let find = |span: Span| Input::new(self.theirs.get(&span.segment), span);
+                    let outside = || invalid("a buffer lies outside the shared memory");
+                    return resolve(request, find).ok_or_else(outside).map(Some);
+                }
             }
         }
         Ok(None)
@@ -81,30 +85,6 @@ impl Session {
         }
     }
 
-    fn resolve(&self, request: Request<Span>) -> io::Result<Request<Input>> {
-        let find = |span: Span| {
-            let input = Input::new(self.theirs.get(&span.segment), span);
-            input.ok_or_else(|| invalid("a buffer lies outside the shared memory"))
-        };
-        Ok(match request {
-            Request::Call { group, step, signature, input, filled } => {
-                Request::Call { group, step, signature, input: find(input)?, filled }
-            }
-            Request::State { ticket, steps, bytes } => {
-                Request::State { ticket, steps, bytes: find(bytes)? }
-            }
-            Request::Join(group) => Request::Join(group),
-            Request::Filled { group, step, filled } => Request::Filled { group, step, filled },
-            Request::Apply => Request::Apply,
-            Request::Explain { group } => Request::Explain { group },
-            Request::Rejoin { incarnation, with_state } => {
-                Request::Rejoin { incarnation, with_state }
-            }
-            Request::Sharing => Request::Sharing,
-            Request::Close => Request::Close,
-        })
-    }
-
     fn show(&mut self, buffer: &Buffer) -> Span {
         if let Some(segment) = buffer.segment().filter(|segment| self.ours.insert(segment.id())) {
             self.sender.push_segment(&ToRank::Attach(segment.id()), segment);
@@ -126,6 +106,28 @@ impl Session {
             self.loans.remove(&span);
         }
     }
+}
+
+/// The same request with the bytes that its span names, if `find` has them.
+pub fn resolve(
+    request: Request<Span>,
+    find: impl Fn(Span) -> Option<Input>,
+) -> Option<Request<Input>> {
+    Some(match request {
+        Request::Call { group, step, signature, input, filled } => {
+            Request::Call { group, step, signature, input: find(input)?, filled }
+        }
+        Request::State { ticket, steps, bytes } => {
+            Request::State { ticket, steps, bytes: find(bytes)? }
+        }
+        Request::Join(group) => Request::Join(group),
+        Request::Filled { group, step, filled } => Request::Filled { group, step, filled },
+        Request::Apply => Request::Apply,
+        Request::Explain { group } => Request::Explain { group },
+        Request::Rejoin { incarnation, with_state } => Request::Rejoin { incarnation, with_state },
+        Request::Sharing => Request::Sharing,
+        Request::Close => Request::Close,
+    })
 }
 
 fn invalid(what: &str) -> io::Error {
