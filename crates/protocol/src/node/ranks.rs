@@ -1,6 +1,6 @@
 //! What local ranks ask for.
 
-use super::Node;
+use super::{Node, Output};
 use crate::ledger::Ledger;
 use crate::local::{MAX_CALLS_IN_FLIGHT, Notice, Request, Role};
 use crate::seat::{Call, Phase, Seat};
@@ -46,6 +46,8 @@ impl<M: Memory> Node<M> {
         // Being there is all that it takes to be in the first view.
         let role = if self.view.is_none() { Role::Applicant } else { Role::Outsider };
         self.leave_by = None;
+        // The driver would take what is still queued for the last process to be for this one.
+        self.outputs.retain(|output| !matches!(*output, Output::Notify(to, _) if to == rank));
         self.begin_life(now, rank, Seat::new(now, incarnation, Phase::Starting, role));
         Ok(())
     }
