@@ -96,10 +96,10 @@ pub enum Fault {
     Incomplete { step: Step, signature: Signature, missing: Ranks },
 
     #[error(
-        "step {step} was skipped: the host of rank {rank} has no memory for a result of {bytes} \
-         bytes. Use smaller buffers, or lower DRIFTSUM_HISTORY"
+        "step {step} was skipped: the host of rank {rank} has no memory for the result of \
+         {signature}. Use smaller buffers, or lower DRIFTSUM_HISTORY"
     )]
-    OutOfMemory { step: Step, rank: Rank, bytes: u64 },
+    OutOfMemory { step: Step, rank: Rank, signature: Signature },
 
     /// Ranks were started with different settings. The text says which.
     #[error("{0}")]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::wire::Verdict;
-use crate::{Fault, GroupId, Place, Step, Time};
+use crate::{Fault, GroupId, Step, Time};
 
 /// However small results are, each has a cost of its own.
 const MAX_RECORDS: usize = 4096;
@@ -73,12 +73,8 @@ impl<B> History<B> {
     /// Every member has been handed the steps before `served`. The iteration that holds that step is kept whole,
     /// since the replacement of a rank that dies in it will have to go through it again.
     pub fn forget_served(&mut self, group: GroupId, served: Step) {
-        let keep_from = match self.get(group, served).map(|record| &record.verdict) {
-            Some(Verdict::Summed { signature, .. }) => {
-                served.saturating_sub(signature.place.offset())
-            }
-            _ => return,
-        };
+        let Some(record) = self.get(group, served) else { return };
+        let keep_from = served.saturating_sub(record.verdict.place().offset());
         while let Some((&key, _)) = self.records.range((group, 0)..(group, keep_from)).next() {
             self.remove(key);
         }
@@ -105,15 +101,8 @@ impl<B> History<B> {
 
     /// Whether a step is part of an iteration that may be unfinished, which is where a newcomer would start.
     fn is_in_last_iteration(&self, (group, step): Key) -> bool {
-        let mut latest_first = self.records.range((group, step)..=(group, Step::MAX)).rev();
-        let start = latest_first.find_map(|(&(_, last), (_, record))| match record.verdict {
-            Verdict::Summed { signature, .. } if signature.place == Place::Alone => Some(last + 1),
-            Verdict::Summed { signature, .. } => {
-                Some(last.saturating_sub(signature.place.offset()))
-            }
-            Verdict::Skipped(_) => None,
-        });
-        start.is_none_or(|start| step >= start)
+        let last = self.records.range((group, step)..=(group, Step::MAX)).next_back();
+        last.is_some_and(|(&(_, last), (_, record))| step >= record.verdict.boundary(last))
     }
 
     fn remove(&mut self, key: Key) {

@@ -7,8 +7,8 @@ use crate::commit::{Ack, Commit};
 use crate::history::Record;
 use crate::team::{self, Team};
 use crate::view::View;
-use crate::wire::{TeamMessage, Verdict};
-use crate::{Group, Host, Place, Step};
+use crate::wire::TeamMessage;
+use crate::{Group, Host, Step};
 
 /// How many of a group's steps may be under way at once.
 pub(crate) const STEPS_IN_FLIGHT: Step = 64;
@@ -54,9 +54,6 @@ impl<B> Ledger<B> {
             held: BTreeMap::new(),
         };
         ledger.install(view, me, max_missing);
-        if ledger.term.is_some() {
-            ledger.resume = ledger.completed;
-        }
         ledger
     }
 
@@ -153,8 +150,11 @@ impl<B> Ledger<B> {
     pub fn follow(&mut self, completed: Step, resume: Step) {
         if self.term.is_none() {
             self.completed = self.completed.max(completed);
-            self.resume = self.resume.max(resume.min(completed));
             self.adrift = false;
+        }
+        // A host that was admitted at a cut has not seen the steps before it either.
+        if resume <= self.completed {
+            self.resume = self.resume.max(resume);
         }
     }
 
@@ -163,14 +163,7 @@ impl<B> Ledger<B> {
         while let Some(entry) = self.held.first_entry().filter(|entry| *entry.key() < steps) {
             let (step, record) = entry.remove_entry();
             self.completed = step + 1;
-            self.resume = match record.verdict {
-                Verdict::Summed { signature, .. } if signature.place != Place::Alone => {
-                    step.saturating_sub(signature.place.offset())
-                }
-                Verdict::Summed { .. } => step + 1,
-                // Its place is not known, so only a boundary just before it is carried past it.
-                Verdict::Skipped(_) => self.resume + u64::from(self.resume == step),
-            };
+            self.resume = record.verdict.boundary(step);
             released.push((step, record));
         }
         released

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Ack;
-use crate::{Epoch, Fault, Group, GroupId, Host, Rank, Ranks, Signature, Step, membership};
+use crate::{Epoch, Fault, Group, GroupId, Host, Place, Rank, Ranks, Signature, Step, membership};
 
 /// The longest encoded [`Packet`]. Only a whole view of a huge job comes near it.
 pub const MAX_PACKET_BYTES: usize = 16 << 20;
@@ -194,4 +194,27 @@ pub(crate) enum Content {
 pub(crate) enum Verdict {
     Summed { signature: Signature, witness: Rank, epoch: Epoch, missing: Ranks },
     Skipped(Fault),
+}
+
+impl Verdict {
+    /// Where the step stands in its iteration. If ranks disagree about that, any one's word is taken.
+    pub fn place(&self) -> Place {
+        match self {
+            Verdict::Summed { signature, .. }
+            | Verdict::Skipped(
+                Fault::Mismatch { one: (_, signature), .. }
+                | Fault::Incomplete { signature, .. }
+                | Fault::OutOfMemory { signature, .. },
+            ) => signature.place,
+            Verdict::Skipped(_) => Place::Alone,
+        }
+    }
+
+    /// The latest iteration boundary that is known once `step` has ended this way.
+    pub fn boundary(&self, step: Step) -> Step {
+        match self.place() {
+            Place::Alone => step + 1,
+            place => step.saturating_sub(place.offset()),
+        }
+    }
 }

@@ -176,7 +176,10 @@ impl<M: Memory> Node<M> {
         let rank = team.local[0].1;
         match Transfer::open(team, heading, self.transfers.next_attempt(), &mut self.memory) {
             Ok(transfer) => self.transfers.insert(transfer),
-            Err(bytes) => self.void(now, group, step, Fault::OutOfMemory { step, rank, bytes }),
+            Err(_) => {
+                let signature = heading.signature;
+                self.void(now, group, step, Fault::OutOfMemory { step, rank, signature });
+            }
         }
     }
 
