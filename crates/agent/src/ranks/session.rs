@@ -123,6 +123,7 @@ pub fn resolve(
         Request::Join(group) => Request::Join(group),
         Request::Filled { group, step, filled } => Request::Filled { group, step, filled },
         Request::Apply => Request::Apply,
+        Request::Withdraw => Request::Withdraw,
         Request::Explain { group } => Request::Explain { group },
         Request::Rejoin { incarnation, with_state } => Request::Rejoin { incarnation, with_state },
         Request::Sharing => Request::Sharing,

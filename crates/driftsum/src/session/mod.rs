@@ -124,6 +124,9 @@ impl State {
         if matches!(self.phase, Phase::Running) && self.comeback.apply() {
             self.outbox.push(Request::Apply);
         }
+        if matches!(self.phase, Phase::Running) && self.comeback.withdraw() {
+            self.outbox.push(Request::Withdraw);
+        }
         self.outbox.flush()
     }
 

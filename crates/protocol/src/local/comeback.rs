@@ -44,6 +44,12 @@ struct Track {
     told_to_skip: bool,
 }
 
+impl Track {
+    fn is_stalled(&self) -> bool {
+        self.standing.is_some_and(|standing| standing.stalled)
+    }
+}
+
 /// An iteration that has made its first call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Iteration {
@@ -61,6 +67,8 @@ pub struct Comeback {
     iteration: Option<Iteration>,
     /// The rank has called or rejoined, so it has all the state that it wants.
     settled: bool,
+    /// It has given up this life's calls.
+    withdrawn: bool,
 }
 
 impl Comeback {
@@ -183,6 +191,7 @@ impl Comeback {
         };
         let applies = matches!(self.promise, Promise::None | Promise::Lapsed)
             && self.settled
+            && !self.withdrawn
             && self.iteration != Some(Iteration::Junk)
             && self.tracks.values().all(caught_up);
         if applies {
@@ -191,10 +200,23 @@ impl Comeback {
         applies
     }
 
+    /// Whether to withdraw now. If so, it counts as done.
+    ///
+    /// A step that is stalled waits for this rank's data, which a junk call can never give, and the rank can't apply
+    /// until that call is over. Only giving the call up breaks the circle.
+    pub fn withdraw(&mut self) -> bool {
+        let stranded = |track: &Track| track.is_stalled() && track.junk_until > track.completed;
+        let withdraws = !self.withdrawn && self.tracks.values().any(stranded);
+        self.withdrawn |= withdraws;
+        withdraws
+    }
+
     fn lag(&self, track: &Track) -> u64 {
         let Some(standing) = track.standing else { return 0 };
         // The others may be blocked in the middle of an iteration, and need this rank's real data for the rest.
-        let awaited = standing.stalled && self.at_boundary() && track.next >= standing.resume;
+        // An iteration spans groups, so one that is stalled holds up them all.
+        let stalled = self.tracks.values().any(Track::is_stalled);
+        let awaited = stalled && self.at_boundary() && track.next >= standing.resume;
         if self.promise != Promise::None || awaited {
             return 0;
         }

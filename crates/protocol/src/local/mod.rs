@@ -31,6 +31,9 @@ pub enum Request<I> {
     /// An outsider has caught up and asks to be admitted. It promises that every call from now on, and every one
     /// still unanswered, carries real data.
     Apply,
+    /// An outsider has passed a buffer with no gradient in it to a step that now can't complete without it. All
+    /// its calls fail with [`Fault::FellBehind`], so that it can rejoin and go through that iteration in earnest.
+    Withdraw,
     /// A wait for this group (or for start-up) has run out. Answered at once by [`Notice::Stuck`].
     Explain { group: GroupId },
     /// The rank starts a new life as an outsider. Its unanswered calls are forgotten, and its groups stay.

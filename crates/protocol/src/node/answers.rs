@@ -69,6 +69,8 @@ impl<M: Memory> Node<M> {
                 .keys()
                 .any(|group| self.ledgers.get(group).is_some_and(|ledger| ledger.adrift));
             let notice = match seat.phase {
+                // Only once the last process is out of the view is it known whether steps can go on without it.
+                Phase::Starting if seat.role != Role::Member && view.has(rank) => None,
                 Phase::Starting if !adrift => Some(Notice::Ready {
                     layout: view.layout.hosts().to_vec(),
                     founder: seat.role == Role::Member,

@@ -144,6 +144,7 @@ impl<M: Memory> Node<M> {
             }
             Request::Filled { group, step, filled } => self.fill(now, rank, group, step, filled),
             Request::Apply => self.apply(now, rank),
+            Request::Withdraw => self.withdraw(now, rank),
             Request::Rejoin { incarnation, with_state } => {
                 let mut next =
                     Seat::new(now, incarnation, Phase::Rejoining { with_state }, Role::Outsider);
@@ -215,6 +216,17 @@ impl<M: Memory> Node<M> {
         (call.filled, call.unfilled) = (call.filled + more, call.unfilled - more);
         self.work_on(now, group, step);
         self.settle(now, group);
+    }
+
+    fn withdraw(&mut self, now: Time, rank: Rank) {
+        let is_catching_up =
+            |seat: &&mut Seat<_>| (seat.role, seat.phase) == (Role::Outsider, Phase::Running);
+        let Some(seat) = self.seats.get_mut(&rank).filter(is_catching_up) else { return };
+        tracing::debug!(rank, "withdraws from a stalled step");
+        seat.phase = Phase::Behind;
+        for group in Vec::from_iter(seat.groups.keys().copied()) {
+            self.answer(now, group);
+        }
     }
 
     fn apply(&mut self, now: Time, rank: Rank) {

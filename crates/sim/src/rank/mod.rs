@@ -194,6 +194,9 @@ impl<M: Simulated> Process<M> {
                 tracing::debug!("applies");
                 self.request(Request::Apply);
             }
+            if self.has_started() && !self.is_rejoining() && self.comeback.withdraw() {
+                self.request(Request::Withdraw);
+            }
             if matches!(self.phase, Phase::Idle | Phase::Calling) {
                 self.serve_state(program);
             }

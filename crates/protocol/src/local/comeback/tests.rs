@@ -52,6 +52,17 @@ fn a_lapsed_application_is_made_again_and_still_binds() {
 }
 
 #[test]
+fn a_junk_call_to_a_step_that_stalls_is_withdrawn() {
+    let mut rank = dropped(2);
+    rank.open_block();
+    rank.call(WORLD);
+    rank.call(WORLD);
+    assert!(!rank.withdraw(), "the others can still complete it");
+    rank.hear(WORLD, Standing { stalled: true, resume: 1, ..standing(Role::Outsider, 2) });
+    assert_eq!((rank.withdraw(), rank.withdraw(), rank.apply()), (true, false, false));
+}
+
+#[test]
 fn a_junk_iteration_must_end_and_complete_first() {
     let mut rank = dropped(2);
     assert_eq!(rank.read_lag(WORLD), 1);
