@@ -293,7 +293,7 @@ impl Membership {
         let timers = match &self.stage {
             Stage::Starting(start) => [Some(start.deadline(&self.seeds)), None],
             Stage::Running(run) => {
-                [run.deadline(&self.local), run.scouts.then(|| self.seeds.deadline(SCOUTING))]
+                [run.deadline(&self.local), run.scouts().then(|| self.seeds.deadline(SCOUTING))]
             }
             Stage::Doomed(_) => [None, None],
             Stage::Ended => return None,
@@ -328,7 +328,7 @@ impl Membership {
                 self.ranks_changed(now);
             }
             Stage::Running(run) => {
-                if run.scouts {
+                if run.scouts() {
                     seeds.poll(now, SCOUTING, out);
                 }
                 run.poll(now, *waiting, local, out);

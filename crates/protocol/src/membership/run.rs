@@ -31,8 +31,8 @@ pub(super) struct Run {
     host: Option<Host>,
     /// Whether it has ever been in a view. Until then its ranks are told of none, since they may yet be refused.
     pub admitted: bool,
-    /// Whether it is one of the voters that knock at the seeds.
-    pub scouts: bool,
+    /// Whether it is one of the voters that knock at the seeds for a host that the view lacks.
+    scouts: bool,
     /// The last agent of the run that it heard from, and when.
     pub contact: Option<Card>,
     contact_at: Time,
@@ -87,6 +87,12 @@ impl Run {
     /// Whether this agent has never been let in, and nobody answers it any more.
     pub fn is_forsaken(&self, now: Time) -> bool {
         !self.admitted && self.contact_at + SILENCE <= now
+    }
+
+    /// Whether to knock at the seeds. A view change may have no quorum until a dead host's replacement is found.
+    pub fn scouts(&self) -> bool {
+        let changing = matches!(&self.role, Role::Voter(voter) if voter.is_changing());
+        self.scouts || changing && !self.dead.is_empty()
     }
 
     pub fn ranks_changed(&mut self) {
