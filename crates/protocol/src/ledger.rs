@@ -36,6 +36,8 @@ pub(crate) struct Ledger<B> {
     /// The view lacks too many ranks for any step to complete.
     pub stalled: bool,
     pub lost: bool,
+    /// No step may run until a view lists the group.
+    pub unlisted: bool,
     /// The results of this epoch that are not yet released.
     held: BTreeMap<Step, Record<B>>,
 }
@@ -51,6 +53,7 @@ impl<B> Ledger<B> {
             adrift: false,
             stalled: false,
             lost: false,
+            unlisted: false,
             held: BTreeMap::new(),
         };
         ledger.install(view, me, max_missing);
@@ -72,9 +75,7 @@ impl<B> Ledger<B> {
         let released = if consecutive { self.release(cut) } else { Vec::new() };
         self.held.clear();
 
-        // Only hosts that were left out can have completed steps of a group that no survivor reported.
-        let forgotten = before.is_some() && self.completed > 0 && !view.cuts.contains_key(&id);
-        self.lost |= forgotten || view.cuts.get(&id).is_some_and(|cut| cut.lost);
+        self.lost |= view.cuts.get(&id).is_some_and(|cut| cut.lost);
         self.completed = self.completed.max(cut);
         let absent = team::absent(view, &self.group).0.len();
         self.stalled = absent > max_missing as usize || absent == self.group.ranks.len();
@@ -86,13 +87,20 @@ impl<B> Ledger<B> {
             team: Arc::new(team),
             introduced: false,
         });
+        // Every view change has a majority of the voters for survivors, and learns of any group that one of them has
+        // worked in. A smaller group could be lost without trace, and then begin again from step 0.
+        let hosts =
+            self.term.iter().flat_map(|term| term.team.grid.rows()).map(Vec::len).sum::<usize>();
+        self.unlisted = hosts > 0
+            && !view.cuts.contains_key(&id)
+            && 2 * hosts <= view.agents.iter().flatten().count();
         self.adrift = self.term.is_none() && !self.lost && absent < self.group.ranks.len();
         released
     }
 
     /// The team, if this host takes part and steps may run.
     pub fn working_team(&self) -> Option<&Arc<Team>> {
-        self.term.as_ref().map(|term| &term.team).filter(|_| !self.stalled)
+        self.term.as_ref().map(|term| &term.team).filter(|_| !self.stalled && !self.unlisted)
     }
 
     /// How many steps this host has acknowledged.

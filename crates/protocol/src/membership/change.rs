@@ -31,6 +31,8 @@ pub struct Wishes {
     pub late: BTreeSet<Rank>,
     /// Outsiders that have caught up.
     pub admits: BTreeMap<Rank, Incarnation>,
+    /// A group waits to be listed. Every change lists all groups that are reported, so any will do.
+    pub listing: bool,
 }
 
 impl Wishes {
@@ -40,6 +42,7 @@ impl Wishes {
         self.drops.extend(&other.drops);
         self.late.extend(&other.late);
         (self.drops.len() + self.late.len() > ranks_before)
+            | (other.listing && !std::mem::replace(&mut self.listing, true))
             | self.dead.merge(&other.dead)
             | self.silent.merge(&other.silent)
             | merge_greatest(&mut self.joins, &other.joins)

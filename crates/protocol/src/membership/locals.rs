@@ -15,6 +15,8 @@ pub(super) struct Locals {
     pub closed: BTreeSet<Rank>,
     /// Members to drop if `max_missing` allows.
     pub late: Vec<Rank>,
+    /// A group here waits to be listed in a view.
+    pub listing: bool,
 }
 
 impl Locals {
@@ -27,13 +29,14 @@ impl Locals {
 
     pub fn installed(&mut self, view: &View) {
         self.late.clear();
+        self.listing = false;
         let member = |rank: &Rank| view.members[*rank as usize] == self.lives.get(rank).copied();
         self.applied.retain(|rank| !member(rank));
     }
 
     /// Where the view differs from the ranks that are really here.
     pub fn wishes(&self, electorate: &Electorate, me: Host) -> Wishes {
-        let mut wishes = Wishes::default();
+        let mut wishes = Wishes { listing: self.listing, ..Wishes::default() };
         for &rank in electorate.ranks(me) {
             let (member, life) = (electorate.view.members[rank as usize], self.lives.get(&rank));
             if member.as_ref() == life {

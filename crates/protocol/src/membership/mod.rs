@@ -225,6 +225,14 @@ impl Membership {
         }
     }
 
+    /// Asks for a view that lists the groups in this host's next report. A new view ends the wish.
+    pub fn list_groups(&mut self, _now: Time) {
+        if let Stage::Running(run) = &mut self.stage {
+            self.local.ranks.listing = true;
+            run.ranks_changed();
+        }
+    }
+
     /// The local members to drop if `max_missing` allows, in place of the last such list. A new view clears it.
     pub fn give_up_on(&mut self, _now: Time, ranks: Vec<Rank>) {
         if let Stage::Running(run) = &mut self.stage {

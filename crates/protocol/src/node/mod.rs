@@ -246,6 +246,7 @@ impl<M: Memory> Node<M> {
             self.restart_steps(now, group);
             self.answer(now, group);
             self.ask_how_far(now, group);
+            self.ask_for_listing(now, group);
         }
         self.history.trim(now);
         self.update_ranks(now);

@@ -92,6 +92,12 @@ impl<M: Memory> Node<M> {
         true
     }
 
+    pub(super) fn ask_for_listing(&mut self, now: Time, group: GroupId) {
+        if self.ledgers.get(&group).is_some_and(|ledger| ledger.unlisted) {
+            self.membership.list_groups(now);
+        }
+    }
+
     /// Before the job runs there is no telling which process is in the wrong, so all of this host's are told.
     fn spoil_start(&mut self, now: Time, fault: Fault) -> Box<Fault> {
         if self.view.is_none() {
@@ -170,6 +176,7 @@ impl<M: Memory> Node<M> {
             self.replay_early(now);
         }
         self.find_bearings(now, id);
+        self.ask_for_listing(now, id);
         self.update_ranks(now);
         Ok(())
     }
