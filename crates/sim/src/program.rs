@@ -1,6 +1,6 @@
 //! The application that the simulated ranks run: rounds of computing and calling, over and over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub struct Lateness {
 pub struct Program {
     /// The world comes first.
     pub groups: Vec<Group>,
+    /// The groups that ranks no longer call.
+    pub abandoned: BTreeSet<usize>,
     /// Repeated until `rounds` have been run.
     pub cycle: Vec<Round>,
     pub rounds: u64,

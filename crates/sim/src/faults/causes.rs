@@ -75,14 +75,8 @@ impl Causes {
         self.filled.insert((call.incarnation, call.group, call.step), now);
     }
 
-    pub fn is_of_another_run(&self, view: &View) -> bool {
-        self.view.as_ref().is_some_and(|latest| latest.run != view.run)
-    }
-
-    /// Whether a host's agent is alive, and in the run's latest view.
-    pub fn votes(&self, world: &World<Symbolic>, host: Host) -> bool {
-        let voter = self.view.as_ref().and_then(|view| view.agent(host));
-        voter.is_some_and(|card| world.agent(host) == Some(card.id))
+    pub fn is_of_the_run(&self, view: &View) -> bool {
+        self.view.as_ref().is_none_or(|latest| latest.run == view.run)
     }
 
     pub fn new_view(&mut self, world: &World<Symbolic>, view: Arc<View>) -> Verdict {

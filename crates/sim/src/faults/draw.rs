@@ -3,7 +3,7 @@
 //! Each seed first picks which kinds of things it will have at all. A run with everything in it mostly shows its
 //! worst fault, while a run of nothing but resets, or nothing but crashes, goes deep into one corner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftsum_protocol::{Collective, DataType, Group, Host, Op, Place, Rank, Settings, Signature};
@@ -160,6 +160,7 @@ fn program(dice: &mut Dice, cluster: &Cluster) -> Program {
         compute,
         compute_jitter: if dice.chance(50) { dice.micros(1, 50_000) } else { Duration::ZERO },
         lateness: BTreeMap::new(),
+        abandoned: BTreeSet::new(),
         copy_bytes_per_s: if dice.chance(50) {
             dice.spread(1 << 24, 1 << 33) as f64
         } else {

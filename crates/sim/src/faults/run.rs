@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use driftsum_protocol::view::View;
 use driftsum_protocol::{Fault, Host, Rank, Time};
 use tracing::Level;
 
@@ -186,10 +187,13 @@ impl Director {
             Observation::Confused { rank, why } => {
                 return Err(Rule::Interfaces.broken(format!("rank {rank} was {why}")));
             }
-            Observation::View(view) if self.causes.is_of_another_run(&view) => {
+            Observation::View(view) if !self.causes.is_of_the_run(&view) => {
                 return self.started_over();
             }
-            Observation::View(view) => self.causes.new_view(&self.world, view)?,
+            Observation::View(view) => {
+                self.causes.new_view(&self.world, view.clone())?;
+                self.abandon_groups(&view);
+            }
             Observation::Logged(host) => self.logged(host),
         }
         Ok(None)
@@ -380,10 +384,31 @@ impl Director {
         Ok((call.group == 0).then_some(Ending::WorldLost))
     }
 
+    /// When the world goes on while a group has no member, the group's steps fall out of line with the world's. A real
+    /// application leaves such calls out while it catches up. The program here is tied to its steps, so it drops the
+    /// group for good, and the ranks that may be blocked in it start afresh.
+    fn abandon_groups(&mut self, view: &View) {
+        let absent = view.members.iter().filter(|member| member.is_none()).count();
+        if absent > self.world.cluster.settings.max_missing as usize {
+            return;
+        }
+        for (at, group) in self.world.program.groups.clone().into_iter().enumerate().skip(1) {
+            let is_empty = !group.ranks.iter().any(|&rank| view.has(rank));
+            if is_empty
+                && !view.cuts.get(&group.id()).is_some_and(|cut| cut.lost)
+                && self.world.program.abandoned.insert(at)
+            {
+                group.ranks.iter().for_each(|&rank| self.world.begin(0, &Trouble::Rejoin(rank)));
+            }
+        }
+    }
+
     /// Processes that remember nothing may start the job again, but only if nobody is left who remembers.
     fn started_over(&self) -> Verdict<Option<Ending>> {
-        let witness = (0..self.world.cluster.hosts.len() as Host)
-            .find(|&host| self.causes.votes(&self.world, host));
+        let remembers = |&host: &Host| {
+            self.world.view_of(host).is_some_and(|view| self.causes.is_of_the_run(view))
+        };
+        let witness = (0..self.world.cluster.hosts.len() as Host).find(remembers);
         require(witness.is_none(), Rule::OneRun, || {
             format!("a rival run began, with {witness:?} alive")
         })?;

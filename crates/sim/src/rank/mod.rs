@@ -223,6 +223,7 @@ impl<M: Simulated> Process<M> {
     }
 
     fn begin_round(&mut self, now: Time, program: &Program) {
+        self.abandon(program);
         let round = program.round(self.round);
         let first_step = |seat: &Seat<M>| program.first_step(seat.group, self.round);
         let mut steps: Vec<Step> = self.seats.iter().map(first_step).collect();
@@ -231,7 +232,9 @@ impl<M: Simulated> Process<M> {
                 continue;
             };
             // A newcomer may be further on in one group than in another.
-            if steps[at] >= self.comeback.next(self.seats[at].id) {
+            if steps[at] >= self.comeback.next(self.seats[at].id)
+                && !program.abandoned.contains(&planned.group)
+            {
                 self.to_call.push_back((at, planned.clone()));
             }
             steps[at] += 1;
@@ -248,6 +251,13 @@ impl<M: Simulated> Process<M> {
         } else {
             let compute = program.compute + self.dice.up_to(program.compute_jitter);
             self.busy_until(Phase::Computing, now + compute);
+        }
+    }
+
+    /// A rank is never behind in a group that it no longer calls.
+    fn abandon(&mut self, program: &Program) {
+        for seat in self.seats.iter().filter(|seat| program.abandoned.contains(&seat.group)) {
+            self.comeback.start(seat.id, Step::MAX);
         }
     }
 
@@ -352,14 +362,16 @@ impl<M: Simulated> Process<M> {
     }
 
     fn rejoin(&mut self, with_state: bool) {
+        let phase = if with_state { Phase::AwaitingState } else { Phase::Rejoining };
+        if std::mem::replace(&mut self.phase, phase) == phase {
+            return;
+        }
         self.incarnation = Incarnation(self.dice.word());
         tracing::debug!(with_state, "rejoins as {:02x}", self.incarnation.0 as u8);
-        self.comeback.restart();
         self.comeback.close_block();
         self.seats.iter_mut().for_each(|seat| seat.unanswered.clear());
         self.to_call.clear();
         self.tickets.clear();
-        self.phase = if with_state { Phase::AwaitingState } else { Phase::Rejoining };
         (self.junk, self.filling, self.sharing) = (None, None, false);
         self.request(Request::Rejoin { incarnation: self.incarnation, with_state });
     }

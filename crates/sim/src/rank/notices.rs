@@ -5,7 +5,7 @@ use std::ops::Range;
 use driftsum_protocol::local::{Boundary, Completed, Notice, Request};
 use driftsum_protocol::{Fault, GroupId, Step, Time};
 
-use super::{Phase, Process, Unanswered};
+use super::{Phase, Process, Seat, Unanswered};
 use crate::memory::Simulated;
 use crate::program::Program;
 use crate::world::Observation;
@@ -28,7 +28,15 @@ impl<M: Simulated> Process<M> {
             Notice::Stuck { fault, .. } => {
                 self.observe(Observation::Stuck { rank: self.rank, fault })
             }
+            // The answer to a request that a later one has replaced.
+            Notice::Rejoined { state, .. }
+                if self.is_rejoining()
+                    && state.is_some() != (self.phase == Phase::AwaitingState) => {}
             Notice::Rejoined { steps, state } if self.is_rejoining() => {
+                let standing = |seat: &Seat<M>| Some((seat.id, self.comeback.standing(seat.id)?));
+                let standings: Vec<_> = self.seats.iter().filter_map(standing).collect();
+                self.comeback.restart();
+                standings.into_iter().for_each(|(id, standing)| self.comeback.hear(id, standing));
                 self.start(program, &steps, false);
                 self.observe(Observation::Rejoined { rank: self.rank, steps, state });
             }
@@ -56,7 +64,7 @@ impl<M: Simulated> Process<M> {
     fn start(&mut self, program: &Program, steps: &[(GroupId, Step)], founder: bool) {
         self.boundary = Boundary::default();
         self.round = u64::MAX;
-        for seat in &self.seats {
+        for seat in self.seats.iter().filter(|seat| !program.abandoned.contains(&seat.group)) {
             let given = steps.iter().find(|(id, _)| *id == seat.id).map(|&(_, step)| step);
             let resume = self.comeback.standing(seat.id).map_or(0, |standing| standing.resume);
             let step = given.unwrap_or(if founder { 0 } else { resume });
@@ -66,6 +74,7 @@ impl<M: Simulated> Process<M> {
             self.round = self.round.min(round);
         }
         tracing::debug!("goes on from {:?}", self.boundary.steps());
+        self.abandon(program);
         self.comeback.settle();
         self.phase = Phase::Idle;
         if program.state_bytes.is_some() {

@@ -1,6 +1,6 @@
 //! A lab scenario in the simulator's terms.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftsum_lab::scenario::{Direction, Event, Fault, Scenario};
@@ -75,6 +75,7 @@ pub fn program(scenario: &Scenario, machines: &Machines) -> Program {
         compute: milliseconds(scenario.compute_ms),
         compute_jitter: Duration::ZERO,
         lateness: BTreeMap::new(),
+        abandoned: BTreeSet::new(),
         copy_bytes_per_s: if scenario.shared_buffers {
             f64::INFINITY
         } else {

@@ -159,8 +159,7 @@ impl<M: Simulated> World<M> {
     }
 
     fn look_for_a_new_view(&mut self, host: Host) {
-        let agent = self.machines[host as usize].agent.as_ref();
-        let Some(view) = agent.and_then(|agent| agent.node.view()) else { return };
+        let Some(view) = self.view_of(host) else { return };
         match &self.view {
             Some(latest) if view.run == latest.run && view.epoch < latest.epoch => {}
             Some(latest) if (view.run, view.epoch) == (latest.run, latest.epoch) => {
@@ -168,7 +167,7 @@ impl<M: Simulated> World<M> {
                 assert!(is_same, "there are two views of epoch {}", view.epoch);
             }
             _ => {
-                self.view = Some(view.clone());
+                let view = self.view.insert(view.clone());
                 self.observations.push_back(Observation::View(view.clone()));
             }
         }

@@ -225,6 +225,11 @@ impl<M: Simulated> World<M> {
         self.view.as_ref()
     }
 
+    /// The view that a host's agent has installed.
+    pub fn view_of(&self, host: Host) -> Option<&Arc<View>> {
+        self.machines[host as usize].agent.as_ref()?.node.view()
+    }
+
     /// Asks for an [`Observation::Alarm`].
     pub fn alarm(&mut self, delay: Duration, id: usize) {
         self.agenda.after(delay, Event::Alarm(id));
