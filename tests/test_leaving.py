@@ -1,0 +1,121 @@
+"""How ranks come and go, and that the agent stays out of sight."""
+
+import os
+import signal
+import socket
+from pathlib import Path
+
+import driftsum
+import pytest
+from harness import HANG_SECONDS, MEMORY, Crash, data, step, until
+
+
+def test_the_agent_outlives_the_rank_that_started_it(launch):
+    job = launch([[0, 1, 2]], init=False, max_missing=1)
+    job[0].start_init()
+    until(job.agents)
+    job.init([1, 2])
+    job[0].result()
+    job[0].kill()
+    assert [report.missing for report in job.run(step, [1, 2])] == [[0], [0]]
+
+
+def test_one_live_seed_is_enough_even_if_it_comes_last(launch):
+    job = launch([[0], [1], [2]], init=False)
+    for number in (0, 2, 1):
+        job[number].start_init(seeds=["127.0.0.1:1", f"127.0.0.1:{job.ports[1]}"])
+        until(lambda number=number: len(job.agents()) > (0, 2, 1).index(number))
+    job.results()
+    job.run(step)
+
+
+def test_hosts_on_one_machine_find_each_other_with_no_ports_or_seeds(launch):
+    jobs = [launch([[0], [1, 2]], port=None, seeds=None) for _ in range(2)]
+    for job in jobs:
+        job.run(step)
+
+
+@pytest.mark.parametrize("end", ["close", "exit", "kill"])
+def test_nothing_is_left_behind(launch, end):
+    job = launch([[0, 1], [2]])
+    job.run(lambda comm: comm.all_reduce(comm.empty(100_000)))
+    assert len(job.agents()) == 2
+    # Memory has no name, and so ends with the last process that maps it.
+    for pid in [*job.agents(), job[0].process.pid]:
+        assert "/dev/shm" not in Path(f"/proc/{pid}/maps").read_text()
+    for rank in job:
+        rank.run(lambda comm: comm.close()) if end == "close" else getattr(rank, end)()
+    until(lambda: not job.agents())
+    for port in job.ports:
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection(("127.0.0.1", port))
+
+
+@pytest.mark.parametrize("end", ["close", "exit"])
+def test_a_rank_that_leaves_disturbs_no_unfinished_peer(launch, end):
+    job = launch([[0], [1], [2, 3]], patience="200ms")
+    job[0].run(lambda comm: comm.all_reduce_async(data(0, 0, 2_000_000)).step)
+    job[0].run(lambda comm: comm.close()) if end == "close" else job[0].exit()
+    assert [it.missing for it in job.run(lambda comm: step(comm, 2_000_000), [1, 2, 3])] == [[]] * 3
+
+    job[1].run(lambda comm: comm.close())
+    job.run(lambda comm: [step(group) for group in [comm.group([2, 3])] * 20], [2, 3])
+
+
+def test_a_closed_communicator_says_so(launch):
+    def rank(comm):
+        group, array = comm.group([0]), comm.empty(100_000)
+        with comm:
+            handle = comm.all_reduce_async(array)
+        assert handle.wait().included
+        comm.close()
+        array[:] = 1
+        for call in (comm.barrier, group.barrier_async, comm.rejoin):
+            with pytest.raises(driftsum.Closed):
+                call()
+
+    launch([[0]]).run(rank)
+
+
+def test_an_uncaught_exception_counts_as_a_crash(launch):
+    def crash(comm):
+        comm.barrier_async()
+        raise Crash
+
+    job = launch([[0], [1, 2]], max_missing=1)
+    job[2].start(crash)
+    assert job[2].process.wait(HANG_SECONDS) == 1
+    # Had it closed, the call that it made would still count.
+    assert [it.missing for it in job.run(lambda comm: comm.barrier(), [0, 1])] == [[2], [2]]
+
+
+def test_a_forked_child_cannot_end_its_parents_membership(launch):
+    def rank(comm):
+        MEMORY.handle = comm.barrier_async()
+        if (child := os.fork()) == 0:
+            try:
+                comm.barrier()
+            except driftsum.Closed:
+                comm.close()
+                del MEMORY.handle
+                os._exit(0)
+            os._exit(1)
+        assert os.waitpid(child, 0)[1] == 0
+        assert step(comm).members == [0, 1]
+
+    launch([[0], [1]]).run(rank)
+
+
+def test_a_forked_child_does_not_keep_a_dead_rank_alive(launch):
+    def fork(_):
+        if (child := os.fork()) == 0:
+            signal.pause()
+        return child
+
+    job = launch([[0], [1, 2]], max_missing=1, patience="1h")
+    child = job[2].run(fork)
+    try:
+        job[2].kill()
+        assert [report.missing for report in job.run(step, [0, 1])] == [[2], [2]]
+    finally:
+        os.kill(child, signal.SIGKILL)

@@ -1,0 +1,215 @@
+"""Timeouts, Ctrl-C, callbacks, and an agent that freezes or dies."""
+
+import gc
+import os
+import queue
+import signal
+import threading
+import weakref
+
+import driftsum
+import numpy as np
+import pytest
+from harness import HANG_SECONDS, MEMORY, assert_same_bits, check_sum, data, pause, step, until
+
+SIZE = 1_500_000
+both_memories = pytest.mark.parametrize("shared", [False, True], ids=["ordinary", "shared"])
+
+
+def call_and_remember(shared):
+    def rank(comm):
+        MEMORY.array = (comm.empty if shared else np.empty)(SIZE, np.float32)
+        MEMORY.array[:] = data(comm.rank, comm.step, SIZE)
+        comm.all_reduce(MEMORY.array)
+
+    return rank
+
+
+def check_unchanged_and_scribble(comm):
+    assert_same_bits(MEMORY.array, data(comm.rank, MEMORY.error.handle.step, SIZE))
+    MEMORY.array[:] = np.nan
+
+
+def wait_again(comm):
+    check_sum(comm, MEMORY.array, MEMORY.error.handle.wait(HANG_SECONDS))
+
+
+def interrupt_when(condition):
+    """Ctrl-C, once a thread sees `condition`. That takes the GIL, so the call must release it."""
+
+    def press():
+        until(condition)
+        os.kill(os.getpid(), signal.SIGINT)
+
+    threading.Thread(target=press, daemon=True).start()
+
+
+@both_memories
+def test_a_call_that_timed_out_keeps_its_step_and_its_bytes(launch, shared):
+    job = launch([[0], [1], [2]], init=False)
+    job[0].settings["timeout"] = "3s"
+    job.init()
+    job[1].start(lambda comm: step(comm, SIZE))
+    job[0].start(call_and_remember(shared))
+    error = job[0].error(driftsum.Timeout, "rank 2")
+    assert (error.step, error.ranks) == (0, [2])
+    job[0].run(check_unchanged_and_scribble)
+
+    job[2].run(lambda comm: step(comm, SIZE))
+    job[1].result()
+    # Later calls queue behind it, and its result waits until it is asked for.
+    assert [report.step for report in job.run(step)] == [1] * 3
+    assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
+    job[0].run(wait_again)
+
+
+@both_memories
+def test_ctrl_c_interrupts_a_call_which_stays_bound(launch, shared):
+    job = launch([[0], [1]])
+    job[0].run(lambda comm: interrupt_when(lambda: comm.step == 1))
+    job[0].start(call_and_remember(shared))
+    job[0].error(KeyboardInterrupt)
+    job[0].run(check_unchanged_and_scribble)
+    job[1].run(lambda comm: step(comm, SIZE))
+    job[0].run(wait_again)
+
+
+def test_ctrl_c_interrupts_init(launch):
+    job = launch([[0], [1]], init=False)
+    job[0].start_init()
+    until(job.agents)
+    job[0].process.send_signal(signal.SIGINT)
+    job[0].error(KeyboardInterrupt)
+    job.init()
+    job.run(step)
+
+
+def test_a_failed_wait_takes_back_the_part_of_the_result_that_had_come(launch):
+    size = 30_000_000
+
+    def rank(comm):
+        array = np.ones(size, np.float32)
+        handle = comm.all_reduce_async(array)
+        until(lambda: (array[::10_007] != 1).any())
+        os.kill(agent, signal.SIGSTOP)
+        try:
+            handle.wait(0.1)
+        except driftsum.Timeout:
+            assert (array == 1).all()
+        os.kill(agent, signal.SIGCONT)
+        handle.wait()
+        assert (array == 2).all()
+
+    job = launch([[0], [1]])
+    agent = job.agent(1)
+    job[1].start(lambda comm: comm.all_reduce(np.ones(size, np.float32)))
+    job[0].run(rank)
+
+
+@both_memories
+def test_a_frozen_agent_is_named_and_still_gets_the_bound_bytes(launch, shared):
+    job = launch([[0], [1]], init=False)
+    job[0].settings["timeout"] = "3s"
+    job.init()
+    agent = job.agent(0)
+    pause(agent)
+    job[0].start(call_and_remember(shared))
+    job[0].error(driftsum.Timeout, f"agent (process {agent})")
+    job[0].run(check_unchanged_and_scribble)
+    os.kill(agent, signal.SIGCONT)
+    job[1].run(lambda comm: step(comm, SIZE))
+    job[0].run(wait_again)
+
+
+def test_a_frozen_agent_blocks_neither_thousands_of_calls_nor_close(launch):
+    def rank(comm):
+        handles = [comm.barrier_async() for _ in range(4096)]
+        with pytest.raises(driftsum.Timeout, match="agent"):
+            comm.barrier_async()
+        assert comm.step == 4096
+        comm.close()
+        with pytest.raises(driftsum.Closed):
+            handles[-1].wait()
+
+    job = launch([[0]], timeout="3s")
+    pause(job.agent(0))
+    job.run(rank)
+
+
+@both_memories
+def test_rejoin_replaces_an_agent_that_died(launch, shared):
+    job = launch([[0], [1], [2]])
+    job.run(lambda comm: setattr(MEMORY, "group", comm.group(range(3))))
+    job.run(lambda comm: (step(comm), step(MEMORY.group), step(MEMORY.group)))
+    agent = job.agent(0)
+    job[0].start(call_and_remember(shared))
+    os.kill(agent, signal.SIGKILL)
+    job[0].error(driftsum.AgentLost, "rejoin()")
+    job[0].run(lambda _: assert_same_bits(MEMORY.array, data(0, 1, SIZE)))
+
+    job.start(lambda comm: (step(comm), step(MEMORY.group)), [1, 2])
+    job[0].run(lambda comm: comm.rejoin())
+    assert job.agent(0) != agent
+    job[0].start(lambda comm: (step(comm), step(MEMORY.group)))
+    for world, group in job.results():
+        assert (world.step, world.missing, group.step, group.missing) == (1, [], 2, [])
+
+
+def test_callbacks_run_in_order_with_nobody_waiting(launch):
+    def rank(comm):
+        seen = queue.Queue()
+        for number in range(50):
+            array = data(comm.rank, number, 10_000)
+            handle = comm.all_reduce_async(array)
+            handle.add_done_callback(lambda it, array=array: seen.put((array, it.wait())))
+        comm.group([0, 1]).barrier()
+        for number in range(50):
+            array, report = seen.get(timeout=HANG_SECONDS)
+            assert report.step == number
+            check_sum(comm, array, report)
+        handle.add_done_callback(seen.put)
+        assert seen.get_nowait() is handle
+
+    def late(comm):
+        comm.group([0, 1]).barrier()
+        for _ in range(50):
+            step(comm, 10_000)
+
+    job = launch([[0], [1]])
+    job[0].start(rank)
+    job[1].start(late)
+    job.results()
+
+
+def test_a_callback_hears_of_a_timeout(launch):
+    def rank(comm):
+        def callback(handle):
+            with pytest.raises(driftsum.Timeout) as caught:
+                handle.wait()
+            errors.put(caught.value)
+
+        errors = queue.Queue()
+        handle = comm.barrier_async()
+        assert not handle.done()
+        handle.add_done_callback(callback)
+        error = errors.get(timeout=HANG_SECONDS)
+        assert handle.done()
+        return error.ranks
+
+    assert launch([[0], [1]], timeout="3s")[0].run(rank) == [1]
+
+
+def test_a_dropped_handle_keeps_its_array_until_the_call_ends(launch):
+    def drop(comm):
+        array = data(comm.rank, 0, SIZE)
+        MEMORY.array = weakref.ref(array)
+        comm.all_reduce_async(array)
+        del array
+        gc.collect()
+        assert MEMORY.array() is not None
+
+    job = launch([[0], [1]])
+    job[0].run(drop)
+    job[1].run(lambda comm: step(comm, SIZE))
+    job.run(step)
+    assert job[0].run(lambda _: MEMORY.array() is None)
