@@ -1,0 +1,55 @@
+//! Every interleaving of the real commit and view-change machines, for three hosts.
+//!
+//! [`Commit`](driftsum_protocol::commit::Commit) and [`Agreement`](driftsum_protocol::membership::Agreement) are the
+//! code that ships. Around them stands the least node that can drive them: a result is just the epoch that computed
+//! it, since that fixes its members and so its bits. There are no timers, so any host may be suspected, passed over
+//! or left behind at any moment, and a crash is a host that takes no more turns.
+
+mod host;
+mod job;
+mod shared;
+
+use std::sync::Arc;
+
+use driftsum_protocol::membership::Wishes;
+use driftsum_protocol::view::View;
+use driftsum_protocol::{AgentId, Card, Host, Incarnation, Rank, Step};
+
+pub use self::job::{Job, Turn};
+
+/// How many hosts there are. Each has one rank, of the same number.
+const HOSTS: u32 = 3;
+
+/// What may happen in one exploration.
+#[derive(Clone, Default)]
+pub struct Scenario {
+    /// The rank that is not a member at first, if any.
+    pub outsider: Option<Rank>,
+    /// Each host's place in the commit grid. Places 8 or more apart are in different rows.
+    pub places: [u32; HOSTS as usize],
+    /// How many steps the ranks call.
+    pub steps: Step,
+    /// For each view change in turn, what each host wishes if it wedges.
+    pub changes: Vec<[Wishes; HOSTS as usize]>,
+    /// How often a proposer may be passed over.
+    pub pass_overs: u32,
+    /// Whether one message of a view change may be held back, and delivered at any later time, to anyone.
+    /// All others arrive at once, or never.
+    pub straggler: bool,
+    /// Whether acknowledgements arrive in any order. Otherwise they arrive at once, which releases the most steps.
+    pub slow_acks: bool,
+    /// Whether Paxos goes on after a view is chosen, which is when a rival could be chosen too.
+    pub rivals: bool,
+}
+
+impl Scenario {
+    fn first_view(&self) -> Arc<View> {
+        let rails = || [([127, 0, 0, 1], 7000).into()].into();
+        let card = |host: Host| Card { id: AgentId(host.into()), rails: rails() };
+        let hosts = Vec::from_iter((0..HOSTS).map(|host| (card(host), [(host, Incarnation(0))])));
+        let hosts = Vec::from_iter(hosts.iter().map(|(card, lives)| (card, &lives[..])));
+        let mut view = View::first(&hosts).expect("every rank is there once");
+        self.outsider.into_iter().for_each(|rank| view.members[rank as usize] = None);
+        Arc::new(view)
+    }
+}

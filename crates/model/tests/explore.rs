@@ -1,0 +1,78 @@
+//! The explorations. `mutations/run` shows that they fail when a rule is weakened.
+
+use driftsum_model::Scenario;
+use driftsum_protocol::membership::{Bits, Wishes};
+use driftsum_protocol::{Host, Incarnation, Rank};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const ONE_ROW: [u32; 3] = [0, 1, 2];
+const TWO_ROWS: [u32; 3] = [0, 1, 8];
+
+fn explore(scenario: Scenario) {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let checker = scenario.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    for property in checker.model().properties() {
+        if matches!(property.expectation, stateright::Expectation::Always)
+            && let Some(path) = checker.discovery(property.name)
+        {
+            panic!("broken: {}\n{:?}", property.name, path.into_actions());
+        }
+    }
+    checker.assert_properties();
+}
+
+fn base() -> Scenario {
+    Scenario { places: ONE_ROW, ..Scenario::default() }
+}
+
+fn none() -> Wishes {
+    Wishes::default()
+}
+
+fn silent(host: Host) -> Wishes {
+    Wishes { silent: Bits::from_iter([host]), ..none() }
+}
+
+fn dead(host: Host) -> Wishes {
+    Wishes { dead: Bits::from_iter([host]), ..none() }
+}
+
+fn drop_rank(rank: Rank) -> Wishes {
+    Wishes { drops: [rank].into(), ..none() }
+}
+
+fn admit(rank: Rank) -> Wishes {
+    Wishes { admits: [(rank, Incarnation(1))].into(), ..none() }
+}
+
+#[test]
+fn rival_proposers_choose_one_view() {
+    let changes = vec![[silent(2), none(), silent(0)]];
+    explore(Scenario { changes, pass_overs: 3, rivals: true, ..base() });
+}
+
+#[test]
+fn a_stale_message_makes_no_second_view() {
+    let changes = vec![[silent(2), none(), silent(0)]];
+    explore(Scenario { changes, pass_overs: 1, straggler: true, rivals: true, ..base() });
+}
+
+#[test]
+fn two_steps_race_an_eviction_across_rows() {
+    let changes = vec![[silent(2), none(), none()]];
+    explore(Scenario { places: TWO_ROWS, steps: 2, slow_acks: true, changes, ..base() });
+}
+
+#[test]
+fn a_rank_is_admitted_and_then_a_host_is_wrongly_thought_dead() {
+    let changes = vec![[none(), none(), admit(2)], [none(), dead(0), none()]];
+    explore(Scenario { outsider: Some(2), steps: 2, slow_acks: true, changes, ..base() });
+}
+
+#[test]
+fn a_rank_is_dropped_and_then_proposers_fall_silent() {
+    let changes = vec![[drop_rank(0), none(), none()], [silent(1), none(), none()]];
+    explore(Scenario { steps: 2, pass_overs: 1, changes, ..base() });
+}
