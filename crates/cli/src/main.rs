@@ -1,5 +1,6 @@
 //! The `driftsum` command.
 
+mod bench;
 mod run;
 
 use std::process::ExitCode;
@@ -26,6 +27,8 @@ enum Command {
     Lab(lab::Args),
     /// Run the real protocol code on a simulated network, from a seed.
     Sim(sim::Args),
+    /// Time all-reduces on the cluster that this is launched on, and check every answer.
+    Bench(bench::Args),
     /// Serve one host's ranks. The first of them starts this.
     #[command(hide = true)]
     Agent,
@@ -35,6 +38,7 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Demo(args) => demo::run(args).map_err(Into::into),
         Command::Agent => Ok(driftsum_agent::main()),
+        Command::Bench(args) => bench::main(args),
         Command::Run(args) => run::main(args),
         Command::Lab(args) => lab::run(args).map_err(Into::into),
         Command::Sim(args) => sim::main(args).map_err(Into::into),

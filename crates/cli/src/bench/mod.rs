@@ -1,0 +1,75 @@
+//! `driftsum bench`: times all-reduces on whatever cluster it is launched on, and checks each one.
+
+mod pattern;
+mod steps;
+mod sweep;
+
+use std::process::ExitCode;
+
+use driftsum::{Communicator, Options, bf16, f16};
+
+use pattern::Number;
+
+/// The options of `driftsum bench`. Launch it as every rank, as in
+/// `driftsum run -n 4 -- driftsum bench`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The type of the elements.
+    #[arg(short, long, value_enum, default_value = "float32")]
+    dtype: Dtype,
+
+    /// Sum from shared memory, which saves the copy of each input.
+    #[arg(long)]
+    shared: bool,
+
+    #[command(flatten, next_help_heading = "A sweep over sizes (the default)")]
+    sweep: sweep::Args,
+
+    #[command(flatten, next_help_heading = "Training steps")]
+    steps: steps::Args,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Dtype {
+    Float32,
+    Float64,
+    Float16,
+    Bfloat16,
+    Int32,
+    Int64,
+}
+
+/// Succeeds if every answer was right.
+pub fn main(args: Args) -> anyhow::Result<ExitCode> {
+    let agent = [std::env::current_exe()?.into_os_string(), "agent".into()];
+    let comm = Options::new().agent_command(agent).init()?;
+    let run = match args.dtype {
+        Dtype::Float32 => run::<f32>,
+        Dtype::Float64 => run::<f64>,
+        Dtype::Float16 => run::<f16>,
+        Dtype::Bfloat16 => run::<bf16>,
+        Dtype::Int32 => run::<i32>,
+        Dtype::Int64 => run::<i64>,
+    };
+    let wrong = run(&comm, &args).inspect_err(|_| comm.abort())?;
+    anyhow::ensure!(wrong == 0, "{wrong} elements were wrong");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns how many elements were wrong.
+fn run<T: Number>(comm: &Communicator, args: &Args) -> anyhow::Result<u64> {
+    let bytes = if args.steps.are_wanted() { args.steps.bytes } else { args.sweep.max_bytes };
+    let count = usize::try_from(bytes.as_u64())? / size_of::<T>();
+    let (mut shared, mut private) = (None, Vec::new());
+    let buffer: &mut [T] = if args.shared {
+        shared.insert(comm.empty(count)?)
+    } else {
+        private.try_reserve_exact(count)?;
+        private.resize(count, T::from_whole(0));
+        &mut private
+    };
+    match args.steps.are_wanted() {
+        true => steps::run(comm, buffer, &args.steps),
+        false => sweep::run(comm, buffer, &args.sweep),
+    }
+}
