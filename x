@@ -38,6 +38,11 @@ task_fmt() {
     ruff format
 }
 
+## header         generate the C header again
+task_header() {
+    DRIFTSUM_WRITE_HEADER=1 cargo test --package driftsum-capi --test header
+}
+
 ## lint           rustfmt, clippy, rustdoc, cargo-deny, ruff and mypy
 task_lint() {
     install_tools

@@ -1,0 +1,207 @@
+//! The collectives. Each is one step of its group.
+
+use std::cell::RefCell;
+use std::ffi::c_void;
+use std::time::Duration;
+
+use driftsum::{Collective, DataType, Handle, RawCall, Region, Report, Result};
+
+use crate::codes::{self, driftsum_dtype, driftsum_op};
+use crate::comm::{create, driftsum_comm};
+use crate::status::{attempt, driftsum_status};
+use crate::{given, invalid};
+
+/// A call that is under way.
+pub struct driftsum_request(Handle);
+
+/// Who is in a step's result.
+#[repr(C)]
+pub struct driftsum_report {
+    /// The step's number in its group, from 0.
+    pub step: u64,
+    /// How many ranks are in the result.
+    pub member_count: u32,
+    /// How many are not.
+    pub missing_count: u32,
+    /// Those that are not, ascending. The array lasts until this thread's next report.
+    pub missing: *const u32,
+    /// Whether this call's bytes are in the result.
+    pub included: bool,
+}
+
+thread_local! {
+    static MISSING: RefCell<Vec<u32>> = RefCell::default();
+}
+
+/// Replaces `count` elements by their reduction over the step's members.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftsum_all_reduce(
+    comm: Option<&driftsum_comm>,
+    data: *mut c_void,
+    count: usize,
+    dtype: driftsum_dtype,
+    op: driftsum_op,
+    report: *mut driftsum_report,
+) -> driftsum_status {
+    let call = |_| in_place(Collective::AllReduce(codes::op(op)?), data, count, dtype);
+    // SAFETY: the rule for pointers.
+    unsafe { run(comm, call, report) }
+}
+
+/// Starts a driftsum_all_reduce. Many may be in flight, and they complete in order.
+/// `data` is the library's until driftsum_wait succeeds or the request is freed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftsum_all_reduce_async(
+    comm: Option<&driftsum_comm>,
+    data: *mut c_void,
+    count: usize,
+    dtype: driftsum_dtype,
+    op: driftsum_op,
+    out: *mut *mut driftsum_request,
+) -> driftsum_status {
+    let start = || {
+        let call = in_place(Collective::AllReduce(codes::op(op)?), data, count, dtype)?;
+        // SAFETY: the caller leaves `data` to us until a wait has ended, and freeing makes one.
+        unsafe { given(comm, "comm")?.0.submit(call) }.map(driftsum_request)
+    };
+    // SAFETY: the rule for pointers.
+    unsafe { create(out, start) }
+}
+
+/// Waits for a request. After a timeout the call is still bound, and this may be called again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftsum_wait(
+    request: Option<&driftsum_request>,
+    report: *mut driftsum_report,
+) -> driftsum_status {
+    // SAFETY: the rule for pointers.
+    attempt(|| given(request, "request")?.0.wait().map(|done| unsafe { write(done, report) }))
+}
+
+/// Whether driftsum_wait would return at once.
+#[unsafe(no_mangle)]
+pub extern "C" fn driftsum_is_done(request: Option<&driftsum_request>) -> bool {
+    request.is_none_or(|request| request.0.is_done())
+}
+
+/// Frees a request. One that is unfinished still counts in its step, but its result is lost.
+#[unsafe(no_mangle)]
+pub extern "C" fn driftsum_request_free(request: Option<Box<driftsum_request>>) {
+    if let Some(request) = request.filter(|request| !request.0.is_done()) {
+        // Whichever way a wait ends, the library touches the buffer no more.
+        let _ = request.0.wait_for(Duration::ZERO);
+    }
+}
+
+/// Reduces inputs of `count` elements for each rank, and gives this rank its `count`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftsum_reduce_scatter(
+    comm: Option<&driftsum_comm>,
+    output: *mut c_void,
+    input: *const c_void,
+    count: usize,
+    dtype: driftsum_dtype,
+    op: driftsum_op,
+    report: *mut driftsum_report,
+) -> driftsum_status {
+    let call = |ranks| {
+        let (op, dtype) = (codes::op(op)?, codes::dtype(dtype)?);
+        let input = region(input, count.saturating_mul(ranks), dtype)?;
+        Ok(RawCall::new(Collective::ReduceScatter(op), dtype, input, region(output, count, dtype)?))
+    };
+    // SAFETY: the rule for pointers.
+    unsafe { run(comm, call, report) }
+}
+
+/// Fills `output` with every rank's `count` elements, end to end in rank order.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftsum_all_gather(
+    comm: Option<&driftsum_comm>,
+    output: *mut c_void,
+    input: *const c_void,
+    count: usize,
+    dtype: driftsum_dtype,
+    report: *mut driftsum_report,
+) -> driftsum_status {
+    let call = |ranks| {
+        let dtype = codes::dtype(dtype)?;
+        let output = region(output, count.saturating_mul(ranks), dtype)?;
+        Ok(RawCall::new(Collective::AllGather, dtype, region(input, count, dtype)?, output))
+    };
+    // SAFETY: the rule for pointers.
+    unsafe { run(comm, call, report) }
+}
+
+/// Replaces `count` elements by those of `root`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftsum_broadcast(
+    comm: Option<&driftsum_comm>,
+    data: *mut c_void,
+    count: usize,
+    dtype: driftsum_dtype,
+    root: u32,
+    report: *mut driftsum_report,
+) -> driftsum_status {
+    let call = |_| in_place(Collective::Broadcast { root }, data, count, dtype);
+    // SAFETY: the rule for pointers.
+    unsafe { run(comm, call, report) }
+}
+
+/// Returns once every member has called it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftsum_barrier(
+    comm: Option<&driftsum_comm>,
+    report: *mut driftsum_report,
+) -> driftsum_status {
+    // SAFETY: the rule for pointers.
+    attempt(|| given(comm, "comm")?.0.barrier().map(|done| unsafe { write(done, report) }))
+}
+
+/// Makes the call that `describe` gives for the group's size, and waits for it.
+///
+/// # Safety
+/// The call's regions must be valid until this returns, and `report` null or writable.
+unsafe fn run(
+    comm: Option<&driftsum_comm>,
+    describe: impl FnOnce(usize) -> Result<RawCall>,
+    report: *mut driftsum_report,
+) -> driftsum_status {
+    attempt(|| {
+        let comm = &given(comm, "comm")?.0;
+        let call = describe(comm.world_size() as usize)?;
+        // SAFETY: the caller's promises.
+        unsafe { comm.call(call).map(|done| write(done, report)) }
+    })
+}
+
+/// # Safety
+/// `out` must be null or writable.
+unsafe fn write(report: Report, out: *mut driftsum_report) {
+    if out.is_null() {
+        return;
+    }
+    let Report { step, missing, included, world_size, .. } = report;
+    let missing_count = missing.len() as u32;
+    MISSING.set(missing);
+    let missing = MISSING.with_borrow(|missing| missing.as_ptr());
+    let member_count = world_size - missing_count;
+    // SAFETY: it isn't null, so it is writable.
+    unsafe { out.write(driftsum_report { step, member_count, missing_count, missing, included }) }
+}
+
+fn in_place(
+    collective: Collective,
+    data: *mut c_void,
+    count: usize,
+    dtype: driftsum_dtype,
+) -> Result<RawCall> {
+    let dtype = codes::dtype(dtype)?;
+    let data = region(data, count, dtype)?;
+    Ok(RawCall::new(collective, dtype, data, data))
+}
+
+fn region(start: *const c_void, count: usize, dtype: DataType) -> Result<Region> {
+    let bytes = count.checked_mul(dtype.bytes() as usize);
+    let bytes = bytes.ok_or_else(|| invalid(format!("{count} elements are too many")))?;
+    Ok(Region::new(start.cast_mut().cast(), bytes))
+}
