@@ -1,0 +1,78 @@
+"""Registers the backend with `torch.distributed`, and starts the library for it."""
+
+from datetime import timedelta
+from typing import Any
+
+import torch.distributed as dist
+from torch._C._distributed_c10d import HashStore
+from torch.distributed.constants import default_pg_timeout
+
+import driftsum
+from driftsum.torch._group import NAME, ProcessGroup
+from driftsum.torch._session import Session
+
+_session: Session | None = None
+
+
+def register() -> None:
+    """PyTorch calls this through the package's entry point."""
+    if NAME.upper() not in dist.Backend._plugins:
+        dist.Backend.register_backend(NAME, _create, extended_api=True, devices=["cpu", "cuda"])
+
+
+def init_process_group(**settings: Any) -> driftsum.Communicator:
+    """Starts `torch.distributed` on Driftsum, with no TCPStore and no special rank.
+
+    It takes the settings of `driftsum.init`, and so works under any launcher and in a rank that
+    was restarted. `dist.destroy_process_group()` closes the communicator that it returns.
+    """
+    if dist.is_initialized():
+        raise driftsum.ConfigError("torch.distributed has been initialised already")
+    comm = _open(**settings).comm
+    # Driftsum reads and writes no key, so each process can have a store of its own.
+    dist.init_process_group(NAME, store=HashStore(), rank=comm.rank, world_size=comm.world_size)
+    return comm
+
+
+def communicator() -> driftsum.Communicator:
+    """The communicator under the default process group."""
+    if _session is None or _session.closed:
+        raise driftsum.ConfigError('call dist.init_process_group("driftsum") first')
+    return _session.comm
+
+
+def group_or_default(group: dist.ProcessGroup | None) -> ProcessGroup:
+    group = group or dist.group.WORLD
+    if not isinstance(group, ProcessGroup):
+        raise driftsum.ConfigError('this needs a process group whose backend is "driftsum"')
+    return group
+
+
+def _open(**settings: Any) -> Session:
+    global _session
+    _session = Session(driftsum.init(**settings))
+    return _session
+
+
+def _create(options: Any, _: object) -> ProcessGroup:
+    ranks = options.global_ranks_in_group or None
+    # PyTorch's default timeout gives way to DRIFTSUM_TIMEOUT, and a chosen one doesn't.
+    timeout = None if options.timeout == default_pg_timeout else options.timeout
+    session = _session if _session and not _session.closed else _open_for(options, timeout)
+    group = ProcessGroup(session, ranks, options.group_id)
+    if timeout:
+        group.set_timeout(timeout)
+    return group
+
+
+def _open_for(options: Any, timeout: timedelta | None) -> Session:
+    rank, world_size = options.group_rank, options.group_size
+    if dist.is_initialized():
+        # The default group has another backend, and only this group's ranks have come here.
+        rank, world_size = dist.get_rank(), dist.get_world_size()
+        if options.group_size != world_size:
+            raise driftsum.ConfigError(
+                "Driftsum starts with every rank of the job. Make it the default backend, or "
+                'call dist.new_group(backend="driftsum") for all ranks first'
+            )
+    return _open(rank=rank, world_size=world_size, timeout=timeout)

@@ -1,0 +1,146 @@
+"""The library's collectives, for flat tensors on any device, with PyTorch's numbering of ranks."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+import torch
+
+import driftsum
+from driftsum import Op
+from driftsum.torch._staging import PinnedPool, finish_copies
+
+Wait = Callable[[], driftsum.Report]
+"""Waits for a call, and puts its result in place."""
+
+_Bytes = npt.NDArray[np.uint8]
+_REDUCIBLE = {
+    getattr(torch, name): name
+    for name in (
+        *("float16", "bfloat16", "float32", "float64"),
+        *("int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
+    )
+}
+
+
+class Channel:
+    """One group of the library. `ranks` are the job's, in PyTorch's order, which may be any."""
+
+    def __init__(self, group: driftsum.Group, ranks: Sequence[int], pool: PinnedPool) -> None:
+        self.timeout_s: float | None = None
+        """How long a call waits, if not for as long as the job's `timeout`."""
+        self._group = group
+        self._pool = pool
+        self.ranks = list(ranks)
+        self.size = len(ranks)
+        position = {rank: index for index, rank in enumerate(sorted(ranks))}
+        self._positions = [position[rank] for rank in ranks]
+        self._in_order = self.ranks == sorted(ranks)
+        self.rank = self._positions.index(group.rank)
+
+    def all_reduce(self, flat: torch.Tensor, op: Op) -> Wait:
+        """Fails if the result lacks a rank, because PyTorch would take it for everyone's."""
+        wait = self.all_reduce_members(flat, op)
+        return lambda: self._whole(wait())
+
+    def all_reduce_members(self, flat: torch.Tensor, op: Op) -> Wait:
+        """Reduces over whichever ranks are members of the step."""
+        dtype = _dtype_name(flat)
+        return self._call(
+            flat, flat, lambda data, _: self._group.all_reduce_async(data, op=op, dtype=dtype)
+        )
+
+    def reduce_scatter(self, out: torch.Tensor, flat: torch.Tensor, op: Op) -> Wait:
+        dtype = _dtype_name(flat)
+        if not self._in_order:
+            rows = flat.view(self.size, out.numel())
+            flat = torch.empty_like(rows)
+            flat[self._positions] = rows
+        return self._call(
+            out,
+            flat.view(-1),
+            lambda to, data: self._group.reduce_scatter_async(to, data, op=op, dtype=dtype),
+        )
+
+    def all_gather(self, out: torch.Tensor, flat: torch.Tensor) -> Wait:
+        wait = self._call(out, flat, self._group.all_gather_async)
+
+        def wait_and_order() -> driftsum.Report:
+            report = wait()
+            rows = out.view(self.size, flat.numel())
+            rows.copy_(rows[self._positions])
+            return report
+
+        return wait if self._in_order else wait_and_order
+
+    def broadcast(self, flat: torch.Tensor, root: int) -> Wait:
+        position = self._positions[root]
+        return self._call(
+            flat,
+            flat if root == self.rank else None,
+            lambda data, _: self._group.broadcast_async(data, position),
+        )
+
+    def barrier(self) -> Wait:
+        handle = self._group.barrier_async()
+        return lambda: self._whole(handle.wait(self.timeout_s))
+
+    def _call(
+        self,
+        target: torch.Tensor,
+        source: torch.Tensor | None,
+        call: Callable[[_Bytes, Any], driftsum.Handle],
+    ) -> Wait:
+        """Makes `call(target, source)` on the tensors' bytes, or on copies in pinned memory."""
+        if not target.is_cuda:
+            handle = call(_raw(target).numpy(), None if source is None else _raw(source).numpy())
+            return lambda: handle.wait(self.timeout_s)
+
+        tensors = [target] if source is None or source is target else [target, source]
+        buffers = [self._pool.take(tensor.nbytes) for tensor in tensors]
+        staged = [buffer[: tensor.nbytes] for buffer, tensor in zip(buffers, tensors, strict=True)]
+        if source is not None:
+            staged[-1].copy_(_raw(source), non_blocking=True)
+            finish_copies()
+        handle = call(staged[0].numpy(), staged[-1].numpy())
+
+        def wait() -> driftsum.Report:
+            try:
+                report = handle.wait(self.timeout_s)
+            except driftsum.Error:
+                # The library may have left the pinned pages to the agent, and mapped a copy at
+                # their address. The GPU would go on using the old ones.
+                for buffer in buffers:
+                    self._pool.discard(buffer)
+                raise
+            _raw(target).copy_(staged[0], non_blocking=True)
+            finish_copies()
+            for buffer in buffers:
+                self._pool.give_back(buffer)
+            return report
+
+        return wait
+
+    def _whole(self, report: driftsum.Report) -> driftsum.Report:
+        if report.missing:
+            missing = [self._group.ranks[index] for index in report.missing]
+            raise driftsum.Incomplete(
+                f"step {report.step} lacks ranks {missing}, "
+                "and torch.distributed cannot report that. Train with driftsum.torch.Replica or "
+                "average_hook, or set DRIFTSUM_MAX_MISSING=0",
+                report.step,
+                missing,
+            )
+        return report
+
+
+def _raw(flat: torch.Tensor) -> torch.Tensor:
+    # A tensor of one element, or of none, counts as contiguous whatever its stride.
+    return flat.as_strided((flat.numel(),), (1,)).view(torch.uint8)
+
+
+def _dtype_name(tensor: torch.Tensor) -> str:
+    if tensor.dtype not in _REDUCIBLE:
+        raise NotImplementedError(f"driftsum cannot reduce tensors of {tensor.dtype}")
+    return _REDUCIBLE[tensor.dtype]

@@ -1,0 +1,201 @@
+"""The `ProcessGroup` that `torch.distributed` calls. The names of its methods are PyTorch's."""
+
+# Each method of the base class has overloads for convenience, which only C++ resolves.
+# mypy: disable-error-code="override, assignment"
+
+from collections.abc import Callable, Sequence
+from datetime import timedelta
+from typing import Any, NoReturn
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from driftsum.torch import _collectives as collectives
+from driftsum.torch._channel import Channel
+from driftsum.torch._session import Session
+from driftsum.torch._work import Line, Work
+
+NAME = "driftsum"
+
+Tensors = Sequence[Tensor]
+
+
+class ProcessGroup(dist.ProcessGroup):
+    """A group of ranks, with its own steps, on the agent that the whole job shares."""
+
+    # PyTorch asks these of a group's backend, and this group is its own.
+    supports_coalescing = False
+    supports_splitting = False
+
+    def __init__(self, session: Session, ranks: Sequence[int] | None, name: str) -> None:
+        """`ranks` is None for the default group."""
+        self._channel = session.channel(ranks, name)
+        super().__init__(self._channel.rank, self._channel.size)
+        self._session = session
+        self._is_default = ranks is None
+        self._name, self._description = name, "undefined"
+        self._line = session.line()
+        self._pairs: dict[tuple[int, int, int], tuple[Channel, Line]] = {}
+
+    def allreduce(self, tensors: Tensors | Tensor, opts: Any = None) -> Work:
+        tensors = _listed(tensors)
+        if len(tensors) > 1:
+            raise NotImplementedError("driftsum's allreduce takes one tensor a rank")
+        if tensors[0].layout == torch.strided:
+            return self.allreduce_coalesced(tensors, opts)
+        operation = collectives.all_reduce_sparse(self._channel, tensors[0], _op(opts))
+        return self._line.start(operation, tensors)
+
+    def allreduce_coalesced(self, tensors: Tensors, opts: Any = None) -> Work:
+        return self._line.start(collectives.all_reduce(self._channel, tensors, _op(opts)), tensors)
+
+    def average_members(self, tensor: Tensor) -> Work:
+        """Averages over the members of the step, even if that is not every rank."""
+        return self._line.start(collectives.average_members(self._channel, tensor), [tensor])
+
+    def reduce(self, tensors: Tensors, opts: Any) -> Work:
+        keep = opts.rootRank == self.rank()
+        operation = collectives.all_reduce(self._channel, tensors, _op(opts), keep)
+        return self._line.start(operation, tensors)
+
+    def reduce_scatter(self, outputs: Tensors, inputs: Sequence[Tensors], opts: Any = None) -> Work:
+        operation = collectives.reduce_scatter(self._channel, outputs, inputs, _op(opts))
+        return self._line.start(operation, outputs, _flattened(inputs))
+
+    def reduce_scatter_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
+        return self.reduce_scatter([output], [[input]], opts)
+
+    def reduce_scatter_single_coalesced(
+        self, outputs: Tensors, inputs: Tensors, opts: Any = None
+    ) -> Work:
+        return self.reduce_scatter(outputs, [[tensor] for tensor in inputs], opts)
+
+    def allgather(self, outputs: Sequence[Tensors], inputs: Tensors, opts: Any = None) -> Work:
+        if isinstance(inputs, Tensor):
+            outputs, inputs = [outputs], [inputs]
+        operation = collectives.all_gather(self._channel, outputs, inputs)
+        return self._line.start(operation, _flattened(outputs), inputs)
+
+    def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
+        return self.allgather([[output]], [input])
+
+    def all_gather_single_coalesced(
+        self, outputs: Tensors, inputs: Tensors, opts: Any = None
+    ) -> Work:
+        return self.allgather([[tensor] for tensor in outputs], inputs)
+
+    def allgather_coalesced(
+        self, outputs_by_rank: Sequence[Tensors], inputs: Tensors, opts: Any = None
+    ) -> Work:
+        return self.allgather(list(zip(*outputs_by_rank, strict=True)), inputs)
+
+    def gather(self, outputs: Sequence[Tensors], inputs: Tensors, opts: Any) -> Work:
+        return self.allgather(outputs if opts.rootRank == self.rank() else [[]], inputs)
+
+    def gather_single(self, output: Tensor, input: Tensor, opts: Any) -> Work:
+        return self.gather([[output]], [input], opts)
+
+    def broadcast(self, tensors: Tensors | Tensor, opts: Any = 0) -> Work:
+        tensors, root = _listed(tensors), getattr(opts, "rootRank", opts)
+        return self._line.start(collectives.broadcast(self._channel, tensors, root), tensors)
+
+    def scatter(self, outputs: Tensors, inputs: Sequence[Tensors], opts: Any) -> Work:
+        parts = _flattened(inputs)
+        operation = collectives.scatter(self._channel, outputs[0], parts, opts.rootRank)
+        return self._line.start(operation, outputs, parts)
+
+    def alltoall(self, outputs: Tensors, inputs: Tensors, opts: Any = None) -> Work:
+        operation = collectives.all_to_all(self._channel, outputs, inputs)
+        return self._line.start(operation, outputs, inputs)
+
+    def all_to_all_single(
+        self,
+        output: Tensor,
+        input: Tensor,
+        output_sizes: list[int],
+        input_sizes: list[int],
+        opts: Any = None,
+    ) -> Work:
+        def parts(tensor: Tensor, sizes: list[int]) -> Tensors:
+            sizes = sizes or [len(tensor) // self.size()] * self.size()
+            return torch.split(tensor.data, sizes)
+
+        outputs, inputs = parts(output, output_sizes), parts(input, input_sizes)
+        operation = collectives.all_to_all(self._channel, outputs, inputs)
+        return self._line.start(operation, [output], [input])
+
+    def barrier(self, opts: Any = None) -> Work:
+        return self._line.start(collectives.barrier(self._channel), [])
+
+    def send(self, tensors: Tensors, destination: int, tag: int) -> Work:
+        return self._pass(tensors, self.rank(), destination, tag)
+
+    def recv(self, tensors: Tensors, source: int, tag: int) -> Work:
+        return self._pass(tensors, source, self.rank(), tag)
+
+    def recv_anysource(self, tensors: Tensors, tag: int) -> NoReturn:
+        raise NotImplementedError("driftsum's recv needs to be told the source rank")
+
+    def _pass(self, tensors: Tensors, source: int, destination: int, tag: int) -> Work:
+        """A message is a broadcast in a group of two. Each direction and tag has its own steps."""
+        if source == destination:
+            raise NotImplementedError("driftsum cannot send from a rank to itself")
+        key = (source, destination, tag)
+        if key not in self._pairs:
+            ranks = [self._channel.ranks[source], self._channel.ranks[destination]]
+            channel = self._session.channel(ranks, f"{self._name}: {source} to {destination} {tag}")
+            self._pairs[key] = channel, self._session.line()
+        channel, line = self._pairs[key]
+        channel.timeout_s = self._channel.timeout_s
+        return line.start(collectives.broadcast(channel, tensors, 0), tensors)
+
+    def set_timeout(self, timeout: timedelta) -> None:
+        self._channel.timeout_s = timeout.total_seconds()
+
+    def shutdown(self) -> None:
+        if self._is_default:
+            self._session.close()
+
+    def abort(self) -> None:
+        if self._is_default:
+            self._session.abort()
+
+    def getBackendName(self) -> str:
+        return NAME
+
+    def getGroupName(self) -> str:
+        return self._name
+
+    def setGroupName(self, name: str) -> None:
+        self._name = name
+
+    def getGroupDesc(self) -> str:
+        return self._description
+
+    def setGroupDesc(self, description: str) -> None:
+        self._description = description
+
+    def _get_backend(self, device: torch.device) -> "ProcessGroup":
+        return self
+
+    # The names that older versions of PyTorch call.
+    _allgather_base: Callable[..., Work] = all_gather_single
+    _reduce_scatter_base: Callable[..., Work] = reduce_scatter_single
+    allgather_into_tensor_coalesced: Callable[..., Work] = all_gather_single_coalesced
+    alltoall_base: Callable[..., Work] = all_to_all_single
+    reduce_scatter_tensor_coalesced: Callable[..., Work] = reduce_scatter_single_coalesced
+
+
+def _op(opts: Any) -> dist.ReduceOp:
+    """Callers pass options, a bare operation, or nothing."""
+    op = dist.ReduceOp.SUM if opts is None else getattr(opts, "reduceOp", opts)
+    return op if type(op) is dist.ReduceOp else dist.ReduceOp(op)
+
+
+def _listed(tensors: Tensors | Tensor) -> Tensors:
+    return [tensors] if isinstance(tensors, Tensor) else tensors
+
+
+def _flattened(lists: Sequence[Tensors]) -> list[Tensor]:
+    return [tensor for tensors in lists for tensor in tensors]

@@ -1,0 +1,58 @@
+"""What all of a process's groups share."""
+
+import atexit
+import sys
+from collections.abc import Sequence
+
+import driftsum
+from driftsum._job import _leave_all
+from driftsum.torch._channel import Channel
+from driftsum.torch._staging import PinnedPool
+from driftsum.torch._work import Line, Workers
+
+
+class Session:
+    """A communicator, with the threads and the pinned memory that serve it."""
+
+    def __init__(self, comm: driftsum.Communicator) -> None:
+        self.comm = comm
+        self.closed = False
+        self._workers = Workers()
+        self._pool = PinnedPool(comm)
+        self._lines: list[Line] = []
+        atexit.register(self._at_exit)
+
+    def channel(self, ranks: Sequence[int] | None, name: str) -> Channel:
+        """The group of `ranks`, or the world. Groups with different names have their own steps."""
+        if ranks is None:
+            return Channel(self.comm, range(self.comm.world_size), self._pool)
+        return Channel(self.comm.group(sorted(ranks), name=f"torch {name}"), ranks, self._pool)
+
+    def line(self) -> Line:
+        self._lines.append(line := Line(self._workers))
+        return line
+
+    def close(self) -> None:
+        """Finishes what is under way and leaves, unless an exception is ending the program."""
+        if isinstance(sys.exc_info()[1], Exception | KeyboardInterrupt):
+            return self.abort()
+        for line in self._lines:
+            line.drain()
+        self.comm.close()
+        self._release()
+
+    def abort(self) -> None:
+        """Leaves as a crash would. Operations that are under way fail."""
+        self.comm.abort()
+        self._release()
+
+    def _at_exit(self) -> None:
+        # The package's own handler runs after this one, too late to wake our threads.
+        _leave_all()
+        self._release()
+
+    def _release(self) -> None:
+        atexit.unregister(self._at_exit)
+        self.closed = True
+        self._workers.close()
+        self._pool.close()

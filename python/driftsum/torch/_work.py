@@ -1,0 +1,149 @@
+"""Runs operations off the caller's thread, in order, and hands their errors back."""
+
+import concurrent.futures
+import contextlib
+import queue
+import threading
+from collections.abc import Callable, Generator, Sequence
+from datetime import timedelta
+
+import torch
+import torch.distributed as dist
+
+import driftsum
+from driftsum.torch._staging import Streams
+
+Operation = Generator[None, None, None]
+"""Makes all its calls to the library, yields once, then waits for them and writes its outputs."""
+
+
+class Work(dist.Work):
+    """An operation under way. PyTorch's ready-made wrapper of a future would swallow its error."""
+
+    def __init__(self, outputs: Sequence[torch.Tensor], gpu: torch.device | None) -> None:
+        super().__init__()
+        self.outcome: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self._outputs = list(outputs)
+        self._gpu = gpu
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        """Returns once the outputs are whole, for every stream. A timeout of 0 means none."""
+        if timeout and concurrent.futures.wait([self.outcome], timeout.total_seconds()).not_done:
+            raise driftsum.Timeout(f"the operation has not completed in {timeout}, and goes on")
+        self.outcome.result()
+        return True
+
+    def get_future(self) -> torch.futures.Future[list[torch.Tensor]]:
+        # A future that knows its GPU orders the kernels of its callbacks before their consumers.
+        inner: torch.futures.Future[None]
+        inner = torch.futures.Future(devices=[self._gpu] if self._gpu else None)
+
+        # C++ sees an exception only if a callback raised it; `set_exception` looks like a result.
+        def outputs(_: object) -> list[torch.Tensor]:
+            return self.result()
+
+        future = inner.then(outputs)
+        self.outcome.add_done_callback(lambda _: inner.set_result(None))
+        return future
+
+    def result(self) -> list[torch.Tensor]:
+        self.wait()
+        return self._outputs
+
+    def synchronize(self) -> None:
+        self.wait()
+
+    def block_current_stream(self) -> None:
+        self.wait()
+
+    def is_completed(self) -> bool:
+        return self.outcome.done()
+
+    def is_success(self) -> bool:
+        return self.exception() is None
+
+    def exception(self) -> BaseException | None:
+        return self.outcome.exception() if self.outcome.done() else None
+
+
+class Workers:
+    """As many threads as there are operations under way.
+
+    A fixed number could deadlock: a future's callback runs on the thread that completes it, and
+    may wait for another operation. They are daemons, so that a program that fails can exit.
+    """
+
+    def __init__(self) -> None:
+        self._tasks: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._idle = threading.Semaphore(0)
+        self._threads: list[threading.Thread] = []
+
+    def run(self, task: Callable[[], None]) -> None:
+        self._tasks.put(task)
+        if not self._idle.acquire(blocking=False):
+            thread = threading.Thread(target=self._serve, name="driftsum-torch", daemon=True)
+            thread.start()
+            self._threads.append(thread)
+
+    def close(self) -> None:
+        """Waits for all tasks. A thread inside PyTorch at the interpreter's exit would abort it."""
+        threads, self._threads = self._threads, []
+        for _ in threads:
+            self._tasks.put(None)
+        for thread in threads:
+            thread.join()
+
+    def _serve(self) -> None:
+        while task := self._tasks.get():
+            task()
+            del task  # It holds tensors.
+            self._idle.release()
+
+
+class Line:
+    """Operations that must make their calls in the order in which they were started."""
+
+    def __init__(self, workers: Workers) -> None:
+        self._workers = workers
+        self._lock = threading.Lock()
+        self._last: threading.Event | None = None
+        self._unfinished: set[concurrent.futures.Future[None]] = set()
+
+    def start(
+        self,
+        operation: Operation,
+        outputs: Sequence[torch.Tensor],
+        inputs: Sequence[torch.Tensor] = (),
+    ) -> Work:
+        """Returns at once, also if the GPU has yet to compute the inputs."""
+        streams = Streams.following([*outputs, *inputs])
+        work = Work(outputs, streams.device)
+        inference = torch.is_inference_mode_enabled()
+        called = threading.Event()
+
+        def run() -> None:
+            if previous:
+                previous.wait()
+            try:
+                with torch.inference_mode(inference), torch.no_grad():
+                    with streams.outbound():
+                        next(operation)
+                    called.set()
+                    with streams.inbound(), contextlib.suppress(StopIteration):
+                        next(operation)
+            except BaseException as error:
+                called.set()
+                work.outcome.set_exception(error)
+            else:
+                work.outcome.set_result(None)
+
+        with self._lock:
+            previous, self._last = self._last, called
+            self._unfinished.add(work.outcome)
+            work.outcome.add_done_callback(self._unfinished.remove)
+            self._workers.run(run)
+        return work
+
+    def drain(self) -> None:
+        """Waits until every operation has ended, one way or the other."""
+        concurrent.futures.wait(self._unfinished.copy())

@@ -1,0 +1,58 @@
+"""The PyTorch backend, on four ranks of three hosts. torch_checks.py has what each rank does."""
+
+import importlib.util
+import subprocess
+import sys
+
+import pytest
+from launching import run_on_hosts
+
+if not importlib.util.find_spec("torch"):
+    pytest.skip("PyTorch is not installed", allow_module_level=True)
+
+
+def check(device, *checks, **settings):
+    run_on_hosts([2, 1, 1], "python", "tests/torch_checks.py", device, *checks, **settings)
+
+
+@pytest.fixture(scope="module")
+def gpu():
+    probe = "import torch; exit(not torch.cuda.is_available())"
+    if subprocess.run([sys.executable, "-c", probe], capture_output=True).returncode:
+        pytest.skip("there is no GPU")
+
+
+@pytest.fixture(params=["cpu", "cuda"])
+def device(request):
+    if request.param == "cuda":
+        request.getfixturevalue("gpu")
+    return request.param
+
+
+def test_collectives(device):
+    check(device, "reductions", "awkward_tensors", "many_in_flight", "derived_collectives")
+
+
+def test_groups(device):
+    check(device, "groups", "unsorted_group", "starts_again")
+
+
+def test_errors_reach_the_caller(device):
+    check(device, "errors_reach_the_caller", "reductions")
+
+
+def test_training_equals_that_of_one_process(device):
+    check(device, "ddp", "fsdp", "checkpoint", "replica")
+
+
+def test_the_hook_averages_over_members_and_the_bare_backend_refuses(device):
+    check(device, "a_rank_dies", max_missing=1)
+
+
+def test_streams(gpu):
+    check("cuda", "stream_order", "stream_goes_on")
+
+
+def test_the_package_needs_no_torch():
+    probe = "import driftsum, sys; exit('torch' in sys.modules)"
+    subprocess.run([sys.executable, "-c", probe], check=True)
