@@ -24,8 +24,9 @@ from pathlib import Path
 from typing import Any
 
 import cloudpickle
-import driftsum
 import numpy as np
+
+import driftsum
 
 # Only a hang takes this long. No test's verdict depends on speed.
 HANG_SECONDS = 120

@@ -3,11 +3,12 @@
 import os
 import socket
 
-import driftsum
 import numpy as np
 import pytest
-from driftsum import AuthError, ConfigError, InvalidArgument, Mismatch, Timeout
 from harness import free_port, step
+
+import driftsum
+from driftsum import AuthError, ConfigError, InvalidArgument, Mismatch, Timeout
 
 
 def test_calls_that_differ_fail_everywhere_and_the_next_one_works(launch):

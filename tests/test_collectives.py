@@ -2,11 +2,12 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import driftsum
 import numpy as np
 import pytest
-from driftsum import reference_sum
 from harness import assert_same_bits, data, step
+
+import driftsum
+from driftsum import reference_sum
 
 LAYOUT = [[0, 3], [1], [2, 4]]
 SIZES = [0, 1, 333, 200_003]

@@ -5,10 +5,11 @@ import os
 import signal
 import time
 
-import driftsum
 import numpy as np
 import pytest
 from harness import HANG_SECONDS, MEMORY, assert_same_bits, check_sum, data, pause, step
+
+import driftsum
 
 LAYOUT = [[0, 1], [2], [3]]
 

@@ -5,9 +5,10 @@ import signal
 import socket
 from pathlib import Path
 
-import driftsum
 import pytest
 from harness import HANG_SECONDS, MEMORY, Crash, data, step, until
+
+import driftsum
 
 
 def test_the_agent_outlives_the_rank_that_started_it(launch):

@@ -4,11 +4,12 @@ import itertools
 import os
 from pathlib import Path
 
-import driftsum
 import numpy as np
 import pytest
-from driftsum import reference_sum
 from harness import assert_same_bits, check_sum, data, step
+
+import driftsum
+from driftsum import reference_sum
 
 OPS = ["sum", "avg", "min", "max"]
 FLOATS = ["float16", "float32", "float64"]

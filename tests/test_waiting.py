@@ -7,10 +7,11 @@ import signal
 import threading
 import weakref
 
-import driftsum
 import numpy as np
 import pytest
 from harness import HANG_SECONDS, MEMORY, assert_same_bits, check_sum, data, pause, step, until
+
+import driftsum
 
 SIZE = 1_500_000
 both_memories = pytest.mark.parametrize("shared", [False, True], ids=["ordinary", "shared"])

@@ -1,0 +1,49 @@
+# Four hosts of eight ranks. NOT TESTED on a cluster.
+#
+#   kubectl create secret generic driftsum --from-literal=token="$(openssl rand -hex 16)"
+#   kubectl apply -f deploy/kubernetes.yaml
+#
+# An indexed Job gives each pod a stable name, which a pod that replaces it takes over.
+apiVersion: v1
+kind: Service
+metadata:
+  name: driftsum
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector:
+    job-name: train
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: train
+spec:
+  completionMode: Indexed
+  completions: 4
+  parallelism: 4
+  # A failed pod is replaced once it has gone, and the others keep running.
+  backoffLimitPerIndex: 10
+  podReplacementPolicy: Failed
+  template:
+    spec:
+      subdomain: driftsum
+      restartPolicy: Never
+      containers:
+        - name: train
+          image: registry.example.com/train:latest
+          command: [bash, -c]
+          args:
+            - >-
+              printf 'train-%s.driftsum\n' {0..3} > /tmp/hosts &&
+              exec driftsum run -n 8 --restart --hostfile /tmp/hosts
+              --host-index "$JOB_COMPLETION_INDEX" -- python train.py
+          env:
+            - name: DRIFTSUM_TOKEN
+              valueFrom:
+                secretKeyRef: {name: driftsum, key: token}
+            - name: DRIFTSUM_MAX_MISSING
+              value: "8"
+          resources:
+            limits:
+              nvidia.com/gpu: 8

@@ -1,0 +1,91 @@
+"""The examples under the real launchers, with nothing set but the token."""
+
+import importlib.util
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from launching import ROOT, free_ports, run_together
+
+SUM = ["python", "examples/all_reduce.py"]
+SUMMED = "the sum over 4 ranks is 10"
+
+SURVIVE = """
+import os, numpy, driftsum
+with driftsum.init(max_missing=1) as comm:
+    comm.barrier()
+    if comm.rank == 1:
+        os.kill(os.getpid(), 9)
+    for _ in range(30):
+        report = comm.all_reduce(numpy.ones(4))
+        os.system("sleep 0.1")
+    print("went on without", report.missing)
+"""
+SURVIVED = "went on without [1]"
+
+
+def needs(*programs):
+    missing = [program for program in programs if not shutil.which(program)]
+    return pytest.mark.skipif(bool(missing), reason=f"not installed: {', '.join(missing)}")
+
+
+needs_torch = pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch")
+
+
+def whatever_its_exit_code(*command):
+    return ["sh", "-c", '"$@"; true', "sh", *command]
+
+
+@pytest.fixture
+def slurm(tmp_path):
+    if os.geteuid() or subprocess.run(["unshare", "--net", "true"]).returncode:
+        pytest.skip("a private Slurm cluster needs root")
+    return [ROOT / "tests/slurm.sh", tmp_path]
+
+
+def test_driftsum_run():
+    assert run_together(["driftsum", "run", "-n", 4, "--", *SUM]).count(SUMMED) == 4
+
+
+@needs_torch
+def test_torchrun():
+    torchrun = ["python", "-m", "torch.distributed.run", "--nproc-per-node=4"]
+    output = run_together([*torchrun, f"--master-port={free_ports(1)[0]}", "examples/ddp.py"])
+    assert output.count("of 4 ends with a loss of 0.0000") == 4, output
+    assert run_together([*torchrun, "--standalone", "--no-python", *SUM]).count(SUMMED) == 4
+
+
+@needs("mpirun")
+def test_mpirun():
+    mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", 4, "-x", "DRIFTSUM_TOKEN"]
+    assert run_together([*mpirun, *SUM]).count(SUMMED) == 4
+    command = whatever_its_exit_code(*mpirun, "--enable-recovery", "python", "-c", SURVIVE)
+    assert run_together(command).count(SURVIVED) == 3
+
+
+@needs("srun", "slurmd", "slurmctld", "ip")
+def test_srun(slurm):
+    assert run_together([*slurm, "srun", "--nodes=2", "--ntasks=4", *SUM]).count(SUMMED) == 4
+
+
+@needs("srun", "slurmd", "slurmctld", "ip")
+def test_srun_leaves_survivors_running(slurm):
+    srun = ["srun", "--nodes=2", "--ntasks=4", "--no-kill", "--kill-on-bad-exit=0", "--wait=0"]
+    output = run_together(whatever_its_exit_code(*slurm, *srun, "python", "-c", SURVIVE))
+    assert output.count(SURVIVED) == 3, output
+
+
+@needs("sbatch", "slurmd", "slurmctld", "ip")
+def test_the_slurm_script(slurm, tmp_path):
+    sbatch = ["sbatch", "--wait", "--nodes=2", f"--output={tmp_path}/output"]
+    run_together([*slurm, "env", "RANKS_PER_NODE=2", *sbatch, "deploy/slurm.sbatch", *SUM])
+    assert (tmp_path / "output").read_text().count(SUMMED) == 4
+
+
+def test_every_example_is_run_by_some_test():
+    tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))
+    examples = [path for path in (ROOT / "examples").rglob("*") if path.suffix in (".py", ".c")]
+    named = set(re.findall(r'"(examples/[\w/.]+)"', tests))
+    assert {str(path.relative_to(ROOT)) for path in examples} <= named
