@@ -1,0 +1,201 @@
+//! Three nodes, joined by a queue of packets.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use driftsum_agent::memory::{Block, HostMemory, Input};
+use driftsum_agent::ranks::resolve;
+use driftsum_handover::{Segment, Span};
+use driftsum_protocol::local::{Notice, Request};
+use driftsum_protocol::wire::Packet;
+use driftsum_protocol::*;
+
+const HOSTS: usize = 3;
+pub const RANKS: u32 = 4;
+
+/// A node that gives more outputs than this at one moment is taken to be in a loop.
+const MAX_OUTPUTS: usize = 1 << 20;
+
+static INPUTS: LazyLock<Arc<Segment>> = LazyLock::new(|| Segment::create(1 << 16).unwrap().into());
+
+#[derive(Clone)]
+pub struct Flight {
+    to: usize,
+    lane: LaneId,
+    pub packet: Vec<u8>,
+    pub payload: Option<Vec<u8>>,
+}
+
+pub struct Job {
+    now: Time,
+    settings: Settings,
+    /// Nothing once it has exited.
+    nodes: Vec<Option<Node<HostMemory>>>,
+    lanes: BTreeMap<LaneId, [usize; 2]>,
+    serial: u64,
+    /// The next step of each rank that is there.
+    steps: BTreeMap<Rank, Step>,
+    pub flights: VecDeque<Flight>,
+}
+
+fn card(host: usize) -> Card {
+    Card {
+        id: AgentId(host as u64),
+        rails: [SocketAddr::from(([127, 0, 0, 1], host as u16))].into(),
+    }
+}
+
+fn home(rank: Rank) -> usize {
+    rank as usize % HOSTS
+}
+
+impl Job {
+    pub fn new(max_missing: u32) -> Job {
+        let (now, patience) = (Time::ZERO, Duration::from_millis(500));
+        let settings =
+            Settings { world_size: RANKS, max_missing, patience, max_slowdown: Some(2.0) };
+        let node = |host| {
+            let (me, seeds, timeout) = (card(host), card(0).rails.to_vec(), 20 * patience);
+            let config =
+                Config { me, seeds, settings: settings.clone(), timeout, history_bytes: 1 << 17 };
+            Some(Node::new(now, config, HostMemory::default()))
+        };
+        let nodes = (0..HOSTS).map(node).collect();
+        let (lanes, steps, flights) = Default::default();
+        let mut job = Job { now, settings, nodes, lanes, serial: 0, steps, flights };
+        (0..RANKS).for_each(|rank| job.start(rank));
+        job
+    }
+
+    pub fn start(&mut self, rank: Rank) {
+        self.serial += 1;
+        let (now, life) = (self.now, Incarnation(self.serial));
+        if let Some(node) = &mut self.nodes[home(rank)]
+            && node.welcomes(now, rank, Time::ZERO)
+            && node.rank_joined(now, rank, life, &self.settings).is_ok()
+        {
+            self.steps.insert(rank, 0);
+        }
+        self.drive(home(rank));
+    }
+
+    pub fn crash(&mut self, rank: Rank) {
+        if self.steps.remove(&rank).is_some() {
+            self.tell(home(rank), |node, now| node.rank_lost(now, rank));
+            self.drive(home(rank));
+        }
+    }
+
+    pub fn call(&mut self, rank: Rank, signature: Signature) {
+        let Some(next) = self.steps.get_mut(&rank) else { return };
+        let (step, filled) = (*next, signature.input_bytes(rank as usize));
+        *next = step.wrapping_add(1);
+        let (group, input) = (GroupId::WORLD, INPUTS.span(0, filled));
+        self.request(rank, Request::Call { group, step, signature, input, filled });
+    }
+
+    pub fn request(&mut self, rank: Rank, request: Request<Span>) {
+        let find = |span: Span| Input::new(Some(&INPUTS), INPUTS.span(0, span.len));
+        let request = resolve(request, find).filter(|_| self.steps.contains_key(&rank));
+        let Some(request) = request else { return };
+        if matches!(request, Request::Close) {
+            self.steps.remove(&rank);
+        }
+        self.tell(home(rank), |node, now| node.request(now, rank, request));
+        self.drive(home(rank));
+    }
+
+    pub fn flight(&mut self, which: u8) -> Option<&mut Flight> {
+        let at = usize::from(which).checked_rem(self.flights.len())?;
+        self.flights.get_mut(at)
+    }
+
+    pub fn deliver(&mut self, most: usize) {
+        for _ in 0..most {
+            let Some(Flight { to, lane, packet, payload }) = self.flights.pop_front() else {
+                return;
+            };
+            let Some(packet) = Packet::decode(&packet).filter(|_| self.lanes.contains_key(&lane))
+            else {
+                continue;
+            };
+            self.now += Duration::from_micros(20);
+            let payload = payload.map(|bytes| Block::copy_of(&bytes).into());
+            self.tell(to, |node, now| node.receive(now, lane, packet, payload));
+            self.drive(to);
+        }
+    }
+
+    pub fn wait(&mut self, time: Duration) {
+        self.now += time;
+        (0..HOSTS).for_each(|host| self.drive(host));
+    }
+
+    pub fn cut(&mut self, host: usize, peer: usize) {
+        let ends = [host % HOSTS, peer % HOSTS];
+        if let Some((&lane, _)) = self.lanes.iter().find(|(_, lane)| **lane == ends) {
+            self.close(lane);
+            self.wait(Duration::ZERO);
+        }
+    }
+
+    fn close(&mut self, lane: LaneId) {
+        for host in self.lanes.remove(&lane).into_iter().flatten() {
+            self.tell(host, |node, now| node.lane_down(now, lane));
+        }
+    }
+
+    fn tell(&mut self, host: usize, event: impl FnOnce(&mut Node<HostMemory>, Time)) {
+        if let Some(Some(node)) = self.nodes.get_mut(host) {
+            event(node, self.now);
+        }
+    }
+
+    fn drive(&mut self, host: usize) {
+        for _ in 0..MAX_OUTPUTS {
+            let output = self.nodes[host].as_mut().and_then(|node| node.poll(self.now));
+            let Some(output) = output else { return };
+            self.obey(host, output);
+        }
+        panic!("host {host} never comes to rest");
+    }
+
+    fn obey(&mut self, host: usize, output: Output<HostMemory>) {
+        match output {
+            Output::Knock(_) => {
+                self.tell(host, |node, now| node.met(now, card(0)));
+                self.tell(0, |node, now| node.met(now, card(host)));
+            }
+            Output::Dial(peer, rail) => self.dial(host, peer.id, rail),
+            Output::HangUp(lane) => self.close(lane),
+            Output::Send(lane, packet, payload) => {
+                let Some(&[one, other]) = self.lanes.get(&lane) else { return };
+                let payload = payload.map(|value| value.bytes().to_vec());
+                let mut flight =
+                    Flight { to: one + other - host, lane, packet: Vec::new(), payload };
+                packet.encode(&mut flight.packet);
+                self.flights.push_back(flight);
+            }
+            Output::Notify(rank, Notice::Refused(_)) => drop(self.steps.remove(&rank)),
+            Output::Notify(rank, Notice::Standing { group: GroupId::WORLD, standing }) => {
+                self.steps.entry(rank).and_modify(|next| *next = standing.resume.max(*next));
+            }
+            Output::Notify(..) => {}
+            Output::Exit => self.nodes[host] = None,
+        }
+    }
+
+    fn dial(&mut self, host: usize, peer: AgentId, rail: Rail) {
+        let to = peer.0 as usize;
+        if rail > 0 || to == host || !matches!(self.nodes.get(to), Some(Some(_))) {
+            return self.tell(host, |node, now| node.dial_failed(now, peer, rail, true));
+        }
+        self.serial += 1;
+        let lane = LaneId(self.serial);
+        self.lanes.insert(lane, [host, to]);
+        self.tell(host, |node, now| node.lane_up(now, lane, card(to), rail));
+        self.tell(to, |node, now| node.lane_up(now, lane, card(host), rail));
+    }
+}

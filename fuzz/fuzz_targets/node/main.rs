@@ -1,0 +1,126 @@
+//! A running job of real nodes with the agent's real memory, whose packets are edited on the way and whose ranks ask
+//! for anything at all. Lying peers can spoil a sum, but no node may panic, hang or exhaust its memory.
+#![no_main]
+
+mod job;
+
+use std::time::Duration;
+
+use driftsum_handover::Span;
+use driftsum_protocol::local::Request;
+use driftsum_protocol::{Collective, DataType, Group, Op, Place, Signature};
+use job::{Job, RANKS};
+use libfuzzer_sys::arbitrary::{self, Arbitrary};
+
+const COLLECTIVES: [Collective; 6] = [
+    Collective::AllReduce(Op::Sum),
+    Collective::AllReduce(Op::Avg),
+    Collective::ReduceScatter(Op::Max),
+    Collective::AllGather,
+    Collective::Broadcast { root: 1 },
+    Collective::Barrier,
+];
+
+#[derive(Arbitrary, Debug)]
+enum Move<'a> {
+    /// All ranks but those in the mask make a proper call.
+    Step {
+        except: u8,
+        collective: u8,
+        half: bool,
+        count: u16,
+    },
+    /// All ranks join a group.
+    Join {
+        mask: u8,
+    },
+    /// A rank sends whatever these bytes decode to.
+    Request {
+        rank: u8,
+        bytes: &'a [u8],
+    },
+    Crash {
+        rank: u8,
+    },
+    Restart {
+        rank: u8,
+    },
+    Deliver {
+        packets: u8,
+    },
+    Settle,
+    Wait {
+        millis: u16,
+    },
+    CutLane {
+        host: u8,
+        peer: u8,
+    },
+    /// Overwrites, or inserts, some bytes of a packet that is on its way.
+    Edit {
+        packet: u8,
+        at: u8,
+        insert: bool,
+        bytes: &'a [u8],
+    },
+    ResizePayload {
+        packet: u8,
+        len: Option<u16>,
+    },
+    Repeat {
+        packet: u8,
+    },
+}
+
+fn play(job: &mut Job, step: Move) {
+    let rank = |rank: u8| u32::from(rank) % RANKS;
+    let ranks_in = |mask: u8| (0..RANKS).filter(move |rank| mask >> rank & 1 == 1);
+    match step {
+        Move::Step { except, collective, half, count } => {
+            let collective = COLLECTIVES[usize::from(collective) % COLLECTIVES.len()];
+            let dtype = if half { DataType::Bf16 } else { DataType::F32 };
+            let count = u64::from(count / 16 * u16::from(collective != Collective::Barrier));
+            let signature = Signature { collective, dtype, count: count * 4, place: Place::Alone };
+            ranks_in(!except).for_each(|rank| job.call(rank, signature));
+        }
+        Move::Join { mask } => {
+            let group = Group { ranks: ranks_in(mask).collect(), name: "g".into() };
+            ranks_in(mask).for_each(|rank| job.request(rank, Request::Join(group.clone())));
+        }
+        Move::Request { rank: who, bytes } => {
+            let request = postcard::from_bytes::<Request<Span>>(bytes);
+            request.into_iter().for_each(|request| job.request(rank(who), request));
+        }
+        Move::Crash { rank: who } => job.crash(rank(who)),
+        Move::Restart { rank: who } => job.start(rank(who)),
+        Move::Deliver { packets } => job.deliver(packets.into()),
+        Move::Settle => job.deliver(300),
+        Move::Wait { millis } => job.wait(Duration::from_millis((millis % 2048).into())),
+        Move::CutLane { host, peer } => job.cut(host.into(), peer.into()),
+        Move::Edit { packet, at, insert, bytes } => {
+            let Some(flight) = job.flight(packet) else { return };
+            let start = usize::from(at) % (flight.packet.len() + 1);
+            let end = if insert { start } else { flight.packet.len().min(start + bytes.len()) };
+            flight.packet.splice(start..end, bytes.iter().copied());
+        }
+        Move::ResizePayload { packet, len } => {
+            let Some(flight) = job.flight(packet) else { return };
+            flight.payload = len.map(|len| vec![0; len.into()]);
+        }
+        Move::Repeat { packet } => {
+            let copy = job.flight(packet).cloned();
+            job.flights.extend(copy);
+        }
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Move>)| {
+    let (max_missing, has_started, moves) = input;
+    let mut job = Job::new(u32::from(max_missing % 3));
+    for _ in 0..if has_started { 5 } else { 0 } {
+        job.deliver(300);
+        job.wait(Duration::from_millis(20));
+    }
+    moves.into_iter().take(100).for_each(|step| play(&mut job, step));
+    job.deliver(300);
+});
