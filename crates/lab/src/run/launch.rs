@@ -250,6 +250,10 @@ impl<'a> Ranks<'a> {
         self.slots().iter().enumerate().filter(is_running).map(|(rank, _)| rank).collect()
     }
 
+    pub fn are_all_struck(&self) -> bool {
+        self.slots().iter().all(|slot| slot.struck)
+    }
+
     /// Reaps the ranks that have ended, and describes those that failed of their own accord.
     pub fn collect_crashes(&self) -> Vec<String> {
         let reap = |(rank, slot): (usize, &mut Slot)| {

@@ -31,12 +31,12 @@ use board::Board;
 use census::Census;
 use injector::Injector;
 use launch::Ranks;
-use listener::Message;
+use listener::{Message, Note};
 use recorder::Recorder;
 
 /// How long stragglers and ranks that are closing get, once the last step has completed.
 const WIND_DOWN_S: f64 = 20.0;
-/// Added to the longest silence that the scenario could explain, before it is called a hang.
+/// Added to the longest standstill that the scenario could explain, before it is called a hang.
 const HANG_MARGIN_S: f64 = 30.0;
 const TICK_S: f64 = 0.05;
 
@@ -153,10 +153,13 @@ struct Conductor<'a> {
 impl Conductor<'_> {
     fn run(&self, messages: &Receiver<Message>, injector: Sender<(u64, f64)>) -> Result<Record> {
         let mut recorder = Recorder::new(self.scenario);
-        let (mut heard, mut next_tick, mut next_census) = (now(), 0.0, 0.0);
+        let (mut progressed, mut next_tick, mut next_census) = (now(), 0.0, 0.0);
         loop {
             if let Ok(message) = messages.recv_timeout(Duration::from_secs_f64(TICK_S)) {
-                heard = now();
+                // Calls that fail and are made again would otherwise keep a stuck job going for ever.
+                if !matches!(message.note, Note::Call { .. } | Note::Failed(_)) {
+                    progressed = now();
+                }
                 if !self.follow(&mut recorder, message, &injector)? {
                     break;
                 }
@@ -170,7 +173,7 @@ impl Conductor<'_> {
                 recorder.record.agents.extend(self.census.agents());
             }
             self.keep_time(&mut recorder)?;
-            if self.is_over(&mut recorder, heard) {
+            if self.is_over(&mut recorder, progressed) {
                 break;
             }
         }
@@ -193,7 +196,7 @@ impl Conductor<'_> {
         injector: &Sender<(u64, f64)>,
     ) -> Result<bool> {
         let (reached, settled) = (recorder.reached, recorder.settled);
-        if let listener::Note::Hello { rank, pid, .. } = message.note {
+        if let Note::Hello { rank, pid, .. } = message.note {
             self.ranks.introduce(rank, pid);
         }
         recorder.add(message);
@@ -229,26 +232,27 @@ impl Conductor<'_> {
         Ok(())
     }
 
-    fn is_over(&self, recorder: &mut Recorder, heard: f64) -> bool {
+    fn is_over(&self, recorder: &mut Recorder, progressed: f64) -> bool {
         let incidents = &mut recorder.record.incidents;
         incidents.extend(self.ranks.collect_crashes());
         let stuck = self.ranks.running();
-        if stuck.is_empty() || (!incidents.is_empty() && now() > heard + 3.0) {
+        let all_ended = stuck.is_empty() && !self.ranks.are_all_struck();
+        if all_ended || (!incidents.is_empty() && now() > progressed + 3.0) {
             return true;
         }
-        let silence_s = now() - heard;
+        let standstill_s = now() - progressed;
         let limit_s = match recorder.finished {
             Some(_) => WIND_DOWN_S,
-            None => self.longest_silence_s(),
+            None => self.longest_standstill_s(),
         };
-        if silence_s > limit_s {
+        if standstill_s > limit_s {
             let stuck = crate::show::list(&stuck);
-            incidents.push(format!("hung: ranks {stuck} said nothing for {limit_s:.0} s"));
+            incidents.push(format!("hung: ranks {stuck} got no result for {limit_s:.0} s"));
         }
-        silence_s > limit_s
+        standstill_s > limit_s
     }
 
-    fn longest_silence_s(&self) -> f64 {
+    fn longest_standstill_s(&self) -> f64 {
         let delays = self.scenario.events.iter().map(|event| match event.fault {
             Fault::Late { delay_ms, .. } => delay_ms / 1e3,
             _ => 0.0,
