@@ -1,0 +1,39 @@
+# The PyTorch backend, and why `Replica` is not DDP
+
+**A `ProcessGroup` in Python.** A C++ backend would have to be built against each version of
+PyTorch, and make it a build dependency. Version 2.16 can also subclass `Backend` in Python, which
+would bring its hooks and mixed device strings, but we wanted one path that older versions have too.
+
+**Errors.** PyTorch's helper that makes a `Work` from a future drops the future's error, and the
+caller would train on an unsummed tensor. So `Work` is our own. Its future fails by raising inside a
+`then` callback, which is the form that C++ sees as an error in every version. The tests provoke a
+mismatch through a plain call, a future, a functional collective, DDP, and two comm hooks.
+
+**A thread for each operation under way.** A future's callback runs on the thread that completes it,
+and hooks such as PowerSGD wait for another collective there. One completion thread would deadlock.
+Operations take turns only to *make* their calls, which keeps the order the same on all ranks. That
+also takes the copy into shared memory off the thread that runs backward.
+
+**Pinned memory is thrown away after an error.** When a wait fails, the client leaves a shared
+buffer's pages to the agent and maps a private copy at the same address. CUDA would go on copying
+to and from the old pages, and the next sum in that buffer would be silently wrong. The first draft
+reused such buffers; reading the client showed the fault before any GPU did.
+
+**`Replica` has its own buckets.** The plan was DDP, the hook and a small wrapper. Reading DDP's
+source ended that, before any of it was built:
+
+- it broadcasts when it is constructed, and again when it lays its buckets out anew after the first
+  iteration, so a restarted rank would make calls that nobody else makes, with other sizes;
+- it sends buckets only from inside backward, so a rank that is behind would have to compute every
+  iteration that it missed, and would never catch up.
+
+Fixed buckets on PyTorch's gradient hooks take about 80 lines. `average_hook` remains for DDP
+scripts whose survivors only need to go on.
+
+**PyTorch's suite.** Adding our name to its feature lists would miss the tests that are marked for
+Gloo alone. We import it as Gloo and then switch the backend, so the two run the very same 90.
+Forking its ranks, where it would spawn them, runs all of it in 26 s on three workers.
+
+**Wrong guesses.** Reporting CPU and CUDA in `_device_types` seemed harmless, and broke every start:
+PyTorch takes a non-empty list to mean that C++ backends are registered. We also ignored a
+`new_group`'s own timeout until the suite waited 60 s for one of 1 s.
