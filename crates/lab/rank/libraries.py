@@ -78,10 +78,17 @@ class Driftsum(Library):
 
     def all_reduce(self, buffers: list[Floats]) -> Sequence[Report]:
         if len(buffers) == 1:
-            return [self.comm.all_reduce(buffers[0])]
+            return [self.in_job_ranks(self.comm.all_reduce(buffers[0]))]
         with self.comm.iteration():
             handles = [self.comm.all_reduce_async(buffer) for buffer in buffers]
-            return [handle.wait() for handle in handles]
+            return [self.in_job_ranks(handle.wait()) for handle in handles]
+
+    def in_job_ranks(self, report: Report) -> Report:
+        """A group numbers its own ranks from 0."""
+        if self.comm is self.world:
+            return report
+        members, missing = ([self.ranks[n] for n in ns] for ns in (report.members, report.missing))
+        return Report(report.step, members, missing, report.included)
 
     def recover(self, error: Exception) -> bool:
         if not (self.plan["persist"] or isinstance(error, self.driftsum.FellBehind)):
