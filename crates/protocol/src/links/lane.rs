@@ -26,8 +26,6 @@ pub(super) struct Lane<V> {
     flight_bytes: u64,
     /// The smoothed round trip, queues included.
     rtt: Duration,
-    /// The round trip with empty queues.
-    bare_rtt: Duration,
     /// How many bytes are on the path itself, as opposed to waiting in its queues.
     path_bytes: u64,
     /// When a frame was last sent or acknowledged.
@@ -45,7 +43,6 @@ impl<V> Lane<V> {
             flights: VecDeque::new(),
             flight_bytes: 0,
             rtt: Duration::ZERO,
-            bare_rtt: Duration::MAX,
             path_bytes: 0,
             used: now,
             owed: 0,
@@ -73,22 +70,22 @@ impl<V> Lane<V> {
         self.flights.push_back(Flight { parcel, sent: now, with_bytes: self.flight_bytes, quiet });
     }
 
-    /// The oldest letter in flight has been acknowledged.
-    pub fn land(&mut self, now: Time) -> Option<Flight<V>> {
+    /// The oldest letter in flight has been acknowledged. Also corrects the peer's round trip with empty queues.
+    pub fn land(&mut self, now: Time, bare_rtt: &mut Duration) -> Option<Flight<V>> {
         let flight = self.flights.pop_front()?;
         let rtt = now.saturating_sub(flight.sent);
         self.flight_bytes -= flight.parcel.bytes;
-        if rtt < self.bare_rtt {
-            self.bare_rtt = rtt;
+        if rtt < *bare_rtt {
+            *bare_rtt = rtt;
         } else if flight.quiet && flight.parcel.bytes == 0 {
             // Paths do get longer, but one late answer must not open the window wide.
-            self.bare_rtt += (rtt - self.bare_rtt).min(self.bare_rtt) / 4;
+            *bare_rtt += (rtt - *bare_rtt).min(*bare_rtt) / 4;
         }
         if flight.parcel.bytes > 0 {
             self.used = now;
             self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
             // Little's law. The quarter more lets the window grow until a queue does form.
-            let on_path = (self.bare_rtt.mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
+            let on_path = (bare_rtt.mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
             self.path_bytes = (flight.with_bytes as f32 * on_path) as u64;
         }
         Some(flight)

@@ -194,7 +194,7 @@ impl<V: Clone> Links<V> {
         self.stirred.insert(from);
 
         let mut landed_step = None;
-        for flight in (0..packet.received).map_while(|_| lane.land(now)) {
+        for flight in (0..packet.received).map_while(|_| lane.land(now, &mut peer.bare_rtt)) {
             self.frames_in_flight -= usize::from(flight.parcel.bytes > 0);
             landed_step = flight.parcel.letter.message.frame_of().or(landed_step);
         }

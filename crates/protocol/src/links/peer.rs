@@ -33,6 +33,8 @@ pub(super) struct Peer<V> {
     pub host: Option<Host>,
     pub lanes: Vec<Lane<V>>,
     pub dials: Vec<Dial>,
+    /// The round trip with empty queues. Shared by the lanes, since some of them only ever carry frames under load.
+    pub bare_rtt: Duration,
     /// Letters without a payload, which go at once.
     pub control: VecDeque<Parcel<V>>,
     /// Letters with a payload, which wait for room, but go before the steps' new frames.
@@ -59,6 +61,7 @@ impl<V> Peer<V> {
             card,
             host,
             lanes: Vec::new(),
+            bare_rtt: Duration::MAX,
             control: VecDeque::new(),
             bulk: VecDeque::new(),
             kept: false,
