@@ -51,6 +51,13 @@ impl Packet {
 pub(crate) struct Beacon {
     /// Counts the packets to this peer on all lanes, so that news from a slow lane can be told to be stale.
     pub serial: u32,
+    /// The speed of all its NICs together, in percent of what its peers have.
+    pub speed_percent: u8,
+    /// This lane's round trip, as the sender sees it.
+    pub delay_us: u32,
+    /// The usual round trip on the sender's NIC of this rail, and the best rate that the NIC has reached.
+    pub usual_us: u32,
+    pub peak_kb_s: u32,
     /// The hosts that the sender cannot reach well, and so should not be asked to relay to.
     pub troubled: Vec<Host>,
 }
@@ -115,6 +122,8 @@ pub(crate) struct Stamp {
 pub(crate) enum TeamMessage {
     /// A named value. Its payload is absent if it is empty.
     Frame(Heading, Frame),
+    /// These slices have new owners in the receiver's row.
+    Moved(Heading, Vec<(u32, Owner)>),
     /// The sender is prepared, and its ranks have had their answers to `served` steps.
     Prepared { ack: Ack, served: Step },
     /// No host can complete this step, so it is used up.
@@ -139,6 +148,15 @@ pub(crate) struct Heading {
 pub(crate) struct Frame {
     pub slice: u32,
     pub part: Part,
+    /// On the way up within a row, whom the sender takes for the slice's owner. Otherwise version 0.
+    pub owner: Owner,
+}
+
+/// The host that gathers a slice in a row, and how often the slice has moved.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub column: u8,
+    pub version: u8,
 }
 
 /// A node of the sum tree.

@@ -39,8 +39,11 @@ impl<V: Clone> Links<V> {
             }
         }
         self.set_alarm(if now >= due { now + DEAD_AFTER } else { due });
-        if self.peers[&agent].path != Path::Good {
+        let path = self.peers[&agent].path;
+        if let Path::Dead(_) = path {
             self.divert_control(now, agent);
+        }
+        if path != Path::Good && self.peers[&agent].queue(feed).is_some() {
             let relays = self.peers.iter().filter(|(_, via)| via.path == Path::Good);
             self.stirred.extend(relays.map(|(id, _)| *id));
         }
@@ -73,9 +76,15 @@ impl<V: Clone> Links<V> {
         let via = self.peers.get(&agent).filter(|_| !self.troubled.is_empty())?;
         let (to, id, lane) = self.troubled.iter().find_map(|&to| {
             let peer = self.peers.get(&self.agent_at(to)?.id)?;
-            let movable = peer.bulk.front().is_none_or(Parcel::may_detour);
+            let once_is_enough =
+                |parcel: &Parcel<V>| peer.path == Path::Slow && parcel.letter.detour.is_some();
+            let movable =
+                peer.bulk.front().is_none_or(|first| first.may_detour() && !once_is_enough(first));
             let queue = peer.queue(feed).filter(|_| movable && self.may_relay(now, via, peer))?;
-            Some((to, peer.card.id, via.lane_for(now, queue)?))
+            // A slow path carries what it can. Only the frames that fall behind the others take two hops.
+            let lags = || via.queue(feed).is_none_or(|own| queue.frames > own.frames + 1);
+            let worthwhile = peer.path != Path::Slow || lags();
+            Some((to, peer.card.id, via.lane_for(now, queue).filter(|_| worthwhile)?))
         })?;
         Some((lane, self.peers.get_mut(&id)?.take(feed)?.detoured(to)))
     }

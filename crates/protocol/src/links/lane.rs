@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Parcel;
+use super::gauge::Hearsay;
 use crate::wire::Stamp;
 use crate::{LaneId, Rail, Step, Time};
 
 /// Queueing that a lane always allows itself, to ride out the scheduling of both ends' processes.
-const JITTER: Duration = Duration::from_millis(1);
+pub(super) const JITTER: Duration = Duration::from_millis(1);
 
 pub(super) struct Flight<V> {
     pub parcel: Parcel<V>,
@@ -30,6 +31,7 @@ pub(super) struct Lane<V> {
     path_bytes: u64,
     /// When a frame was last sent or acknowledged.
     pub used: Time,
+    pub hearsay: Hearsay,
     /// Letters that have arrived since the last packet went out, and the step of the last frame among them.
     pub owed: u32,
     pub owed_step: Option<(Stamp, Step)>,
@@ -45,6 +47,7 @@ impl<V> Lane<V> {
             rtt: Duration::ZERO,
             path_bytes: 0,
             used: now,
+            hearsay: Hearsay::default(),
             owed: 0,
             owed_step: None,
         }
@@ -54,6 +57,20 @@ impl<V> Lane<V> {
     pub fn delay(&self, now: Time) -> Duration {
         let oldest = self.flights.front().map(|flight| now.saturating_sub(flight.sent));
         self.rtt.max(oldest.unwrap_or_default())
+    }
+
+    /// The part of that which is spent in queues.
+    pub fn queueing(&self, now: Time) -> Duration {
+        self.delay(now).saturating_sub(self.bare_rtt)
+    }
+
+    pub fn has_frames(&self) -> bool {
+        self.flight_bytes > 0
+    }
+
+    /// Whether the delay says anything about frames.
+    pub fn is_measured(&self) -> bool {
+        self.has_frames() || !self.rtt.is_zero()
     }
 
     /// Whether another frame fits, if the lane is to fill its path and keep `queue_bytes` waiting.

@@ -4,6 +4,8 @@
 //! lanes has room, and lanes keep very little in flight, so traffic leaves a NIC as soon as the NIC slows.
 
 mod detour;
+mod gauge;
+mod hedge;
 mod lane;
 mod peer;
 mod pump;
@@ -12,6 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::gauge::Fitness;
+use self::gauge::Gauge;
+use self::hedge::Budget;
 use self::lane::Lane;
 use self::peer::{Dial, Path, Peer};
 pub(crate) use self::pump::{Feed, Queue};
@@ -49,6 +54,7 @@ impl<V> Parcel<V> {
 }
 
 /// What the driver must do about lanes.
+#[expect(clippy::large_enum_variant, reason = "nearly all are sends, which must not allocate")]
 pub(crate) enum Command<V> {
     Dial(Card, Rail),
     HangUp(LaneId),
@@ -77,13 +83,17 @@ pub(crate) struct Links<V> {
     troubled: Vec<Host>,
     /// The hosts that nobody reaches, so that no detour would help.
     lost: Vec<Host>,
+    gauge: Gauge,
+    budget: Budget,
     frames_in_flight: usize,
     commands: std::collections::VecDeque<Command<V>>,
 }
 
 impl<V: Clone> Links<V> {
-    pub fn new(me: Card) -> Self {
+    pub fn new(now: Time, me: Card) -> Self {
         Links {
+            gauge: Gauge::new(now, me.rails.len()),
+            budget: Budget::new(now),
             me,
             view: None,
             peers: BTreeMap::new(),
@@ -187,17 +197,33 @@ impl<V: Clone> Links<V> {
         }
     }
 
-    pub fn receive(&mut self, now: Time, id: LaneId, packet: Packet) -> Option<Delivery> {
+    pub fn receive(
+        &mut self,
+        now: Time,
+        id: LaneId,
+        packet: Packet,
+        payload_bytes: u64,
+    ) -> Option<Delivery> {
         let from = *self.lanes.get(&id)?;
         let peer = self.peers.get_mut(&from)?;
         let lane = peer.lanes.iter_mut().find(|lane| lane.id == id)?;
         self.stirred.insert(from);
 
-        let mut landed_step = None;
-        for flight in (0..packet.received).map_while(|_| lane.land(now, &mut peer.bare_rtt)) {
-            self.frames_in_flight -= usize::from(flight.parcel.bytes > 0);
+        let (rail, beacon, mut landed_step) = (lane.rail, packet.beacon, None);
+        for flight in (0..packet.received).map_while(|_| lane.land(now)) {
+            if flight.parcel.bytes > 0 {
+                self.frames_in_flight -= 1;
+                self.gauge.count(rail, true, flight.parcel.bytes);
+            }
             landed_step = flight.parcel.letter.message.frame_of().or(landed_step);
         }
+        if payload_bytes > 0 {
+            lane.hearsay.frame_at = now;
+            self.gauge.count(rail, false, payload_bytes);
+        }
+        lane.hearsay.delay = Duration::from_micros(beacon.delay_us.into());
+        lane.hearsay.usual = Duration::from_micros(beacon.usual_us.into());
+        lane.hearsay.peak = beacon.peak_kb_s as f32 * 1e3;
         let step = packet.letter.as_ref().and_then(|letter| letter.message.frame_of());
         lane.owed += u32::from(packet.letter.is_some());
         lane.owed_step = step.or(lane.owed_step);
@@ -209,9 +235,10 @@ impl<V: Clone> Links<V> {
             peer.vouched = Some(now);
         }
         let mut loads = [None; 2];
-        if packet.beacon.serial.wrapping_sub(peer.serial_in).cast_signed() > 0 {
-            peer.serial_in = packet.beacon.serial;
-            peer.troubled = packet.beacon.troubled;
+        if beacon.serial.wrapping_sub(peer.serial_in).cast_signed() > 0 {
+            peer.serial_in = beacon.serial;
+            peer.speed = f32::from(beacon.speed_percent.clamp(1, 100)) / 100.0;
+            peer.troubled = beacon.troubled;
             loads = [landed_step.zip(packet.received_load), step.zip(packet.load)];
         }
         let host = peer.host;

@@ -16,6 +16,8 @@ const WAITING_OTHERS: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Path {
     Good,
+    /// Much slower than either end's other paths.
+    Slow,
     /// Nothing has come back, though something should have, since then.
     Dead(Time),
 }
@@ -49,6 +51,7 @@ pub(super) struct Peer<V> {
     /// Since when an answer has been due.
     pub expected: Option<Time>,
     pub path: Path,
+    pub speed: f32,
     pub troubled: Vec<Host>,
     pub serial_out: u32,
     pub serial_in: u32,
@@ -70,6 +73,7 @@ impl<V> Peer<V> {
             vouched: None,
             expected: None,
             path: Path::Good,
+            speed: 1.0,
             troubled: Vec::new(),
             serial_out: 0,
             serial_in: 0,

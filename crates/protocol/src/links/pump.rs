@@ -22,6 +22,10 @@ pub(crate) trait Feed<V> {
     fn take(&mut self, host: Host) -> Option<Parcel<V>>;
     /// This host's load in a step that is still under way.
     fn load(&self, step: (Stamp, Step)) -> Option<Load>;
+    /// Whether a step is still under way.
+    fn is_open(&self, step: (Stamp, Step)) -> bool {
+        self.load(step).is_some()
+    }
 }
 
 /// The frames that are waiting for one host.
@@ -56,6 +60,9 @@ impl<V: Clone> Links<V> {
         while let Some((lane, parcel)) =
             self.next_control(now, agent).or_else(|| self.next_frame(now, agent, feed))
         {
+            self.transmit(now, agent, lane, Some(parcel), feed);
+        }
+        while let Some((lane, parcel)) = self.next_hedge(now, agent, feed) {
             self.transmit(now, agent, lane, Some(parcel), feed);
         }
         let owing = |peer: &Peer<V>| peer.lanes.iter().position(|lane| lane.owed > 0);
@@ -96,8 +103,19 @@ impl<V: Clone> Links<V> {
         let lane = &mut peer.lanes[lane];
         peer.serial_out = peer.serial_out.wrapping_add(1);
         let letter = parcel.as_ref().map(|parcel| parcel.letter.clone());
+        let (nic, micros) = (&self.gauge.nics[lane.rail], |time: Duration| {
+            time.as_micros().min(u32::MAX.into()) as u32
+        });
+        let beacon = Beacon {
+            serial: peer.serial_out,
+            speed_percent: (self.gauge.speed * 100.0) as u8,
+            delay_us: micros(lane.delay(now)),
+            usual_us: micros(nic.usual),
+            peak_kb_s: (nic.peak() / 1e3) as u32,
+            troubled: self.troubled.clone(),
+        };
         let packet = Packet {
-            beacon: Beacon { serial: peer.serial_out, troubled: self.troubled.clone() },
+            beacon,
             received: std::mem::take(&mut lane.owed),
             received_load: lane.owed_step.take().and_then(|step| feed.load(step)),
             load: letter.as_ref().and_then(|letter| feed.load(letter.message.frame_of()?)),
@@ -108,6 +126,7 @@ impl<V: Clone> Links<V> {
         if let Some(parcel) = parcel {
             let quiet = self.frames_in_flight == 0;
             self.frames_in_flight += usize::from(parcel.bytes > 0);
+            self.budget.earn();
             lane.launch(now, parcel, quiet);
         }
     }

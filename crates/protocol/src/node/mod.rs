@@ -21,7 +21,7 @@ use crate::links::{Command, Links, Parcel};
 use crate::local::{Notice, Role};
 use crate::membership::{Action, Membership};
 use crate::seat::{Phase, Seat};
-use crate::transfer::{Supply, Transfers};
+use crate::transfer::{Context, Supply, Transfers};
 use crate::view::View;
 use crate::wire::{Item, Letter, Message, Packet, PastMessage, TeamMessage};
 use crate::{AgentId, Card, Config, Fault, Group, GroupId, Host, LaneId, Memory, Rail, Rank, Time};
@@ -80,7 +80,7 @@ impl<M: Memory> Node<M> {
         Node {
             memory,
             membership: Membership::new(now, &config),
-            links: Links::new(config.me.clone()),
+            links: Links::new(now, config.me.clone()),
             view: None,
             host: None,
             wedged: false,
@@ -135,7 +135,8 @@ impl<M: Memory> Node<M> {
 
     /// A packet has arrived intact. A lane delivers its packets in order, each once, until it goes down.
     pub fn receive(&mut self, now: Time, lane: LaneId, packet: Packet, payload: Option<M::Value>) {
-        let Some(delivery) = self.links.receive(now, lane, packet) else { return };
+        let bytes = payload.as_ref().map_or(0, |payload| self.memory.value_bytes(payload));
+        let Some(delivery) = self.links.receive(now, lane, packet, bytes) else { return };
         if delivery.vouch {
             self.membership.heard(now, delivery.from);
         }
@@ -149,7 +150,7 @@ impl<M: Memory> Node<M> {
         }
         let Some(Letter { message, detour }) = delivery.letter else { return };
         if let Message::Team(..) = message {
-            let mut parcel = self.parcel(message, payload);
+            let mut parcel = Parcel::new(message, payload, bytes);
             parcel.letter.detour = detour;
             return self.route(now, parcel);
         }
@@ -185,6 +186,12 @@ impl<M: Memory> Node<M> {
             self.act(now, action);
         }
         self.run_fetches(now);
+        self.links.survey(now);
+        self.transfers.rebalance(&mut Context {
+            now,
+            memory: &mut self.memory,
+            links: &mut self.links,
+        });
         self.links
             .pump(now, &mut Supply { transfers: &mut self.transfers, memory: &mut self.memory });
         while let Some(command) = self.links.next_command() {

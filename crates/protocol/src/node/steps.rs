@@ -28,6 +28,12 @@ impl<M: Memory> Node<M> {
                     return;
                 }
             }
+            TeamMessage::Moved(heading, moves) => {
+                if let Some((transfer, mut cx)) = self.meet(now, group, heading) {
+                    moves.into_iter().for_each(|(slice, to)| transfer.moved(&mut cx, slice, to));
+                }
+                self.collect(group, heading.step);
+            }
             TeamMessage::Prepared { ack, served } => {
                 let acks = self.ledgers.get_mut(&group).map(|ledger| ledger.hear(ack, served));
                 self.tell(now, group, acks.unwrap_or_default());

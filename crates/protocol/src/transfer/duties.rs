@@ -1,134 +1,163 @@
 //! Duties follow backlog: a host that would finish later than a row-mate passes work to it.
+//!
+//! Backlog over speed is when a host will finish. That one comparison covers a late rank (a long backlog on the way
+//! out), a slow NIC and a slow host (less speed), and nobody has to be declared late or slow.
 
-use crate::Step;
+use super::bits::Set;
+use super::{Context, Transfer};
+use crate::links::{Fitness, Links};
 use crate::team::Team;
 use crate::wire::Load;
+use crate::{Memory, Step};
 
-/// A mate must still finish first with this many more slices' worth of work, so that noise moves nothing.
-const MARGIN_SLICES: u32 = 2;
 /// If everyone picked the very idlest mate, they would swamp it. The best of a few at random is nearly as good.
 const CANDIDATES: u32 = 3;
-
-/// Some columns of a row, or some rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Set(pub u128);
-
-impl Set {
-    pub const EMPTY: Set = Set(0);
-
-    pub fn first(count: u32) -> Set {
-        Set(u128::MAX >> (u128::BITS - count))
-    }
-
-    pub fn len(self) -> u32 {
-        self.0.count_ones()
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn contains(self, at: u32) -> bool {
-        self.0.checked_shr(at).is_some_and(|rest| rest & 1 == 1)
-    }
-
-    pub fn with(self, at: u32) -> Set {
-        Set(self.0 | 1 << at)
-    }
-
-    pub fn without(self, at: u32) -> Set {
-        Set(self.0 & !(1 << at))
-    }
-
-    pub fn and(self, bits: u128) -> Set {
-        Set(self.0 & bits)
-    }
-
-    /// Says whether it was there.
-    pub fn remove(&mut self, at: u32) -> bool {
-        std::mem::replace(self, self.without(at)).contains(at)
-    }
-
-    pub fn iter(mut self) -> impl Iterator<Item = u32> {
-        std::iter::from_fn(move || {
-            let at = (!self.is_empty()).then(|| self.0.trailing_zeros())?;
-            self = self.without(at);
-            Some(at)
-        })
-    }
-}
+/// A host this slow needs all of its time just to send its input and receive the result.
+const TOO_SLOW_FOR_DUTIES: f32 = 0.65;
+/// Shedding wastes the leaves that had come, so between equally fast hosts it takes this much more of a backlog.
+const SHEDDING_RELUCTANCE: f32 = 1.1;
 
 /// A direction through a host's NICs. Gathering loads the way in, and fanning out the way out.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
+    In,
     Out,
 }
 
 impl Way {
     fn of(self, load: &mut Load) -> &mut u32 {
         match self {
+            Way::In => &mut load.inward,
             Way::Out => &mut load.outward,
+        }
+    }
+
+    /// An heir must still finish first with this many more slices, so that noise moves nothing.
+    fn margin_slices(self) -> u32 {
+        match self {
+            Way::In => 4,
+            Way::Out => 2,
         }
     }
 }
 
-/// What this host knows of its row-mates' share of one step.
+#[derive(Clone, Copy)]
+struct Standing {
+    load: Load,
+    speed: f32,
+}
+
+impl Standing {
+    /// How long it needs for its backlog and `more` frames.
+    fn finish(mut self, way: Way, more: u32) -> f32 {
+        way.of(&mut self.load).saturating_add(more) as f32 / self.speed
+    }
+}
+
+/// What this host knows of its neighbours' share of one step.
 pub(super) struct Duties {
     /// The other columns of this row that take part.
     pub mates: Set,
     /// The rows that take part, this one included.
     pub rows: Set,
-    row_start: u32,
-    loads: Vec<Load>,
+    /// The rows in which this host's contact is very slow or hard to reach.
+    pub awkward_rows: Set,
+    /// The mates that are hard to reach, and those that are fit for more duties.
+    troubled: Set,
+    fit: Set,
+    by_column: Vec<Standing>,
+    by_row: Vec<Standing>,
+    /// Which of the links' surveys the speeds come from.
+    survey: Option<u64>,
     random: u64,
 }
 
 impl Duties {
     pub fn new(team: &Team, step: Step) -> Duties {
-        let (grid, row) = (&team.grid, team.grid.row_of(team.me));
-        let row_start = row * grid.width();
-        let mates = grid.rows()[row as usize].iter().filter(|&&at| at != team.me);
+        let grid = &team.grid;
+        let mates = grid.rows()[grid.row_of(team.me) as usize].iter().filter(|&&at| at != team.me);
         let rows = (0..).zip(grid.rows()).filter(|(_, present)| !present.is_empty());
+        let unknown = Standing { load: Load::default(), speed: 1.0 };
         Duties {
-            mates: mates.fold(Set::EMPTY, |set, at| set.with(at - row_start)),
-            rows: rows.fold(Set::EMPTY, |set, (row, _)| set.with(row)),
-            row_start,
-            loads: vec![Load::default(); grid.width() as usize],
+            mates: mates.map(|at| at % grid.width()).collect(),
+            rows: rows.map(|(row, _)| row).collect(),
+            awkward_rows: Set::EMPTY,
+            troubled: Set::EMPTY,
+            fit: Set::EMPTY,
+            by_column: vec![unknown; grid.width() as usize],
+            by_row: vec![unknown; grid.rows().len()],
+            survey: None,
             random: step << 20 ^ u64::from(team.me),
         }
     }
 
     /// Until they say otherwise, mates have as much to do as this host had at the start.
     pub fn assume(&mut self, load: Load) {
-        self.loads.fill(load);
+        self.by_column.iter_mut().for_each(|mate| mate.load = load);
     }
 
-    pub fn hear(&mut self, at: u32, load: Load) {
-        if let Some(known) = self.loads.get_mut(at.wrapping_sub(self.row_start) as usize) {
-            *known = load;
+    pub fn hear(&mut self, team: &Team, from: u32, load: Load) {
+        let (grid, row) = (&team.grid, team.grid.row_of(from));
+        if row == grid.row_of(team.me) {
+            self.by_column[(from % grid.width()) as usize].load = load;
+        } else if grid.contact(team.me, row) == Some(from) {
+            self.by_row[row as usize].load = load;
+        }
+    }
+
+    /// Takes over what the links have measured.
+    pub fn refresh<V: Clone>(&mut self, team: &Team, links: &Links<V>) {
+        if self.survey.replace(links.surveys()) == Some(links.surveys()) {
+            return;
+        }
+        let (grid, my_row) = (&team.grid, team.grid.row_of(team.me));
+        (self.troubled, self.fit, self.awkward_rows) = (Set::EMPTY, Set::EMPTY, Set::EMPTY);
+        for at in grid.neighbours(team.me) {
+            let Fitness { speed, troubled } = links.fitness(team.hosts[at as usize]);
+            let (row, column) = (grid.row_of(at), at % grid.width());
+            let fit = !troubled && speed >= TOO_SLOW_FOR_DUTIES;
+            if row == my_row {
+                self.by_column[column as usize].speed = speed;
+                self.troubled.extend(troubled.then_some(column));
+                self.fit.extend(fit.then_some(column));
+            } else {
+                self.by_row[row as usize].speed = speed;
+                self.awkward_rows.extend((!fit).then_some(row));
+            }
         }
     }
 
     /// Counts work that was just passed to a mate, which its own word won't show for a while.
     pub fn charge(&mut self, column: u32, way: Way, frames: u32) {
-        let load = way.of(&mut self.loads[column as usize]);
+        let load = way.of(&mut self.by_column[column as usize].load);
         *load = load.saturating_add(frames);
     }
 
-    /// One of `among` that would finish before this host, whose load is `mine`, even with more to do.
-    pub fn heir(&mut self, among: Set, mut mine: Load, way: Way) -> Option<u32> {
-        let margin = MARGIN_SLICES * (self.mates.len() + 1);
-        let (load, column) = self.idlest(among, way)?;
-        (load.saturating_add(margin) < *way.of(&mut mine)).then_some(column)
-    }
-
-    fn idlest(&mut self, mut among: Set, way: Way) -> Option<(u32, u32)> {
+    /// A mate out of `among` that is fit for duties, and less busy than most.
+    pub fn idlest(&mut self, among: Set, way: Way) -> Option<u32> {
+        let (mut among, margin) = (among.and(self.fit.0), self.margin(way));
         let candidates = (0..CANDIDATES).map_while(|_| {
             let column = among.iter().nth(self.draw().checked_rem(among.len())? as usize)?;
             among.remove(column);
-            Some((*way.of(&mut self.loads[column as usize]), column))
+            Some((self.by_column[column as usize].finish(way, margin), column))
         });
-        candidates.min_by_key(|&(load, _)| load)
+        candidates.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, column)| column)
+    }
+
+    /// Of these columns and rows, the ones to which a mate had better take a result: the path from here is bad, or
+    /// the contact has too much to send to pass it on.
+    pub fn better_served_by_others(&self, columns: Set, rows: Set) -> (Set, Set) {
+        let margin = self.margin(Way::Out);
+        let finish = |column: u32| self.by_column[column as usize].finish(Way::Out, margin);
+        let usual = || self.mates.iter().map(finish).sum::<f32>() / self.mates.len() as f32;
+        let usual = if rows.is_empty() { 0.0 } else { usual() };
+        let swamped = |&row: &u32| self.by_row[row as usize].finish(Way::Out, 0) > 2.0 * usual;
+        let far_rows = rows.iter().filter(|row| self.awkward_rows.contains(*row) || swamped(row));
+        (columns.and(self.troubled.0), far_rows.collect())
+    }
+
+    fn margin(&self, way: Way) -> u32 {
+        way.margin_slices() * (self.mates.len() + 1)
     }
 
     /// Knuth's linear congruential generator: choices need only differ between hosts, and replay in the simulator.
@@ -136,5 +165,22 @@ impl Duties {
         self.random =
             self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         (self.random >> 32) as u32
+    }
+}
+
+impl<M: Memory> Transfer<M> {
+    /// A mate out of `among` that should take a duty off this host, if any should.
+    pub(super) fn heir(&mut self, cx: &Context<M>, among: Set, way: Way) -> Option<u32> {
+        self.duties.refresh(&self.team, cx.links);
+        let me = Standing { load: self.load(), speed: cx.links.speed() };
+        let column = self.duties.idlest(among, way)?;
+        let mate = self.duties.by_column[column as usize];
+        let mut theirs = mate.finish(way, self.duties.margin(way));
+        match way {
+            Way::In if me.speed >= mate.speed => theirs *= SHEDDING_RELUCTANCE,
+            Way::Out if me.speed < TOO_SLOW_FOR_DUTIES => return Some(column),
+            _ => {}
+        }
+        (theirs < me.finish(way, 0)).then_some(column)
     }
 }

@@ -1,9 +1,10 @@
 //! The way down: from a slice's result to every host.
 
-use super::duties::{Set, Way};
+use super::bits::Set;
+use super::duties::Way;
 use super::{Context, Transfer};
 use crate::Memory;
-use crate::wire::{Frame, Part};
+use crate::wire::Part;
 
 impl<M: Memory> Transfer<M> {
     /// This host is the first to hold a result, and must see that everyone gets it.
@@ -26,30 +27,32 @@ impl<M: Memory> Transfer<M> {
         }
         let columns = self.duties.mates.and(columns);
         let rows = self.duties.rows.and(rows).without(self.row);
-        let copy = |columns: Set, rows: Set| Frame {
-            slice,
-            part: Part::Result { columns: columns.0, rows: rows.0 },
-        };
+        let copy = |columns: Set, rows: Set| Part::Result { columns: columns.0, rows: rows.0 };
 
         // One copy to a mate who has time passes on the whole duty, and costs no more bytes in all.
-        let load = self.load();
-        if let Some(heir) = self.duties.heir(columns, load, Way::Out) {
+        if let Some(heir) = self.heir(cx, columns, Way::Out) {
             let rest = columns.without(heir);
             self.duties.charge(heir, Way::Out, rest.len() + rows.len());
-            return self.send(cx, self.mate(heir), copy(rest, rows), value);
+            return self.send(cx, self.mate(heir), slice, copy(rest, rows), value);
         }
+        // Whoever is awkward to serve from here is served by a mate, for the same price.
+        let (mut columns, mut rows) = (columns, rows);
+        let (far_columns, far_rows) = self.duties.better_served_by_others(columns, rows);
+        if !(far_columns.is_empty() && far_rows.is_empty())
+            && let Some(helper) = self.duties.idlest(columns, Way::Out)
+        {
+            self.duties.charge(helper, Way::Out, far_columns.len() + far_rows.len());
+            self.send(cx, self.mate(helper), slice, copy(far_columns, far_rows), value.clone());
+            (columns, rows) = (columns.without(helper).and(!far_columns.0), rows.and(!far_rows.0));
+        }
+        let whole_row = Set::first(self.team.grid.width());
         for row in rows.iter() {
             if let Some(contact) = self.team.grid.contact(self.team.me, row) {
-                self.send(
-                    cx,
-                    contact,
-                    copy(Set::first(self.team.grid.width()), Set::EMPTY),
-                    value.clone(),
-                );
+                self.send(cx, contact, slice, copy(whole_row, Set::EMPTY), value.clone());
             }
         }
         for column in columns.iter() {
-            self.send(cx, self.mate(column), copy(Set::EMPTY, Set::EMPTY), value.clone());
+            self.send(cx, self.mate(column), slice, copy(Set::EMPTY, Set::EMPTY), value.clone());
         }
     }
 }

@@ -1,9 +1,10 @@
 //! The way up: from the ranks' inputs to a slice's result.
 
-use super::duties::Set;
+use super::bits::Set;
+use super::duties::Way;
 use super::{Context, Transfer};
 use crate::Memory;
-use crate::wire::{Frame, Part};
+use crate::wire::Part;
 
 /// The children of one node of the sum tree. A child in which no member has a part has no value.
 struct Slots<V> {
@@ -32,6 +33,10 @@ pub(super) struct Gather<V> {
 }
 
 impl<V> Gather<V> {
+    pub fn leaves_to_come(&self) -> u32 {
+        self.leaves.lacking.len()
+    }
+
     fn lacking(&self) -> u32 {
         self.leaves.lacking.len() + self.rows.lacking.len()
     }
@@ -39,11 +44,25 @@ impl<V> Gather<V> {
 
 impl<M: Memory> Transfer<M> {
     pub(super) fn start_gathering(&mut self, slice: u32) {
-        let rows = if self.is_top(slice) { self.duties.rows } else { Set::EMPTY };
+        let rows = self.rows_into(slice);
         let everyone = self.duties.mates.with(self.column(self.team.me));
         let gather = Gather { leaves: Slots::new(everyone), rows: Slots::new(rows) };
         self.awaited += gather.lacking();
         self.gathers.insert(slice, gather);
+    }
+
+    /// Gives a slice up. Returns the rows' sums that had come, since unlike leaves they aren't sent again.
+    pub(super) fn stop_gathering(&mut self, slice: u32) -> Vec<(u32, Option<M::Value>)> {
+        let Some(gather) = self.gathers.remove(&slice) else { return Vec::new() };
+        self.awaited -= gather.lacking();
+        let Slots { lacking, values } = gather.rows;
+        let value = |row| values.iter().find(|&&(at, _)| at == row).map(|(_, value)| value.clone());
+        self.rows_into(slice).and(!lacking.0).iter().map(|row| (row, value(row))).collect()
+    }
+
+    /// How many frames a slice's owner takes in.
+    pub(super) fn inputs(&self, slice: u32) -> u32 {
+        self.duties.mates.len() + 1 + self.rows_into(slice).len()
     }
 
     /// The sum over this host's ranks.
@@ -62,7 +81,7 @@ impl<M: Memory> Transfer<M> {
             // Its value is worked out last, so that it is still in the cache when it is added in.
             self.take_leaf(cx, slice, column, None);
         } else {
-            self.send(cx, owner, Frame { slice, part: Part::Leaf { column: column as u8 } }, None);
+            self.send(cx, owner, slice, Part::Leaf { column: column as u8 }, None);
         }
     }
 
@@ -100,10 +119,10 @@ impl<M: Memory> Transfer<M> {
     ) {
         let next = match self.is_top(slice) {
             true => Some(self.owner(slice)),
-            false => self.team.grid.contact(self.team.me, self.plan.top(&self.team.grid, slice)),
+            false => self.toward_top(cx, slice),
         };
         if let Some(next) = next.filter(|&next| next != self.team.me) {
-            return self.send(cx, next, Frame { slice, part: Part::Row { row: row as u8 } }, value);
+            return self.send(cx, next, slice, Part::Row { row: row as u8 }, value);
         }
         let Some(Gather { rows, .. }) = self.gathers.get_mut(&slice) else { return };
         if !rows.fill(row, value) {
@@ -128,6 +147,21 @@ impl<M: Memory> Transfer<M> {
         }
         parts.sort_unstable_by_key(|&(at, _)| at);
         Some(memory.combine(self.plan.reduction(&self.plan.slice(slice)), parts))
+    }
+
+    /// The next hop from a row that isn't the top: this host's contact there, or a mate with a better one.
+    fn toward_top(&mut self, cx: &Context<M>, slice: u32) -> Option<u32> {
+        let top = self.plan.top(&self.team.grid, slice);
+        self.duties.refresh(&self.team, cx.links);
+        let dodge = self.duties.awkward_rows.contains(top) && self.owner(slice) == self.team.me;
+        match dodge.then(|| self.duties.idlest(self.duties.mates, Way::Out)).flatten() {
+            Some(column) => Some(self.mate(column)),
+            None => self.team.grid.contact(self.team.me, top),
+        }
+    }
+
+    fn rows_into(&self, slice: u32) -> Set {
+        if self.is_top(slice) { self.duties.rows } else { Set::EMPTY }
     }
 
     fn is_top(&self, slice: u32) -> bool {

@@ -6,6 +6,7 @@
 //! A slice goes up to its owner in each row ([`gather`]), on to the owner in its top row, and comes back down as a
 //! result ([`fan_out`]). Hosts that would finish late pass these duties to their row-mates ([`duties`]).
 
+mod bits;
 mod duties;
 mod fan_out;
 mod gather;
@@ -13,6 +14,7 @@ mod outbox;
 mod plan;
 mod result;
 mod set;
+mod shed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,7 +27,7 @@ use self::result::Assembly;
 pub(crate) use self::set::{Supply, Transfers};
 use crate::links::Links;
 use crate::team::Team;
-use crate::wire::{Frame, Heading, Load, Part, Verdict};
+use crate::wire::{Frame, Heading, Load, Owner, Part, Verdict};
 use crate::{Collective, Fault, Host, Memory, Rank, Ranks, Time};
 
 /// The rest of the node, as far as a transfer needs it.
@@ -54,12 +56,16 @@ pub(crate) struct Transfer<M: Memory> {
     contributions: Vec<Contribution<M::Input>>,
     /// The first so many slices have all that this host's ranks put into them.
     offered: u32,
+    /// The slices of this row that have moved.
+    owners: BTreeMap<u32, Owner>,
     /// The slices that this host owns and has not finished.
     gathers: BTreeMap<u32, Gather<M::Value>>,
     /// How many frames those still lack.
     awaited: u32,
     outbox: Outbox<M::Value>,
     duties: Duties,
+    /// Loads have changed since shedding was last considered.
+    restless: bool,
 }
 
 impl<M: Memory> Transfer<M> {
@@ -82,6 +88,8 @@ impl<M: Memory> Transfer<M> {
             row: team.grid.row_of(team.me),
             contributions: Vec::new(),
             offered: 0,
+            owners: BTreeMap::new(),
+            restless: true,
             gathers: BTreeMap::new(),
             awaited: 0,
             outbox: Outbox::default(),
@@ -130,6 +138,8 @@ impl<M: Memory> Transfer<M> {
         if !self.is_well_formed(frame, value.as_ref().map(|value| cx.memory.value_bytes(value))) {
             return tracing::warn!(?frame, "ignored a frame that doesn't fit its step");
         }
+        self.restless = true;
+        self.moved(cx, frame.slice, frame.owner);
         match frame.part {
             Part::Leaf { column } => self.take_leaf(cx, frame.slice, column.into(), value),
             Part::Row { row } => self.take_row_sum(cx, frame.slice, row.into(), value),
@@ -140,7 +150,8 @@ impl<M: Memory> Transfer<M> {
     /// Another host has said how much of this step it has left to do.
     pub fn hear_load(&mut self, host: Host, load: Load) {
         if let Some(at) = self.team.position(host) {
-            self.duties.hear(at, load);
+            self.duties.hear(&self.team, at, load);
+            self.restless = true;
         }
     }
 
@@ -206,10 +217,5 @@ impl<M: Memory> Transfer<M> {
 
     fn column(&self, at: u32) -> u32 {
         at % self.team.grid.width()
-    }
-
-    /// The host that gathers a slice in this row.
-    fn owner(&self, slice: u32) -> u32 {
-        self.plan.owner(&self.team.grid, self.row, slice)
     }
 }

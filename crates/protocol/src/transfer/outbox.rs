@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Context, Transfer};
 use crate::Memory;
 use crate::links::{Parcel, Queue};
-use crate::wire::{Frame, Message, Part, TeamMessage};
+use crate::wire::{Frame, Message, Owner, Part, TeamMessage};
 
 /// Frames leave in this order. Every host works through the slices alike, so each one completes soon after it starts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,7 +24,7 @@ enum Kind {
 }
 
 impl Turn {
-    fn of(Frame { slice, part }: Frame) -> Turn {
+    fn of(slice: u32, part: Part) -> Turn {
         let (can_wait, kind) = match part {
             Part::Leaf { .. } => (true, Kind::Leaf),
             Part::Row { row } => (false, Kind::Row(row)),
@@ -50,6 +50,13 @@ impl<V> Outbox<V> {
     pub fn len(&self) -> u32 {
         self.len
     }
+
+    /// Takes back this host's leaf, if it has not left yet.
+    pub fn withdraw_leaf(&mut self, to: u32, slice: u32) {
+        let turn = Turn { can_wait: true, slice, kind: Kind::Leaf };
+        self.len -=
+            u32::from(self.queues.get_mut(&to).and_then(|queue| queue.remove(&turn)).is_some());
+    }
 }
 
 impl<M: Memory> Transfer<M> {
@@ -57,11 +64,12 @@ impl<M: Memory> Transfer<M> {
         &mut self,
         cx: &mut Context<M>,
         to: u32,
-        frame: Frame,
+        slice: u32,
+        part: Part,
         value: Option<M::Value>,
     ) {
         let queue = self.outbox.queues.entry(to).or_default();
-        self.outbox.len += u32::from(queue.insert(Turn::of(frame), (frame.part, value)).is_none());
+        self.outbox.len += u32::from(queue.insert(Turn::of(slice, part), (part, value)).is_none());
         cx.links.stir(cx.now, self.team.hosts[to as usize]);
     }
 
@@ -79,7 +87,10 @@ impl<M: Memory> Transfer<M> {
         self.outbox.len -= 1;
         let value = if let Part::Leaf { .. } = part { self.own_leaf(memory, slice) } else { value };
         let bytes = value.as_ref().map_or(0, |value| memory.value_bytes(value));
-        let message = TeamMessage::Frame(self.heading, Frame { slice, part });
+        let upward_in_row =
+            self.team.grid.row_of(to) == self.row && !matches!(part, Part::Result { .. });
+        let owner = if upward_in_row { self.title(slice) } else { Owner::default() };
+        let message = TeamMessage::Frame(self.heading, Frame { slice, part, owner });
         Some(Parcel::new(Message::Team(self.team.stamp, message), value, bytes))
     }
 }

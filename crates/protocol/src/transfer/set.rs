@@ -1,6 +1,6 @@
 //! All the steps that are under way on a host, oldest first. They share its lanes, and the older goes first.
 
-use super::Transfer;
+use super::{Context, Transfer};
 use crate::links::{Feed, Parcel, Queue};
 use crate::wire::{Load, Stamp};
 use crate::{GroupId, Host, Memory, Step};
@@ -40,6 +40,15 @@ impl<M: Memory> Transfers<M> {
     pub fn remove(&mut self, group: GroupId, step: Step) {
         if let Some(index) = self.index(group, step) {
             self.open.remove(index);
+        }
+    }
+
+    /// Sheds slices in the steps in which anything has changed. Doing it once for many events batches the news.
+    pub fn rebalance(&mut self, cx: &mut Context<M>) {
+        for transfer in &mut self.open {
+            if std::mem::take(&mut transfer.restless) {
+                transfer.shed(cx);
+            }
         }
     }
 
