@@ -8,7 +8,8 @@ use std::time::Duration;
 use super::Links;
 use super::lane::{JITTER, Lane};
 use super::peer::{Path, Peer};
-use crate::{Host, Rail, Time};
+use crate::wire::Beacon;
+use crate::{AgentId, Host, Rail, Time};
 
 /// A NIC's peak is its best rate over a block long enough that a token bucket's burst is lost in it.
 const BLOCK_BYTES: u64 = 3 << 19;
@@ -28,15 +29,27 @@ const AS_GOOD_AS_ANY: f32 = 0.9;
 const MIN_SURVEY_GAP: Duration = Duration::from_micros(500);
 const MAX_SURVEY_GAP: Duration = Duration::from_millis(20);
 
-/// What the far end of a lane last said about it, and about its own NIC on that rail.
+/// A direction through a host's NICs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Way {
+    In,
+    Out,
+}
+
+/// What the far end of a lane last said about its own NIC on that rail.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Hearsay {
-    pub delay: Duration,
-    pub usual: Duration,
+    /// How long its frames usually wait, by [`Way`].
+    usual: [Duration; 2],
     /// In bytes a second.
-    pub peak: f32,
-    /// When a frame last came.
-    pub frame_at: Time,
+    peak: f32,
+}
+
+impl From<&Beacon> for Hearsay {
+    fn from(beacon: &Beacon) -> Hearsay {
+        let usual = beacon.usual_us.map(|us| Duration::from_micros(us.into()));
+        Hearsay { usual, peak: beacon.peak_kb_s as f32 * 1e3 }
+    }
 }
 
 /// How a peer is doing, as far as it matters for giving it work.
@@ -48,17 +61,30 @@ pub(crate) struct Fitness {
     pub troubled: bool,
 }
 
-/// Pairs are (in, out).
+/// One direction of a NIC.
+#[derive(Clone)]
+pub(super) struct Flow {
+    /// The median wait over peers. Not over samples: in a stall, those all come from whoever is slow.
+    pub usual: Duration,
+    /// The fraction of the line rate that it seems able to move.
+    level: f32,
+    /// Since the last survey: the bytes moved, and whether any frame got through without being held up.
+    moved: u64,
+    calm: bool,
+    /// The last two peers in the present run of frames that were held up, and until when each is evidence.
+    held_up: [Option<(AgentId, Time)>; 2],
+    block_bytes: u64,
+}
+
 #[derive(Clone)]
 pub(super) struct Nic {
-    /// The median round trip over peers. Not over samples: in a stall, those all come from whoever is slow.
-    pub usual: Duration,
+    /// By [`Way`].
+    pub ways: [Flow; 2],
+    /// The median round trip over peers.
+    rtt: Duration,
     /// The median peak of this rail's NICs, in bytes a second, or 0 if it isn't known yet.
-    pub line: f32,
-    /// The fraction of that which this NIC seems able to move.
-    level: [f32; 2],
-    moved: [u64; 2],
-    block: ([u64; 2], Time),
+    line: f32,
+    block_start: Time,
     peaks: [f32; 2],
     blocks: u32,
 }
@@ -68,17 +94,17 @@ impl Nic {
         self.peaks[0].max(self.peaks[1])
     }
 
-    /// The busier direction counts, since a queue in either slows both: acknowledgements wait in it.
-    pub fn speed(&self) -> f32 {
-        self.level[0].max(self.level[1]).min(1.0)
+    fn speed(&self) -> f32 {
+        self.ways[0].level.min(self.ways[1].level).min(1.0)
     }
 
     fn close_block(&mut self, now: Time) {
-        let (bytes, took) = (self.block.0[0].max(self.block.0[1]), now - self.block.1);
+        let (bytes, took) =
+            (self.ways[0].block_bytes.max(self.ways[1].block_bytes), now - self.block_start);
         if bytes < BLOCK_BYTES || took < BLOCK_TIME {
             return;
         }
-        self.block = ([0; 2], now);
+        (self.ways[0].block_bytes, self.ways[1].block_bytes, self.block_start) = (0, 0, now);
         self.blocks += 1;
         if self.blocks.is_multiple_of(PEAK_BLOCKS) {
             self.peaks = [0.0, self.peaks[0]];
@@ -86,16 +112,17 @@ impl Nic {
         self.peaks[0] = self.peaks[0].max(bytes as f32 / took.as_secs_f32());
     }
 
-    /// Takes in what was moved in the last `took`, during which the NIC was `full` or not.
-    fn weigh(&mut self, took: Duration, full: bool, frame_bytes: u64) {
-        let moved = std::mem::take(&mut self.moved);
+    /// Takes in what was moved in the last `took`. If `stalled`, frames for several peers are long overdue.
+    fn weigh(&mut self, now: Time, took: Duration, stalled: bool, frame_bytes: u64) {
         let capacity = self.line * took.as_secs_f32();
-        if capacity <= 0.0 {
-            return;
-        }
-        let weight = (capacity / (SMOOTHING_FRAMES * frame_bytes as f32)).min(1.0);
-        for (level, moved) in self.level.iter_mut().zip(moved) {
-            *level += weight * (if full { moved as f32 / capacity } else { 1.0 } - *level);
+        let weight = (capacity / (knob!("smooth", SMOOTHING_FRAMES) * frame_bytes as f32)).min(1.0);
+        for flow in &mut self.ways {
+            let (moved, calm) = (std::mem::take(&mut flow.moved), std::mem::take(&mut flow.calm));
+            let full = !calm && (stalled || flow.held_up[1].is_some_and(|(_, until)| now < until));
+            if capacity > 0.0 {
+                flow.level +=
+                    weight * (if full { moved as f32 / capacity } else { 1.0 } - flow.level);
+            }
         }
     }
 }
@@ -115,20 +142,21 @@ pub(super) struct Gauge {
 
 impl Gauge {
     pub fn new(now: Time, rails: usize) -> Gauge {
+        let usual = Duration::ZERO;
+        let flow =
+            Flow { usual, level: 1.0, moved: 0, calm: false, held_up: [None; 2], block_bytes: 0 };
         let nic = Nic {
-            usual: Duration::ZERO,
+            ways: [flow.clone(), flow],
+            rtt: usual,
             line: 0.0,
-            level: [1.0; 2],
-            moved: [0; 2],
-            block: ([0; 2], now),
+            block_start: now,
             peaks: [0.0; 2],
             blocks: 0,
         };
-        let nics = vec![nic; rails];
         Gauge {
-            nics,
+            nics: vec![nic; rails],
             speed: 1.0,
-            usual: Duration::ZERO,
+            usual,
             frame_bytes: 1,
             surveyed: now,
             surveys: 0,
@@ -136,13 +164,36 @@ impl Gauge {
         }
     }
 
-    /// A frame has arrived on a rail, or if `outward`, has been acknowledged.
-    pub fn count(&mut self, rail: Rail, outward: bool, bytes: u64) {
-        let (nic, way) = (&mut self.nics[rail], usize::from(outward));
-        nic.moved[way] += bytes;
-        nic.block.0[way] += bytes;
+    /// A frame has come in or gone out, after waiting in queues for `queued`.
+    ///
+    /// If it waited longer than its far end's frames usually do, it waited at this end or on the path. If that goes
+    /// for every frame, and for several peers, it is this end.
+    pub fn count<V>(
+        &mut self,
+        now: Time,
+        peer: AgentId,
+        lane: &Lane<V>,
+        way: Way,
+        bytes: u64,
+        queued: Duration,
+    ) {
         self.frame_bytes = bytes.max(self.frame_bytes - self.frame_bytes / 64);
         self.has_news = true;
+        let nic = &mut self.nics[lane.rail];
+        let frame_time =
+            Duration::try_from_secs_f32(knob!("ft", 2) * self.frame_bytes as f32 / nic.line)
+                .unwrap_or_default();
+        let bar = lane.hearsay.usual[1 - way as usize].mul_f32(knob!("held", HELD_UP)) + frame_time;
+        let flow = &mut nic.ways[way as usize];
+        flow.moved += bytes;
+        flow.block_bytes += bytes;
+        flow.calm |= queued <= bar;
+        let other = flow.held_up.into_iter().flatten().find(|&(other, _)| other != peer);
+        flow.held_up = if queued > bar {
+            [Some((peer, now + queued.mul_f32(knob!("until", 1)))), other]
+        } else {
+            [None; 2]
+        };
     }
 }
 
@@ -152,6 +203,9 @@ impl<V: Clone> Links<V> {
         self.gauge.speed
     }
 
+    pub fn usual_ms(&self) -> f32 {
+        self.gauge.usual.as_secs_f32() * 1e3
+    } // KNOB
     pub fn fitness(&self, host: Host) -> Fitness {
         let peer = self.agent_at(host).and_then(|card| self.peers.get(&card.id));
         let troubled = peer.is_some_and(|peer| peer.path != Path::Good);
@@ -172,10 +226,8 @@ impl<V: Clone> Links<V> {
         let took = now - std::mem::replace(&mut self.gauge.surveyed, now);
         (self.gauge.has_news, self.gauge.surveys) = (false, self.gauge.surveys + 1);
         for rail in 0..self.gauge.nics.len() {
-            let full = self.survey_rail(now, rail);
             // Idle time says nothing about a NIC, so it is as slow when the next step starts as it was before.
-            let took = if full { took } else { took.min(2 * gap) };
-            self.gauge.nics[rail].weigh(took, full, self.gauge.frame_bytes);
+            self.survey_rail(now, rail, took.min(4 * gap));
         }
         let nics = &self.gauge.nics;
         let (able, line) = nics
@@ -184,57 +236,51 @@ impl<V: Clone> Links<V> {
         self.gauge.speed = if able < AS_GOOD_AS_ANY * line { able / line } else { 1.0 };
         self.gauge.usual = nics
             .iter()
-            .map(|nic| nic.usual)
+            .map(|nic| nic.rtt)
             .filter(|usual| !usual.is_zero())
             .min()
             .unwrap_or_default();
 
+        if knob!("speed", 1) == 0.0 {
+            self.gauge.speed = 1.0;
+        } // KNOB
+        if knob!("path", 1) == 0.0 {
+            return;
+        } // KNOB
+        let outward = nics.iter().map(|nic| nic.ways[Way::Out as usize].usual).min().unwrap_or_default();
         let mut changed = false;
         for peer in self.peers.values_mut() {
-            changed |= peer.judge_path(now, self.gauge.usual);
+            changed |= peer.judge_path(now, outward);
         }
         if changed {
             self.list_troubled();
         }
     }
 
-    /// Updates what is usual on a rail, and says whether frames are waiting at this host's NIC.
-    fn survey_rail(&mut self, now: Time, rail: Rail) -> bool {
+    fn survey_rail(&mut self, now: Time, rail: Rail, took: Duration) {
         let lanes =
             || self.peers.values().flat_map(|peer| &peer.lanes).filter(|lane| lane.rail == rail);
+        let median = |of: &dyn Fn(&Lane<V>) -> Duration| {
+            lower_median(lanes().map(of).filter(|time| !time.is_zero()).collect())
+                .unwrap_or_default()
+        };
         let nic = &mut self.gauge.nics[rail];
         nic.close_block(now);
-        let delays = lanes().filter(|lane| lane.is_measured()).map(|lane| lane.delay(now));
-        nic.usual = lower_median(delays.collect()).unwrap_or_default();
+        nic.rtt = median(&|lane| if lane.is_measured() { lane.delay(now) } else { Duration::ZERO });
+        for (way, flow) in nic.ways.iter_mut().enumerate() {
+            flow.usual = median(&|lane| lane.queueing[way]);
+        }
         let peaks =
             lanes().map(|lane| lane.hearsay.peak).chain([nic.peak()]).filter(|&peak| peak > 0.0);
         // Positive floats are ordered as their bits are.
         nic.line = lower_median(peaks.map(|peak| !peak.to_bits()).collect())
             .map_or(0.0, |bits| f32::from_bits(!bits));
 
-        // A lane that is slower than its far end's others is held up at this end, or on the path. If most are, it
-        // is this end.
-        let frame_time = Duration::try_from_secs_f32(self.gauge.frame_bytes as f32 / nic.line)
-            .unwrap_or_default();
-        let (mut busy, mut held_up) = (0, 0);
-        for lane in lanes().filter(|lane| !lane.hearsay.usual.is_zero()) {
-            if let Some(delay) = lane.present_delay(now, nic.usual) {
-                busy += 1;
-                held_up += u32::from(delay > lane.hearsay.usual.mul_f32(HELD_UP) + frame_time);
-            }
-        }
-        held_up >= 2 && 2 * held_up > busy
-    }
-}
-
-impl<V> Lane<V> {
-    /// The round trip, as either end sees it, if the lane is in use.
-    fn present_delay(&self, now: Time, usual: Duration) -> Option<Duration> {
-        let lately = |at: Time, delay: Duration| now < at + 2 * delay.max(usual);
-        if self.has_frames() || self.is_measured() && lately(self.used, self.delay(now)) {
-            return Some(self.delay(now));
-        }
-        Some(self.hearsay.delay).filter(|&delay| lately(self.hearsay.frame_at, delay))
+        // A dead NIC brings no samples at all.
+        let overdue = |lane: &&Lane<V>| lane.oldest_age(now) > 4 * self.gauge.usual.max(JITTER);
+        let (late, busy) =
+            (lanes().filter(overdue).count(), lanes().filter(|lane| lane.is_measured()).count());
+        nic.weigh(now, took, late >= 2 && 2 * late > busy, self.gauge.frame_bytes);
     }
 }
 
@@ -242,17 +288,18 @@ impl<V> Peer<V> {
     /// Compares the path with what both of its ends usually see. Says whether the verdict has changed.
     fn judge_path(&mut self, now: Time, usual: Duration) -> bool {
         let factor = match self.path {
-            Path::Good => SLOW_PATH,
-            Path::Slow => SLOW_PATH / 2.0,
+            Path::Good => knob!("sp", SLOW_PATH),
+            Path::Slow => knob!("sp", SLOW_PATH) / 2.0,
             Path::Dead(_) => return false,
         };
         // Each end's quickest NIC is the yardstick: two hosts may each have good NICs, but none on the same rail.
-        let theirs =
-            self.lanes.iter().map(|lane| lane.hearsay.usual).filter(|usual| !usual.is_zero()).min();
-        let bar =
-            usual.max(theirs.unwrap_or(Duration::MAX / 8).min(Duration::MAX / 8)).mul_f32(factor)
-                + 2 * JITTER;
-        let slow = self.lanes.iter().all(|lane| lane.queueing(now) > bar)
+        let theirs = self.lanes.iter().map(|lane| lane.hearsay.usual[Way::In as usize]).min();
+        let bar = (usual + theirs.unwrap_or_default()).mul_f32(factor) + JITTER;
+        let waits = |lane: &Lane<V>| {
+            let in_flight = lane.oldest_age(now).saturating_sub(self.baseline.rtt() + lane.queueing[Way::In as usize]);
+            lane.queueing[Way::Out as usize].max(in_flight)
+        };
+        let slow = self.lanes.iter().all(|lane| waits(lane) > bar)
             && self.lanes.iter().any(|lane| now < lane.used + PATH_MEMORY);
         let path = if slow { Path::Slow } else { Path::Good };
         if path != self.path {

@@ -53,6 +53,9 @@ impl<V: Clone> Links<V> {
         if matches!(peer.path, Path::Dead(_)) {
             return None;
         }
+        if knob!("hedge", 1) == 0.0 {
+            return None;
+        } // KNOB
         let busy = peer.queue(feed).is_some();
         let overdue = peer.lanes.iter().enumerate().filter_map(|(stuck, lane)| {
             let index = lane.flights.iter().position(|flight| flight.still_matters(feed))?;

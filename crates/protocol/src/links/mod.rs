@@ -3,6 +3,7 @@
 //! Nothing is assigned to a rail in advance. A frame waits in its step's queue for a peer until one of that peer's
 //! lanes has room, and lanes keep very little in flight, so traffic leaves a NIC as soon as the NIC slows.
 
+mod clock;
 mod detour;
 mod gauge;
 mod hedge;
@@ -14,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::gauge::Fitness;
-use self::gauge::Gauge;
+pub(crate) use self::gauge::{Fitness, Way};
+use self::gauge::{Gauge, Hearsay};
 use self::hedge::Budget;
 use self::lane::Lane;
 use self::peer::{Dial, Path, Peer};
@@ -39,13 +40,21 @@ pub(crate) struct Parcel<V> {
     pub letter: Letter,
     pub payload: Option<V>,
     pub bytes: u64,
+    /// How many bytes its lane may keep waiting in the network's queues.
+    pub allowance_bytes: u64,
     /// Another copy has taken over, or it is no longer needed, so it is never sent again.
     settled: bool,
 }
 
 impl<V> Parcel<V> {
     pub fn new(message: Message, payload: Option<V>, bytes: u64) -> Self {
-        Parcel { letter: Letter { message, detour: None }, payload, bytes, settled: false }
+        Parcel {
+            letter: Letter { message, detour: None },
+            payload,
+            bytes,
+            allowance_bytes: bytes,
+            settled: false,
+        }
     }
 
     pub fn control(message: Message) -> Self {
@@ -209,21 +218,25 @@ impl<V: Clone> Links<V> {
         let lane = peer.lanes.iter_mut().find(|lane| lane.id == id)?;
         self.stirred.insert(from);
 
-        let (rail, beacon, mut landed_step) = (lane.rail, packet.beacon, None);
-        for flight in (0..packet.received).map_while(|_| lane.land(now)) {
-            if flight.parcel.bytes > 0 {
+        let (beacon, mut landed_step) = (packet.beacon, None);
+        lane.hearsay = Hearsay::from(&beacon);
+        let inward = peer.baseline.inward(now, beacon.sent_us);
+        if payload_bytes > 0 {
+            lane.queueing[0] = (lane.queueing[0] + inward) / 2;
+            self.gauge.count(now, from, lane, Way::In, payload_bytes, inward);
+        }
+        for _ in 0..packet.received {
+            let Some(flight) = lane.land() else { break };
+            let bytes = flight.parcel.bytes;
+            let outward =
+                peer.baseline.outward(now - flight.sent, inward, flight.quiet && bytes == 0);
+            if bytes > 0 {
                 self.frames_in_flight -= 1;
-                self.gauge.count(rail, true, flight.parcel.bytes);
+                lane.measure(now, &flight, outward, peer.baseline.rtt());
+                self.gauge.count(now, from, lane, Way::Out, bytes, outward);
             }
             landed_step = flight.parcel.letter.message.frame_of().or(landed_step);
         }
-        if payload_bytes > 0 {
-            lane.hearsay.frame_at = now;
-            self.gauge.count(rail, false, payload_bytes);
-        }
-        lane.hearsay.delay = Duration::from_micros(beacon.delay_us.into());
-        lane.hearsay.usual = Duration::from_micros(beacon.usual_us.into());
-        lane.hearsay.peak = beacon.peak_kb_s as f32 * 1e3;
         let step = packet.letter.as_ref().and_then(|letter| letter.message.frame_of());
         lane.owed += u32::from(packet.letter.is_some());
         lane.owed_step = step.or(lane.owed_step);

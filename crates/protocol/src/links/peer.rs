@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Parcel;
+use super::clock::Baseline;
 use super::lane::Lane;
 use crate::wire::Message;
 use crate::{Card, Host, Rail, Time};
@@ -35,8 +36,7 @@ pub(super) struct Peer<V> {
     pub host: Option<Host>,
     pub lanes: Vec<Lane<V>>,
     pub dials: Vec<Dial>,
-    /// The round trip with empty queues. Shared by the lanes, since some of them only ever carry frames under load.
-    pub bare_rtt: Duration,
+    pub baseline: Baseline,
     /// Letters without a payload, which go at once.
     pub control: VecDeque<Parcel<V>>,
     /// Letters with a payload, which wait for room, but go before the steps' new frames.
@@ -64,7 +64,7 @@ impl<V> Peer<V> {
             card,
             host,
             lanes: Vec::new(),
-            bare_rtt: Duration::MAX,
+            baseline: Baseline::new(),
             control: VecDeque::new(),
             bulk: VecDeque::new(),
             kept: false,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::lane::Lane;
 use super::peer::{Dial, Path, Peer};
-use super::{Command, IDLE, Links, Parcel};
+use super::{Command, IDLE, Links, Parcel, clock};
 use crate::wire::{Beacon, Load, Packet, Stamp};
 use crate::{AgentId, Host, Step, Time};
 
@@ -36,6 +36,8 @@ pub(crate) struct Queue {
     pub frame_bytes: u64,
     /// How many bytes each lane may keep waiting in the network's queues.
     pub allowance_bytes: u64,
+    /// This host has more waiting for it than most.
+    pub behind: bool,
 }
 
 impl<V: Clone> Links<V> {
@@ -87,7 +89,7 @@ impl<V: Clone> Links<V> {
             return Some(next);
         }
         let peer = self.peers.get_mut(&agent)?;
-        let lane = peer.lane_for(now, peer.queue(feed)?)?;
+        let lane = peer.lane_for(now, self.gauge.usual, peer.queue(feed)?)?;
         Some((lane, peer.take(feed)?))
     }
 
@@ -109,8 +111,8 @@ impl<V: Clone> Links<V> {
         let beacon = Beacon {
             serial: peer.serial_out,
             speed_percent: (self.gauge.speed * 100.0) as u8,
-            delay_us: micros(lane.delay(now)),
-            usual_us: micros(nic.usual),
+            sent_us: clock::stamp(now),
+            usual_us: nic.ways.each_ref().map(|way| micros(way.usual)),
             peak_kb_s: (nic.peak() / 1e3) as u32,
             troubled: self.troubled.clone(),
         };
@@ -171,6 +173,7 @@ impl<V> Peer<V> {
         Some(Queue {
             frames: self.bulk.len() + fresh.map_or(0, |queue| queue.frames),
             frame_bytes: first.bytes,
+            behind: fresh.is_some_and(|queue| queue.behind),
             allowance_bytes: fresh.map_or(first.bytes, |queue| queue.allowance_bytes),
         })
     }
@@ -180,14 +183,14 @@ impl<V> Peer<V> {
     }
 
     /// The lane that should carry the first frame of `queue` now, if any should.
-    pub(super) fn lane_for(&self, now: Time, queue: Queue) -> Option<usize> {
+    pub(super) fn lane_for(&self, now: Time, usual: Duration, queue: Queue) -> Option<usize> {
         let best = self.lanes.iter().map(|lane| lane.delay(now)).min()?;
         // A slow lane helps only if the quick ones will be busy for as long as it takes.
-        let tolerable = best.saturating_mul(3 + queue.frames as u32);
+        let tolerable = best.max(usual).saturating_mul(3 + queue.frames as u32);
         self.quickest(now, |lane| {
             let delay = lane.delay(now);
             let untried = lane.flights.is_empty() && now > lane.used + MAX_PROBE_GAP.min(2 * delay);
-            lane.has_room(queue.frame_bytes, queue.allowance_bytes)
+            lane.has_room(queue.frame_bytes, queue.allowance_bytes, queue.behind)
                 && self.may_load(lane)
                 && (delay <= tolerable || untried)
         })

@@ -77,6 +77,7 @@ impl<M: Memory> Transfer<M> {
         let queue = self.outbox.queues.get(&to).filter(|queue| !queue.is_empty())?;
         Some(Queue {
             frames: queue.len(),
+            behind: (queue.len() as f32 - knob!("beh", 3)) * self.duties.mates.len() as f32 >= knob!("behx", 1.25) * self.outbox.len as f32 || knob!("swamp", 1) == 1.0 && self.duties.is_swamped(self.outbox.len),
             frame_bytes: self.plan.frame_bytes.min(self.plan.result_bytes),
             allowance_bytes: self.plan.allowance_bytes,
         })
@@ -91,6 +92,8 @@ impl<M: Memory> Transfer<M> {
             self.team.grid.row_of(to) == self.row && !matches!(part, Part::Result { .. });
         let owner = if upward_in_row { self.title(slice) } else { Owner::default() };
         let message = TeamMessage::Frame(self.heading, Frame { slice, part, owner });
-        Some(Parcel::new(Message::Team(self.team.stamp, message), value, bytes))
+        let mut parcel = Parcel::new(Message::Team(self.team.stamp, message), value, bytes);
+        parcel.allowance_bytes = self.plan.allowance_bytes;
+        Some(parcel)
     }
 }
