@@ -5,8 +5,6 @@
 //! it only names them, through [`Memory`].
 #![forbid(unsafe_code)]
 
-#[macro_use]
-mod knob;
 mod arrivals;
 pub mod commit;
 mod fault;

@@ -53,11 +53,10 @@ pub(crate) struct Beacon {
     pub serial: u32,
     /// The speed of all its NICs together, in percent of what its peers have.
     pub speed_percent: u8,
-    /// The sender's clock, in wrapping microseconds.
-    pub sent_us: u32,
-    /// How long frames usually wait on their way in to, and out of, the sender's NIC on this rail.
-    pub usual_us: [u32; 2],
-    /// The best rate that the NIC has reached.
+    /// How much longer this lane takes than the sender's others on the same NIC.
+    pub excess_us: u32,
+    /// The usual round trip on the sender's NIC of this rail, and the best rate that the NIC has reached.
+    pub usual_us: u32,
     pub peak_kb_s: u32,
     /// The hosts that the sender cannot reach well, and so should not be asked to relay to.
     pub troubled: Vec<Host>,

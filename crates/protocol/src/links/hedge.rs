@@ -53,9 +53,6 @@ impl<V: Clone> Links<V> {
         if matches!(peer.path, Path::Dead(_)) {
             return None;
         }
-        if knob!("hedge", 1) == 0.0 {
-            return None;
-        } // KNOB
         let busy = peer.queue(feed).is_some();
         let overdue = peer.lanes.iter().enumerate().filter_map(|(stuck, lane)| {
             let index = lane.flights.iter().position(|flight| flight.still_matters(feed))?;
@@ -63,7 +60,7 @@ impl<V: Clone> Links<V> {
             let displaces = busy && parcel.bytes > 0;
             let free = |other: &Lane<V>| displaces || parcel.bytes == 0 || !other.has_frames();
             let spare = peer.quickest(now, |other| other.id != lane.id && free(other))?;
-            let round_trip = peer.lanes[spare].delay(now).max(self.gauge.usual).max(JITTER);
+            let round_trip = peer.lanes[spare].delay(now).max(self.survey.usual).max(JITTER);
             let due = *sent + round_trip * if displaces { OVERDUE_WHEN_BUSY } else { OVERDUE };
             Some((due, stuck, index, spare))
         });

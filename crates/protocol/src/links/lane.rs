@@ -4,20 +4,27 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Parcel;
-use super::gauge::Hearsay;
 use crate::wire::Stamp;
 use crate::{LaneId, Rail, Step, Time};
 
 /// Queueing that a lane always allows itself, to ride out the scheduling of both ends' processes.
 pub(super) const JITTER: Duration = Duration::from_millis(1);
 
+/// What the far end of a lane last said about its own NIC on that rail.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hearsay {
+    pub usual: Duration,
+    /// In bytes a second.
+    pub peak: f32,
+}
+
 pub(super) struct Flight<V> {
     pub parcel: Parcel<V>,
     pub sent: Time,
-    /// The lane's window when this was sent, as far as it was being used.
-    window_bytes: u64,
+    /// The lane's bytes in flight once this was sent.
+    with_bytes: u64,
     /// This host had no other frame in flight, so the round trip may show the bare path.
-    pub quiet: bool,
+    quiet: bool,
 }
 
 pub(super) struct Lane<V> {
@@ -25,11 +32,9 @@ pub(super) struct Lane<V> {
     pub rail: Rail,
     pub flights: VecDeque<Flight<V>>,
     flight_bytes: u64,
-    /// The smoothed round trip of frames, queues included.
+    /// The smoothed round trip, queues included.
     rtt: Duration,
-    /// How long frames wait in queues on the way there, and packets on the way here.
-    pub queueing: [Duration; 2],
-    /// How many bytes in flight are not waiting in a queue on their way there.
+    /// How many bytes are on the path itself, as opposed to waiting in its queues.
     path_bytes: u64,
     /// When a frame was last sent or acknowledged.
     pub used: Time,
@@ -47,7 +52,6 @@ impl<V> Lane<V> {
             flights: VecDeque::new(),
             flight_bytes: 0,
             rtt: Duration::ZERO,
-            queueing: [Duration::ZERO; 2],
             path_bytes: 0,
             used: now,
             hearsay: Hearsay::default(),
@@ -76,11 +80,7 @@ impl<V> Lane<V> {
     }
 
     /// Whether another frame fits, if the lane is to fill its path and keep `queue_bytes` waiting.
-    pub fn has_room(&self, frame_bytes: u64, queue_bytes: u64, behind: bool) -> bool {
-        let stretch = (self.queueing[0] + self.queueing[1])
-            .div_duration_f32(self.queueing[1] + JITTER / 4)
-            .clamp(1.0, knob!("stretch", 3));
-        let queue_bytes = if behind { (queue_bytes as f32 * stretch) as u64 } else { queue_bytes };
+    pub fn has_room(&self, frame_bytes: u64, queue_bytes: u64) -> bool {
         self.flight_bytes == 0
             || self.flight_bytes + frame_bytes / 2 <= self.path_bytes + queue_bytes
     }
@@ -90,32 +90,27 @@ impl<V> Lane<V> {
         if parcel.bytes > 0 {
             self.used = now;
         }
-        let window_bytes =
-            (self.path_bytes + parcel.allowance_bytes).min(self.flight_bytes + parcel.bytes);
-        self.flights.push_back(Flight { parcel, sent: now, window_bytes, quiet });
+        self.flights.push_back(Flight { parcel, sent: now, with_bytes: self.flight_bytes, quiet });
     }
 
-    /// The oldest letter in flight has been acknowledged.
-    pub fn land(&mut self) -> Option<Flight<V>> {
+    /// The oldest letter in flight has been acknowledged. Also corrects the peer's round trip with empty queues.
+    pub fn land(&mut self, now: Time, bare_rtt: &mut Duration) -> Option<Flight<V>> {
         let flight = self.flights.pop_front()?;
-        self.flight_bytes -= flight.parcel.bytes;
-        Some(flight)
-    }
-
-    /// Learns from a frame that has landed, which spent `queued` of its round trip in queues on its way there.
-    pub fn measure(&mut self, now: Time, flight: &Flight<V>, queued: Duration, bare_rtt: Duration) {
         let rtt = now.saturating_sub(flight.sent);
-        self.used = now;
-        self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
-        self.queueing[1] = (self.queueing[1] + queued) / 2;
-        // Little's law. A queue on the way back counts as path: it is other frames' doing, and giving way to it
-        // would let a host's busier direction starve the other. A little more lets the window grow until it queues.
-        let queued = if knob!("owd", 0) == 1.0 { queued } else { rtt.saturating_sub(bare_rtt) }; // KNOB
-        let on_path = (rtt - queued
-            + bare_rtt.mul_f32(knob!("grow", 0.25))
-            + JITTER.mul_f32(knob!("jit", 1)))
-        .div_duration_f32(rtt)
-        .min(2.0);
-        self.path_bytes = (flight.window_bytes as f32 * on_path) as u64;
+        self.flight_bytes -= flight.parcel.bytes;
+        if rtt < *bare_rtt {
+            *bare_rtt = rtt;
+        } else if flight.quiet && flight.parcel.bytes == 0 {
+            // Paths do get longer, but one late answer must not open the window wide.
+            *bare_rtt += (rtt - *bare_rtt).min(*bare_rtt) / 4;
+        }
+        if flight.parcel.bytes > 0 {
+            self.used = now;
+            self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
+            // Little's law. The quarter more lets the window grow until a queue does form.
+            let on_path = (bare_rtt.mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
+            self.path_bytes = (flight.with_bytes as f32 * on_path) as u64;
+        }
+        Some(flight)
     }
 }

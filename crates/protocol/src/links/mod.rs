@@ -3,24 +3,25 @@
 //! Nothing is assigned to a rail in advance. A frame waits in its step's queue for a peer until one of that peer's
 //! lanes has room, and lanes keep very little in flight, so traffic leaves a NIC as soon as the NIC slows.
 
-mod clock;
 mod detour;
 mod gauge;
 mod hedge;
 mod lane;
 mod peer;
 mod pump;
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::gauge::{Fitness, Way};
-use self::gauge::{Gauge, Hearsay};
+use self::gauge::Nic;
 use self::hedge::Budget;
-use self::lane::Lane;
+use self::lane::{Hearsay, Lane};
 use self::peer::{Dial, Path, Peer};
 pub(crate) use self::pump::{Feed, Queue};
+pub(crate) use self::survey::Fitness;
+use self::survey::Survey;
 use crate::grid::Grid;
 use crate::view::View;
 use crate::wire::{Letter, Load, Message, Packet, Stamp};
@@ -40,21 +41,13 @@ pub(crate) struct Parcel<V> {
     pub letter: Letter,
     pub payload: Option<V>,
     pub bytes: u64,
-    /// How many bytes its lane may keep waiting in the network's queues.
-    pub allowance_bytes: u64,
     /// Another copy has taken over, or it is no longer needed, so it is never sent again.
     settled: bool,
 }
 
 impl<V> Parcel<V> {
     pub fn new(message: Message, payload: Option<V>, bytes: u64) -> Self {
-        Parcel {
-            letter: Letter { message, detour: None },
-            payload,
-            bytes,
-            allowance_bytes: bytes,
-            settled: false,
-        }
+        Parcel { letter: Letter { message, detour: None }, payload, bytes, settled: false }
     }
 
     pub fn control(message: Message) -> Self {
@@ -92,7 +85,8 @@ pub(crate) struct Links<V> {
     troubled: Vec<Host>,
     /// The hosts that nobody reaches, so that no detour would help.
     lost: Vec<Host>,
-    gauge: Gauge,
+    nics: Vec<Nic>,
+    survey: Survey,
     budget: Budget,
     frames_in_flight: usize,
     commands: std::collections::VecDeque<Command<V>>,
@@ -101,7 +95,8 @@ pub(crate) struct Links<V> {
 impl<V: Clone> Links<V> {
     pub fn new(now: Time, me: Card) -> Self {
         Links {
-            gauge: Gauge::new(now, me.rails.len()),
+            nics: vec![Nic::new(now); me.rails.len()],
+            survey: Survey::new(now),
             budget: Budget::new(now),
             me,
             view: None,
@@ -218,25 +213,21 @@ impl<V: Clone> Links<V> {
         let lane = peer.lanes.iter_mut().find(|lane| lane.id == id)?;
         self.stirred.insert(from);
 
-        let (beacon, mut landed_step) = (packet.beacon, None);
-        lane.hearsay = Hearsay::from(&beacon);
-        let inward = peer.baseline.inward(now, beacon.sent_us);
-        if payload_bytes > 0 {
-            lane.queueing[0] = (lane.queueing[0] + inward) / 2;
-            self.gauge.count(now, from, lane, Way::In, payload_bytes, inward);
-        }
-        for _ in 0..packet.received {
-            let Some(flight) = lane.land() else { break };
-            let bytes = flight.parcel.bytes;
-            let outward =
-                peer.baseline.outward(now - flight.sent, inward, flight.quiet && bytes == 0);
-            if bytes > 0 {
+        let (nic, beacon, mut landed_step) = (&mut self.nics[lane.rail], packet.beacon, None);
+        for flight in (0..packet.received).map_while(|_| lane.land(now, &mut peer.bare_rtt)) {
+            if flight.parcel.bytes > 0 {
                 self.frames_in_flight -= 1;
-                lane.measure(now, &flight, outward, peer.baseline.rtt());
-                self.gauge.count(now, from, lane, Way::Out, bytes, outward);
+                nic.delivered(flight.parcel.bytes);
+                self.survey.outdated = true;
             }
             landed_step = flight.parcel.letter.message.frame_of().or(landed_step);
         }
+        if payload_bytes > 0 {
+            nic.received(now, from, payload_bytes, Duration::from_micros(beacon.excess_us.into()));
+            self.survey.outdated = true;
+        }
+        let usual = Duration::from_micros(beacon.usual_us.into());
+        lane.hearsay = Hearsay { usual, peak: beacon.peak_kb_s as f32 * 1e3 };
         let step = packet.letter.as_ref().and_then(|letter| letter.message.frame_of());
         lane.owed += u32::from(packet.letter.is_some());
         lane.owed_step = step.or(lane.owed_step);

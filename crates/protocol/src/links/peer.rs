@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Parcel;
-use super::clock::Baseline;
 use super::lane::Lane;
 use crate::wire::Message;
 use crate::{Card, Host, Rail, Time};
@@ -36,7 +35,8 @@ pub(super) struct Peer<V> {
     pub host: Option<Host>,
     pub lanes: Vec<Lane<V>>,
     pub dials: Vec<Dial>,
-    pub baseline: Baseline,
+    /// The round trip with empty queues. Shared by the lanes, since some of them only ever carry frames under load.
+    pub bare_rtt: Duration,
     /// Letters without a payload, which go at once.
     pub control: VecDeque<Parcel<V>>,
     /// Letters with a payload, which wait for room, but go before the steps' new frames.
@@ -64,7 +64,7 @@ impl<V> Peer<V> {
             card,
             host,
             lanes: Vec::new(),
-            baseline: Baseline::new(),
+            bare_rtt: Duration::MAX,
             control: VecDeque::new(),
             bulk: VecDeque::new(),
             kept: false,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::lane::Lane;
 use super::peer::{Dial, Path, Peer};
-use super::{Command, IDLE, Links, Parcel, clock};
+use super::{Command, IDLE, Links, Parcel};
 use crate::wire::{Beacon, Load, Packet, Stamp};
 use crate::{AgentId, Host, Step, Time};
 
@@ -36,8 +36,6 @@ pub(crate) struct Queue {
     pub frame_bytes: u64,
     /// How many bytes each lane may keep waiting in the network's queues.
     pub allowance_bytes: u64,
-    /// This host has more waiting for it than most.
-    pub behind: bool,
 }
 
 impl<V: Clone> Links<V> {
@@ -89,7 +87,7 @@ impl<V: Clone> Links<V> {
             return Some(next);
         }
         let peer = self.peers.get_mut(&agent)?;
-        let lane = peer.lane_for(now, self.gauge.usual, peer.queue(feed)?)?;
+        let lane = peer.lane_for(now, self.survey.usual, peer.queue(feed)?)?;
         Some((lane, peer.take(feed)?))
     }
 
@@ -105,14 +103,13 @@ impl<V: Clone> Links<V> {
         let lane = &mut peer.lanes[lane];
         peer.serial_out = peer.serial_out.wrapping_add(1);
         let letter = parcel.as_ref().map(|parcel| parcel.letter.clone());
-        let (nic, micros) = (&self.gauge.nics[lane.rail], |time: Duration| {
-            time.as_micros().min(u32::MAX.into()) as u32
-        });
+        let (nic, micros) =
+            (&self.nics[lane.rail], |time: Duration| time.as_micros().min(u32::MAX.into()) as u32);
         let beacon = Beacon {
             serial: peer.serial_out,
-            speed_percent: (self.gauge.speed * 100.0) as u8,
-            sent_us: clock::stamp(now),
-            usual_us: nic.ways.each_ref().map(|way| micros(way.usual)),
+            speed_percent: (self.survey.speed * 100.0) as u8,
+            excess_us: micros(nic.excess(now, lane)),
+            usual_us: micros(nic.usual),
             peak_kb_s: (nic.peak() / 1e3) as u32,
             troubled: self.troubled.clone(),
         };
@@ -173,7 +170,6 @@ impl<V> Peer<V> {
         Some(Queue {
             frames: self.bulk.len() + fresh.map_or(0, |queue| queue.frames),
             frame_bytes: first.bytes,
-            behind: fresh.is_some_and(|queue| queue.behind),
             allowance_bytes: fresh.map_or(first.bytes, |queue| queue.allowance_bytes),
         })
     }
@@ -190,7 +186,7 @@ impl<V> Peer<V> {
         self.quickest(now, |lane| {
             let delay = lane.delay(now);
             let untried = lane.flights.is_empty() && now > lane.used + MAX_PROBE_GAP.min(2 * delay);
-            lane.has_room(queue.frame_bytes, queue.allowance_bytes, queue.behind)
+            lane.has_room(queue.frame_bytes, queue.allowance_bytes)
                 && self.may_load(lane)
                 && (delay <= tolerable || untried)
         })

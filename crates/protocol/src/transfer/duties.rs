@@ -5,7 +5,7 @@
 
 use super::bits::Set;
 use super::{Context, Transfer};
-use crate::links::{Fitness, Links, Way};
+use crate::links::{Fitness, Links};
 use crate::team::Team;
 use crate::wire::Load;
 use crate::{Memory, Step};
@@ -17,12 +17,29 @@ const TOO_SLOW_FOR_DUTIES: f32 = 0.65;
 /// Shedding wastes the leaves that had come, so between equally fast hosts it takes this much more of a backlog.
 const SHEDDING_RELUCTANCE: f32 = 1.1;
 
-impl Load {
-    /// Gathering loads the way in, and fanning out the way out.
-    fn on(&mut self, way: Way) -> &mut u32 {
-        match way {
-            Way::In => &mut self.inward,
-            Way::Out => &mut self.outward,
+const SHEDDING_MARGIN: u32 = 4;
+const HANDING_MARGIN: u32 = 2;
+
+/// A direction through a host's NICs. Gathering loads the way in, and fanning out the way out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    In,
+    Out,
+}
+
+impl Way {
+    fn of(self, load: &mut Load) -> &mut u32 {
+        match self {
+            Way::In => &mut load.inward,
+            Way::Out => &mut load.outward,
+        }
+    }
+
+    /// An heir must still finish first with this many more slices, so that noise moves nothing.
+    fn margin_slices(self) -> u32 {
+        match self {
+            Way::In => SHEDDING_MARGIN,
+            Way::Out => HANDING_MARGIN,
         }
     }
 }
@@ -36,7 +53,7 @@ struct Standing {
 impl Standing {
     /// How long it needs for its backlog and `more` frames.
     fn finish(mut self, way: Way, more: u32) -> f32 {
-        self.load.on(way).saturating_add(more) as f32 / self.speed
+        way.of(&mut self.load).saturating_add(more) as f32 / self.speed
     }
 }
 
@@ -53,8 +70,6 @@ pub(super) struct Duties {
     fit: Set,
     by_column: Vec<Standing>,
     by_row: Vec<Standing>,
-    /// The mates' mean backlog on the way out.
-    usual_outward: u32,
     /// Which of the links' surveys the speeds come from.
     survey: Option<u64>,
     random: u64,
@@ -74,7 +89,6 @@ impl Duties {
             fit: Set::EMPTY,
             by_column: vec![unknown; grid.width() as usize],
             by_row: vec![unknown; grid.rows().len()],
-            usual_outward: 0,
             survey: None,
             random: step << 20 ^ u64::from(team.me),
         }
@@ -101,8 +115,6 @@ impl Duties {
         }
         let (grid, my_row) = (&team.grid, team.grid.row_of(team.me));
         (self.troubled, self.fit, self.awkward_rows) = (Set::EMPTY, Set::EMPTY, Set::EMPTY);
-        let outward = self.mates.iter().map(|column| u64::from(self.by_column[column as usize].load.outward));
-        self.usual_outward = outward.sum::<u64>().checked_div(self.mates.len().into()).unwrap_or(0) as u32;
         for at in grid.neighbours(team.me) {
             let Fitness { speed, troubled } = links.fitness(team.hosts[at as usize]);
             let (row, column) = (grid.row_of(at), at % grid.width());
@@ -120,7 +132,7 @@ impl Duties {
 
     /// Counts work that was just passed to a mate, which its own word won't show for a while.
     pub fn charge(&mut self, column: u32, way: Way, frames: u32) {
-        let load = self.by_column[column as usize].load.on(way);
+        let load = way.of(&mut self.by_column[column as usize].load);
         *load = load.saturating_add(frames);
     }
 
@@ -138,20 +150,17 @@ impl Duties {
     /// Of these columns and rows, the ones to which a mate had better take a result: the path from here is bad, or
     /// the contact has too much to send to pass it on.
     pub fn better_served_by_others(&self, columns: Set, rows: Set) -> (Set, Set) {
-        let swamped = |&row: &u32| self.is_swamped(self.by_row[row as usize].load.outward);
+        let margin = self.margin(Way::Out);
+        let finish = |column: u32| self.by_column[column as usize].finish(Way::Out, margin);
+        let usual = || self.mates.iter().map(finish).sum::<f32>() / self.mates.len() as f32;
+        let usual = if rows.is_empty() { 0.0 } else { usual() };
+        let swamped = |&row: &u32| self.by_row[row as usize].finish(Way::Out, 0) > 2.0 * usual;
         let far_rows = rows.iter().filter(|row| self.awkward_rows.contains(*row) || swamped(row));
         (columns.and(self.troubled.0), far_rows.collect())
     }
 
-    /// Whether a host with so many frames to send has far more than this one's mates.
-    pub fn is_swamped(&self, outward: u32) -> bool {
-        outward > 2 * (self.usual_outward + self.margin(Way::Out))
-    }
-
-    /// An heir must still finish first with a few more slices' worth of frames, so that noise moves nothing.
     fn margin(&self, way: Way) -> u32 {
-        let slices = if way == Way::In { knob!("min", 4) as u32 } else { knob!("mout", 2) as u32 };
-        slices * (self.mates.len() + 1)
+        way.margin_slices() * (self.mates.len() + 1)
     }
 
     /// Knuth's linear congruential generator: choices need only differ between hosts, and replay in the simulator.
@@ -166,9 +175,6 @@ impl<M: Memory> Transfer<M> {
     /// A mate out of `among` that should take a duty off this host, if any should.
     pub(super) fn heir(&mut self, cx: &Context<M>, among: Set, way: Way) -> Option<u32> {
         self.duties.refresh(&self.team, cx.links);
-        if way == Way::Out && knob!("hand", 1) == 0.0 {
-            return None;
-        } // KNOB
         let me = Standing { load: self.load(), speed: cx.links.speed() };
         let column = self.duties.idlest(among, way)?;
         let mate = self.duties.by_column[column as usize];

@@ -1,9 +1,9 @@
 //! The way down: from a slice's result to every host.
 
 use super::bits::Set;
+use super::duties::Way;
 use super::{Context, Transfer};
 use crate::Memory;
-use crate::links::Way;
 use crate::wire::Part;
 
 impl<M: Memory> Transfer<M> {

@@ -1,9 +1,9 @@
 //! The way up: from the ranks' inputs to a slice's result.
 
 use super::bits::Set;
+use super::duties::Way;
 use super::{Context, Transfer};
 use crate::Memory;
-use crate::links::Way;
 use crate::wire::Part;
 
 /// The children of one node of the sum tree. A child in which no member has a part has no value.

@@ -66,7 +66,6 @@ pub(crate) struct Transfer<M: Memory> {
     duties: Duties,
     /// Loads have changed since shedding was last considered.
     restless: bool,
-    logged: f32, // KNOB
 }
 
 impl<M: Memory> Transfer<M> {
@@ -91,7 +90,6 @@ impl<M: Memory> Transfer<M> {
             offered: 0,
             owners: BTreeMap::new(),
             restless: true,
-            logged: 0.0, // KNOB
             gathers: BTreeMap::new(),
             awaited: 0,
             outbox: Outbox::default(),

@@ -7,6 +7,11 @@ use crate::Memory;
 use crate::links::{Parcel, Queue};
 use crate::wire::{Frame, Message, Owner, Part, TeamMessage};
 
+/// A peer is behind if its queue is this much longer than the mean.
+const BEHIND_FACTOR: f32 = 1.25;
+const BEHIND_FRAMES: f32 = 3.0;
+const HELPINGS: u64 = 1;
+
 /// Frames leave in this order. Every host works through the slices alike, so each one completes soon after it starts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Turn {
@@ -75,11 +80,16 @@ impl<M: Memory> Transfer<M> {
 
     pub(super) fn queue(&self, to: u32) -> Option<Queue> {
         let queue = self.outbox.queues.get(&to).filter(|queue| !queue.is_empty())?;
+        // A lane's share of a NIC goes by its window, so the peer that would finish last gets a second helping.
+        let mean = self.outbox.len as f32 / self.duties.mates.len().max(1) as f32;
+        let behind = queue.len() as f32 > BEHIND_FACTOR * mean + BEHIND_FRAMES;
+        let frame_bytes = self.plan.frame_bytes.min(self.plan.result_bytes);
+        let helping =
+            if behind { self.plan.allowance_bytes.max(frame_bytes) * HELPINGS } else { 0 };
         Some(Queue {
             frames: queue.len(),
-            behind: (queue.len() as f32 - knob!("beh", 3)) * self.duties.mates.len() as f32 >= knob!("behx", 1.25) * self.outbox.len as f32 || knob!("swamp", 1) == 1.0 && self.duties.is_swamped(self.outbox.len),
-            frame_bytes: self.plan.frame_bytes.min(self.plan.result_bytes),
-            allowance_bytes: self.plan.allowance_bytes,
+            frame_bytes,
+            allowance_bytes: self.plan.allowance_bytes + helping,
         })
     }
 
@@ -92,8 +102,6 @@ impl<M: Memory> Transfer<M> {
             self.team.grid.row_of(to) == self.row && !matches!(part, Part::Result { .. });
         let owner = if upward_in_row { self.title(slice) } else { Owner::default() };
         let message = TeamMessage::Frame(self.heading, Frame { slice, part, owner });
-        let mut parcel = Parcel::new(Message::Team(self.team.stamp, message), value, bytes);
-        parcel.allowance_bytes = self.plan.allowance_bytes;
-        Some(parcel)
+        Some(Parcel::new(Message::Team(self.team.stamp, message), value, bytes))
     }
 }

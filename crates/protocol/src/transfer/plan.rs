@@ -8,13 +8,15 @@ use std::ops::Range;
 use crate::grid::Grid;
 use crate::{Collective, Op, Ranks, Reduction, Signature, Step};
 
-/// Frames shorter than this cost too much processor time, and longer ones gain nothing.
+/// Frames shorter than this cost too much processor time. Longer ones overflow a switch's buffer, and take too long
+/// to cross a slow NIC; a fast lane carries many at once instead.
 const MIN_FRAME_BYTES: u64 = 8 << 10;
 const MAX_FRAME_BYTES: u64 = 64 << 10;
 /// Filling the pipeline should take about this fraction of a step.
 const ROUNDS_PER_HOP: u64 = 64;
 /// How many frames should be waiting at a NIC: enough that it never idles, and few enough for a switch's buffer.
 const FRAMES_PER_NIC: u64 = 12;
+const BYTES_PER_NIC: u64 = 192 << 10;
 
 /// Where a slice's result comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +83,7 @@ impl Plan {
             _ => 0..0,
         };
         let widening = signature.dtype.widened().bytes() / signature.dtype.bytes();
-        let ideal =
-            (result_bytes / (knob!("rounds", ROUNDS_PER_HOP) as u64 * hops * widest)).max(1);
+        let ideal = (result_bytes / (ROUNDS_PER_HOP * hops * widest)).max(1);
         let frame_bytes = (1 << ideal.ilog2()).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
         let slice_bytes = if senders.is_empty() { frame_bytes / widening } else { frame_bytes };
         let pieces = input_bytes.div_ceil(slice_bytes) as u32;
@@ -95,8 +96,7 @@ impl Plan {
             summed,
             result_bytes,
             frame_bytes,
-            allowance_bytes: (knob!("nic", FRAMES_PER_NIC) as u64 * frame_bytes)
-                .min(knob!("cap", 192) as u64 * 1024)
+            allowance_bytes: (FRAMES_PER_NIC * frame_bytes).min(BYTES_PER_NIC)
                 / (widest - 1).max(1),
             signature,
             input_bytes,

@@ -48,29 +48,6 @@ impl<M: Memory> Transfers<M> {
         for transfer in &mut self.open {
             if std::mem::take(&mut transfer.restless) {
                 transfer.shed(cx);
-                if knob!("log", 0) > 0.0
-                    && cx.now.as_secs_f32() > transfer.logged + knob!("log", 0) / 4e3
-                {
-                    transfer.logged = cx.now.as_secs_f32();
-                    let l = transfer.load();
-                    eprintln!(
-                        "L {} {:.4} {} {} {} {} {:.2} {} {:.1}",
-                        transfer.heading.step,
-                        std::env::var("K_wall").map_or(transfer.logged as f64, |_| {
-                            std::time::SystemTime::now()
-                                .duration_since(std::time::UNIX_EPOCH)
-                                .unwrap()
-                                .as_secs_f64()
-                        }),
-                        transfer.team.me,
-                        transfer.result.lacking(),
-                        transfer.awaited,
-                        l.outward,
-                        cx.links.speed(),
-                        transfer.owners.len(),
-                        cx.links.usual_ms()
-                    );
-                } // KNOB
             }
         }
     }

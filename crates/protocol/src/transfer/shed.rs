@@ -3,29 +3,28 @@
 //! Only a slice's owner moves it, and raises its version, so the highest version is right. Everyone then sends their
 //! leaf to the new owner, again if need be. News of a move may come late, twice, or after the data that follows it.
 
+use super::duties::Way;
 use super::{Context, Transfer};
 use crate::Memory;
 use crate::links::Parcel;
-use crate::links::Way;
 use crate::wire::{Message, Owner, TeamMessage};
 
-/// A move makes every host send its leaf again, so it must spare this one more than a single frame.
-const WORTH_MOVING: u32 = 2;
+/// A move makes every host send its leaf again, so it must spare this one more than a few frames.
+const WORTH_MOVING: u32 = 4;
+/// A host that is not slow only moves slices of which at least this share is still to come.
+const BARELY_BEGUN: f32 = 0.75;
 
 impl<M: Memory> Transfer<M> {
     /// While this host is behind on its way in, gives away the slices that have the most still to come.
     pub(super) fn shed(&mut self, cx: &mut Context<M>) {
-        if knob!("shed", 1) == 0.0 {
-            return;
-        } // KNOB
         let row = self.duties.mates.len() + 1;
-        let worth = if cx.links.speed() < 1.0 { knob!("worth", WORTH_MOVING) as u32 } else { (row as f32 * knob!("wfrac", 0.75)) as u32 };
+        let worth =
+            if cx.links.speed() < 1.0 { WORTH_MOVING } else { (row as f32 * BARELY_BEGUN) as u32 };
         let mut moves = Vec::new();
         while let Some(heir) = self.heir(cx, self.duties.mates, Way::In) {
             let gathers =
                 self.gathers.iter().map(|(&slice, gather)| (gather.leaves_to_come(), slice));
-            let Some((_, slice)) = gathers.max().filter(|&(to_come, _)| to_come >= worth)
-            else {
+            let Some((_, slice)) = gathers.max().filter(|&(to_come, _)| to_come >= worth) else {
                 break;
             };
             let Some(version) = self.title(slice).version.checked_add(1) else { break };

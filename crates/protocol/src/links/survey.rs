@@ -1,0 +1,136 @@
+//! Looking at all lanes together, to tell this host's own slowness from a peer's, and both from a path's.
+
+use std::time::Duration;
+
+use super::Links;
+use super::gauge::Nic;
+use super::lane::{JITTER, Lane};
+use super::peer::{Path, Peer};
+use crate::{Host, Rail, Time};
+
+/// A path is slow if it takes this many times as long as both its ends' lanes usually do, until it takes half that.
+const SLOW_PATH: f32 = 3.0;
+/// Nothing is believed of a path that has carried no frame for this long, so that it gets tried again.
+const PATH_MEMORY: Duration = Duration::from_secs(1);
+/// Speeds above this are noise.
+const AS_GOOD_AS_ANY: f32 = 0.9;
+/// A lane has stalled once a letter has taken this many of the usual round trips.
+const STALLED: u32 = 4;
+const MIN_GAP: Duration = Duration::from_micros(500);
+const MAX_GAP: Duration = Duration::from_millis(20);
+
+/// How a peer is doing, as far as it matters for giving it work.
+#[derive(Clone, Copy)]
+pub(crate) struct Fitness {
+    /// Of all its NICs together, where 1 is as good as its peers'.
+    pub speed: f32,
+    /// The direct way to it is slow or dead.
+    pub troubled: bool,
+}
+
+/// What the last survey found.
+pub(super) struct Survey {
+    /// Of all this host's NICs together.
+    pub speed: f32,
+    /// The usual round trip on the quickest of them.
+    pub usual: Duration,
+    /// A frame has come or gone since.
+    pub outdated: bool,
+    at: Time,
+    count: u64,
+}
+
+impl Survey {
+    pub fn new(now: Time) -> Survey {
+        Survey { speed: 1.0, usual: Duration::ZERO, outdated: false, at: now, count: 0 }
+    }
+}
+
+impl<V: Clone> Links<V> {
+    /// This host's speed, where 1 is as good as its peers'.
+    pub fn speed(&self) -> f32 {
+        self.survey.speed
+    }
+
+    pub fn fitness(&self, host: Host) -> Fitness {
+        let peer = self.agent_at(host).and_then(|card| self.peers.get(&card.id));
+        let troubled = peer.is_some_and(|peer| peer.path != Path::Good);
+        Fitness { speed: peer.map_or(1.0, |peer| peer.speed), troubled }
+    }
+
+    /// Changes whenever speeds and paths have been looked at anew.
+    pub fn surveys(&self) -> u64 {
+        self.survey.count
+    }
+
+    /// Looks at all lanes, a few times a round trip while frames are moving.
+    pub fn survey(&mut self, now: Time) {
+        let gap = (self.survey.usual / 4).clamp(MIN_GAP, MAX_GAP);
+        if !self.survey.outdated || now < self.survey.at + gap {
+            return;
+        }
+        // Idle time says nothing about a NIC, so it is as slow when the next step starts as it was before.
+        let took = (now - self.survey.at).min(4 * gap);
+        (0..self.nics.len()).for_each(|rail| self.survey_rail(now, rail, took));
+
+        let line: f32 = self.nics.iter().map(|nic| nic.line).sum();
+        let able: f32 = self.nics.iter().map(|nic| nic.line * nic.speed()).sum();
+        let usual = quickest(self.nics.iter().map(|nic| nic.usual)).unwrap_or_default();
+        let speed = if able < AS_GOOD_AS_ANY * line { able / line } else { 1.0 };
+        self.survey =
+            Survey { speed, usual, outdated: false, at: now, count: self.survey.count + 1 };
+
+        let judge = |changed, peer: &mut Peer<V>| peer.judge_path(now, usual) | changed;
+        if self.peers.values_mut().fold(false, judge) {
+            self.list_troubled();
+        }
+    }
+
+    fn survey_rail(&mut self, now: Time, rail: Rail, took: Duration) {
+        let lanes =
+            || self.peers.values().flat_map(|peer| &peer.lanes).filter(|lane| lane.rail == rail);
+        let nic: &mut Nic = &mut self.nics[rail];
+        let mut delays =
+            Vec::from_iter(lanes().filter(|lane| lane.is_measured()).map(|lane| lane.delay(now)));
+        delays.sort_unstable();
+        nic.usual = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let mut peaks = Vec::from_iter(lanes().map(|lane| lane.hearsay.peak).chain([nic.peak()]));
+        peaks.retain(|&peak| peak > 0.0);
+        peaks.sort_unstable_by(f32::total_cmp);
+        nic.line = peaks.get(peaks.len() / 2).copied().unwrap_or_default();
+
+        // A dead NIC brings no frames to judge by.
+        let stalled =
+            |lane: &&Lane<V>| lane.oldest_age(now) > STALLED * self.survey.usual.max(JITTER);
+        nic.weigh(now, took, lanes().filter(stalled).count() > (delays.len() / 2).max(1));
+    }
+}
+
+impl<V> Peer<V> {
+    /// Compares the path with what both of its ends usually see. Says whether the verdict has changed.
+    fn judge_path(&mut self, now: Time, usual: Duration) -> bool {
+        let factor = match self.path {
+            Path::Good => SLOW_PATH,
+            Path::Slow => SLOW_PATH / 2.0,
+            Path::Dead(_) => return false,
+        };
+        // Each end's quickest NIC is the yardstick: two hosts may each have good NICs, but none on the same rail.
+        let slow =
+            quickest(self.lanes.iter().map(|lane| lane.hearsay.usual)).is_some_and(|theirs| {
+                let queued = |rtt: Duration| rtt.saturating_sub(self.bare_rtt);
+                let bar = queued(usual.max(theirs)).mul_f32(factor) + JITTER;
+                self.lanes.iter().all(|lane| queued(lane.delay(now)) > bar)
+                    && self.lanes.iter().any(|lane| now < lane.used + PATH_MEMORY)
+            });
+        let path = if slow { Path::Slow } else { Path::Good };
+        if path != self.path {
+            tracing::debug!(host = self.host, ?path, "path has changed");
+        }
+        std::mem::replace(&mut self.path, path) != path
+    }
+}
+
+/// The least of the round trips that have been measured.
+fn quickest(round_trips: impl Iterator<Item = Duration>) -> Option<Duration> {
+    round_trips.filter(|rtt| !rtt.is_zero()).min()
+}
