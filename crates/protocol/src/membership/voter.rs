@@ -146,11 +146,12 @@ impl Voter {
         if silent.is_empty() {
             return;
         }
-        // A wedge can't be taken back, so one that `max_missing` would leave hanging is not begun.
+        // A wedge can't be taken back, so a change that could not be completed is not begun.
         let affordable = || {
-            let idle = self.electorate.voters.minus(&self.electorate.working);
-            let missing = self.electorate.missing_without(&self.unheard(now));
-            !silent.minus(&idle).is_empty() && missing.len() <= self.electorate.max_missing
+            let (electorate, unheard) = (&self.electorate, self.unheard(now));
+            silent.iter().any(|host| electorate.working.contains(host))
+                && electorate.missing_without(&unheard).len() <= electorate.max_missing
+                && electorate.is_quorum(&electorate.voters.minus(&unheard))
         };
         if self.is_changing() || affordable() {
             self.wish(now, &Wishes { silent, ..Wishes::default() });

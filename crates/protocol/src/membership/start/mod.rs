@@ -20,7 +20,7 @@ use super::Bits;
 use super::message::Outbox;
 use super::seeds::{Seeds, Urge};
 use crate::view::View;
-use crate::{AgentId, Card, Fault, Incarnation, Rank, Settings, Time, digest};
+use crate::{AgentId, Card, Fault, Incarnation, Rank, Settings, Time};
 
 const MAX_CHILDREN: usize = 8;
 
@@ -322,15 +322,8 @@ impl Start {
         let (run, consents) = (muster.run, muster.consents.clone());
         let child = Child { card: from.clone(), muster, heard_at: now, answer_at };
         self.children.insert(from.id, child);
-        if self.children.len() > MAX_CHILDREN
-            && let Some((id, extra)) = self.children.pop_last()
-        {
-            let pick = digest(&(id, self.me().id)) as usize % MAX_CHILDREN;
-            let heir = self.children.values().nth(pick).expect("it has that many children");
-            out.send_start(&extra.card, Message::Redirect(heir.card.clone()));
-            if id == from.id {
-                return;
-            }
+        if self.children.len() > MAX_CHILDREN && self.shed_child(from.id, out) == Some(from.id) {
+            return;
         }
         if changed {
             self.stir(now);
@@ -348,6 +341,15 @@ impl Start {
                 out.send_start(from, Message::Propose(proposal.view.clone()));
             }
         }
+    }
+
+    /// Sends the newest child on to the one whose id is next below, as in a search tree, which keeps the tree shallow.
+    /// If there is none, the one next above moves under the newest.
+    fn shed_child(&mut self, newest: AgentId, out: &mut Outbox) -> Option<AgentId> {
+        let extra = newest.max(*self.children.keys().nth(1)?);
+        let (_, heir) = self.children.range(..extra).next_back()?;
+        out.send_start(&self.children[&extra].card, Message::Redirect(heir.card.clone()));
+        self.children.remove(&extra).map(|_| extra)
     }
 
     fn propose(&mut self, now: Time, view: Arc<View>, out: &mut Outbox) {
