@@ -139,8 +139,10 @@ impl Membership {
                 self.conclude_start(now, outcome);
             }
             (Kind::Start(message), _) => self.answer_newcomer(now, from, *message),
-            // Others have started, and the word has not come down the tree.
-            (Kind::Run(..), Stage::Starting(start)) => start.met(from, &mut self.out),
+            (Kind::Run(stamp, _), Stage::Starting(start)) => {
+                let outcome = start.overhear(from, stamp.run, &mut self.out);
+                self.conclude_start(now, outcome);
+            }
             (Kind::Run(stamp, body), Stage::Running(run)) if stamp.run == run.view().run => {
                 self.local.linger.hear(now, from, stamp.rank_seen_ms);
                 self.out.stamp.rank_seen_ms = self.local.linger.rank_seen_ms(now);

@@ -3,6 +3,7 @@
 //! Busy neighbours are heard anyway, so a healthy step costs nothing, and an idle host sends one ping in seconds.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ const TICK: Duration = Duration::from_millis(40);
 
 /// A neighbour is pinged once it has been quiet for this long.
 const QUIET: Duration = Duration::from_millis(160);
+
+/// The most pings of one tick. Every host has many watchers, each at its own turn, so one of them is always prompt.
+const PINGS_A_TICK: usize = 2;
 
 /// In a long wait, pings thin out until they are this far apart on average.
 const PING_SPACING: Duration = Duration::from_millis(30);
@@ -47,7 +51,8 @@ pub(super) struct Watch {
     alert_since: Option<Time>,
     hurried_at: Time,
     tick_at: Time,
-    idle_pings: usize,
+    /// The agent that was pinged last. Neighbours take turns in the order of their ids.
+    pinged: AgentId,
 }
 
 impl Watch {
@@ -61,6 +66,7 @@ impl Watch {
         let mut watch = Watch {
             calls: RollCalls::new(electorate.clone(), me, patience),
             spread: Spread::new(now, neighbours.flood_delay().min(patience / 8).max(TICK / 8)),
+            pinged: electorate.view.agent(me).map_or(AgentId(0), |card| card.id),
             electorate,
             neighbours: neighbours.clone(),
             patience,
@@ -68,7 +74,6 @@ impl Watch {
             alert_since: None,
             hurried_at: now,
             tick_at: now + IDLE_PING,
-            idle_pings: me as usize,
         };
         neighbours.all().for_each(|host| watch.follow(now, host));
         watch
@@ -102,7 +107,7 @@ impl Watch {
         } else if news && self.calls.is_complete() && !self.neighbours.across.is_empty() {
             // Two hops were enough here. Whoever they weren't enough for will ask again.
             self.spread.settle();
-        } else if news || again {
+        } else if news || again && !self.insists() {
             self.spread.learned(now);
         }
     }
@@ -122,9 +127,7 @@ impl Watch {
             self.call_the_roll(now);
             self.tick_at = now + TICK;
         } else if due {
-            self.idle_pings += 1;
-            let peer = self.peers.values().cycle().nth(self.idle_pings % self.peers.len().max(1));
-            out.send_to(&self.electorate.view, peer.map(|peer| peer.host), Body::Ping);
+            self.ping_next(now, QUIET, out);
             self.tick_at = now + IDLE_PING;
         }
         self.pass_on(now, out);
@@ -176,11 +179,19 @@ impl Watch {
     fn ping_the_quiet(&mut self, now: Time, out: &mut Outbox) {
         let longest = PING_SPACING * self.peers.len() as u32;
         let quiet = (now.saturating_sub(self.hurried_at) / 4).min(longest).max(QUIET);
-        for peer in self.peers.values_mut().filter(|peer| peer.touched_at + quiet <= now) {
+        (0..PINGS_A_TICK).for_each(|_| self.ping_next(now, quiet, out));
+    }
+
+    fn ping_next(&mut self, now: Time, quiet: Duration, out: &mut Outbox) {
+        let later = self.peers.range((Excluded(self.pinged), Unbounded));
+        let mut turns = later.chain(self.peers.range(..=self.pinged));
+        let Some((&id, _)) = turns.find(|(_, peer)| peer.touched_at + quiet <= now) else { return };
+        self.pinged = id;
+        self.peers.entry(id).and_modify(|peer| {
             peer.touched_at = now;
             peer.asked_at.get_or_insert(now);
             out.send_to(&self.electorate.view, [peer.host], Body::Ping);
-        }
+        });
     }
 
     fn call_the_roll(&mut self, now: Time) {

@@ -146,6 +146,15 @@ impl Start {
         self.greet(card, false, out);
     }
 
+    /// Another agent already speaks of a run. The word to start may just not have come down the tree yet.
+    pub fn overhear(&mut self, from: &Card, run: u64, out: &mut Outbox) -> Option<Outcome> {
+        if self.run() == Some(run) {
+            return self.go(out);
+        }
+        self.met(from, out);
+        None
+    }
+
     pub fn refused(&mut self, now: Time, agent: AgentId, seeds: &mut Seeds) {
         self.forget(now, seeds, |card, _| card.id == agent);
         for known in &mut self.acquaintances {
