@@ -1,6 +1,6 @@
 //! Seeded runs. `SEEDS=100000 cargo test --release -p driftsum-protocol --test membership random` runs more.
 
-use driftsum_protocol::GroupId;
+use driftsum_protocol::{Fault, GroupId};
 
 use crate::world::{State, World, ms};
 
@@ -74,7 +74,13 @@ fn every_job_is_whole_again_once_the_faults_stop() {
         }
         (world.island, world.cut_paths) = Default::default();
         world.seeds = agents.iter().map(|&at| world.agents[at].machine).collect();
+        let all_moved = world.seeds.iter().all(|&machine| machine >= hosts);
         for (first, at) in (0..).step_by(PER_HOST as usize).zip(agents) {
+            // With no live seed nothing is promised, so such an agent is started again with the new host list.
+            let trouble = world.agents[at].membership.start_trouble();
+            if all_moved && matches!(trouble, Some(Fault::NoSeed { .. })) {
+                world.kill(at);
+            }
             match world.agents[at].state {
                 State::Dead | State::Off => {
                     world.launch(world.agents[at].machine, first..first + PER_HOST);
