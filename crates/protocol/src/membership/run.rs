@@ -91,8 +91,8 @@ impl Run {
 
     /// Whether to knock at the seeds. A view change may have no quorum until a dead host's replacement is found.
     pub fn scouts(&self) -> bool {
-        let changing = matches!(&self.role, Role::Voter(voter) if voter.is_changing());
-        self.scouts || changing && !self.dead.is_empty()
+        let stuck = matches!(&self.role, Role::Voter(voter) if voter.is_stuck());
+        self.scouts || stuck && !self.dead.is_empty()
     }
 
     pub fn ranks_changed(&mut self) {

@@ -16,6 +16,9 @@ const GATHER: Duration = Duration::from_millis(30);
 /// The least time from one view to the start of the next change, so that the rest of a bunch goes together.
 const REST: Duration = Duration::from_millis(100);
 
+/// A view change that has taken this long is waiting for somebody.
+const STUCK: Duration = Duration::from_secs(1);
+
 /// How long after a claim its host's agent is watched.
 const CLAIM_LEASE: Duration = Duration::from_secs(2);
 
@@ -32,7 +35,9 @@ pub(super) struct Voter {
     stirred: bool,
     phase: Option<(Ballot, bool)>,
     installed_at: Time,
+    /// When this host will wedge, or did.
     wedge_at: Option<Time>,
+    stuck: bool,
     /// When this host stops waiting for the proposer, and how many it has seen passed over.
     pass_over_at: Option<Time>,
     ballots_seen: u32,
@@ -54,6 +59,7 @@ impl Voter {
             phase: None,
             installed_at: now,
             wedge_at: None,
+            stuck: false,
             pass_over_at: None,
             ballots_seen: 0,
             claimed_until: now,
@@ -72,6 +78,11 @@ impl Voter {
     /// Whether a view change has been asked for or is under way.
     pub fn is_changing(&self) -> bool {
         self.wedge_at.is_some() || self.agreement.has_begun()
+    }
+
+    /// Whether a view change has been under way for much longer than one takes.
+    pub fn is_stuck(&self) -> bool {
+        self.stuck
     }
 
     /// An agent wants to be another host's. It may, unless that host's agent is alive.
@@ -99,6 +110,7 @@ impl Voter {
     pub fn report(&mut self, now: Time, prepared: Vec<(Group, Step)>) {
         if self.is_changing() && !self.agreement.is_wedged() {
             self.agreement.wedge(prepared);
+            self.wedge_at = Some(now);
             self.watch.hurry(now);
             self.stirred = true;
         }
@@ -119,6 +131,7 @@ impl Voter {
             self.accuse(now, waiting);
         }
         if wedged {
+            self.stuck |= self.wedge_at.is_some_and(|at| at + STUCK <= now);
             self.agree(now, out);
             return self.agreement.chosen().cloned();
         }
@@ -155,7 +168,7 @@ impl Voter {
         };
         if self.is_changing() || affordable() {
             self.wish(now, &Wishes { silent, ..Wishes::default() });
-            self.wedge_at = Some(now);
+            self.wedge_at = self.wedge_at.map(|at| at.min(now));
         }
     }
 

@@ -1,5 +1,6 @@
 //! Membership by itself: start-up, failures and exits, as short stories and as seeded runs.
 
+mod cuts;
 mod failures;
 mod random;
 mod scale;
