@@ -79,8 +79,13 @@ impl Share {
         ];
         let mut variables = self.variables.clone();
         variables.extend(numbers.map(|(name, number)| (name, number.to_string())));
-        // Python holds back output to a pipe, and a rank that is killed would lose it.
-        variables.extend(unless_set([("PYTHONUNBUFFERED", "1".to_owned())]));
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        variables.extend(unless_set([
+            // Python holds back output to a pipe, and a rank that is killed would lose it.
+            ("PYTHONUNBUFFERED", "1".to_owned()),
+            // Otherwise every rank starts a spinning thread for every core.
+            ("OMP_NUM_THREADS", (cores / self.ranks.len()).max(1).to_string()),
+        ]));
         variables
     }
 }

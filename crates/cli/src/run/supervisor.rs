@@ -9,7 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, Signal, kill_process_group, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getrlimit, kill_process_group, set_parent_process_death_signal,
+    setrlimit,
+};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::backend::SignalDelivery;
 use signal_hook::iterator::exfiltrator::SignalOnly;
@@ -50,6 +53,9 @@ pub struct Supervisor {
 
 impl Supervisor {
     pub fn new(share: Share, command: Vec<OsString>, max_restarts: u32) -> io::Result<Self> {
+        // Each rank takes two pipes, and the usual soft limit is 1,024 descriptors.
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         let (read, write) = UnixStream::pair()?;
         let caught = STOP_SIGNALS.into_iter().chain([SIGCHLD, SIGUSR1, SIGUSR2]);
         let signals = SignalDelivery::with_pipe(read, write, SignalOnly, caught)?;
@@ -125,11 +131,15 @@ impl Supervisor {
     }
 
     fn reap(&mut self) -> io::Result<()> {
-        for index in 0..self.ranks.len() {
-            let State::Running(child) = &mut self.ranks[index].state else { continue };
-            let Some(status) = child.try_wait()? else { continue };
-            // Its last words come before our verdict.
-            self.relays.retain_mut(Relay::pump);
+        let mut ended = Vec::new();
+        for (index, rank) in self.ranks.iter_mut().enumerate() {
+            if let State::Running(child) = &mut rank.state {
+                ended.extend(child.try_wait()?.map(|status| (index, status)));
+            }
+        }
+        // Their last words come before our verdict.
+        self.relays.retain_mut(Relay::pump);
+        for (index, status) in ended {
             let restart = !status.success() && self.may_restart(&self.ranks[index]);
             let rank = &mut self.ranks[index];
             rank.lives.push(status);
