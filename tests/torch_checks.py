@@ -1,6 +1,7 @@
 """What each rank checks: `python torch_checks.py DEVICE CHECK...`, launched as four ranks."""
 
 import copy
+import inspect
 import os
 import sys
 import tempfile
@@ -143,6 +144,8 @@ def groups():
 
 
 def unsorted_group():
+    if "sort_ranks" not in inspect.signature(dist.new_group).parameters:
+        return  # This version of PyTorch has no such groups.
     ranks = [2, 0, 3, 1]
     group = dist.new_group(ranks, sort_ranks=False)
     rows, part = torch.empty(WORLD, 2, device=DEVICE), data(RANK, 2)

@@ -168,6 +168,7 @@ class _Gradients:
                 parameter.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
 
     def begin(self) -> None:
+        self._settle()  # The user may have left the last iteration by `break`.
         self._works, self._in_iteration = [], True
         for bucket in self._buckets:
             bucket.unready = len(bucket.parameters)
@@ -180,10 +181,13 @@ class _Gradients:
         while len(self._works) < len(self._buckets):
             self._send_next()
         # No call may still be on its way to the library when the caller handles an error.
-        concurrent.futures.wait([work.outcome for work in self._works])
+        self._settle()
         for bucket, work in zip(self._buckets, self._works, strict=True):
             work.wait()
             bucket.hand_out()
+
+    def _settle(self) -> None:
+        concurrent.futures.wait([work.outcome for work in self._works])
 
     def _computed(self, bucket: _Bucket, _: torch.Tensor) -> None:
         if not (self.eager and self._in_iteration):
