@@ -58,7 +58,6 @@ pub(crate) struct Beacon {
     /// The usual round trip on the sender's NIC of this rail, and the best rate that the NIC has reached.
     pub usual_us: u32,
     pub peak_kb_s: u32,
-    pub tilt_percent: i8,
     /// The hosts that the sender cannot reach well, and so should not be asked to relay to.
     pub troubled: Vec<Host>,
 }

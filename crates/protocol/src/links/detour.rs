@@ -87,7 +87,7 @@ impl<V: Clone> Links<V> {
             Some((
                 to,
                 peer.card.id,
-                via.lane_for(now, self.survey.usual, &self.nics, queue).filter(|_| worthwhile)?,
+                via.lane_for(now, self.survey.usual, queue).filter(|_| worthwhile)?,
             ))
         })?;
         Some((lane, self.peers.get_mut(&id)?.take(feed)?.detoured(to)))

@@ -13,9 +13,9 @@ const BLOCK_BYTES: u64 = 1 << 20;
 const BLOCK_TIME: Duration = Duration::from_millis(10);
 /// Peaks are forgotten after about this many blocks. They age by work done, so that they outlive idle time.
 const PEAK_BLOCKS: u32 = 512;
-/// A speed is smoothed over the time that this many frames take through all of a host's NICs.
+/// A speed is smoothed over the time that this many frames take through all of a host's NICs. With fewer, a
+/// process that loses its processor for a moment reads as a slow NIC.
 const SMOOTHING_FRAMES: f32 = 256.0;
-const BALANCE_FRAMES: f32 = 64.0;
 /// A lane is held up by whatever it takes beyond this many times its NIC's usual round trip.
 const HELD_UP: f32 = 1.5;
 
@@ -36,8 +36,6 @@ pub(super) struct Nic {
     /// The last two peers in the present run of frames that were held up, and until when each is evidence.
     held_up: [Option<(AgentId, Time)>; 2],
     peak: Peak,
-    /// From -1, if all its bytes go out, to 1 if all come in.
-    pub tilt: f32,
 }
 
 impl Nic {
@@ -49,7 +47,6 @@ impl Nic {
             frame_bytes: 1,
             moved: [0; 2],
             calm: false,
-            tilt: 0.0,
             held_up: [None; 2],
             peak: Peak { bytes: [0; 2], since: now, last_rate: 0.0, best: [0.0; 2], blocks: 0 },
         }
@@ -90,12 +87,10 @@ impl Nic {
         let (moved, calm) = (std::mem::take(&mut self.moved), std::mem::take(&mut self.calm));
         self.peak.add(now, moved);
         let full = !calm && (stalled || self.held_up[1].is_some_and(|(_, until)| now < until));
-        let flow = (moved[0] + moved[1]) as f32;
-        let keep = 1.0 - (flow / (BALANCE_FRAMES * self.frame_bytes as f32)).min(1.0);
-        self.tilt = keep * self.tilt + (1.0 - keep) * (moved[0] as f32 - moved[1] as f32) / flow.max(1.0);
         let capacity = self.line * took.as_secs_f32();
         if capacity > 0.0 {
-            let weight = (rails as f32 * capacity / (SMOOTHING_FRAMES * self.frame_bytes as f32)).min(1.0);
+            let weight =
+                (rails as f32 * capacity / (SMOOTHING_FRAMES * self.frame_bytes as f32)).min(1.0);
             for (level, moved) in self.level.iter_mut().zip(moved) {
                 *level += weight * (if full { moved as f32 / capacity } else { 1.0 } - *level);
             }

@@ -10,12 +10,8 @@ use crate::{LaneId, Rail, Step, Time};
 /// Queueing that a lane always allows itself, to ride out the scheduling of both ends' processes.
 pub(super) const JITTER: Duration = Duration::from_millis(1);
 
-const RESTART: f32 = 0.5;
-const GROWTH: f32 = 1.25;
-const TILT_GAIN: f32 = 8.0;
-const TILT_MAX: f32 = 1.5;
-const TILT_MIN: f32 = 0.02;
-const DITHER: f32 = 0.0;
+/// 256 over the golden ratio: adding it again and again visits all bytes evenly.
+const GOLDEN_STEP: u8 = 159;
 
 /// What the far end of a lane last said about its own NIC on that rail.
 #[derive(Clone, Copy, Default)]
@@ -23,7 +19,6 @@ pub(super) struct Hearsay {
     pub usual: Duration,
     /// In bytes a second.
     pub peak: f32,
-    pub tilt: f32,
 }
 
 pub(super) struct Flight<V> {
@@ -44,6 +39,9 @@ pub(super) struct Lane<V> {
     rtt: Duration,
     /// How many bytes are on the path itself, as opposed to waiting in its queues.
     path_bytes: u64,
+    /// How much of a frame, in 256ths, must fit the window. It varies, so that a window of 1.4 frames is that on
+    /// average: rounded the same way each time, like lanes settle at one frame or at two, and stay there.
+    rounding: u8,
     /// When a frame was last sent or acknowledged.
     pub used: Time,
     pub hearsay: Hearsay,
@@ -61,6 +59,7 @@ impl<V> Lane<V> {
             flight_bytes: 0,
             rtt: Duration::ZERO,
             path_bytes: 0,
+            rounding: id.0 as u8,
             used: now,
             hearsay: Hearsay::default(),
             owed: 0,
@@ -88,22 +87,21 @@ impl<V> Lane<V> {
     }
 
     /// Whether another frame fits, if the lane is to fill its path and keep `queue_bytes` waiting.
-    pub fn has_room(&self, frame_bytes: u64, queue_bytes: u64, tilt: f32) -> bool {
-        let starved = (tilt.max(-self.hearsay.tilt) - TILT_MIN).max(0.0);
-        let queue_bytes = queue_bytes + (queue_bytes.max(frame_bytes) as f32 * (TILT_GAIN * starved).min(TILT_MAX)) as u64;
-        let round = 0.5 + DITHER * ((self.used.subsec_nanos().wrapping_mul(2654435761) >> 16) as f32 / 65536.0 - 0.5);
-        self.flight_bytes == 0 || self.flight_bytes + (frame_bytes as f32 * round) as u64 <= self.path_bytes + queue_bytes
+    pub fn has_room(&self, frame_bytes: u64, queue_bytes: u64) -> bool {
+        let needed = self.flight_bytes + frame_bytes * u64::from(self.rounding) / 256;
+        !self.has_frames() || needed <= self.path_bytes + queue_bytes
     }
 
     pub fn launch(&mut self, now: Time, parcel: Parcel<V>, quiet: bool) {
-        if parcel.bytes > 0 && !self.has_frames() && now > self.used + self.rtt {
-            // A whole window at once, from every lane, would overflow the NIC's queue.
-            self.path_bytes = (self.path_bytes as f32 * RESTART) as u64;
+        if parcel.bytes > 0 {
+            if !self.has_frames() && now > self.used + self.rtt {
+                // A whole window at once, from every lane, would overflow the NIC's queue.
+                self.path_bytes /= 2;
+            }
+            self.used = now;
+            self.rounding = self.rounding.wrapping_add(GOLDEN_STEP);
         }
         self.flight_bytes += parcel.bytes;
-        if parcel.bytes > 0 {
-            self.used = now;
-        }
         self.flights.push_back(Flight { parcel, sent: now, with_bytes: self.flight_bytes, quiet });
     }
 
@@ -122,7 +120,7 @@ impl<V> Lane<V> {
             self.used = now;
             self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
             // Little's law. The quarter more lets the window grow until a queue does form.
-            let on_path = (bare_rtt.mul_f32(GROWTH) + JITTER).div_duration_f32(rtt).min(2.0);
+            let on_path = (bare_rtt.mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
             self.path_bytes = (flight.with_bytes as f32 * on_path) as u64;
         }
         Some(flight)

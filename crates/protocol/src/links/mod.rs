@@ -227,7 +227,7 @@ impl<V: Clone> Links<V> {
             self.survey.outdated = true;
         }
         let usual = Duration::from_micros(beacon.usual_us.into());
-        lane.hearsay = Hearsay { usual, peak: beacon.peak_kb_s as f32 * 1e3, tilt: f32::from(beacon.tilt_percent) / 100.0 };
+        lane.hearsay = Hearsay { usual, peak: beacon.peak_kb_s as f32 * 1e3 };
         let step = packet.letter.as_ref().and_then(|letter| letter.message.frame_of());
         lane.owed += u32::from(packet.letter.is_some());
         lane.owed_step = step.or(lane.owed_step);

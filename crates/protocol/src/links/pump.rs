@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::gauge::Nic;
 use super::lane::Lane;
 use super::peer::{Dial, Path, Peer};
 use super::{Command, IDLE, Links, Parcel};
@@ -88,7 +87,7 @@ impl<V: Clone> Links<V> {
             return Some(next);
         }
         let peer = self.peers.get_mut(&agent)?;
-        let lane = peer.lane_for(now, self.survey.usual, &self.nics, peer.queue(feed)?)?;
+        let lane = peer.lane_for(now, self.survey.usual, peer.queue(feed)?)?;
         Some((lane, peer.take(feed)?))
     }
 
@@ -111,7 +110,6 @@ impl<V: Clone> Links<V> {
             speed_percent: (self.survey.speed * 100.0) as u8,
             excess_us: micros(nic.excess(now, lane)),
             usual_us: micros(nic.usual),
-            tilt_percent: (nic.tilt * 100.0) as i8,
             peak_kb_s: (nic.peak() / 1e3) as u32,
             troubled: self.troubled.clone(),
         };
@@ -181,14 +179,14 @@ impl<V> Peer<V> {
     }
 
     /// The lane that should carry the first frame of `queue` now, if any should.
-    pub(super) fn lane_for(&self, now: Time, usual: Duration, nics: &[Nic], queue: Queue) -> Option<usize> {
+    pub(super) fn lane_for(&self, now: Time, usual: Duration, queue: Queue) -> Option<usize> {
         let best = self.lanes.iter().map(|lane| lane.delay(now)).min()?;
         // A slow lane helps only if the quick ones will be busy for as long as it takes.
         let tolerable = best.max(usual).saturating_mul(3 + queue.frames as u32);
         self.quickest(now, |lane| {
             let delay = lane.delay(now);
             let untried = lane.flights.is_empty() && now > lane.used + MAX_PROBE_GAP.min(2 * delay);
-            lane.has_room(queue.frame_bytes, queue.allowance_bytes, nics[lane.rail].tilt)
+            lane.has_room(queue.frame_bytes, queue.allowance_bytes)
                 && self.may_load(lane)
                 && (delay <= tolerable || untried)
         })

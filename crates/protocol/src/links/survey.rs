@@ -102,7 +102,12 @@ impl<V: Clone> Links<V> {
         // A dead NIC brings no frames to judge by.
         let stalled =
             |lane: &&Lane<V>| lane.oldest_age(now) > STALLED * self.survey.usual.max(JITTER);
-        nic.weigh(now, took, self.me.rails.len(), lanes().filter(stalled).count() > (delays.len() / 2).max(1));
+        nic.weigh(
+            now,
+            took,
+            self.me.rails.len(),
+            lanes().filter(stalled).count() > (delays.len() / 2).max(1),
+        );
     }
 }
 

@@ -17,6 +17,7 @@ const TOO_SLOW_FOR_DUTIES: f32 = 0.65;
 /// Shedding wastes the leaves that had come, so between equally fast hosts it takes this much more of a backlog.
 const SHEDDING_RELUCTANCE: f32 = 1.1;
 
+/// In slices, on the way in and on the way out.
 const SHEDDING_MARGIN: u32 = 4;
 const HANDING_MARGIN: u32 = 2;
 

@@ -10,7 +10,6 @@ use crate::wire::{Frame, Message, Owner, Part, TeamMessage};
 /// A peer is behind if its queue is this much longer than the mean.
 const BEHIND_FACTOR: f32 = 1.25;
 const BEHIND_FRAMES: f32 = 3.0;
-const HELPINGS: u64 = 1;
 
 /// Frames leave in this order. Every host works through the slices alike, so each one completes soon after it starts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,8 +83,7 @@ impl<M: Memory> Transfer<M> {
         let mean = self.outbox.len as f32 / self.duties.mates.len().max(1) as f32;
         let behind = queue.len() as f32 > BEHIND_FACTOR * mean + BEHIND_FRAMES;
         let frame_bytes = self.plan.frame_bytes.min(self.plan.result_bytes);
-        let helping =
-            if behind { self.plan.allowance_bytes.max(frame_bytes) * HELPINGS } else { 0 };
+        let helping = if behind { self.plan.allowance_bytes.max(frame_bytes) } else { 0 };
         Some(Queue {
             frames: queue.len(),
             frame_bytes,

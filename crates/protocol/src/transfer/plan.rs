@@ -15,7 +15,7 @@ const MAX_FRAME_BYTES: u64 = 64 << 10;
 /// Filling the pipeline should take about this fraction of a step.
 const ROUNDS_PER_HOP: u64 = 64;
 /// How many frames should be waiting at a NIC: enough that it never idles, and few enough for a switch's buffer.
-const FRAMES_PER_NIC: u64 = 12;
+const FRAMES_PER_NIC: u64 = 8;
 const BYTES_PER_NIC: u64 = 192 << 10;
 
 /// Where a slice's result comes from.
