@@ -21,6 +21,7 @@ mod node;
 mod seat;
 mod settings;
 mod signature;
+mod slowdown;
 mod team;
 mod transfer;
 pub mod view;

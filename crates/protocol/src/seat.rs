@@ -53,6 +53,8 @@ pub(crate) struct Seat<I> {
     /// Never [`Role::Adrift`], which depends on the group.
     pub role: Role,
     pub sharing: bool,
+    /// Its host is too slow to be in the sum, so it may not apply.
+    pub benched: bool,
     pub groups: BTreeMap<GroupId, Calls<I>>,
     /// Since when nothing has kept it from making its next call.
     pub free_since: Time,
@@ -61,7 +63,7 @@ pub(crate) struct Seat<I> {
 impl<I> Seat<I> {
     pub fn new(now: Time, incarnation: Incarnation, phase: Phase, role: Role) -> Self {
         let groups = [(GroupId::WORLD, Calls::default())].into();
-        Seat { incarnation, phase, role, sharing: false, groups, free_since: now }
+        Seat { incarnation, phase, role, sharing: false, benched: false, groups, free_since: now }
     }
 
     /// Follows a view in which the rank's place is held by `member`.

@@ -104,7 +104,8 @@ pub struct Standing {
 pub enum Role {
     /// They do.
     Member,
-    /// They don't, and the agent is still finding out how far the job has come. The rank may not apply yet.
+    /// They don't, and the agent is still finding out how far the job has come, or its host is too slow.
+    /// The rank may not apply yet.
     Adrift,
     /// They don't. The rank applies once it has caught up.
     Outsider,

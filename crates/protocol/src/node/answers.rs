@@ -109,7 +109,8 @@ fn tell_standing<M: Memory>(
 ) {
     let listening = matches!(seat.phase, Phase::Running | Phase::Behind);
     let Some(calls) = seat.groups.get_mut(&group).filter(|_| listening) else { return };
-    let role = if seat.role == Role::Outsider && ledger.adrift { Role::Adrift } else { seat.role };
+    let barred = ledger.adrift || seat.benched;
+    let role = if seat.role == Role::Outsider && barred { Role::Adrift } else { seat.role };
     let standing = Standing {
         role,
         completed: ledger.completed,

@@ -155,7 +155,7 @@ impl<M: Memory> Node<M> {
                 let mut next =
                     Seat::new(now, incarnation, Phase::Rejoining { with_state }, Role::Outsider);
                 next.groups.extend(seat.groups.keys().map(|&group| (group, Default::default())));
-                next.sharing = seat.sharing;
+                (next.sharing, next.benched) = (seat.sharing, seat.benched);
                 self.begin_life(now, rank, next);
             }
             Request::Sharing => seat.sharing = true,

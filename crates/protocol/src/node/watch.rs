@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use super::Node;
 use crate::arrivals::Arrivals;
+use crate::ledger::Ledger;
 use crate::membership::Waiting;
 use crate::seat::{Phase, Seat};
+use crate::slowdown::Slowdown;
 use crate::team::{self, Team};
 use crate::wire::TeamMessage;
 use crate::{Config, Fault, GroupId, Memory, Rank, Ranks, Step, Time};
@@ -36,6 +38,7 @@ pub(super) struct Watch {
     /// What membership was last told.
     waiting: Waiting,
     given_up: Vec<Rank>,
+    slowdown: Slowdown,
 }
 
 impl Watch {
@@ -48,6 +51,7 @@ impl Watch {
             arrivals: BTreeMap::new(),
             waiting: Waiting::No,
             given_up: Vec::new(),
+            slowdown: Slowdown::default(),
         }
     }
 
@@ -108,6 +112,7 @@ impl<M: Memory> Node<M> {
         if std::mem::replace(&mut self.watch.waiting, waiting) != waiting {
             self.membership.set_waiting(now, waiting);
         }
+        given_up.extend(self.too_slow(now));
         given_up.sort_unstable();
         given_up.dedup();
         if given_up != self.watch.given_up {
@@ -122,6 +127,7 @@ impl<M: Memory> Node<M> {
         self.expire_snapshots(now);
         self.update_ranks(now);
         if busy
+            || self.watch.slowdown.is_out()
             || !self.watch.waits.is_empty()
             || !self.snapshots.is_idle()
             || self.seats.values().any(Seat::is_waiting)
@@ -220,6 +226,32 @@ impl<M: Memory> Node<M> {
             self.introduce(now, team);
             self.tell_neighbours(now, team, &TeamMessage::Arrived(step, words));
         }
+    }
+
+    /// The local members to take out of the sum because this host exceeds `max_slowdown`.
+    fn too_slow(&mut self, now: Time) -> Vec<Rank> {
+        let settings = &self.config.settings;
+        let (Some(limit), Some(view), Some(host)) = (settings.max_slowdown, &self.view, self.host)
+        else {
+            return Vec::new();
+        };
+        let ranks = &view.layout.hosts()[host as usize];
+        let elsewhere = |&rank: &Rank| view.layout.home(rank) != host;
+        let missing =
+            (0..settings.world_size).filter(|rank| elsewhere(rank) && !view.has(*rank)).count();
+        // Stepping out would end a group that has no members on other hosts.
+        let survives = |ledger: &Ledger<_>| {
+            ledger.lost || ledger.group.ranks.iter().any(|rank| elsewhere(rank) && view.has(*rank))
+        };
+        let affordable = missing + ranks.len() <= settings.max_missing as usize
+            && self.ledgers.values().all(survives);
+        let slowdown = &mut self.watch.slowdown;
+        match affordable {
+            true => slowdown.observe(now, self.links.speed(), view.agents.len(), limit),
+            false => slowdown.needed(),
+        }
+        self.seats.values_mut().for_each(|seat| seat.benched = slowdown.is_out());
+        ranks.iter().copied().filter(|&rank| slowdown.is_out() && view.has(rank)).collect()
     }
 
     /// The local members that have held up a group's oldest step for too long.

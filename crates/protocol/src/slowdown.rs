@@ -1,0 +1,92 @@
+//! `max_slowdown`: a host that makes every step too slow takes its own ranks out of the sum, until it recovers.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// How long a host must be too slow before it steps out, and well before it asks to come back.
+const CONFIRM: Duration = Duration::from_millis(300);
+/// A host that has to step out again within this long of coming back stays out longer each time. A follower mostly
+/// receives, so it can't see that its way out is still slow.
+const RELAPSE: Duration = Duration::from_secs(60);
+const FIRST_PENALTY: Duration = Duration::from_secs(10);
+const MAX_PENALTY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(crate) struct Slowdown {
+    /// Set while the host is out: the earliest time that it may come back.
+    out_until: Option<Time>,
+    /// Since when the evidence has spoken for a change.
+    changing: Option<Time>,
+    came_back: Option<Time>,
+    penalty: Duration,
+}
+
+impl Slowdown {
+    /// Whether this host's ranks should stay out of the sum.
+    pub fn is_out(&self) -> bool {
+        self.out_until.is_some()
+    }
+
+    /// The job can't do without this host, however slow it is.
+    pub fn needed(&mut self) {
+        (self.out_until, self.changing) = (None, None);
+    }
+
+    /// This host, one of `hosts`, runs at `speed` of the others' rate, and may make steps `limit` times slower.
+    pub fn observe(&mut self, now: Time, speed: f32, hosts: usize, limit: f64) {
+        // A healthy host moves 2 (H - 1) / H buffers each way. One that owns nothing moves one.
+        let slowdown = hosts as f64 / (2.0 * (hosts.max(2) - 1) as f64 * f64::from(speed));
+        let change = match self.out_until {
+            None => slowdown > limit,
+            Some(until) => now >= until && slowdown <= (1.0 + limit) / 2.0,
+        };
+        self.changing = change.then(|| self.changing.unwrap_or(now));
+        if self.changing.take_if(|since| now >= *since + CONFIRM).is_none() {
+            return;
+        }
+        if self.out_until.take().is_some() {
+            self.came_back = Some(now);
+        } else {
+            let relapsed = self.came_back.is_some_and(|at| now < at + RELAPSE);
+            let longer = (2 * self.penalty).clamp(FIRST_PENALTY, MAX_PENALTY);
+            self.penalty = if relapsed { longer } else { Duration::ZERO };
+            self.out_until = Some(now + self.penalty);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Observes `speed` ten times a second, and says whether the host ends up out.
+    fn run(slowdown: &mut Slowdown, now: &mut Time, speed: f32, millis: u64) -> bool {
+        for _ in 0..millis / 100 {
+            *now += Duration::from_millis(100);
+            slowdown.observe(*now, speed, 16, 2.0);
+        }
+        slowdown.is_out()
+    }
+
+    #[test]
+    fn a_blip_or_a_mild_slowness_changes_nothing() {
+        let (mut slowdown, mut now) = Default::default();
+        assert!(!run(&mut slowdown, &mut now, 0.1, 200));
+        assert!(!run(&mut slowdown, &mut now, 0.3, 5_000));
+    }
+
+    #[test]
+    fn a_host_that_relapses_stays_out_longer() {
+        let (mut slowdown, mut now) = Default::default();
+        assert!(run(&mut slowdown, &mut now, 0.1, 500));
+        assert!(
+            run(&mut slowdown, &mut now, 0.3, 5_000),
+            "barely within the limit is not recovered"
+        );
+        assert!(!run(&mut slowdown, &mut now, 1.0, 500));
+        assert!(run(&mut slowdown, &mut now, 0.1, 500));
+        assert!(run(&mut slowdown, &mut now, 1.0, 9_000));
+        assert!(!run(&mut slowdown, &mut now, 1.0, 2_000));
+    }
+}
