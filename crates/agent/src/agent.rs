@@ -1,6 +1,7 @@
 //! The loop. Each turn reads what is ready, tells the node, and carries out what the node then wants.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::poller::{Interest, Poller, Ready, Source};
 use crate::process::Signals;
 use crate::ranks::{self, Ranks};
 
-/// Memory and threads are kept for at least this long after their last use, since steps may be far apart.
+/// Memory is kept for at least this long after its last use, since steps may be far apart.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 /// How often the node is asked about a rank that it keeps waiting.
@@ -40,6 +41,9 @@ struct Agent {
     ranks: Ranks,
     crew: Crew,
     ready: Vec<Ready>,
+    /// The parts of results that this turn's notices show, and whether any notice says more than that.
+    shown: Vec<(Buffer, Range<u64>)>,
+    must_settle: bool,
     next_sweep: Time,
     end: Option<End>,
 }
@@ -58,7 +62,7 @@ pub fn serve(
         Err(fault) => return turn_away(poller, ranks, &fault),
     };
     tracing::debug!("agent {:x} listens at {:?}", site.me.id.0, site.me.rails);
-    poller.add(&signals, Source::Signal, Interest::Read)?;
+    poller.registry.add(&signals, Source::Signal, Interest::READ)?;
     let config = Config {
         me: site.me.clone(),
         seeds: site.seeds.iter().map(|seed| seed.address).collect(),
@@ -73,6 +77,8 @@ pub fn serve(
         ranks,
         crew: Crew::default(),
         ready: Vec::new(),
+        shown: Vec::new(),
+        must_settle: false,
         next_sweep: poller.now() + SWEEP_EVERY,
         end: None,
         poller,
@@ -101,15 +107,16 @@ impl Agent {
         let began = self.poller.now();
         for &ready in &self.ready {
             match ready.source {
-                Source::Timer => {}
+                Source::Alarm => {}
                 Source::Signal => self.signals.take(),
                 Source::RankListener | Source::Rank(_) | Source::RankProcess(_) => {
                     self.ranks.handle(&self.poller, ready);
                 }
+                Source::Lane(id) => self.network.lanes.handle(&self.poller, &self.crew, id, ready),
                 _ => self.network.handle(&self.poller, ready),
             }
         }
-        let received_bytes = self.network.lanes.read(&self.crew, &mut self.network.events);
+        let received_bytes = self.network.lanes.collect(&mut self.network.events);
         let now = self.poller.now();
         self.network.expire(&self.poller, now);
         self.node.memory().put_off = self.crew.is_hired();
@@ -122,7 +129,7 @@ impl Agent {
         }
         self.tidy(now);
         self.flush();
-        self.crew.observe(began, self.poller.now(), received_bytes, self.network.lanes.count());
+        self.crew.observe(began, self.poller.now(), received_bytes);
         self.check_purpose();
         Ok(())
     }
@@ -171,10 +178,11 @@ impl Agent {
         while let Some(output) = self.node.poll(now) {
             match output {
                 Output::Send(lane, packet, payload) => {
-                    self.network.lanes.send(lane, &packet, payload)
+                    self.network.lanes.send(lane, packet, payload)
                 }
                 Output::Notify(rank, notice) => {
                     let notice = self.annotate(notice);
+                    self.note_promise(&notice);
                     self.ranks.notify(rank, notice);
                 }
                 Output::Knock(address) => self.network.knock(&self.poller, address),
@@ -205,16 +213,29 @@ impl Agent {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.node.memory().sweep();
-            self.crew.sweep();
         }
         self.node.memory().take_retired().into_iter().for_each(|id| self.ranks.retire(id));
     }
 
-    /// Ranks come last: by then every store has been made, and nothing reads an input that a notice gives back.
+    /// Work that was put off must be done before a rank can see its outcome, or take back an input that it reads.
+    fn note_promise(&mut self, notice: &Notice<Buffer>) {
+        match notice {
+            Notice::Partial { result, bytes, .. } => {
+                self.shown.push((result.clone(), bytes.clone()))
+            }
+            _ => self.must_settle = true,
+        }
+    }
+
     fn flush(&mut self) {
-        let (Network { lanes, events, .. }, memory) = (&mut self.network, self.node.memory());
-        lanes.write(&self.poller, &self.crew, &memory.chores, events);
-        memory.chores.clear();
+        let chores = &mut self.node.memory().chores;
+        chores.hand_out(|chore| self.crew.run(move || chore.run()));
+        self.network.lanes.write(&self.crew);
+        self.shown.drain(..).for_each(|(result, bytes)| chores.finish_stores(&result, &bytes));
+        if std::mem::take(&mut self.must_settle) {
+            chores.finish_all();
+            self.network.lanes.stop_borrowing();
+        }
         self.ranks.flush(&self.poller);
     }
 
@@ -249,16 +270,15 @@ fn turn_away(mut poller: Poller, mut ranks: Ranks, fault: &Fault) -> io::Result<
 /// Closing a socket with unread bytes resets it, which could lose acknowledgements that peers still need.
 fn take_leave(mut poller: Poller, mut lanes: Lanes) -> io::Result<()> {
     let (deadline, crew, mut ready) = (poller.now() + FAREWELL, Crew::default(), Vec::new());
-    while lanes.count() > 0 && poller.now() < deadline {
+    while !lanes.is_empty() && poller.now() < deadline {
         lanes.say_goodbye();
         poller.wait(Some(deadline), &mut ready)?;
         for &ready in &ready {
             if let Source::Lane(id) = ready.source {
-                lanes.note_ready(id, ready);
+                lanes.handle(&poller, &crew, id, ready);
             }
         }
-        lanes.read(&crew, &mut Vec::new());
-        lanes.write(&poller, &crew, &[], &mut Vec::new());
+        lanes.collect(&mut Vec::new());
     }
     Ok(())
 }

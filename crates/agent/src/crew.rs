@@ -1,86 +1,113 @@
-//! Extra threads for fast links. The node stays on the loop's thread; reads, writes and sums fan out and join again.
+//! Extra threads for fast links. The node stays on the loop's thread, and hands them reads, writes and sums.
 
+use std::collections::VecDeque;
 use std::num::NonZero;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
 use driftsum_protocol::Time;
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
+
+use crate::lock;
+
+/// Less than this many bytes are handled sooner than a sleeping thread could start on them.
+pub const WORTH_A_THREAD_BYTES: usize = 64 << 10;
 
 /// How long the loop is watched before it is judged.
 const WINDOW: Duration = Duration::from_millis(10);
 
-/// A loop that moves less than this on its lanes is not held up by bytes, however busy it seems: it is short of a
-/// processor, and more threads would make that worse.
-const FAST_BYTES_PER_SECOND: f64 = 400e6;
+/// A loop that receives less than this is not held up by bytes, however busy it seems: it is short of a processor,
+/// and more threads would make that worse.
+const FAST_BYTES_PER_SECOND: f64 = 250e6;
 
-/// Less work than this is done before a sleeping thread could start on it.
-const BYTES_PER_HAND: usize = 128 << 10;
+/// Threads end, and the loop goes back to doing everything itself, after this long without need.
+const KEEP_FOR: Duration = Duration::from_secs(60);
 
-const MAX_HANDS: usize = 16;
+/// A quarter of the processors at most, since the ranks need them too.
+const SHARE_OF_CORES: usize = 4;
 
-/// Threads that are started once the loop is saturated, and ended once they are no longer used.
+type Job = Box<dyn FnOnce() + Send>;
+
+#[derive(Default)]
+struct Board {
+    jobs: VecDeque<Job>,
+    threads: usize,
+    idle: usize,
+}
+
+/// Judges whether the loop needs help, and starts a thread whenever a job finds none free.
 #[derive(Default)]
 pub struct Crew {
-    hands: Option<ThreadPool>,
-    was_needed: bool,
+    board: Arc<(Mutex<Board>, Condvar)>,
+    /// None while the loop copes.
+    most_threads: usize,
+    last_fast: Time,
     window_start: Time,
     busy: Duration,
     bytes: usize,
 }
 
 impl Crew {
-    /// Whether there are threads to share work with.
+    /// Whether work should be handed over.
     pub fn is_hired(&self) -> bool {
-        self.hands.is_some()
+        self.most_threads > 0
     }
 
-    /// Takes note of a turn of the loop, in which `bytes` were received on a host with so many `lanes`.
-    pub fn observe(&mut self, began: Time, now: Time, bytes: usize, lanes: usize) {
+    /// Takes note of a turn of the loop, in which `bytes` were received.
+    pub fn observe(&mut self, began: Time, now: Time, bytes: usize) {
         self.busy += now - began;
         self.bytes += bytes;
         let window = now - self.window_start;
         if window < WINDOW {
             return;
         }
-        let fast = self.bytes as f64 >= FAST_BYTES_PER_SECOND * window.as_secs_f64();
-        self.was_needed |= fast;
-        if fast && self.busy * 4 >= window * 3 && !self.is_hired() {
-            self.hire(lanes);
+        if self.bytes as f64 >= FAST_BYTES_PER_SECOND * window.as_secs_f64() {
+            self.last_fast = now;
+            if self.busy * 4 >= window * 3 && !self.is_hired() {
+                let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+                self.most_threads = (cores / SHARE_OF_CORES).max(cores.min(4) - 1);
+                tracing::debug!(
+                    "the loop is saturated: using up to {} more threads",
+                    self.most_threads
+                );
+            }
+        } else if now > self.last_fast + KEEP_FOR {
+            self.most_threads = 0;
         }
         (self.window_start, self.busy, self.bytes) = (now, Duration::ZERO, 0);
     }
 
-    /// Ends the threads if no link has been fast since the last sweep.
-    pub fn sweep(&mut self) {
-        if !std::mem::take(&mut self.was_needed) {
-            self.hands = None;
+    /// Has another thread do `job`. Jobs start in order.
+    pub fn run(&self, job: impl FnOnce() + Send + 'static) {
+        let mut board = lock(&self.board.0);
+        if board.jobs.len() >= board.idle && board.threads < self.most_threads {
+            let (shared, builder) = (self.board.clone(), std::thread::Builder::new());
+            let thread = builder.name("driftsum-crew".into()).spawn(move || work(&shared));
+            board.threads += usize::from(thread.is_ok());
+        }
+        if board.threads == 0 {
+            drop(board);
+            return job();
+        }
+        board.jobs.push_back(Box::new(job));
+        let anyone_asleep = board.idle > 0;
+        drop(board);
+        if anyone_asleep {
+            self.board.1.notify_one();
         }
     }
+}
 
-    /// Calls `work` with each number below `tasks`, earlier ones first. They handle about `bytes` in all.
-    pub fn share(&self, tasks: usize, bytes: usize, work: impl Fn(usize) + Sync) {
-        let wanted = tasks.min(bytes / BYTES_PER_HAND).saturating_sub(1);
-        let Some(hands) = self.hands.as_ref().filter(|_| wanted > 0) else {
-            return (0..tasks).for_each(work);
-        };
-        let next = AtomicUsize::new(0);
-        let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&task| task < tasks);
-        let help = || std::iter::from_fn(take).for_each(&work);
-        hands.in_place_scope(|scope| {
-            (0..wanted.min(hands.current_num_threads())).for_each(|_| scope.spawn(|_| help()));
-            help();
-        });
-    }
-
-    /// A thread for each lane, and a few for sums and stores.
-    fn hire(&mut self, lanes: usize) {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let count = (lanes + 2).min(MAX_HANDS).min(cores - 1);
-        if count > 0 {
-            tracing::debug!("the loop is saturated: starting {count} more threads");
-            let builder = ThreadPoolBuilder::new().thread_name(|_| "driftsum-crew".into());
-            self.hands = builder.num_threads(count).build().ok();
-        }
+fn work((shared, posted): &(Mutex<Board>, Condvar)) {
+    loop {
+        let mut board = lock(shared);
+        board.idle += 1;
+        let waited = posted.wait_timeout_while(board, KEEP_FOR, |board| board.jobs.is_empty());
+        let (mut board, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        board.idle -= 1;
+        let Some(job) = board.jobs.pop_front() else { return board.threads -= 1 };
+        drop(board);
+        // The job survives a dead agent, but not one that limps on with a hole in a result.
+        catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| std::process::abort());
     }
 }

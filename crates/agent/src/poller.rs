@@ -5,11 +5,13 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use driftsum_protocol::Time;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
@@ -19,7 +21,7 @@ const EVENTS_PER_TURN: usize = 64;
 /// What a descriptor is for. The numbers are never used twice, so a stale event finds nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
-    Timer,
+    Alarm,
     Signal,
     RankListener,
     Rank(u64),
@@ -32,7 +34,7 @@ pub enum Source {
 impl Source {
     fn pack(self) -> EventData {
         EventData::new_u64(match self {
-            Source::Timer => 0,
+            Source::Alarm => 0,
             Source::Signal => 1,
             Source::RankListener => 2,
             Source::Rank(id) => 3 | id << 3,
@@ -46,7 +48,7 @@ impl Source {
     fn unpack(data: EventData) -> Source {
         let id = data.u64() >> 3;
         match data.u64() & 7 {
-            0 => Source::Timer,
+            0 => Source::Alarm,
             1 => Source::Signal,
             2 => Source::RankListener,
             3 => Source::Rank(id),
@@ -60,24 +62,20 @@ impl Source {
 
 /// What to be woken for, besides errors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Interest {
-    Nothing,
-    Read,
-    ReadWrite,
+pub struct Interest {
+    pub read: bool,
+    pub write: bool,
 }
 
 impl Interest {
-    /// Reading, and writing too if something waits for room.
-    pub fn of(blocked: bool) -> Interest {
-        if blocked { Interest::ReadWrite } else { Interest::Read }
-    }
+    pub const NOTHING: Interest = Interest { read: false, write: false };
+    pub const READ: Interest = Interest { read: true, write: false };
 
     fn flags(self) -> EventFlags {
-        match self {
-            Interest::Nothing => EventFlags::empty(),
-            Interest::Read => EventFlags::IN,
-            Interest::ReadWrite => EventFlags::IN | EventFlags::OUT,
-        }
+        let mut flags = EventFlags::empty();
+        flags.set(EventFlags::IN, self.read);
+        flags.set(EventFlags::OUT, self.write);
+        flags
     }
 }
 
@@ -90,9 +88,30 @@ pub struct Ready {
     pub hung_up: bool,
 }
 
-/// The loop's clock and its set of descriptors. Closing a descriptor removes it.
-pub struct Poller {
+/// The set of descriptors that the loop waits for, which any thread may change. Closing a descriptor removes it.
+pub struct Registry {
     epoll: OwnedFd,
+    bell: OwnedFd,
+}
+
+impl Registry {
+    pub fn add(&self, file: impl AsFd, source: Source, interest: Interest) -> io::Result<()> {
+        Ok(epoll::add(&self.epoll, file, source.pack(), interest.flags())?)
+    }
+
+    pub fn change(&self, file: impl AsFd, source: Source, interest: Interest) -> io::Result<()> {
+        Ok(epoll::modify(&self.epoll, file, source.pack(), interest.flags())?)
+    }
+
+    /// Makes the loop take a turn.
+    pub fn wake(&self) {
+        rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the counter never overflows");
+    }
+}
+
+/// The loop's clock, and its way to sleep.
+pub struct Poller {
+    pub registry: Arc<Registry>,
     timer: OwnedFd,
     armed_for: Option<Time>,
     origin: Instant,
@@ -103,22 +122,18 @@ impl Poller {
     pub fn new() -> io::Result<Poller> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        // Edge-triggered, so that it need not be read.
-        epoll::add(&epoll, &timer, Source::Timer.pack(), EventFlags::IN | EventFlags::ET)?;
-        let events = Vec::with_capacity(EVENTS_PER_TURN);
-        Ok(Poller { epoll, timer, armed_for: None, origin: Instant::now(), events })
+        let bell = eventfd(0, EventfdFlags::CLOEXEC)?;
+        for alarm in [&timer, &bell] {
+            // Edge-triggered, so that they need not be read.
+            epoll::add(&epoll, alarm, Source::Alarm.pack(), EventFlags::IN | EventFlags::ET)?;
+        }
+        let (registry, events) =
+            (Registry { epoll, bell }.into(), Vec::with_capacity(EVENTS_PER_TURN));
+        Ok(Poller { registry, timer, armed_for: None, origin: Instant::now(), events })
     }
 
     pub fn now(&self) -> Time {
         self.origin.elapsed()
-    }
-
-    pub fn add(&self, file: impl AsFd, source: Source, interest: Interest) -> io::Result<()> {
-        Ok(epoll::add(&self.epoll, file, source.pack(), interest.flags())?)
-    }
-
-    pub fn change(&self, file: impl AsFd, source: Source, interest: Interest) -> io::Result<()> {
-        Ok(epoll::modify(&self.epoll, file, source.pack(), interest.flags())?)
     }
 
     /// Sleeps until something is ready or the deadline has come. It may also return early.
@@ -130,7 +145,8 @@ impl Poller {
         }
         let timeout = due.then_some(Timespec::default());
         self.events.clear();
-        match epoll::wait(&self.epoll, spare_capacity(&mut self.events), timeout.as_ref()) {
+        match epoll::wait(&self.registry.epoll, spare_capacity(&mut self.events), timeout.as_ref())
+        {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }

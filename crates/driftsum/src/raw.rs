@@ -61,7 +61,7 @@ impl Region {
     pub(crate) unsafe fn copy_from(self, source: Region, bytes: Range<usize>) {
         let (to, from) = self.get(bytes.clone()).zip(source.get(bytes)).expect("the range fits");
         // SAFETY: both regions hold the range, and the caller vouches for them.
-        unsafe { to.start.copy_from_nonoverlapping(from.start, to.len) }
+        unsafe { driftsum_handover::copy_part(from.start, to.start, to.len, self.len) }
     }
 }
 

@@ -5,6 +5,7 @@
 //! the file system, so the kernel cleans up after any kind of death.
 
 mod channel;
+mod copy;
 pub mod greeting;
 mod headroom;
 mod launch;
@@ -13,6 +14,7 @@ mod options;
 mod segment;
 
 pub use channel::{Receiver, Sender, split};
+pub use copy::copy_part;
 pub use launch::{Connection, connect, inherit, socket_address};
 pub use message::{SegmentId, Span, ToAgent, ToRank};
 pub use options::{DEFAULT_PORT, FALLBACK_PORTS, Options, Token};

@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod blocks;
+mod chores;
 mod results;
 #[cfg(test)]
 mod tests;
@@ -12,12 +13,15 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 pub use blocks::Block;
+pub use chores::{Chore, Chores};
 use driftsum_handover::{Segment, SegmentId, Span};
 use driftsum_protocol::{Memory, Reduction};
 pub use results::Buffer;
 use results::Results;
 use value::Recipe;
 pub use value::Value;
+
+use crate::crew::WORTH_A_THREAD_BYTES;
 
 /// Bytes that a rank has handed over.
 #[derive(Clone)]
@@ -48,46 +52,14 @@ fn address_in(segment: Option<&Segment>, span: Span, offset: u64, len: usize) ->
     start.expect("a span lies in its segment").wrapping_add(offset as usize)
 }
 
-/// Work that has been put off until the end of the loop's turn, so that several threads can share it.
-pub struct Chore {
-    value: Value,
-    store_at: Option<(Buffer, u64)>,
-}
-
-impl Chore {
-    /// How many bytes it makes.
-    pub fn bytes(&self) -> usize {
-        self.value.size()
-    }
-
-    /// Does the work. Chores may run in any order, and at the same time.
-    pub fn run(&self) {
-        let bytes = self.value.bytes();
-        if let Some((buffer, offset)) = &self.store_at {
-            let to = buffer.address(*offset, bytes.len());
-            // SAFETY: `address` has checked the bounds, and `buffer` keeps our writable mapping alive. Each part is
-            // stored once, and nobody reads it before this has run, so the source lies elsewhere too.
-            unsafe { to.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
-        }
-    }
-
-    fn writes(&self, buffer: &Buffer, bytes: &Range<u64>) -> bool {
-        self.store_at.as_ref().is_some_and(|(mine, offset)| {
-            mine.span() == buffer.span()
-                && *offset < bytes.end
-                && bytes.start < offset + self.bytes() as u64
-        })
-    }
-}
-
 /// One host's storage and arithmetic.
 #[derive(Default)]
 pub struct HostMemory {
     results: Results,
-    /// Whether work waits in `chores`. Otherwise it is done at once, while its operands are in the cache.
+    /// Whether large sums and stores are put off for other threads. Otherwise each is done at once.
     pub put_off: bool,
-    /// The driver must run these before it sends any notice.
-    pub chores: Vec<Chore>,
+    /// The work that has been put off.
+    pub chores: Chores,
 }
 
 impl HostMemory {
@@ -103,12 +75,15 @@ impl HostMemory {
     }
 
     fn schedule(&mut self, chore: Chore) {
-        if self.put_off { self.chores.push(chore) } else { chore.run() }
+        match self.put_off && chore.bytes() >= WORTH_A_THREAD_BYTES {
+            true => self.chores.add(chore),
+            false => chore.run(),
+        }
     }
 
     fn compute(&mut self, recipe: Recipe, bytes: u64) -> Value {
         let value = Value::of_recipe(recipe, bytes as usize);
-        self.schedule(Chore { value: value.clone(), store_at: None });
+        self.schedule(Chore::compute(value.clone()));
         value
     }
 }
@@ -135,19 +110,22 @@ impl Memory for HostMemory {
     }
 
     fn combine(&mut self, how: Reduction, parts: Vec<(u32, Value)>) -> Value {
+        parts.iter().for_each(|(_, part)| self.chores.absorb(part));
         self.compute(Recipe::Combine(how, parts), how.elements * how.dtype.widened().bytes())
     }
 
     fn finish(&mut self, how: Reduction, root: Value, members: u32) -> Value {
+        self.chores.absorb(&root);
         self.compute(Recipe::Finish(how, root, members), how.elements * how.dtype.bytes())
     }
 
     fn store(&mut self, buffer: &Buffer, offset: u64, value: &Value) {
-        self.schedule(Chore { value: value.clone(), store_at: Some((buffer.clone(), offset)) });
+        self.chores.absorb(value);
+        self.schedule(Chore::store(value.clone(), buffer.clone(), offset));
     }
 
     fn load(&mut self, buffer: &Buffer, bytes: Range<u64>) -> Value {
-        self.chores.extract_if(.., |chore| chore.writes(buffer, &bytes)).for_each(|due| due.run());
+        self.chores.finish_stores(buffer, &bytes);
         Value::of_result(buffer, bytes.start, (bytes.end - bytes.start) as usize)
     }
 }

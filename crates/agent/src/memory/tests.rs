@@ -115,7 +115,7 @@ proptest! {
     fn every_type_and_operation_matches_the_reference(
         dtype in select(&[F32, F64, F16, Bf16, I8, I16, I32, I64, U8, U16, U32, U64][..]),
         op in select(&[Op::Sum, Op::Avg, Op::Min, Op::Max][..]),
-        elements in 1..2500u64,
+        elements in prop_oneof![60 => 1..2500u64, 1 => 16_000..40_000u64],
         positions in proptest::collection::btree_set(0..24u32, 1..12),
         members in 1..5000u32,
         put_off: bool,

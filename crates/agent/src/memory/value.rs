@@ -65,6 +65,11 @@ impl Value {
         unsafe { slice::from_raw_parts(start, self.len) }
     }
 
+    /// Whether both are clones of one value that is worked out here.
+    pub(super) fn is_clone_of(&self, other: &Value) -> bool {
+        matches!((&self.source, &other.source), (Source::Own(a), Source::Own(b)) if Arc::ptr_eq(a, b))
+    }
+
     /// Takes a copy if the bytes are a rank's, which may change once its call has been answered.
     pub fn stop_borrowing(&mut self) {
         if matches!(self.source, Source::Input(..)) {

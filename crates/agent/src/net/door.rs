@@ -86,7 +86,7 @@ pub struct Door {
 
 impl Door {
     pub fn new(poller: &Poller, listener: Socket, token: Token, me: Card) -> io::Result<Door> {
-        poller.add(&listener, Source::PeerListener, Interest::Read)?;
+        poller.registry.add(&listener, Source::PeerListener, Interest::READ)?;
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Ok(Door {
             listener,
@@ -133,7 +133,11 @@ impl Door {
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     self.rests_until = Some(poller.now() + REST_WITHOUT_DESCRIPTORS);
-                    let _ = poller.change(&self.listener, Source::PeerListener, Interest::Nothing);
+                    let _ = poller.registry.change(
+                        &self.listener,
+                        Source::PeerListener,
+                        Interest::NOTHING,
+                    );
                     return;
                 }
             }
@@ -159,7 +163,7 @@ impl Door {
 
     pub fn expire(&mut self, poller: &Poller, now: Time) {
         if self.rests_until.take_if(|until| *until <= now).is_some() {
-            let _ = poller.change(&self.listener, Source::PeerListener, Interest::Read);
+            let _ = poller.registry.change(&self.listener, Source::PeerListener, Interest::READ);
         }
         while let Some(&(_, id)) = self.deadlines.first().filter(|&&(at, _)| at <= now) {
             // It may be this process that was stopped, so look at the socket before blaming the peer.
@@ -196,7 +200,7 @@ impl Door {
     fn admit(&mut self, poller: &Poller, pending: Pending) -> io::Result<u64> {
         self.next_id += 1;
         // The acceptor speaks first, so a dialler too has nothing to do until it can read.
-        poller.add(&pending.socket, Source::Handshake(self.next_id), Interest::Read)?;
+        poller.registry.add(&pending.socket, Source::Handshake(self.next_id), Interest::READ)?;
         self.deadlines.insert((pending.deadline, self.next_id));
         self.pending.insert(self.next_id, pending);
         Ok(self.next_id)

@@ -1,208 +1,158 @@
-//! The open lanes, and their reads and writes in each turn of the loop.
+//! The open lanes, and who reads and writes them: the loop itself, or the crew when there is a lot to move.
 
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
-use std::net::Shutdown;
-use std::sync::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use driftsum_protocol::LaneId;
 use driftsum_protocol::wire::Packet;
-use driftsum_protocol::{Card, LaneId, Rail};
 use rustc_hash::FxHashMap;
-use rustix::net::{self, RecvFlags, SendFlags};
-use socket2::Socket;
 
-use super::handshake::Keys;
-use super::{Event, Inbox, Outbox};
-use crate::crew::Crew;
-use crate::memory::{Chore, Value};
-use crate::poller::{Interest, Poller, Ready, Source};
-use crate::{lock, unshared};
+use super::Event;
+use super::lane::{Arrivals, Lane};
+use crate::crew::{Crew, WORTH_A_THREAD_BYTES};
+use crate::lock;
+use crate::memory::Value;
+use crate::poller::{Poller, Ready};
 
-struct Lane {
-    socket: Socket,
-    peer: Card,
-    rail: Rail,
-    /// The locks are never contended. They let the crew work on different lanes at once.
-    reading: Mutex<(Inbox, io::Result<usize>)>,
-    writing: Mutex<(Outbox, io::Result<()>)>,
-    last_read_bytes: usize,
-    is_due: bool,
-    is_blocked: bool,
+/// A thread of the crew reads on while bytes keep coming, but other jobs must get their turn.
+const READS_PER_JOB: usize = 8;
+
+struct Shared {
+    lane: Lane,
+    /// How many turns have left their writing to the crew, and not had it done. One thread does them all.
+    writes: AtomicUsize,
+}
+
+impl Shared {
+    fn catch_up_on_writes(&self) {
+        while let asked @ 1.. = self.writes.load(SeqCst) {
+            self.lane.write();
+            if self.writes.fetch_sub(asked, SeqCst) == asked {
+                return;
+            }
+        }
+    }
+}
+
+struct Entry {
+    shared: Arc<Shared>,
+    /// The payload bytes queued in this turn, if the lane is due for a write.
+    due_bytes: Option<usize>,
+    /// Whether the last payload to arrive was large.
+    is_heavy: bool,
 }
 
 /// Authenticated connections to other agents.
 #[derive(Default)]
 pub struct Lanes {
-    open: FxHashMap<u64, Lane>,
-    to_read: Vec<u64>,
+    open: FxHashMap<u64, Entry>,
     to_write: Vec<u64>,
-    bytes_to_write: usize,
+    arrivals: Arc<Arrivals>,
+    /// Swapped with the arrivals, so that readers don't wait while those are looked through.
+    arrived: Vec<Event>,
 }
 
 impl Lanes {
-    pub fn count(&self) -> usize {
-        self.open.len()
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
     }
 
-    /// Takes over a socket that the poller already reports as `Source::Lane(id)`.
-    pub fn open(&mut self, id: u64, socket: Socket, peer: Card, rail: Rail, keys: Keys) {
-        let reading = Mutex::new((Inbox::new(keys.receive), Ok(0)));
-        let writing = Mutex::new((Outbox::new(keys.send), Ok(())));
-        let (last_read_bytes, is_due, is_blocked) = (0, false, false);
-        let lane =
-            Lane { socket, peer, rail, reading, writing, last_read_bytes, is_due, is_blocked };
-        self.open.insert(id, lane);
+    pub fn open(&mut self, id: u64, lane: Lane) {
+        let shared = Arc::new(Shared { lane, writes: 0.into() });
+        self.open.insert(id, Entry { shared, due_bytes: None, is_heavy: false });
     }
 
-    /// Closes a lane. What was queued in this turn still goes, if it fits.
+    /// Closes a lane. What was queued still goes, if it fits.
     pub fn hang_up(&mut self, LaneId(id): LaneId) {
-        if let Some(mut lane) = self.open.remove(&id) {
-            let _ = unshared(&mut lane.writing).0.flush(Stream(&lane.socket));
-        }
+        self.open.remove(&id).into_iter().for_each(|entry| entry.shared.lane.write());
     }
 
-    pub fn note_ready(&mut self, id: u64, ready: Ready) {
-        if ready.readable {
-            self.to_read.push(id);
-        }
+    pub fn handle(&mut self, poller: &Poller, crew: &Crew, id: u64, ready: Ready) {
         if ready.writable {
-            self.bytes_to_write += self.mark_due(id).map_or(0, |lane| lane.last_read_bytes);
+            // The write turns this on again if it has to. Until it has run, the loop would only spin.
+            let entry = self.mark_due(id, WORTH_A_THREAD_BYTES).filter(|_| crew.is_hired());
+            entry.into_iter().for_each(|entry| entry.shared.lane.unwatch_writes());
         }
+        let entry =
+            self.open.get(&id).filter(|entry| ready.readable && entry.shared.lane.interest().read);
+        let Some(entry) = entry else { return };
+        if !(crew.is_hired() && entry.is_heavy) {
+            entry.shared.lane.read(&self.arrivals);
+            return;
+        }
+        entry.shared.lane.watch_reads(false);
+        let (shared, arrivals) = (entry.shared.clone(), self.arrivals.clone());
+        let registry = poller.registry.clone();
+        crew.run(move || {
+            for _ in 0..READS_PER_JOB {
+                match shared.lane.read(&arrivals) {
+                    Some(0) => break,
+                    Some(_) => registry.wake(),
+                    None => return registry.wake(),
+                }
+            }
+            shared.lane.watch_reads(true);
+        });
+    }
+
+    /// Moves what has arrived to `events`, and returns how many bytes it took.
+    pub fn collect(&mut self, events: &mut Vec<Event>) -> usize {
+        let mut arrivals = lock(&self.arrivals);
+        std::mem::swap(&mut arrivals.0, &mut self.arrived);
+        let bytes = std::mem::take(&mut arrivals.1);
+        drop(arrivals);
+        // The node may have hung up on a lane while the crew was reading it.
+        events.extend(self.arrived.drain(..).filter(|event| match event {
+            Event::Frame(LaneId(id), _, payload) => {
+                let Some(entry) = self.open.get_mut(id) else { return false };
+                if let Some(payload) = payload {
+                    entry.is_heavy = payload.size() >= WORTH_A_THREAD_BYTES;
+                }
+                true
+            }
+            Event::LaneDown(LaneId(id)) => self.open.remove(id).is_some(),
+            _ => true,
+        }));
+        bytes
     }
 
     /// Queues a frame for [`Lanes::write`]. A lane that has gone down swallows it.
-    pub fn send(&mut self, LaneId(id): LaneId, packet: &Packet, payload: Option<Value>) {
-        self.bytes_to_write += payload.as_ref().map_or(0, Value::size);
-        if let Some(lane) = self.mark_due(id)
-            && let (outbox, health @ Ok(())) = unshared(&mut lane.writing)
-        {
-            *health = outbox.push(packet, payload);
+    pub fn send(&mut self, LaneId(id): LaneId, packet: Packet, payload: Option<Value>) {
+        if let Some(entry) = self.mark_due(id, payload.as_ref().map_or(0, Value::size)) {
+            entry.shared.lane.send(packet, payload);
         }
     }
 
-    /// Reads the lanes that are ready, and returns how many bytes came.
-    pub fn read(&mut self, crew: &Crew, events: &mut Vec<Event>) -> usize {
-        let lanes = self.to_read.iter().filter_map(|id| self.open.get(id));
-        let likely_bytes = lanes.map(|lane| lane.last_read_bytes).sum();
-        crew.share(self.to_read.len(), likely_bytes, |task| {
-            if let Some(lane) = self.open.get(&self.to_read[task]) {
-                let (inbox, outcome) = &mut *lock(&lane.reading);
-                *outcome = inbox.fill(Stream(&lane.socket));
-            }
-        });
-        let mut total = 0;
-        while let Some(id) = self.to_read.pop() {
-            let Some(lane) = self.open.get_mut(&id) else { continue };
-            let (inbox, outcome) = unshared(&mut lane.reading);
-            let arrived = |(packet, payload)| Event::Frame(LaneId(id), packet, payload);
-            events.extend(inbox.frames.drain(..).map(arrived));
-            match std::mem::replace(outcome, Ok(0)) {
-                Ok(bytes) => (lane.last_read_bytes, total) = (bytes, total + bytes),
-                Err(error) => self.fail(id, &error, events),
-            }
-        }
-        total
-    }
-
-    /// Writes what is queued, and runs the memory's `chores` alongside.
-    pub fn write(
-        &mut self,
-        poller: &Poller,
-        crew: &Crew,
-        chores: &[Chore],
-        events: &mut Vec<Event>,
-    ) {
-        let chore_bytes: usize = chores.iter().map(Chore::bytes).sum();
-        let bytes = std::mem::take(&mut self.bytes_to_write) + chore_bytes;
-        let writes = self.to_write.len();
-        crew.share(writes + chores.len(), bytes, |task| match self.to_write.get(task) {
-            Some(id) => self.open.get(id).into_iter().for_each(Lane::write),
-            None => chores[task - writes].run(),
-        });
-        while let Some(id) = self.to_write.pop() {
-            let outcome = self.open.get_mut(&id).map(|lane| lane.finish_writing(poller, id));
-            if let Some(Err(error)) = outcome {
-                self.fail(id, &error, events);
+    /// Writes what has been queued in this turn, or has the crew do so.
+    pub fn write(&mut self, crew: &Crew) {
+        for id in self.to_write.drain(..) {
+            let Some(Entry { shared, due_bytes, .. }) = self.open.get_mut(&id) else { continue };
+            let is_large = due_bytes.take() >= Some(WORTH_A_THREAD_BYTES);
+            if shared.writes.load(SeqCst) == 0 && !(crew.is_hired() && is_large) {
+                shared.lane.write();
+            } else if shared.writes.fetch_add(1, SeqCst) == 0 {
+                let shared = shared.clone();
+                crew.run(move || shared.catch_up_on_writes());
             }
         }
     }
 
-    /// Tells the peers of the lanes with nothing left to send that no more will come. They close in return.
-    pub fn say_goodbye(&mut self) {
-        for lane in self.open.values().filter(|lane| !lane.is_blocked) {
-            let _ = lane.socket.shutdown(Shutdown::Write);
-        }
+    /// Waits until nothing that has been sent depends on a rank's input.
+    pub fn stop_borrowing(&self) {
+        let unfinished = self.open.values().filter(|entry| entry.shared.writes.load(SeqCst) > 0);
+        unfinished.for_each(|entry| entry.shared.lane.write());
     }
 
-    fn mark_due(&mut self, id: u64) -> Option<&mut Lane> {
-        let lane = self.open.get_mut(&id)?;
-        if !std::mem::replace(&mut lane.is_due, true) {
+    pub fn say_goodbye(&self) {
+        self.open.values().for_each(|entry| entry.shared.lane.say_goodbye());
+    }
+
+    fn mark_due(&mut self, id: u64, bytes: usize) -> Option<&Entry> {
+        let entry = self.open.get_mut(&id)?;
+        if entry.due_bytes.is_none() {
             self.to_write.push(id);
         }
-        Some(lane)
-    }
-
-    fn fail(&mut self, id: u64, error: &io::Error, events: &mut Vec<Event>) {
-        let Some(mut lane) = self.open.remove(&id) else { return };
-        // A write can fail while the peer's last words are still unread.
-        if let (inbox, Ok(_)) = unshared(&mut lane.reading)
-            && error.kind() != io::ErrorKind::InvalidData
-        {
-            let _ = inbox.fill(Stream(&lane.socket));
-            let arrived = |(packet, payload)| Event::Frame(LaneId(id), packet, payload);
-            events.extend(inbox.frames.drain(..).map(arrived));
-        }
-        let (rail, address) = (lane.rail, lane.peer.rails.get(lane.rail));
-        let address = address.map(ToString::to_string).unwrap_or_default();
-        match error.kind() {
-            io::ErrorKind::InvalidData => tracing::warn!("rail {rail} from {address}: {error}"),
-            _ => tracing::debug!("rail {rail} to {address} is down: {error}"),
-        }
-        events.push(Event::LaneDown(LaneId(id)));
-    }
-}
-
-impl Lane {
-    fn write(&self) {
-        if let (outbox, health @ Ok(())) = &mut *lock(&self.writing) {
-            *health = outbox.flush(Stream(&self.socket));
-        }
-    }
-
-    fn finish_writing(&mut self, poller: &Poller, id: u64) -> io::Result<()> {
-        self.is_due = false;
-        let (outbox, health) = unshared(&mut self.writing);
-        std::mem::replace(health, Ok(()))?;
-        if self.is_blocked == outbox.is_empty() {
-            self.is_blocked = !self.is_blocked;
-            poller.change(&self.socket, Source::Lane(id), Interest::of(self.is_blocked))?;
-        }
-        Ok(())
-    }
-}
-
-/// A socket used through its own system calls, which are shorter than the file ones and raise no SIGPIPE.
-struct Stream<'a>(&'a Socket);
-
-impl Read for Stream<'_> {
-    fn read(&mut self, room: &mut [u8]) -> io::Result<usize> {
-        Ok(net::recv(self.0, room, RecvFlags::empty())?.0)
-    }
-
-    fn read_vectored(&mut self, room: &mut [IoSliceMut]) -> io::Result<usize> {
-        Ok(net::recvmsg(self.0, room, &mut Default::default(), RecvFlags::empty())?.bytes)
-    }
-}
-
-impl Write for Stream<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(net::send(self.0, bytes, SendFlags::NOSIGNAL)?)
-    }
-
-    fn write_vectored(&mut self, bytes: &[IoSlice]) -> io::Result<usize> {
-        Ok(net::sendmsg(self.0, bytes, &mut Default::default(), SendFlags::NOSIGNAL)?)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        *entry.due_bytes.get_or_insert(0) += bytes;
+        Some(entry)
     }
 }

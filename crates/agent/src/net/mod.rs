@@ -4,6 +4,7 @@ mod door;
 mod frame;
 pub mod handshake;
 mod inbox;
+mod lane;
 mod lanes;
 mod outbox;
 mod search;
@@ -22,6 +23,7 @@ use driftsum_protocol::wire::Packet;
 use driftsum_protocol::{AgentId, Card, LaneId, Rail, Time};
 use handshake::{Agreement, Failure, Purpose};
 pub use inbox::Inbox;
+use lane::Lane;
 pub(crate) use lanes::Lanes;
 pub use outbox::Outbox;
 use search::{Found, Search};
@@ -76,7 +78,6 @@ impl Network {
 
     pub fn handle(&mut self, poller: &Poller, ready: Ready) {
         match ready.source {
-            Source::Lane(id) => return self.lanes.note_ready(id, ready),
             Source::PeerListener => self.door.accept(poller),
             Source::Handshake(id) => self.door.advance(id),
             _ => {}
@@ -136,9 +137,12 @@ impl Network {
             errand.into_iter().for_each(|errand| self.search.found(errand.address, found));
             return self.events.push(Event::Met(peer));
         };
-        match poller.change(&socket, Source::Lane(id), Interest::Read) {
+        match poller.registry.change(&socket, Source::Lane(id), Interest::READ) {
             Ok(()) => {
-                self.lanes.open(id, socket, peer.clone(), rail, keys);
+                self.lanes.open(
+                    id,
+                    Lane::new(id, socket, peer.rails[rail], keys, poller.registry.clone()),
+                );
                 self.events.push(Event::LaneUp(LaneId(id), peer, rail));
             }
             Err(_) => {

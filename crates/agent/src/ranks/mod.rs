@@ -67,7 +67,7 @@ pub(crate) struct Ranks {
 
 impl Ranks {
     pub fn new(poller: &Poller, listener: OwnedFd, token: Token) -> io::Result<Ranks> {
-        poller.add(&listener, Source::RankListener, Interest::Read)?;
+        poller.registry.add(&listener, Source::RankListener, Interest::READ)?;
         let (connections, joined, events) = Default::default();
         let (next_id, logs_to, has_served) = (0, None, false);
         Ok(Ranks { listener, token, next_id, connections, joined, logs_to, has_served, events })
@@ -163,11 +163,11 @@ impl Ranks {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         self.next_id += 1;
-        poller.add(&socket, Source::Rank(self.next_id), Interest::Read)?;
+        poller.registry.add(&socket, Source::Rank(self.next_id), Interest::READ)?;
         let pid = greeting::peer_process(&socket);
         let _process = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         if let Some(process) = &_process {
-            poller.add(process, Source::RankProcess(self.next_id), Interest::Read)?;
+            poller.registry.add(process, Source::RankProcess(self.next_id), Interest::READ)?;
         }
         let (mut session, nonce) = (Session::new(socket), random());
         session.sender.push(&Challenge { version: greeting::VERSION.into(), nonce });
@@ -270,7 +270,11 @@ impl Connection {
         }
         if self.is_blocked == all {
             self.is_blocked = !all;
-            poller.change(&self.session.receiver, Source::Rank(id), Interest::of(!all))?;
+            poller.registry.change(
+                &self.session.receiver,
+                Source::Rank(id),
+                Interest { read: true, write: !all },
+            )?;
         }
         Ok(all)
     }
