@@ -54,6 +54,7 @@ pub fn serve(
     listener: OwnedFd,
     site: Result<Site, Box<Fault>>,
     signals: Signals,
+    crew: Crew,
 ) -> io::Result<()> {
     let poller = Poller::new()?;
     let ranks = Ranks::new(&poller, listener, options.token.clone())?;
@@ -75,7 +76,7 @@ pub fn serve(
         node: Node::new(poller.now(), config, HostMemory::default()),
         network: Network::new(&poller, site, options.token)?,
         ranks,
-        crew: Crew::default(),
+        crew,
         ready: Vec::new(),
         shown: Vec::new(),
         must_settle: false,
@@ -196,7 +197,7 @@ impl Agent {
     /// The node never hears of agents with another token, so it cannot tell a wrong token from a dead seed.
     fn annotate(&mut self, mut notice: Notice<Buffer>) -> Notice<Buffer> {
         match &mut notice {
-            Notice::Ready { .. } => self.network.search.forget_stragglers(),
+            Notice::Ready { .. } => self.network.search.job_started(),
             Notice::Stuck { fault, .. } | Notice::Refused(fault) => {
                 if matches!(fault, Fault::NoSeed { .. } | Fault::NeverCame { .. })
                     && let Some(cause) = self.network.search.wrong_token()

@@ -48,6 +48,12 @@ pub struct Crew {
 }
 
 impl Crew {
+    /// A crew that helps from the start, however slow the machine.
+    #[cfg(test)]
+    pub fn of(most_threads: usize) -> Crew {
+        Crew { most_threads, ..Crew::default() }
+    }
+
     /// Whether work should be handed over.
     pub fn is_hired(&self) -> bool {
         self.most_threads > 0

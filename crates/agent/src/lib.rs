@@ -17,6 +17,7 @@ mod tests;
 use std::process::ExitCode;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use crew::Crew;
 use net::Site;
 use process::Signals;
 
@@ -30,7 +31,9 @@ pub fn main() -> ExitCode {
     process::settle_in();
     let site = Site::survey(&options);
     let signals = Signals::new().and_then(Signals::catch);
-    match signals.and_then(|signals| agent::serve(options, listener, site, signals)) {
+    match signals
+        .and_then(|signals| agent::serve(options, listener, site, signals, Crew::default()))
+    {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             tracing::error!("the agent has failed: {error}");

@@ -11,7 +11,7 @@ use driftsum_handover::{Options, Token, socket_address};
 use driftsum_protocol::Settings;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 
-use crate::{Signals, Site, agent};
+use crate::{Crew, Signals, Site, agent};
 
 const HOSTS: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -80,7 +80,14 @@ fn start_agent(token: &str, host: u32, seed: SocketAddr, proxy: TcpListener) -> 
         // An agent expects the rank that started it to be there already.
         let rank = rustix::event::PollFd::new(&local, rustix::event::PollFlags::IN);
         rustix::event::poll(&mut [rank], None).unwrap();
-        agent::serve(options, local, Ok(site), Signals::new().unwrap()).unwrap();
+        agent::serve(
+            options,
+            local,
+            Ok(site),
+            Signals::new().unwrap(),
+            Crew::of(2 * host as usize),
+        )
+        .unwrap();
     })
 }
 
@@ -89,10 +96,12 @@ fn run_rank(token: &str, rank: u32) {
     let comm = options.host(&rank.to_string()).patience(PATIENCE).timeout(PATIENCE).init().unwrap();
     for step in 0..40 {
         let number = |rank: u32, at: u32| (at ^ step).wrapping_mul(2_654_435_761).rotate_left(rank);
-        let mut buffer: Vec<_> = (0..300_000).map(|at| number(rank, at)).collect();
+        // Only the large steps have frames that are worth handing to the crew.
+        let count = if step % 10 == 9 { 15_000_000 } else { 300_000 };
+        let mut buffer: Vec<_> = (0..count).map(|at| number(rank, at)).collect();
         let report = comm.all_reduce(&mut buffer, Op::Sum).unwrap();
         let sum = |at| (0..HOSTS).map(|rank| number(rank, at)).fold(0, u32::wrapping_add);
-        assert!(buffer.into_iter().eq((0..300_000).map(sum)), "step {step}");
+        assert!(buffer.into_iter().eq((0..count).map(sum)), "step {step}");
         assert_eq!(report.members().count(), HOSTS as usize);
     }
     comm.close().unwrap();

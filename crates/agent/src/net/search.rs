@@ -38,7 +38,7 @@ pub struct Search {
     /// Each with how many closed ports its walk has just passed, or nothing if no walk waits for it.
     under_way: BTreeMap<SocketAddr, Option<u16>>,
     rejections: BTreeSet<SocketAddr>,
-    has_met_peer: bool,
+    has_found_job: bool,
     /// Where to knock next, for the owner to take.
     pub knocks: Vec<SocketAddr>,
 }
@@ -53,7 +53,7 @@ impl Search {
             next_late_knock: Time::ZERO,
             under_way: BTreeMap::new(),
             rejections: BTreeSet::new(),
-            has_met_peer: false,
+            has_found_job: false,
             knocks: Vec::new(),
         }
     }
@@ -66,7 +66,7 @@ impl Search {
 
     /// Another agent of the job has been heard from, in whatever way.
     pub fn met_peer(&mut self) {
-        self.has_met_peer = true;
+        self.has_found_job = true;
     }
 
     /// A knock has ended.
@@ -112,14 +112,15 @@ impl Search {
     }
 
     /// The job has started, so the node needs no more seeds than it has.
-    pub fn forget_stragglers(&mut self) {
+    pub fn job_started(&mut self) {
+        self.has_found_job = true;
         self.stragglers = None;
         self.late_seeds.clear();
     }
 
     /// The likely reason why the job has not been found, if the only agents that answered have another token.
     pub fn wrong_token(&self) -> Option<Fault> {
-        let address = self.rejections.first().filter(|_| !self.has_met_peer)?;
+        let address = self.rejections.first().filter(|_| !self.has_found_job)?;
         Some(Fault::Auth(format!(
             "the agent at {address} holds a different token, and no other was found. Give every \
              rank the same DRIFTSUM_TOKEN"
@@ -129,12 +130,12 @@ impl Search {
     /// Whether waiting is pointless, because another job holds the very port of every seed.
     pub fn is_hopeless(&self) -> bool {
         let is_taken = |seed: &Seed| !seed.roams && self.rejections.contains(&seed.address);
-        !self.has_met_peer && self.deadline().is_none() && self.seeds.iter().all(is_taken)
+        !self.has_found_job && self.deadline().is_none() && self.seeds.iter().all(is_taken)
     }
 
     fn note_rejection(&mut self, address: SocketAddr) {
         // Jobs that share this machine turn each other away all the time.
-        if self.rejections.insert(address) && !self.has_met_peer && !self.is_here(address) {
+        if self.rejections.insert(address) && !self.has_found_job && !self.is_here(address) {
             tracing::warn!("the agent at {address} has another DRIFTSUM_TOKEN; still looking");
         }
     }
