@@ -24,6 +24,8 @@ pub(super) fn is_current() -> bool {
 #[derive(Default)]
 pub(super) struct Background {
     pub thread: Option<JoinHandle<()>>,
+    /// How many calls have callbacks and have yet to end.
+    pub promised: usize,
     /// Callbacks to run, in the order in which their calls ended.
     pub due: VecDeque<(Arc<Call>, Result<Report>, Vec<Callback>)>,
 }
@@ -60,6 +62,7 @@ impl Session {
         let mut progress = call.progress.lock();
         let Some(outcome) = progress.status.outcome() else {
             progress.watched = true;
+            state.background.promised += usize::from(progress.callbacks.is_empty());
             progress.callbacks.push(callback);
             self.work.notify_one();
             return;
@@ -88,10 +91,8 @@ impl Session {
                     }
                     drop(call);
                 });
-            } else if !watching
-                && matches!(state.phase, Phase::Closed)
-                && state.background.thread.is_none()
-            {
+            } else if state.background.thread.is_none() && state.background.promised == 0 {
+                // The session has closed, and is waiting for this thread.
                 return;
             } else if !watching {
                 self.work.wait(&mut state);

@@ -111,9 +111,11 @@ impl Session {
             }
             snapshot::pack(&save().map_err(Error::interrupted)?)
         })?;
-        for ticket in tickets.into_iter().take(if state.life == life { usize::MAX } else { 0 }) {
+        if state.life == life {
             let bytes = state.outbox.attach(&packed);
-            state.outbox.push(Request::State { ticket, steps: steps.clone(), bytes });
+            for ticket in tickets {
+                state.outbox.push(Request::State { ticket, steps: steps.clone(), bytes });
+            }
         }
         drop(packed);
         state.outbox.give_back();
@@ -242,6 +244,7 @@ impl Session {
         if let Some(outcome) = progress.status.outcome().filter(|_| !progress.callbacks.is_empty())
         {
             let callbacks = std::mem::take(&mut progress.callbacks);
+            state.background.promised -= 1;
             state.background.due.push_back((call.clone(), outcome, callbacks));
             self.work.notify_one();
         } else if finished && progress.unwanted {

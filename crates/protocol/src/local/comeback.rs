@@ -20,10 +20,6 @@ enum Promise {
     None,
     /// It has applied. Standings that call it an outsider were sent before the agent knew.
     Sent,
-    /// The agent has the application.
-    Heard,
-    /// The agent gave the application up. The promise stands, since a view may yet act on it.
-    Lapsed,
     /// It is a member.
     Kept,
 }
@@ -115,9 +111,8 @@ impl Comeback {
         if group == GroupId::WORLD {
             self.promise = match (standing.role, self.promise) {
                 (Role::Member, _) => Promise::Kept,
-                (Role::Applicant, _) => Promise::Heard,
+                (Role::Applicant, _) => Promise::Sent,
                 (Role::Outsider | Role::Adrift, Promise::Kept) => Promise::None,
-                (Role::Outsider | Role::Adrift, Promise::Heard) => Promise::Lapsed,
                 (Role::Outsider | Role::Adrift, unchanged) => unchanged,
             };
         }
@@ -189,7 +184,7 @@ impl Comeback {
                 && track.junk_until <= track.completed
                 && self.lag(track) == 0
         };
-        let applies = matches!(self.promise, Promise::None | Promise::Lapsed)
+        let applies = self.promise == Promise::None
             && self.settled
             && !self.withdrawn
             && self.iteration != Some(Iteration::Junk)

@@ -43,15 +43,6 @@ fn a_standing_that_crossed_the_application_does_not_undo_the_promise() {
 }
 
 #[test]
-fn a_lapsed_application_is_made_again_and_still_binds() {
-    let mut rank = dropped(1);
-    assert!(rank.apply());
-    rank.hear(WORLD, standing(Role::Applicant, 1));
-    rank.hear(WORLD, standing(Role::Outsider, 4));
-    assert_eq!((rank.read_lag(WORLD), rank.apply()), (0, true));
-}
-
-#[test]
 fn a_junk_call_to_a_step_that_stalls_is_withdrawn() {
     let mut rank = dropped(2);
     rank.open_block();
