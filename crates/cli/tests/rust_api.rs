@@ -1,0 +1,126 @@
+//! The public Rust API against real agents. It is tested here because this crate builds their executable.
+//!
+//! Each rank is a thread, with a host and an agent of its own.
+
+use std::sync::{Barrier, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use driftsum::{Communicator, ErrorKind, Op, Options, bf16};
+
+const RANKS: u32 = 3;
+
+/// Runs `body` in every rank of a new job.
+fn job(options: Options, body: impl Fn(Communicator, &Options) + Sync) {
+    let token = u128::from_le_bytes(driftsum_handover::random()).to_string();
+    let options = options.world_size(RANKS).token(&token).seeds(["127.0.0.1"]);
+    let options = options.set("agent", env!("CARGO_BIN_EXE_driftsum"));
+    thread::scope(|scope| {
+        for rank in 0..RANKS {
+            let (options, body) = (options.clone().rank(rank).host(&rank.to_string()), &body);
+            scope.spawn(move || body(options.init().unwrap(), &options));
+        }
+    });
+}
+
+fn patient() -> Options {
+    Options::new().timeout(Duration::from_secs(60))
+}
+
+#[test]
+fn every_collective_gives_its_result() {
+    job(patient(), |comm, _| {
+        let me = comm.rank() as u8;
+        let mut sum = vec![f32::from(me); 1_000_000];
+        let report = comm.all_reduce(&mut sum, Op::Sum).unwrap();
+        assert!(sum.iter().all(|&element| element == 3.0));
+        assert_eq!((report.step, report.included), (0, true));
+        assert!(report.members().eq(0..RANKS));
+
+        let mut mean = comm.empty::<bf16>(1000).unwrap();
+        mean.fill(bf16::from(me));
+        comm.all_reduce(&mut mean, Op::Avg).unwrap();
+        assert_eq!(mean[..], [bf16::ONE; 1000]);
+
+        let (mut all, mut part) = ([0; 3], [0]);
+        comm.all_gather(&mut all, &[me + 1]).unwrap();
+        comm.reduce_scatter(&mut part, &all, Op::Sum).unwrap();
+        assert_eq!((all, part), ([1, 2, 3], [3 * (me + 1)]));
+
+        if me > 0 {
+            let pair = comm.group(&[1, 2]).unwrap();
+            assert_eq!(pair.broadcast(&mut part, 1).unwrap().step, 0);
+            assert_eq!(part, [9]);
+        }
+        assert_eq!(comm.barrier().unwrap().step, 4);
+    });
+}
+
+#[test]
+fn calls_in_flight_complete_without_their_caller() {
+    job(patient(), |comm, _| {
+        let (sender, reports) = mpsc::channel();
+        let start = |number| {
+            let (call, sender) =
+                (comm.all_reduce_async(vec![number; 999], Op::Sum), sender.clone());
+            let call = call.unwrap();
+            call.handle().on_done(move |report| sender.send(report).unwrap());
+            call
+        };
+        let calls: Vec<_> = (0..20u64).map(start).collect();
+        assert_eq!(reports.iter().take(20).filter(Result::is_ok).count(), 20);
+        for (number, call) in (0..).zip(calls) {
+            assert_eq!(call.wait().unwrap().step, number);
+            assert_eq!(call.into_inner(), [3 * number; 999]);
+        }
+    });
+}
+
+#[test]
+fn a_borrowed_buffer_is_free_after_a_timeout_and_the_call_stays_bound() {
+    let timed_out = Barrier::new(RANKS as usize);
+    job(Options::new().timeout(Duration::from_secs(5)), |comm, _| {
+        let mut buffer = comm.empty::<i32>(100_000).unwrap();
+        buffer.fill(1);
+        if comm.rank() == 2 {
+            timed_out.wait();
+            comm.all_reduce(&mut buffer, Op::Sum).unwrap();
+        } else {
+            let error = comm.all_reduce(&mut buffer, Op::Sum).unwrap_err();
+            let untouched = buffer.iter().all(|&element| element == 1);
+            buffer.fill(-7);
+            timed_out.wait();
+            assert_eq!(
+                (error.kind(), error.ranks(), untouched),
+                (ErrorKind::Timeout, &[2][..], true)
+            );
+            let handle = error.handle().unwrap();
+            assert_eq!(handle.wait().unwrap_err().kind(), ErrorKind::InvalidArgument);
+            handle.wait_into(&mut buffer).unwrap();
+        }
+        assert!(buffer.iter().all(|&element| element == 3));
+    });
+}
+
+#[test]
+fn a_replacement_takes_the_state_of_a_blocked_rank() {
+    job(patient(), |mut comm, options| {
+        comm.share_state(|| Ok(vec![Box::new(*b"weights"), Box::new(vec![7; 1 << 20])])).unwrap();
+        comm.barrier().unwrap();
+        if comm.rank() == 1 {
+            comm.abort();
+            comm = options.init().unwrap();
+            let mut state = Vec::new();
+            comm.rejoin_with(|parts| {
+                state.extend(parts.iter().map(|part| part.to_vec()));
+                Ok(())
+            })
+            .unwrap();
+            assert!(state == [b"weights".to_vec(), vec![7; 1 << 20]] && !comm.is_founder());
+        }
+        // A donor that had not yet been handed step 0 gives the state from before it.
+        while comm.step() < 2 {
+            assert_eq!(comm.barrier().unwrap().missing, [0; 0]);
+        }
+    });
+}
