@@ -168,6 +168,7 @@ impl Session {
     }
 
     fn await_life(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
+        self.catch_up(state);
         self.wait_until(state, GroupId::WORLD, deadline, |state| {
             state.check_connected()?;
             Ok(matches!(state.phase, Phase::Rejoined { .. }).then_some(()))

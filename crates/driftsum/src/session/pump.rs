@@ -53,11 +53,17 @@ impl Session {
     }
 
     fn read(&self, inbox: &mut Inbox) -> io::Result<bool> {
+        // Notices may have come along with the agent's greeting, and be its last words.
+        self.act_on_all(inbox)?;
         let any = inbox.read()?;
+        self.act_on_all(inbox).map(|()| any)
+    }
+
+    fn act_on_all(&self, inbox: &mut Inbox) -> io::Result<()> {
         while let Some(notice) = inbox.next()? {
             self.act_on(notice, inbox)?;
         }
-        Ok(any)
+        Ok(())
     }
 
     fn act_on(&self, notice: Notice<Span>, inbox: &Inbox) -> io::Result<()> {
