@@ -58,12 +58,23 @@ pub(crate) struct Seat<I> {
     pub groups: BTreeMap<GroupId, Calls<I>>,
     /// Since when nothing has kept it from making its next call.
     pub free_since: Time,
+    /// It has been a member, and was dropped.
+    dropped: bool,
 }
 
 impl<I> Seat<I> {
     pub fn new(now: Time, incarnation: Incarnation, phase: Phase, role: Role) -> Self {
         let groups = [(GroupId::WORLD, Calls::default())].into();
-        Seat { incarnation, phase, role, sharing: false, benched: false, groups, free_since: now }
+        Seat {
+            incarnation,
+            phase,
+            role,
+            sharing: false,
+            benched: false,
+            groups,
+            free_since: now,
+            dropped: false,
+        }
     }
 
     /// Follows a view in which the rank's place is held by `member`.
@@ -72,7 +83,7 @@ impl<I> Seat<I> {
     pub fn follow(&mut self, now: Time, member: Option<Incarnation>) {
         match (self.role, member == Some(self.incarnation)) {
             (Role::Applicant, true) => (self.role, self.free_since) = (Role::Member, now),
-            (Role::Member, false) => self.role = Role::Outsider,
+            (Role::Member, false) => (self.role, self.dropped) = (Role::Outsider, true),
             _ => {}
         }
     }
@@ -101,9 +112,10 @@ impl<I> Seat<I> {
             .any(|calls| calls.waiting.front().is_some_and(|call| call.unfilled == 0))
     }
 
-    /// Whether it has yet to make the first call of its life, and will then have to catch up.
+    /// Whether it came after the job's start and has yet to make its first call. It will then have to catch up.
     pub fn is_newcomer(&self) -> bool {
         self.role == Role::Outsider
+            && !self.dropped
             && self.phase != Phase::Closed
             && self.groups.values().all(|calls| calls.next.is_none())
     }
