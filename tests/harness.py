@@ -196,10 +196,16 @@ def serve(descriptor: int) -> None:
             raise
         except BaseException as error:
             MEMORY.error = error
-            portable = KeyboardInterrupt() if isinstance(error, KeyboardInterrupt) else error
-            line.send((None, portable, traceback.format_exc()))
+            line.send((None, _portable(error), traceback.format_exc()))
         else:
             line.send((value, None, None))
+
+
+def _portable(error: BaseException) -> BaseException:
+    """Neither an interrupt's handle nor pytest's own failures can be pickled."""
+    if isinstance(error, KeyboardInterrupt):
+        return KeyboardInterrupt()
+    return error if isinstance(error, Exception) else AssertionError(repr(error))
 
 
 class Crash(Exception):

@@ -5,7 +5,7 @@ import socket
 
 import numpy as np
 import pytest
-from harness import free_port, step
+from harness import free_port, step, until
 
 import driftsum
 from driftsum import AuthError, ConfigError, InvalidArgument, Mismatch, Timeout
@@ -140,6 +140,16 @@ def test_ranks_that_disagree_on_a_setting_all_hear_of_it(launch, layout, change)
     job[1].start_init(**change)
     for rank in job:
         assert next(iter(change)) in str(rank.error(Mismatch)).lower().replace(" size", "_size")
+
+
+def test_a_disagreement_on_one_host_reaches_the_other_hosts(launch):
+    job = launch([[0, 1], [2]], init=False)
+    job[2].start_init()
+    until(job.agents)
+    job[0].start_init()
+    job[1].start_init(max_missing=1)
+    for rank in job:
+        rank.error(Mismatch, "max_missing")
 
 
 @pytest.mark.parametrize("layout", [[[0, 1]], [[0], [1]]], ids=["one host", "two hosts"])

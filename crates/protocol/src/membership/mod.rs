@@ -182,6 +182,14 @@ impl Membership {
         self.ranks_changed(now);
     }
 
+    /// This host's processes disagree. If the job has yet to start, it never will, and every rank is told why.
+    pub fn spoil_start(&mut self, now: Time, fault: &Fault) {
+        if let Stage::Starting(start) = &self.stage {
+            let outcome = start.doom(Box::new(fault.clone()), &mut self.out);
+            self.conclude_start(now, Some(outcome));
+        }
+    }
+
     /// Whether a process that has asked `since` then to be this rank may join. If the job is ending, the process
     /// belongs to the next one, and must wait for this agent to go.
     pub fn welcomes(&self, now: Time, rank: Rank, since: Time) -> bool {

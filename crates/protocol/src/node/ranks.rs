@@ -98,13 +98,9 @@ impl<M: Memory> Node<M> {
         }
     }
 
-    /// Before the job runs there is no telling which process is in the wrong, so all of this host's are told.
+    /// Before the job runs there is no telling which process is in the wrong, so all are told, also later ones.
     fn spoil_start(&mut self, now: Time, fault: Fault) -> Box<Fault> {
-        if self.view.is_none() {
-            for rank in Vec::from_iter(self.seats.keys().copied()) {
-                self.refuse(now, rank, fault.clone());
-            }
-        }
+        self.membership.spoil_start(now, &fault);
         Box::new(fault)
     }
 

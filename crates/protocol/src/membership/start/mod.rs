@@ -439,7 +439,7 @@ impl Start {
         Some(Outcome::Started(view))
     }
 
-    fn doom(&self, fault: Box<Fault>, out: &mut Outbox) -> Outcome {
+    pub fn doom(&self, fault: Box<Fault>, out: &mut Outbox) -> Outcome {
         self.tell_relatives(Message::Doom(fault.clone()), out);
         Outcome::Doomed(fault)
     }
