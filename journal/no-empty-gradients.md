@@ -22,3 +22,6 @@ dropped again. The tests on real processes pass NaN whenever `lag` is above 0, s
   right. The test now names exactly those calls, and demands that they are members and not included.
 - A test expected `GroupLost` once a group's only rank was killed. But a group's steps are kept by hosts, and that host's agent
   was alive, so the replacement went on at the next step. The test now covers both the rank's death and the host's.
+- A host keeps a reserve of results for newcomers, and took any outsider that had not yet called for one. So a rank that was
+  paused before its first call held the reserve open, and `history` was ignored. The test of `FellBehind` caught it, and the
+  host now tells a dropped rank from a new one.

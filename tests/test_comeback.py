@@ -270,7 +270,7 @@ def test_a_rejoin_that_nobody_serves_says_why(launch):
 def test_a_group_ends_with_its_last_host_but_not_with_its_last_rank(launch, whole_host):
     job = launch([[0, 1], [2], [3], [4]], max_missing=2)
     job[2].run(lambda comm: step(comm.group([2])))
-    # Hosts outside a group first hear of it in a change of view.
+    # After a change of view, the hosts outside the group are sure to know of it.
     job[1].kill()
     job.run(step, [0, 2, 3, 4])
     agent = job.agent(2)
