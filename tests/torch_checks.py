@@ -97,6 +97,11 @@ def many_in_flight():
     for work, tensor in reversed(list(zip(works, tensors, strict=True))):
         same(work.get_future().wait(), [stacked(len(tensor)).sum(0)])
 
+    strided = data(RANK, 1000, 1000).t()
+    dist.all_reduce(strided, async_op=True)
+    dist.barrier()
+    same(strided.clone(), stacked(1000, 1000).sum(0).t())
+
     def again(future):
         dist.all_reduce(future.value()[0])
         return future.value()[0]

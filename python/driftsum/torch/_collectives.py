@@ -162,10 +162,12 @@ def all_to_all(channel: Channel, outputs: Sequence[Tensor], inputs: Sequence[Ten
         _unpack(part, [output])
 
 
-def barrier(channel: Channel) -> Operation:
+def barrier(channel: Channel, wait_for_earlier: Callable[[], object]) -> Operation:
+    """As with Gloo, the outputs of earlier operations are in place when it completes."""
     wait = channel.barrier()
     yield
     wait()
+    wait_for_earlier()
 
 
 def _gather_uneven(

@@ -126,7 +126,7 @@ class ProcessGroup(dist.ProcessGroup):
         return self._line.start(operation, [output], [input])
 
     def barrier(self, opts: Any = None) -> Work:
-        return self._line.start(collectives.barrier(self._channel), [])
+        return self._line.start(collectives.barrier(self._channel, self._line.fence()), [])
 
     def send(self, tensors: Tensors, destination: int, tag: int) -> Work:
         return self._pass(tensors, self.rank(), destination, tag)

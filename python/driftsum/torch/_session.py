@@ -37,7 +37,7 @@ class Session:
         if isinstance(sys.exc_info()[1], Exception | KeyboardInterrupt):
             return self.abort()
         for line in self._lines:
-            line.drain()
+            line.fence()()
         self.comm.close()
         self._release()
 

@@ -91,7 +91,7 @@ class PinnedPool:
         with torch.inference_mode(False):
             buffer = torch.from_numpy(self._comm.empty(size_bytes, np.uint8))
         cudart = torch.cuda.cudart()  # type: ignore[no-untyped-call]
-        torch.cuda.check_error(int(cudart.cudaHostRegister(buffer.data_ptr(), size_bytes, 0)))
+        torch.cuda.check_error(cudart.cudaHostRegister(buffer.data_ptr(), size_bytes, 0))
         return buffer
 
     def give_back(self, buffer: torch.Tensor) -> None:

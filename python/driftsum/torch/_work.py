@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import functools
 import queue
 import threading
 from collections.abc import Callable, Generator, Sequence
@@ -144,6 +145,6 @@ class Line:
             self._workers.run(run)
         return work
 
-    def drain(self) -> None:
-        """Waits until every operation has ended, one way or the other."""
-        concurrent.futures.wait(self._unfinished.copy())
+    def fence(self) -> Callable[[], object]:
+        """Gives a way to wait until the operations so far have ended, one way or the other."""
+        return functools.partial(concurrent.futures.wait, self._unfinished.copy())
