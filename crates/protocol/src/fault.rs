@@ -56,7 +56,7 @@ pub enum Fault {
     )]
     Timeout {
         step: Step,
-        /// Ranks that have not made the call.
+        /// Ranks that are not known to have made the call.
         absent: Ranks,
         /// Ranks whose hosts do not answer.
         silent: Ranks,
@@ -117,7 +117,7 @@ pub enum Fault {
 fn waiting_for(absent: &Ranks, silent: &Ranks) -> String {
     match (absent.0.is_empty(), silent.0.is_empty()) {
         (true, true) => " while its data was still on the way".into(),
-        (false, true) => format!(" waiting for {absent} to call it"),
+        (false, true) => format!(" waiting for {absent} to call it, as far as this host has heard"),
         (true, false) => format!(" waiting for the silent hosts of {silent}"),
         (false, false) => {
             format!(" waiting for {absent} to call it, and for the silent hosts of {silent}")

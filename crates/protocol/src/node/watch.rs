@@ -165,10 +165,14 @@ impl<M: Memory> Node<M> {
             Fault::TooManyMissing { step, missing, max_missing }
         } else {
             let arrivals = self.watch.arrivals.get(&(group, ledger.completed));
+            // A short wait can run out before any arrivals have been counted.
+            let has_called = |index, rank| {
+                let here = self.seats.get(&rank);
+                here.is_some_and(|seat| seat.has_arrived(group, ledger.completed))
+                    || arrivals.is_some_and(|arrivals| arrivals.contains(index))
+            };
             let late = |&(index, &rank): &(usize, &Rank)| {
-                view.has(rank)
-                    && silent.0.binary_search(&rank).is_err()
-                    && arrivals.is_some_and(|arrivals| !arrivals.contains(index))
+                view.has(rank) && silent.0.binary_search(&rank).is_err() && !has_called(index, rank)
             };
             let absent =
                 ledger.group.ranks.iter().enumerate().filter(late).map(|(_, &rank)| rank).collect();
