@@ -1,7 +1,7 @@
 """Calls that are under way, and what they report."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from driftsum import _native
 
@@ -18,6 +18,10 @@ class Report:
     """Whether this call's contribution is in the result."""
     world_size: int
     """How many ranks the group has."""
+    slow_nics: list[str] = field(default_factory=list, compare=False)
+    """The NICs of this rank's host that are slow or dead, by interface name."""
+    slow_paths: list[int] = field(default_factory=list, compare=False)
+    """The hosts to which the path from this one is slow or dead, by the whole job's `layout`."""
 
     @property
     def members(self) -> list[int]:

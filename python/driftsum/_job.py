@@ -66,6 +66,7 @@ def init(
     max_slowdown: float | str | None = None,
     timeout: Duration | None = None,
     history: int | str | None = None,
+    metrics_port: int | None = None,
 ) -> Communicator:
     """Joins the job. It returns once every rank has come, or at once if the job already runs.
 
@@ -84,6 +85,7 @@ def init(
         max_slowdown: go on without a host that makes steps this many times slower; by default off.
         timeout: how long a call waits before it raises; by default 10 minutes.
         history: bytes of past results that a host keeps for ranks that fell behind; 2 GiB.
+        metrics_port: where the host's agent serves Prometheus metrics; by default nowhere.
     """
     settings = {name: _text(value) for name, value in locals().items() if value is not None}
     comm = Communicator(_native.init(settings, _find_executable()))

@@ -8,7 +8,7 @@ Bytes: TypeAlias = tuple[int, int]
 # The collective, its op or root, the type's name, the input, the output, and their owner.
 Call: TypeAlias = tuple[str, str | int | None, str, Bytes, Bytes, object]
 # Those of `driftsum.Report`.
-Fields: TypeAlias = tuple[int, list[int], bool, int]
+Fields: TypeAlias = tuple[int, list[int], bool, int, list[str], list[int]]
 
 def init(settings: dict[str, str], executable: str) -> Group: ...
 

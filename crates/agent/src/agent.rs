@@ -17,6 +17,7 @@ use crate::net::{self, Lanes, Network, Site};
 use crate::poller::{Interest, Poller, Ready, Source};
 use crate::process::Signals;
 use crate::ranks::{self, Ranks};
+use crate::status::{Desk, metrics};
 
 /// Memory is kept for at least this long after its last use, since steps may be far apart.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
@@ -40,6 +41,7 @@ struct Agent {
     network: Network,
     ranks: Ranks,
     crew: Crew,
+    desk: Desk,
     ready: Vec<Ready>,
     /// The parts of results that this turn's notices show, and whether any notice says more than that.
     shown: Vec<(Buffer, Range<u64>)>,
@@ -71,12 +73,18 @@ pub fn serve(
         timeout: options.timeout,
         history_bytes: options.history_bytes,
     };
+    if let Some(port) = options.metrics_port {
+        metrics::serve(port, &site.me, options.token.clone())?;
+    }
+    let mut node = Node::new(poller.now(), config, HostMemory::default());
+    node.name(site.names.clone());
     let agent = Agent {
         signals,
-        node: Node::new(poller.now(), config, HostMemory::default()),
+        node,
         network: Network::new(&poller, site, options.token)?,
         ranks,
         crew,
+        desk: Desk::default(),
         ready: Vec::new(),
         shown: Vec::new(),
         must_settle: false,
@@ -128,6 +136,7 @@ impl Agent {
             self.admit(now);
             self.obey(now);
         }
+        self.desk.answer(&mut self.node);
         self.tidy(now);
         self.flush();
         self.crew.observe(began, self.poller.now(), received_bytes);
@@ -157,6 +166,7 @@ impl Agent {
                 net::Event::Frame(lane, packet, payload) => {
                     node.receive(now, lane, packet, payload)
                 }
+                net::Event::Asked(scope, asker) => self.desk.take(now, node, scope, asker),
                 net::Event::Met(card) => node.met(now, card),
                 net::Event::LaneUp(lane, peer, rail) => node.lane_up(now, lane, peer, rail),
                 net::Event::LaneDown(lane) => node.lane_down(now, lane),

@@ -1,7 +1,7 @@
 //! The agent: one process for each host and job, which runs a [`driftsum_protocol::Node`] on real sockets and memory.
 //!
-//! The first rank of a host starts it through [`driftsum_handover::connect`]. [`main`] is all that a program needs;
-//! the rest is public for the fuzz targets.
+//! The first rank of a host starts it through [`driftsum_handover::connect`]. [`main`] is all that a program needs,
+//! and [`status::ask`] questions a running agent. The rest is public for the fuzz targets.
 
 mod agent;
 mod crew;
@@ -11,6 +11,7 @@ pub mod net;
 mod poller;
 mod process;
 pub mod ranks;
+pub mod status;
 #[cfg(test)]
 mod tests;
 

@@ -103,6 +103,10 @@ impl Registry {
         Ok(epoll::modify(&self.epoll, file, source.pack(), interest.flags())?)
     }
 
+    pub fn remove(&self, file: impl AsFd) -> io::Result<()> {
+        Ok(epoll::delete(&self.epoll, file)?)
+    }
+
     /// Makes the loop take a turn.
     pub fn wake(&self) {
         rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the counter never overflows");

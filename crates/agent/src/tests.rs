@@ -66,6 +66,7 @@ fn start_agent(token: &str, host: u32, seed: SocketAddr, proxy: TcpListener) -> 
         },
         timeout: PATIENCE,
         history_bytes: 1 << 20,
+        metrics_port: None,
     };
     let mut site = Site::survey(&options).unwrap();
     let behind = site.me.rails[0];

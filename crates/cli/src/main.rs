@@ -2,6 +2,7 @@
 
 mod bench;
 mod run;
+mod status;
 
 use std::process::ExitCode;
 
@@ -29,6 +30,8 @@ enum Command {
     Sim(sim::Args),
     /// Time all-reduces on the cluster that this is launched on, and check every answer.
     Bench(bench::Args),
+    /// Ask any host how its whole job is doing: members, slow links, late ranks, stuck steps.
+    Status(status::Args),
     /// Serve one host's ranks. The first of them starts this.
     #[command(hide = true)]
     Agent,
@@ -39,6 +42,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => demo::run(args).map_err(Into::into),
         Command::Agent => Ok(driftsum_agent::main()),
         Command::Bench(args) => bench::main(args),
+        Command::Status(args) => status::main(&args),
         Command::Run(args) => run::main(args),
         Command::Lab(args) => lab::run(args).map_err(Into::into),
         Command::Sim(args) => sim::main(args).map_err(Into::into),

@@ -13,7 +13,7 @@ use driftsum_protocol::{MAX_RAILS, MAX_RANKS, Rank, Settings};
 
 use crate::{BoxError, Communicator, Error, Result, nodelist};
 
-const NAMES: [&str; 13] = [
+const NAMES: [&str; 14] = [
     "rank",
     "world_size",
     "seeds",
@@ -26,6 +26,7 @@ const NAMES: [&str; 13] = [
     "max_slowdown",
     "timeout",
     "history",
+    "metrics_port",
     "agent",
 ];
 
@@ -138,6 +139,11 @@ impl Options {
         self.set("history", bytes)
     }
 
+    /// The port on which the host's agent serves Prometheus metrics, to anybody. By default there is none.
+    pub fn metrics_port(self, port: u16) -> Self {
+        self.set("metrics_port", port)
+    }
+
     /// The program and arguments that run an agent, unless the setting `agent` names a `driftsum` executable.
     /// By default it is `driftsum agent`, from beside this program or else from the `PATH`.
     pub fn agent_command(mut self, command: impl IntoIterator<Item: Into<OsString>>) -> Self {
@@ -193,6 +199,7 @@ impl Options {
             settings,
             timeout: sources.duration("timeout")?.unwrap_or(Duration::from_secs(600)),
             history_bytes: history.unwrap_or(ByteSize::gib(2)).as_u64(),
+            metrics_port: sources.read("metrics_port", "a port from 1 to 65535", port)?,
         };
         let agent_command = match (sources.text("agent"), &self.agent_command) {
             (Some(executable), _) => vec![executable.into(), "agent".into()],

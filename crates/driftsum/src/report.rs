@@ -1,6 +1,6 @@
 //! What a completed step says about itself.
 
-use driftsum_protocol::{Rank, Step};
+use driftsum_protocol::{Host, Rank, Step};
 
 /// Who is in a step's result. Ranks are numbered as in the group that made the step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,6 +14,10 @@ pub struct Report {
     pub included: bool,
     /// How many ranks the group has.
     pub world_size: u32,
+    /// The NICs of this rank's host that are slow or dead, by interface name.
+    pub slow_nics: Vec<String>,
+    /// The hosts to which the path from this one is slow or dead, by their place in the whole job's layout.
+    pub slow_paths: Vec<Host>,
 }
 
 impl Report {

@@ -10,6 +10,7 @@ pub mod commit;
 mod fault;
 mod fetch;
 pub mod grid;
+pub mod health;
 mod history;
 mod ids;
 mod ledger;

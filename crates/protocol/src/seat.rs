@@ -9,6 +9,7 @@ pub(crate) struct Call<I> {
     pub step: Step,
     pub signature: Signature,
     pub input: I,
+    pub made: Time,
     /// How many of the input's bytes have yet to be handed over.
     pub unfilled: u64,
     pub filled: u64,

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Ack;
+use crate::health::inquiry;
 use crate::{Epoch, Fault, Group, GroupId, Host, Place, Rank, Ranks, Signature, Step, membership};
 
 /// The longest encoded [`Packet`]. Only a whole view of a huge job comes near it.
@@ -97,6 +98,8 @@ pub(crate) enum Message {
     Team(Stamp, TeamMessage),
     /// Best effort: whoever wants something asks again.
     Past { run: u64, message: Box<PastMessage> },
+    /// Best effort: whoever doesn't answer is reported as silent.
+    Inquiry(Box<inquiry::Message>),
 }
 
 impl Message {

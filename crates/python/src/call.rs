@@ -12,10 +12,11 @@ use crate::errors::detached;
 pub type Bytes = (usize, usize);
 
 /// The fields of `driftsum.Report`.
-pub type Fields = (Step, Vec<Rank>, bool, u32);
+pub type Fields = (Step, Vec<Rank>, bool, u32, Vec<String>, Vec<u32>);
 
 pub fn fields(report: Report) -> Fields {
-    (report.step, report.missing, report.included, report.world_size)
+    let Report { step, missing, included, world_size, slow_nics, slow_paths, .. } = report;
+    (step, missing, included, world_size, slow_nics, slow_paths)
 }
 
 /// `driftsum._native.Call`.

@@ -8,6 +8,7 @@
 //! that depends on the token. Every message has a checksum too, so that damage is not taken for a wrong token.
 
 use driftsum_handover::{Token, random};
+use driftsum_protocol::health::Scope;
 use driftsum_protocol::{AgentId, Card, MAX_RAILS, Rail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub enum Purpose {
     Knock,
     /// To open a lane to this agent.
     Lane(AgentId, Rail),
+    /// To ask how the job is doing. The dialler is no agent, and its card means nothing.
+    Status(Scope),
 }
 
 /// Why a handshake came to nothing.
@@ -181,6 +184,7 @@ impl Handshake {
         let rails = peer.rails.len().min(self.me.rails.len());
         let fits = match purpose {
             Purpose::Knock => rails > 0,
+            Purpose::Status(_) => true,
             Purpose::Lane(wanted, rail) => wanted == dialled && rail < rails,
         };
         if !fits || peer.rails.len() > MAX_RAILS {

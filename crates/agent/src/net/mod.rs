@@ -8,9 +8,9 @@ mod lane;
 mod lanes;
 mod outbox;
 mod search;
-mod seeds;
+pub(crate) mod seeds;
 mod site;
-mod socket;
+pub(crate) mod socket;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +19,7 @@ use std::net::SocketAddr;
 
 use door::{Door, Errand, Outcome, Trouble};
 use driftsum_handover::Token;
+use driftsum_protocol::health::Scope;
 use driftsum_protocol::wire::Packet;
 use driftsum_protocol::{AgentId, Card, LaneId, Rail, Time};
 use handshake::{Agreement, Failure, Purpose};
@@ -31,6 +32,7 @@ pub(crate) use site::Site;
 
 use crate::memory::Value;
 use crate::poller::{Interest, Poller, Ready, Source};
+use crate::status::Asker;
 
 /// What the node must be told.
 #[allow(clippy::large_enum_variant, reason = "nearly all are frames")]
@@ -40,6 +42,7 @@ pub(crate) enum Event {
     LaneDown(LaneId),
     DialFailed { peer: AgentId, rail: Rail, refused: bool },
     Frame(LaneId, Packet, Option<Value>),
+    Asked(Scope, Asker),
 }
 
 /// An agent's side of the network.
@@ -129,6 +132,11 @@ impl Network {
         Agreement { peer, purpose, keys }: Agreement,
         errand: Option<Errand>,
     ) {
+        if let Purpose::Status(scope) = purpose {
+            let removed = poller.registry.remove(&socket);
+            let asked = |()| Event::Asked(scope, Asker { socket: socket.into(), key: keys.send });
+            return self.events.extend(removed.map(asked));
+        }
         let found = if peer.id == self.me { Found::Myself } else { Found::Peer };
         if found == Found::Peer {
             self.search.met_peer();

@@ -72,7 +72,7 @@ pub fn resolve(options: &Options) -> Result<(Vec<Seed>, Stragglers), Box<Fault>>
 }
 
 /// Reads `host`, `host:port`, a bare IPv6 address, or one in brackets with or without a port.
-fn split(text: &str) -> Option<(&str, Option<u16>)> {
+pub fn split(text: &str) -> Option<(&str, Option<u16>)> {
     let (host, port) = match text.rsplit_once(':') {
         Some((host, port)) if host.ends_with(']') || !host.contains(':') => {
             (host, Some(port.parse().ok().filter(|&port| port != 0)?))

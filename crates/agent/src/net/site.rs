@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use driftsum_handover::{Options, random};
+use driftsum_protocol::health::Names;
 use driftsum_protocol::{AgentId, Card, Fault, MAX_RAILS};
 use if_addrs::Interface;
 use socket2::Socket;
@@ -16,6 +17,7 @@ const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// Everything about the network that can go wrong at start-up, once it has gone right.
 pub struct Site {
     pub me: Card,
+    pub names: Names,
     pub listener: Socket,
     pub seeds: Vec<Seed>,
     pub stragglers: Stragglers,
@@ -60,10 +62,21 @@ impl Site {
         let listener = socket::listen(loopback_only, options.port).map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
         let port = address.as_socket().map_or(0, |address| address.port());
+        let names = names(options, &rails, &interfaces);
         let rails = rails.into_iter().map(|ip| SocketAddr::new(ip, port)).collect();
         let me = Card { id: AgentId(u64::from_le_bytes(random())), rails };
-        Ok(Site { me, listener, seeds, stragglers, own_addresses })
+        Ok(Site { me, names, listener, seeds, stragglers, own_addresses })
     }
+}
+
+fn names(options: &Options, rails: &[IpAddr], interfaces: &[Interface]) -> Names {
+    let machine = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let name = |ip: &IpAddr| {
+        let nic = interfaces.iter().find(|nic| nic.ip() == *ip);
+        nic.map_or_else(|| ip.to_string(), |nic| nic.name.clone())
+    };
+    let host = options.host.clone().unwrap_or_else(machine);
+    Names { host, nics: rails.iter().map(name).collect() }
 }
 
 fn address_of(name: &str, interfaces: &[Interface]) -> Result<IpAddr, Box<Fault>> {

@@ -61,9 +61,10 @@ impl Session {
                 Notice::Partial { group, step, attempt, result: self.show(&result), bytes }
             }
             Notice::Done { group, step, outcome } => {
-                let outcome = outcome.map(|Completed { result, attempt, missing, included }| {
-                    Completed { result: self.lend(result), attempt, missing, included }
-                });
+                let outcome =
+                    outcome.map(|Completed { result, attempt, missing, included, trouble }| {
+                        Completed { result: self.lend(result), attempt, missing, included, trouble }
+                    });
                 Notice::Done { group, step, outcome }
             }
             Notice::Rejoined { steps, state } => {

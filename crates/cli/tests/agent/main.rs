@@ -50,6 +50,7 @@ impl Job {
             settings: Settings { world_size, max_missing: 0, patience: LONG, max_slowdown: None },
             timeout: LONG,
             history_bytes: 0,
+            metrics_port: None,
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_handover::Span;
+use driftsum_protocol::health::Trouble;
 use driftsum_protocol::local::{Completed, Notice};
 use driftsum_protocol::{Fault, GroupId, Step};
 
@@ -135,13 +136,16 @@ impl State {
         if oldest.step != step || outcome.as_ref().is_ok_and(too_short) {
             return Err(io::Error::other("its answer does not fit the call"));
         }
-        let answer = outcome.map(|(result, Completed { attempt, missing, included, .. })| {
-            let ranks = &queue.group;
-            let missing = missing.0.iter().filter_map(|&rank| ranks.index_of(rank));
-            let missing = missing.map(|index| index as u32).collect();
-            let report = Report { step, missing, included, world_size: ranks.ranks.len() as u32 };
-            Answer { result, attempt, report }
-        });
+        let answer =
+            outcome.map(|(result, Completed { attempt, missing, included, trouble, .. })| {
+                let ranks = &queue.group;
+                let missing = missing.0.iter().filter_map(|&rank| ranks.index_of(rank));
+                let missing = missing.map(|index| index as u32).collect();
+                let (world_size, Trouble { slow_nics, slow_paths }) =
+                    (ranks.ranks.len() as u32, trouble);
+                let report = Report { step, missing, included, world_size, slow_nics, slow_paths };
+                Answer { result, attempt, report }
+            });
         let call = queue.calls.pop_front();
         if let (Err(error), Phase::Running) = (&answer, &self.phase)
             && error.kind() == ErrorKind::FellBehind

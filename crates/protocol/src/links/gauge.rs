@@ -36,6 +36,8 @@ pub(super) struct Nic {
     /// The last two peers in the present run of frames that were held up, and until when each is evidence.
     held_up: [Option<(AgentId, Time)>; 2],
     peak: Peak,
+    /// All the bytes moved up to the last survey.
+    pub total: [u64; 2],
 }
 
 impl Nic {
@@ -47,6 +49,7 @@ impl Nic {
             frame_bytes: 1,
             moved: [0; 2],
             calm: false,
+            total: [0; 2],
             held_up: [None; 2],
             peak: Peak { bytes: [0; 2], since: now, last_rate: 0.0, best: [0.0; 2], blocks: 0 },
         }
@@ -86,6 +89,7 @@ impl Nic {
     pub fn weigh(&mut self, now: Time, took: Duration, rails: usize, stalled: bool) {
         let (moved, calm) = (std::mem::take(&mut self.moved), std::mem::take(&mut self.calm));
         self.peak.add(now, moved);
+        self.total = [self.total[0] + moved[0], self.total[1] + moved[1]];
         let full = !calm && (stalled || self.held_up[1].is_some_and(|(_, until)| now < until));
         let capacity = self.line * took.as_secs_f32();
         if capacity > 0.0 {

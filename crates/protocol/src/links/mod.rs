@@ -9,6 +9,7 @@ mod hedge;
 mod lane;
 mod peer;
 mod pump;
+mod readings;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use self::hedge::Budget;
 use self::lane::{Hearsay, Lane};
 use self::peer::{Dial, Path, Peer};
 pub(crate) use self::pump::{Feed, Queue};
+pub(crate) use self::readings::{LaneReading, NicReading};
 pub(crate) use self::survey::Fitness;
 use self::survey::Survey;
 use crate::grid::Grid;

@@ -85,7 +85,7 @@ impl<V> Peer<V> {
         let kind = std::mem::discriminant(&parcel.letter.message);
         let limit = match parcel.letter.message {
             Message::Membership(_) => WAITING_GOSSIP,
-            Message::Past { .. } => WAITING_OTHERS,
+            Message::Past { .. } | Message::Inquiry(_) => WAITING_OTHERS,
             Message::Team(..) => usize::MAX,
         };
         if queue.len() >= limit {

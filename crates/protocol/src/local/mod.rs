@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::boundary::Boundary;
 pub use self::comeback::Comeback;
+use crate::health::Trouble;
 use crate::{Fault, Group, GroupId, Incarnation, Rank, Ranks, Signature, Step};
 
 /// The most calls that a rank may have unanswered in one group. A client holds back any more.
@@ -84,6 +85,8 @@ pub struct Completed<B> {
     pub missing: Ranks,
     /// Whether this call's bytes are in it.
     pub included: bool,
+    /// What is wrong with this host's links.
+    pub trouble: Trouble,
 }
 
 /// Where a rank stands in a group.

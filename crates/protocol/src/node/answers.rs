@@ -1,6 +1,7 @@
 //! What local ranks are told.
 
 use super::{Node, Output};
+use crate::health::Health;
 use crate::history::Record;
 use crate::ledger::Ledger;
 use crate::local::{Completed, Notice, Role, Standing};
@@ -24,7 +25,9 @@ impl<M: Memory> Node<M> {
                     {
                         Err(Fault::FellBehind { step })
                     }
-                    Some(record) => outcome(rank, call, record, ledger.group.ranks.len()),
+                    Some(record) => {
+                        outcome(rank, call, record, ledger.group.ranks.len(), &self.health)
+                    }
                     None if ledger.lost => {
                         Err(Fault::GroupLost { step, ranks: Ranks(ledger.group.ranks.to_vec()) })
                     }
@@ -35,8 +38,12 @@ impl<M: Memory> Node<M> {
                         break;
                     }
                 };
-                if outcome.as_ref().is_ok_and(|completed| !completed.included) {
-                    self.history.reserve(now);
+                match outcome.as_ref().map(|completed| completed.included) {
+                    Ok(true) => {
+                        self.health.waits.add(now, rank, group, step, now.saturating_sub(call.made))
+                    }
+                    Ok(false) => self.history.reserve(now),
+                    Err(_) => {}
                 }
                 calls.waiting.pop_front();
                 seat.free_since = now;
@@ -134,6 +141,7 @@ fn outcome<I, B: Clone>(
     call: &Call<I>,
     record: &Record<B>,
     ranks: usize,
+    health: &Health,
 ) -> Result<Completed<B>, Fault> {
     let step = call.step;
     match (&record.verdict, &record.result) {
@@ -150,6 +158,7 @@ fn outcome<I, B: Clone>(
                 attempt: record.attempt,
                 missing: missing.clone(),
                 included,
+                trouble: health.trouble(),
             })
         }
         (Verdict::Summed { .. }, _) => Err(Fault::FellBehind { step }),

@@ -4,6 +4,7 @@ mod answers;
 mod comeback;
 mod ranks;
 mod snapshots;
+mod status;
 mod steps;
 mod watch;
 
@@ -15,6 +16,8 @@ use std::time::Duration;
 use self::snapshots::Snapshots;
 use self::watch::Watch;
 use crate::fetch::Fetch;
+use crate::health::Health;
+use crate::health::inquiry::Inquiries;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::links::{Command, Links, Parcel};
@@ -65,6 +68,8 @@ pub struct Node<M: Memory> {
     fetches: BTreeMap<Item, Fetch<M>>,
     snapshots: Snapshots<M>,
     watch: Watch,
+    health: Health,
+    inquiries: Inquiries,
     /// Letters for a view or a group that this host doesn't know yet, and their payloads' bytes.
     early: (Vec<Parcel<M::Value>>, u64),
     /// What this host says to itself, when it is its own donor.
@@ -91,6 +96,8 @@ impl<M: Memory> Node<M> {
             fetches: BTreeMap::new(),
             snapshots: Snapshots::new(),
             watch: Watch::new(&config),
+            health: Health::new(now, config.me.rails.len()),
+            inquiries: Inquiries::default(),
             early: Default::default(),
             loopback: VecDeque::new(),
             leave_by: None,
@@ -157,6 +164,7 @@ impl<M: Memory> Node<M> {
         let Some(from) = self.links.card(delivery.from).cloned() else { return };
         match message {
             Message::Membership(message) => self.membership.receive(now, &from, *message),
+            Message::Inquiry(message) => self.hear_inquiry(now, from.id, *message),
             Message::Past { run, message }
                 if self.view.as_ref().is_some_and(|view| view.run == run) =>
             {
@@ -177,7 +185,11 @@ impl<M: Memory> Node<M> {
     /// When [`Node::poll`] must next be called, if nothing else happens.
     pub fn deadline(&self) -> Option<Time> {
         let machines = [self.membership.deadline(), self.links.deadline(), self.watch.deadline()];
-        machines.into_iter().chain([self.fetch_alarm, self.leave_by]).flatten().min()
+        machines
+            .into_iter()
+            .chain([self.inquiries.deadline(), self.fetch_alarm, self.leave_by])
+            .flatten()
+            .min()
     }
 
     fn run(&mut self, now: Time) {
@@ -187,6 +199,7 @@ impl<M: Memory> Node<M> {
         }
         self.run_fetches(now);
         self.links.survey(now);
+        self.look_after_health(now);
         self.transfers.rebalance(&mut Context {
             now,
             memory: &mut self.memory,
@@ -225,6 +238,7 @@ impl<M: Memory> Node<M> {
 
     fn install(&mut self, now: Time, view: Arc<View>) {
         tracing::debug!(view.epoch, "installing a view");
+        self.health.install(now, view.host_of(self.config.me.id), self.view.as_deref(), &view);
         let first = self.view.replace(view.clone()).is_none();
         (self.host, self.wedged) = (view.host_of(self.config.me.id), false);
         self.transfers.clear();

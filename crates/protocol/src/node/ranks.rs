@@ -139,7 +139,7 @@ impl<M: Memory> Node<M> {
             _ if seat.phase == Phase::Starting => return Err("it spoke before the job was ready"),
             Request::Join(group) => self.join(now, rank, group)?,
             Request::Call { group, step, signature, input, filled } => {
-                self.call(rank, group, step, signature, input)?;
+                self.call(now, rank, group, step, signature, input)?;
                 self.fill(now, rank, group, step, filled);
                 self.watch.wake(now);
                 self.answer(now, group);
@@ -179,6 +179,7 @@ impl<M: Memory> Node<M> {
 
     fn call(
         &mut self,
+        now: Time,
         rank: Rank,
         group: GroupId,
         step: Step,
@@ -202,6 +203,7 @@ impl<M: Memory> Node<M> {
             step,
             signature,
             input,
+            made: now,
             unfilled,
             filled: 0,
             offered: None,

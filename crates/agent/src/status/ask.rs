@@ -1,0 +1,91 @@
+//! The side that asks.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use driftsum_handover::{DEFAULT_PORT, FALLBACK_PORTS, Token};
+use driftsum_protocol::health::{Census, Scope, Status};
+use driftsum_protocol::{AgentId, Card};
+
+use crate::net::handshake::{Failure, Handshake, Keys, Purpose};
+use crate::net::seeds;
+
+/// An agent answers within a second, unless it is stopped or has no processor.
+const TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_ANSWER_BYTES: u64 = 256 << 20;
+
+/// Why there is no answer.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AskError {
+    #[error("it is not addr or addr:port")]
+    BadAddress,
+    #[error("no agent listens there. Check that the job is running, and DRIFTSUM_PORT")]
+    NoAgent,
+    #[error("its agent has another token. Set DRIFTSUM_TOKEN to the job's")]
+    WrongToken,
+    #[error("what listens there is not an agent of this release of Driftsum")]
+    Stranger,
+    #[error("it does not answer, and may be stopped. Ask another host")]
+    Silent,
+    #[error("{0}")]
+    Io(io::Error),
+}
+
+impl From<io::Error> for AskError {
+    fn from(error: io::Error) -> AskError {
+        match error.kind() {
+            io::ErrorKind::ConnectionRefused => AskError::NoAgent,
+            io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => AskError::Silent,
+            io::ErrorKind::UnexpectedEof => AskError::Stranger,
+            _ => AskError::Io(error),
+        }
+    }
+}
+
+/// Asks the agent at `addr[:port]` about its whole job. With no port there or in `port`, it tries the default ones.
+pub fn find(place: &str, port: Option<u16>, token: &Token) -> Result<Status, AskError> {
+    let (host, given) = seeds::split(place).ok_or(AskError::BadAddress)?;
+    let addresses = (host, 0).to_socket_addrs()?;
+    let ip = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(AskError::BadAddress)?.ip();
+    let defaults = DEFAULT_PORT..=DEFAULT_PORT + FALLBACK_PORTS - 1;
+    let mut failure = AskError::NoAgent;
+    for port in given.or(port).map_or(defaults, |port| port..=port) {
+        match ask((ip, port).into(), token, Scope::Job) {
+            Err(AskError::NoAgent) => {}
+            Err(error @ (AskError::WrongToken | AskError::Stranger)) => failure = error,
+            outcome => return outcome,
+        }
+    }
+    Err(failure)
+}
+
+/// Asks the agent at this address.
+pub fn ask(address: SocketAddr, token: &Token, scope: Scope) -> Result<Status, AskError> {
+    let mut socket = TcpStream::connect_timeout(&address, TIMEOUT)?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    let keys = shake_hands(&mut socket, token, scope)?;
+    let mut answer = Vec::new();
+    socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
+    let (body, tag) = answer.split_last_chunk::<32>().ok_or(AskError::Silent)?;
+    if blake3::keyed_hash(&keys.receive, body) != *tag {
+        return Err(io::Error::other("its answer was cut short or damaged").into());
+    }
+    Ok(postcard::from_bytes::<Census>(body).map_err(|_| AskError::Stranger)?.into())
+}
+
+fn shake_hands(socket: &mut TcpStream, token: &Token, scope: Scope) -> Result<Keys, AskError> {
+    let nobody = Card { id: AgentId(0), rails: [].into() };
+    let mut handshake = Handshake::dial(token, nobody, Purpose::Status(scope));
+    loop {
+        let mut bytes = vec![0; handshake.wanted_bytes()];
+        socket.read_exact(&mut bytes)?;
+        match handshake.receive(&bytes) {
+            Ok(Some(agreement)) => return Ok(agreement.keys),
+            Ok(None) => socket.write_all(&std::mem::take(&mut handshake.outgoing))?,
+            Err(Failure::WrongToken) => return Err(AskError::WrongToken),
+            Err(_) => return Err(AskError::Stranger),
+        }
+    }
+}

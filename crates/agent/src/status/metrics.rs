@@ -1,0 +1,186 @@
+//! Prometheus metrics. A thread of its own serves them, and asks the agent as `driftsum status` would.
+
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use driftsum_handover::Token;
+use driftsum_protocol::Card;
+use driftsum_protocol::health::{Scope, Status, WaitingFor};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::net::socket;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Scrapers are served one at a time, so none may take long.
+const REQUEST_TIME: Duration = Duration::from_secs(1);
+const MAX_REQUEST_BYTES: usize = 8 << 10;
+/// An agent that is just leaving may hold the port for a moment more.
+const TRIES_BEFORE_WARNING: u32 = 3;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+type Labels = Vec<(&'static str, String)>;
+
+/// Serves the metrics of agent `me` for as long as the process lives. A port that is taken doesn't stop the job.
+pub fn serve(port: u16, me: &Card, token: Token) -> io::Result<()> {
+    let loopback_only = me.rails.iter().all(|rail| rail.ip().is_loopback());
+    let agent = SocketAddr::from((Ipv4Addr::LOCALHOST, me.rails[0].port()));
+    let work = move || {
+        for tries in 1.. {
+            let listener = socket::listen(loopback_only, Some(port)).map(TcpListener::from);
+            if let Err(error) = listener.and_then(|listener| attend(&listener, agent, &token))
+                && tries == TRIES_BEFORE_WARNING
+            {
+                tracing::warn!("no metrics on port {port}: {error}. Check DRIFTSUM_METRICS_PORT");
+            }
+            std::thread::sleep(RETRY_AFTER);
+        }
+    };
+    std::thread::Builder::new().name("metrics".into()).spawn(work).map(drop)
+}
+
+fn attend(listener: &TcpListener, agent: SocketAddr, token: &Token) -> io::Result<()> {
+    listener.set_nonblocking(false)?;
+    loop {
+        // A scraper that goes away is its own concern.
+        let _ = respond(listener.accept()?.0, agent, token);
+    }
+}
+
+fn respond(mut stream: TcpStream, agent: SocketAddr, token: &Token) -> io::Result<()> {
+    stream.set_read_timeout(Some(REQUEST_TIME))?;
+    stream.set_write_timeout(Some(REQUEST_TIME))?;
+    let (began, mut request, mut bytes) = (Instant::now(), Vec::new(), [0; 1024]);
+    while !request.ends_with(b"\r\n\r\n") {
+        let got = stream.read(&mut bytes)?;
+        if got == 0 || request.len() > MAX_REQUEST_BYTES || began.elapsed() > REQUEST_TIME {
+            return Ok(());
+        }
+        request.extend_from_slice(&bytes[..got]);
+    }
+    let request = String::from_utf8_lossy(&request);
+    let scope = match request.strip_prefix("GET ").and_then(|rest| rest.split([' ', '?']).next()) {
+        Some("/metrics") => Some(Scope::Host),
+        Some("/metrics/job") => Some(Scope::Job),
+        _ => None,
+    };
+    let (code, kind, body) = match scope.map(|scope| super::ask(agent, token, scope)) {
+        Some(Ok(status)) => ("200 OK", CONTENT_TYPE, render(&status)),
+        Some(Err(error)) => ("503 Service Unavailable", "text/plain", format!("{error}\n")),
+        None => ("404 Not Found", "text/plain", "Try /metrics or /metrics/job.\n".to_owned()),
+    };
+    let head =
+        format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
+    stream.write_all(format!("HTTP/1.1 {code}\r\n{head}\r\n\r\n{body}").as_bytes())
+}
+
+fn render(status: &Status) -> String {
+    let mut page = Page(Registry::with_prefix("driftsum"));
+    page.members(status);
+    page.nics(status);
+    page.paths(status);
+    page.steps(status);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &page.0).expect("a string takes anything");
+    text
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn members(&mut self, status: &Status) {
+        let plain = |value: usize| [(Labels::new(), value as f64)];
+        self.gauge("epoch", "The number of the present view", plain(status.epoch as usize));
+        self.gauge("member_ranks", "Ranks that steps wait for", plain(status.members.len()));
+        self.gauge("missing_ranks", "Ranks that are not members", plain(status.missing.len()));
+        let rank = |rank: u32| vec![("rank", rank.to_string())];
+        let missing = status.missing.iter().map(|&it| (rank(it), 1.0));
+        self.gauge("rank_missing", "1 for each rank that is not a member", missing);
+        let silent = status.hosts.iter().filter(|host| host.silent);
+        let silent = silent.map(|host| (vec![("host", host.host.to_string())], 1.0));
+        self.gauge("host_silent", "1 for each host that does not answer", silent);
+        let late = || status.late_ranks.iter();
+        let by = late().map(|late| (rank(late.rank), f64::from(late.median_ms) / 1e3));
+        self.gauge("rank_late_seconds", "By how much a rank that is often late is so", by);
+        let share =
+            late().map(|late| (rank(late.rank), late.late_steps as f64 / late.steps as f64));
+        self.gauge("rank_late_ratio", "The share of its latest steps that it was late for", share);
+    }
+
+    fn nics(&mut self, status: &Status) {
+        let nics = Vec::from_iter(status.hosts.iter().flat_map(|host| {
+            host.nics.iter().enumerate().map(|(rail, nic)| {
+                let labels = vec![
+                    ("host", host.host.to_string()),
+                    ("name", label(host.name.as_deref().unwrap_or_default())),
+                    ("rail", rail.to_string()),
+                    ("nic", label(&nic.name)),
+                ];
+                let mut present =
+                    status.slow_nics.iter().take_while(|it| it.spell.ended_s_ago.is_none());
+                (labels, nic, present.find(|slow| (slow.host, slow.rail) == (host.host, rail)))
+            })
+        }));
+        let all = || nics.iter().map(|(labels, nic, slow)| (labels.clone(), nic, slow));
+        let slow = || all().filter_map(|(labels, _, slow)| Some((labels, (*slow)?)));
+        let received = all().map(|(labels, nic, _)| (labels, nic.received_bytes));
+        self.counter("nic_received_bytes", "Bytes of frames received", received);
+        let sent = all().map(|(labels, nic, _)| (labels, nic.sent_bytes));
+        self.counter("nic_sent_bytes", "Bytes of frames delivered", sent);
+        let spells = all().map(|(labels, nic, _)| (labels, nic.slow_spells));
+        self.counter("nic_slow_spells", "How often the NIC has been found slow", spells);
+        let flags = all().map(|(labels, _, slow)| (labels, f64::from(slow.is_some())));
+        self.gauge("nic_slow", "1 while the NIC is slow or dead", flags);
+        let ages = slow().map(|(labels, slow)| (labels, slow.spell.began_s_ago));
+        self.gauge("nic_slow_for_seconds", "For how long a slow NIC has been so", ages);
+        let rates = slow().map(|(labels, slow)| (labels, slow.mbit_s * 125e3));
+        self.gauge("nic_slow_bytes_per_second", "What a slow NIC moves", rates);
+        let expected = slow().map(|(labels, slow)| (labels, slow.expected_mbit_s * 125e3));
+        self.gauge("nic_expected_bytes_per_second", "What a slow NIC should move", expected);
+    }
+
+    fn paths(&mut self, status: &Status) {
+        let present = status.slow_paths.iter().filter(|path| path.spell.ended_s_ago.is_none());
+        let ages = present.map(|path| {
+            let [host, peer] = path.hosts.map(|host| host.to_string());
+            let state = if path.dead { "dead" } else { "slow" }.to_owned();
+            (vec![("host", host), ("peer", peer), ("state", state)], path.spell.began_s_ago)
+        });
+        self.gauge("path_slow_for_seconds", "For how long a slow or dead path has been so", ages);
+    }
+
+    fn steps(&mut self, status: &Status) {
+        let steps = || status.steps.iter().map(|step| (vec![("group", label(&step.group))], step));
+        let completed = steps().map(|(labels, step)| (labels, step.step));
+        self.counter("steps", "Steps that the group has completed", completed);
+        let waits = steps().map(|(labels, step)| (labels, step.waited_s));
+        self.gauge("step_waited_seconds", "How long ago the present step was first called", waits);
+        let awaited = steps().map(|(labels, step)| match &step.waiting_for {
+            WaitingFor::Calls { ranks } | WaitingFor::MissingRanks { ranks } => {
+                (labels, ranks.len() as f64)
+            }
+            _ => (labels, 0.0),
+        });
+        self.gauge("step_awaited_ranks", "Ranks that the present step is waiting for", awaited);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
+        values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
+        self.0.register(name, help, family);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Counter>::default();
+        values.for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
+        self.0.register(name, help, family);
+    }
+}
+
+/// The encoder doesn't escape, and users choose these names.
+fn label(name: &str) -> String {
+    name.replace(['"', '\\', '\n'], "_")
+}

@@ -1,0 +1,69 @@
+//! Telling operators how the job is doing.
+//!
+//! A question is a handshake on the agent's usual port, so it needs the token. The answer is one [`Census`] and a keyed
+//! hash of it. Whoever asked does the work of making sense of it.
+
+mod ask;
+pub(crate) mod metrics;
+
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+pub use ask::{AskError, ask, find};
+use driftsum_protocol::health::{Census, Scope};
+use driftsum_protocol::{Memory, Node, Time};
+
+/// Any more who ask at once are hung up on.
+const MAX_ASKERS: usize = 64;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Somebody who has proved the token, and waits for an answer.
+pub(crate) struct Asker {
+    pub socket: TcpStream,
+    pub key: [u8; 32],
+}
+
+/// Those who wait for the other hosts' accounts. One inquiry serves them all.
+#[derive(Default)]
+pub(crate) struct Desk {
+    waiting: Vec<Asker>,
+}
+
+impl Desk {
+    pub fn take(&mut self, now: Time, node: &mut Node<impl Memory>, scope: Scope, asker: Asker) {
+        match scope {
+            Scope::Host => reply(vec![asker], node.own_census(now)),
+            Scope::Job if self.waiting.len() < MAX_ASKERS => {
+                self.waiting.push(asker);
+                node.inquire(now);
+            }
+            Scope::Job => {}
+        }
+    }
+
+    pub fn answer(&mut self, node: &mut Node<impl Memory>) {
+        if let Some(census) = node.take_census() {
+            reply(std::mem::take(&mut self.waiting), census);
+        }
+    }
+}
+
+/// On a thread of its own, so that no step waits for an asker. If anything fails, the asker sees its connection close.
+fn reply(askers: Vec<Asker>, census: Census) {
+    let _ = std::thread::Builder::new().spawn(move || {
+        let body = postcard::to_stdvec(&census).expect("plain data always encodes");
+        for asker in askers {
+            let _ = asker.send(&body);
+        }
+    });
+}
+
+impl Asker {
+    fn send(mut self, body: &[u8]) -> io::Result<()> {
+        self.socket.set_nonblocking(false)?;
+        self.socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+        self.socket.write_all(body)?;
+        self.socket.write_all(blake3::keyed_hash(&self.key, body).as_bytes())
+    }
+}

@@ -1,0 +1,138 @@
+//! A status, for people.
+
+use std::time::{Duration, SystemTime};
+
+use driftsum_protocol::health::{
+    LateRank, SlowNic, SlowPath, Spell, Status, StepStatus, WaitingFor,
+};
+use driftsum_protocol::{Host, Ranks};
+
+/// The rest of a longer list is only counted. `--json` has all of it.
+const MAX_LINES: usize = 12;
+const MAX_HOSTS_IN_LINE: usize = 4;
+
+pub fn describe(status: &Status, now: SystemTime) -> String {
+    let text = Text { status, now };
+    if let Some(problem) = &status.problem {
+        return format!("{problem}\n");
+    }
+    let (members, missing) = (status.members.len(), status.missing.len());
+    let mut summary = format!("{members} of {} ranks, epoch {}", members + missing, status.epoch);
+    if missing > 0 {
+        summary += &format!("; missing {}", Ranks(status.missing.clone()));
+    }
+    let answered = status.hosts.iter().filter(|host| host.name.is_some()).count();
+    let mut hosts = vec![format!("{answered} of {} answered", status.hosts.len())];
+    hosts.extend(status.hosts.iter().filter(|host| host.name.is_none()).map(|host| {
+        let state = if host.silent { "is silent" } else { "has gone" };
+        format!("{} {state}, with {}", text.host(host.host), Ranks(host.ranks.clone()))
+    }));
+    let mut steps = Vec::from_iter(&status.steps);
+    steps.sort_by(|a, b| b.waited_s.total_cmp(&a.waited_s));
+    [
+        section("members", vec![summary]),
+        section("hosts", hosts),
+        section("steps", steps.into_iter().map(|step| text.step(step)).collect()),
+        section("slow NICs", status.slow_nics.iter().map(|nic| text.nic(nic)).collect()),
+        section("slow paths", status.slow_paths.iter().map(|path| text.path(path)).collect()),
+        section("late ranks", status.late_ranks.iter().map(|late| text.late(late)).collect()),
+    ]
+    .concat()
+}
+
+fn section(title: &str, mut lines: Vec<String>) -> String {
+    if lines.is_empty() {
+        lines.push("none".to_owned());
+    } else if lines.len() > MAX_LINES {
+        let more = lines.split_off(MAX_LINES - 1).len();
+        lines.push(format!("and {more} more"));
+    }
+    format!("{title:12}{}\n", lines.join(&format!("\n{:12}", "")))
+}
+
+struct Text<'a> {
+    status: &'a Status,
+    now: SystemTime,
+}
+
+impl Text<'_> {
+    fn host(&self, host: Host) -> String {
+        let known = self.status.hosts.get(host as usize);
+        let ip = known.and_then(|host| Some(host.address?.ip()));
+        match (known.and_then(|host| host.name.as_ref()), ip) {
+            (Some(name), Some(ip)) => format!("host {host} ({name}, {ip})"),
+            (None, Some(ip)) => format!("host {host} ({ip})"),
+            (_, None) => format!("host {host}"),
+        }
+    }
+
+    fn hosts(&self, hosts: &[Host]) -> String {
+        match hosts.len() {
+            ..=MAX_HOSTS_IN_LINE => {
+                Vec::from_iter(hosts.iter().map(|&it| self.host(it))).join(", ")
+            }
+            many => format!("{many} hosts"),
+        }
+    }
+
+    fn step(&self, status: &StepStatus) -> String {
+        let StepStatus { group, step, waited_s, waiting_for } = status;
+        let what = match waiting_for {
+            WaitingFor::FirstCall => return format!("{group}: nobody has called step {step} yet"),
+            WaitingFor::MissingRanks { ranks } => {
+                format!("{} to come back: that is more than max_missing", Ranks(ranks.clone()))
+            }
+            WaitingFor::SilentHosts { hosts } => format!("{} to answer", self.hosts(hosts)),
+            WaitingFor::ViewChange => "the hosts to agree on new members".to_owned(),
+            WaitingFor::Calls { ranks } => format!("{} to call it", Ranks(ranks.clone())),
+            WaitingFor::Data { hosts } if hosts.is_empty() => "acknowledgements".to_owned(),
+            WaitingFor::Data { hosts } => format!("data to reach {}", self.hosts(hosts)),
+        };
+        format!("{group}: step {step}, called {} ago, waits for {what}", span(*waited_s))
+    }
+
+    fn nic(&self, slow: &SlowNic) -> String {
+        let SlowNic { host, nic, mbit_s, expected_mbit_s, spell, .. } = slow;
+        let (host, when) = (self.host(*host), self.when(spell));
+        format!("{nic} of {host}: {mbit_s:.0} of {expected_mbit_s:.0} Mbit/s {when}")
+    }
+
+    fn path(&self, path: &SlowPath) -> String {
+        let state = match path.queued_ms.zip(path.usual_ms) {
+            Some((queued, usual)) => format!("queues of {queued:.1} ms, against {usual:.1} ms,"),
+            None => "dead".to_owned(),
+        };
+        let [one, other] = path.hosts.map(|host| self.host(host));
+        format!("{one} to {other}: {state} {}", self.when(&path.spell))
+    }
+
+    fn late(&self, late: &LateRank) -> String {
+        let LateRank { rank, late_steps, steps, median_ms, worst_ms } = late;
+        let home = self.status.hosts.iter().find(|host| host.ranks.contains(rank));
+        let home = home.map_or_else(String::new, |home| format!(" on {}", self.host(home.host)));
+        format!(
+            "rank {rank}{home}: by {median_ms} ms (at worst {worst_ms}) in {late_steps} of its \
+             last {steps} steps"
+        )
+    }
+
+    /// By this machine's clock.
+    fn when(&self, spell: &Spell) -> String {
+        let age = Duration::try_from_secs_f64(spell.began_s_ago).unwrap_or_default();
+        let began = self.now.checked_sub(age).unwrap_or(self.now).max(SystemTime::UNIX_EPOCH);
+        let began = humantime::format_rfc3339_seconds(began);
+        match spell.ended_s_ago {
+            None => format!("since {began} ({})", span(spell.began_s_ago)),
+            Some(ended) => {
+                format!("for {} from {began}; recovered", span(spell.began_s_ago - ended))
+            }
+        }
+    }
+}
+
+fn span(seconds: f64) -> String {
+    match seconds {
+        ..60.0 => format!("{seconds:.1}s"),
+        _ => humantime::format_duration(Duration::from_secs(seconds as u64)).to_string(),
+    }
+}

@@ -1,0 +1,215 @@
+//! Collecting every host's account in two hops, so that no host handles more than O(sqrt(hosts)) messages.
+//!
+//! The host that was asked turns to one host in each row, which asks its row and answers for it. A row from which
+//! anybody is then lacking is asked once more, through others: the first may have been silent, or cut off from a mate.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Account;
+use crate::grid::Grid;
+use crate::{Host, Time};
+
+/// How long a host waits for its row, and how long the asker waits for each of its two rounds.
+const ROW_WAIT: Duration = Duration::from_millis(250);
+const ROUND: Duration = Duration::from_millis(350);
+/// How many hosts of a row are turned to in the second round.
+const SECOND_TRIES: usize = 3;
+/// The most inquiries of other hosts that one host serves at once.
+const MAX_ERRANDS: usize = 64;
+
+/// Tells inquiries apart: who began one, and when by its own clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket(Host, Time);
+
+/// Best effort: a host that doesn't answer in time is reported as silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Give your own account.
+    AskHost(Ticket),
+    /// Give those of your row.
+    AskRow(Ticket),
+    Accounts(Ticket, Vec<Account>),
+}
+
+/// Accounts that are being collected.
+struct Errand {
+    wanted: usize,
+    accounts: BTreeMap<Host, Account>,
+    until: Time,
+    /// Only for the host that began the inquiry.
+    has_second_round: bool,
+}
+
+/// Where this host stands.
+#[derive(Clone, Copy)]
+pub(crate) struct Place<'a> {
+    pub grid: &'a Grid,
+    pub me: Host,
+}
+
+impl Place<'_> {
+    fn row(&self) -> &[Host] {
+        &self.grid.rows()[self.grid.row_of(self.me) as usize]
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    errands: BTreeMap<Ticket, Errand>,
+    /// For the owner to take: messages to send, and the outcome of this host's own inquiry.
+    pub outbox: VecDeque<(Host, Message)>,
+    pub outcome: Option<Vec<Account>>,
+}
+
+impl Inquiries {
+    /// Begins an inquiry, unless this host has one under way.
+    pub fn begin(&mut self, now: Time, place: Place, own: Account) {
+        if self.errands.keys().any(|ticket| ticket.0 == place.me) {
+            return;
+        }
+        let (ticket, Place { grid, me }) = (Ticket(place.me, now), place);
+        for host in grid.neighbours(me) {
+            let is_mate = grid.row_of(host) == grid.row_of(me);
+            let ask = if is_mate { Message::AskHost } else { Message::AskRow };
+            self.outbox.push_back((host, ask(ticket)));
+        }
+        let (wanted, accounts) = (grid.rows().iter().flatten().count(), [(me, own)].into());
+        self.errands.insert(
+            ticket,
+            Errand { wanted, accounts, until: now + ROUND, has_second_round: true },
+        );
+        self.advance(now, place);
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        place: Place,
+        from: Host,
+        message: Message,
+        own: impl FnOnce() -> Account,
+    ) {
+        match message {
+            Message::AskHost(ticket) => {
+                self.outbox.push_back((from, Message::Accounts(ticket, vec![own()])));
+            }
+            Message::AskRow(ticket) => {
+                if self.errands.len() >= MAX_ERRANDS || self.errands.contains_key(&ticket) {
+                    return;
+                }
+                let mates = place.row().iter().filter(|&&host| host != place.me);
+                self.outbox.extend(mates.map(|&host| (host, Message::AskHost(ticket))));
+                let (wanted, accounts) = (place.row().len(), [(place.me, own())].into());
+                let until = now + ROW_WAIT;
+                self.errands
+                    .insert(ticket, Errand { wanted, accounts, until, has_second_round: false });
+            }
+            Message::Accounts(ticket, accounts) => {
+                let Some(errand) = self.errands.get_mut(&ticket) else { return };
+                let is_present = |account: &Account| {
+                    let row = place.grid.rows().get(place.grid.row_of(account.host) as usize);
+                    row.is_some_and(|row| row.contains(&account.host))
+                };
+                let accounts = accounts.into_iter().filter(is_present);
+                errand.accounts.extend(accounts.map(|account| (account.host, account)));
+            }
+        }
+        self.advance(now, place);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.errands.values().map(|errand| errand.until).min()
+    }
+
+    /// Finishes the errands that are complete or out of time.
+    pub fn advance(&mut self, now: Time, place: Place) {
+        let is_due = |_: &Ticket, errand: &mut Errand| {
+            errand.accounts.len() >= errand.wanted || now >= errand.until
+        };
+        for (ticket, mut errand) in Vec::from_iter(self.errands.extract_if(.., is_due)) {
+            if errand.has_second_round && errand.accounts.len() < errand.wanted {
+                self.ask_again(place, ticket, &errand);
+                (errand.until, errand.has_second_round) = (now + ROUND, false);
+                self.errands.insert(ticket, errand);
+            } else if ticket.0 == place.me {
+                self.outcome = Some(errand.accounts.into_values().collect());
+            } else {
+                let accounts = errand.accounts.into_values().collect();
+                self.outbox.push_back((ticket.0, Message::Accounts(ticket, accounts)));
+            }
+        }
+    }
+
+    fn ask_again(&mut self, Place { grid, me }: Place, ticket: Ticket, errand: &Errand) {
+        let answered = |host: &Host| errand.accounts.contains_key(host);
+        for (index, row) in (0..).zip(grid.rows()).filter(|(_, row)| !row.iter().all(answered)) {
+            let mut others = row.clone();
+            others.retain(|&host| Some(host) != grid.contact(me, index));
+            if others.iter().any(answered) {
+                others.retain(answered);
+            }
+            // Spread over the row, since neighbours tend to fail together.
+            let tries = others.iter().step_by(others.len().div_ceil(SECOND_TRIES).max(1));
+            self.outbox.extend(tries.map(|&host| (host, Message::AskRow(ticket))));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The hosts that `asker` learns of, how long that takes, and the most messages that any host handles.
+    fn inquire(
+        hosts: u32,
+        asker: Host,
+        cut: impl Fn(Host, Host) -> bool,
+    ) -> (Vec<Host>, Time, u32) {
+        let grid = Grid::new(hosts, |_| true);
+        let place = |me| Place { grid: &grid, me };
+        let own = |host| Account { host, ..Account::default() };
+        let mut nodes = Vec::from_iter((0..hosts).map(|_| Inquiries::default()));
+        let (mut now, mut handled) = (Time::ZERO, vec![0; hosts as usize]);
+        nodes[asker as usize].begin(now, place(asker), own(asker));
+        loop {
+            if let Some(accounts) = nodes[asker as usize].outcome.take() {
+                let most = handled.into_iter().max().unwrap();
+                return (accounts.iter().map(|account| account.host).collect(), now, most);
+            }
+            now += Duration::from_millis(10);
+            let mut letters = Vec::new();
+            for (from, node) in (0..).zip(&mut nodes) {
+                node.advance(now, place(from));
+                letters.extend(node.outbox.drain(..).map(|(to, message)| (from, to, message)));
+            }
+            for (from, to, message) in letters {
+                handled[from as usize] += 1;
+                if !cut(from, to) && !cut(to, from) {
+                    handled[to as usize] += 1;
+                    nodes[to as usize].receive(now, place(to), from, message, || own(to));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn everyone_answers_in_four_trips() {
+        for hosts in [1, 2, 16, 33, 1000] {
+            let (heard, took, most) = inquire(hosts, hosts / 2, |_, _| false);
+            assert_eq!(heard, Vec::from_iter(0..hosts));
+            assert!(took <= Duration::from_millis(40) && most <= 4 * 32, "{took:?}, {most}");
+        }
+    }
+
+    #[test]
+    fn silent_hosts_and_dead_paths_hide_nobody_else() {
+        // A whole column, so every first choice, and a whole row.
+        let silent = |host: Host| (host % 32 == 5 && host != 5) || host / 32 == 3 || host % 19 == 1;
+        let (heard, took, most) = inquire(1000, 5, |a, b| silent(a) || (a, b) == (5, 6));
+        assert_eq!(heard, Vec::from_iter((0..1000).filter(|&host| !silent(host))));
+        assert!(took < Duration::from_secs(1) && most <= 10 * 32, "{took:?}, {most}");
+    }
+}

@@ -1,0 +1,129 @@
+//! What an operator is told: which NICs and paths are slow, who is late, and what a step waits for.
+//!
+//! Routing reacts within milliseconds and is often wrong, which costs it little. A verdict here sends somebody to a
+//! rack, so it takes many samples to reach and as many to lift. Nothing here has any effect on routing or on a sum.
+//!
+//! Each host keeps its own [`Account`]. An inquiry collects them into a [`Census`], and whoever asked works out the
+//! job's [`Status`] from that.
+
+mod account;
+pub(crate) mod inquiry;
+mod lateness;
+mod nics;
+mod paths;
+mod status;
+mod verdict;
+
+use std::time::Duration;
+
+pub(crate) use self::account::{Account, Progress};
+pub use self::account::{Census, Names, Scope, Trouble};
+pub use self::lateness::LateRank;
+pub(crate) use self::lateness::Waits;
+use self::nics::Nics;
+use self::paths::Paths;
+pub use self::status::{HostStatus, Nic, SlowNic, SlowPath, Status, StepStatus, WaitingFor};
+pub use self::verdict::Spell;
+use crate::links::Links;
+use crate::view::View;
+use crate::{Host, Ranks, Time};
+
+/// How often the links are looked at while steps are under way. No timer is set for it: traffic wakes the node.
+const SAMPLE_EVERY: Duration = Duration::from_millis(10);
+
+/// One host's own findings.
+pub(crate) struct Health {
+    pub names: Names,
+    pub nics: Nics,
+    pub paths: Paths,
+    pub waits: Waits,
+    sampled: Time,
+}
+
+impl Health {
+    pub fn new(now: Time, rails: usize) -> Health {
+        let nics = (0..rails).map(|rail| format!("rail{rail}")).collect();
+        Health {
+            names: Names { host: String::new(), nics },
+            nics: Nics::new(rails),
+            paths: Paths::default(),
+            waits: Waits::default(),
+            sampled: now,
+        }
+    }
+
+    /// Takes a sample if one is due. `silent` gives the hosts that nobody hears from.
+    pub fn observe<V>(
+        &mut self,
+        now: Time,
+        me: Host,
+        links: &Links<V>,
+        silent: impl FnOnce() -> Vec<Host>,
+    ) {
+        if now < self.sampled + SAMPLE_EVERY {
+            return;
+        }
+        // A longer gap was spent idle, or waiting for a processor. Neither is a NIC's fault.
+        let took = (now - std::mem::replace(&mut self.sampled, now)).min(3 * SAMPLE_EVERY);
+        let lanes = Vec::from_iter(links.lane_readings(now));
+        let who = Who { me, names: &self.names };
+        if let Some(usual) = self.nics.sample(now, took, who, links.nic_readings(), &lanes) {
+            self.paths.sample(now, who, usual, &lanes);
+        }
+        self.paths.check_dead(now, who, links.dead_paths().collect(), silent);
+    }
+
+    /// What a step's report says about this host's links.
+    pub fn trouble(&self) -> Trouble {
+        let nics = self.nics.slow().filter_map(|rail| self.names.nics.get(rail).cloned());
+        Trouble { slow_nics: nics.collect(), slow_paths: self.paths.slow().collect() }
+    }
+
+    /// Logs a change of members. Only the first host that was there before and after does, so a job says it once.
+    pub fn install(&mut self, now: Time, me: Option<Host>, old: Option<&View>, new: &View) {
+        self.paths.forget(now, |host| new.agent(host).is_none());
+        let Some(old) = old else { return };
+        let changed =
+            |rank: &u32| old.members.get(*rank as usize) != new.members.get(*rank as usize);
+        let ranks = || 0..new.members.len() as u32;
+        let stayed = ranks().find(|rank| new.has(*rank) && !changed(rank));
+        if me.is_none() || stayed.map(|rank| new.layout.home(rank)) != me {
+            return;
+        }
+        let left = Ranks::from_iter(ranks().filter(changed).filter(|&rank| old.has(rank)));
+        let joined = Ranks::from_iter(ranks().filter(changed).filter(|&rank| new.has(rank)));
+        let change = match (left.0.is_empty(), joined.0.is_empty()) {
+            (true, true) => return,
+            (false, true) => format!("{left} left"),
+            (true, false) => format!("{joined} joined"),
+            (false, false) => format!("{left} left, {joined} joined"),
+        };
+        let (members, all) = (new.members.iter().flatten().count(), new.members.len());
+        tracing::warn!("members changed: {change}; {members} of {all} are in epoch {}", new.epoch);
+    }
+}
+
+/// The host that is speaking, for the log.
+#[derive(Clone, Copy)]
+struct Who<'a> {
+    me: Host,
+    names: &'a Names,
+}
+
+impl std::fmt::Display for Who<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "host {} ({})", self.me, self.names.host)
+    }
+}
+
+/// The middle value, or the lower of the two.
+fn median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
+}
+
+/// Whether frames queue so much longer than is `usual` that scheduling doesn't explain it.
+fn stands_out(queued: Duration, usual: Duration) -> bool {
+    queued > usual.saturating_mul(3).saturating_add(Duration::from_millis(2))
+}

@@ -1,0 +1,177 @@
+//! Which of this host's NICs are slow.
+//!
+//! A NIC is slow if frames for most neighbours queue at it, and yet it moves little. Its siblings are the best
+//! yardstick, since they share this host's processors. If it has none, or all are slow, the neighbours' NICs must do.
+//! A host that is short of processors looks much the same then, so that takes more evidence.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::verdict::{Change, Past, Spell, Verdict, Window};
+use super::{Who, median, stands_out};
+use crate::links::{LaneReading, NicReading};
+use crate::{Rail, Time};
+
+/// How many windows in a row it takes to find a NIC slow by each yardstick, and to find it well again.
+const WINDOWS_BY_SIBLINGS: u32 = 3;
+const WINDOWS_BY_NEIGHBOURS: u32 = 12;
+const WINDOWS_TO_RECOVER: u32 = 3;
+
+/// What was measured of a slow NIC, in bytes a second.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub rail: Rail,
+    pub rate: f32,
+    pub expected: f32,
+}
+
+/// Bytes in and out, and the time that they took.
+#[derive(Clone, Copy, Default)]
+struct Work {
+    bytes: [u64; 2],
+    time: Duration,
+}
+
+impl Work {
+    fn add(&mut self, more: Work) {
+        self.bytes = [0, 1].map(|way| self.bytes[way] + more.bytes[way]);
+        self.time += more.time;
+    }
+
+    /// Of the busier direction, since a queue in either slows both.
+    fn rate(&self) -> f32 {
+        self.bytes[0].max(self.bytes[1]) as f32 / self.time.as_secs_f32().max(f32::EPSILON)
+    }
+}
+
+#[derive(Clone, Default)]
+struct Nic {
+    moved: [u64; 2],
+    line: f32,
+    by_siblings: Window,
+    by_neighbours: Window,
+    /// All that it did in this window, and what it did in that time with frames in flight.
+    work: Work,
+    busy: Work,
+    /// The latter, over the bad windows of the present spell.
+    slow: Work,
+    expected: f32,
+    verdict: Verdict,
+    spells: u64,
+}
+
+pub(crate) struct Nics {
+    nics: Vec<Nic>,
+    past: Past<Finding>,
+}
+
+impl Nics {
+    pub fn new(rails: usize) -> Nics {
+        Nics { nics: vec![Nic::default(); rails], past: Past::default() }
+    }
+
+    pub fn slow(&self) -> impl Iterator<Item = Rail> {
+        (0..self.nics.len()).filter(|&rail| self.nics[rail].verdict.slow_since.is_some())
+    }
+
+    /// How often a NIC has been found slow.
+    pub fn count(&self, rail: Rail) -> u64 {
+        self.nics[rail].spells
+    }
+
+    pub fn spells(&self, now: Time) -> impl Iterator<Item = (Finding, Spell)> {
+        let present = self.nics.iter().enumerate().filter_map(move |(rail, nic)| {
+            Some((nic.finding(rail), Spell::at(now, nic.verdict.slow_since?, None)))
+        });
+        present.chain(self.past.spells(now))
+    }
+
+    /// Returns how long frames usually queue at the quickest NIC, or nothing if none has moved: that tells nothing.
+    pub(super) fn sample(
+        &mut self,
+        now: Time,
+        took: Duration,
+        who: Who,
+        readings: impl Iterator<Item = NicReading>,
+        lanes: &[LaneReading],
+    ) -> Option<Duration> {
+        let on = |rail: Rail| lanes.iter().filter(move |lane| lane.rail == rail);
+        let fresh = Vec::from_iter(self.nics.iter_mut().zip(readings).map(|(nic, reading)| {
+            let before = std::mem::replace(&mut nic.moved, reading.moved);
+            nic.line = reading.line;
+            Work { bytes: [0, 1].map(|way| reading.moved[way] - before[way]), time: took }
+        }));
+        if fresh.iter().all(|work| work.bytes == [0; 2]) {
+            return None;
+        }
+        let queued = (0..self.nics.len()).map(|rail| median(on(rail).map(|lane| lane.queued)));
+        let queued = Vec::from_iter(queued);
+        let quickest = *queued.iter().flatten().min()?;
+
+        let mut windows = Vec::new();
+        for (rail, nic) in self.nics.iter_mut().enumerate() {
+            nic.work.add(fresh[rail]);
+            if on(rail).any(|lane| lane.has_frames) {
+                nic.busy.add(fresh[rail]);
+            }
+            let queued = queued[rail].unwrap_or_default();
+            let there = median(on(rail).filter_map(|lane| lane.usual_there));
+            let by_siblings = nic.by_siblings.add(now, stands_out(queued, quickest));
+            let by_neighbours =
+                nic.by_neighbours.add(now, there.is_some_and(|there| stands_out(queued, there)));
+            windows.extend(by_siblings.zip(by_neighbours));
+        }
+        let best = self.nics.iter().map(|nic| nic.work.rate()).fold(0.0, f32::max);
+        for (rail, windows) in windows.into_iter().enumerate() {
+            if let Some(change) = self.nics[rail].judge(windows, best) {
+                self.announce(who, rail, change);
+            }
+        }
+        Some(quickest)
+    }
+
+    fn announce(&mut self, who: Who, rail: Rail, change: Change) {
+        let (nic, name) = (&mut self.nics[rail], who.names.nic(rail));
+        match change {
+            Change::Degraded => {
+                nic.spells += 1;
+                let [rate, expected] = [nic.slow.rate(), nic.expected].map(|rate| rate * 8e-6);
+                tracing::warn!("{who}: NIC {name} is slow: {rate:.0} of {expected:.0} Mbit/s");
+            }
+            Change::Recovered { began, ended } => {
+                self.past.push(began, ended, nic.finding(rail));
+                nic.slow = Work::default();
+                tracing::warn!("{who}: NIC {name} has recovered after {:.1?}", ended - began);
+            }
+        }
+    }
+}
+
+impl Nic {
+    fn finding(&self, rail: Rail) -> Finding {
+        Finding { rail, rate: self.slow.rate(), expected: self.expected }
+    }
+
+    /// `best` is the rate of this host's busiest NIC in the same window.
+    fn judge(&mut self, (siblings, neighbours): (Window, Window), best: f32) -> Option<Change> {
+        let (rate, busy) = (std::mem::take(&mut self.work).rate(), std::mem::take(&mut self.busy));
+        let by_siblings = siblings.is_mostly_suspect() && 2.0 * rate < best;
+        let by_neighbours = neighbours.is_mostly_suspect() && 3.0 * best < self.line;
+        let is_bad = by_siblings || by_neighbours;
+        if !self.verdict.is_suspect() {
+            (self.slow, self.expected) = Default::default();
+        }
+        if is_bad {
+            self.slow.add(busy);
+            self.expected = self.expected.max(self.line).max(best);
+        }
+        if self.verdict.slow_since.is_none() {
+            let needed = if by_siblings { WINDOWS_BY_SIBLINGS } else { WINDOWS_BY_NEIGHBOURS };
+            return self.verdict.weigh(siblings, is_bad, needed);
+        }
+        let is_calm = siblings.is_mostly_clear() && neighbours.is_mostly_clear();
+        let is_well = (is_calm && 2.0 * rate > best) || 3.0 * rate > 2.0 * self.expected;
+        self.verdict.weigh(siblings, is_well, WINDOWS_TO_RECOVER)
+    }
+}

@@ -1,0 +1,258 @@
+//! A job's status, worked out from its hosts' accounts by whoever asked. These are the fields of `--json`.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::Serialize;
+
+use super::{Account, Census, LateRank, Progress, Scope, Spell, lateness};
+use crate::view::View;
+use crate::{Epoch, GroupId, Host, Rail, Rank, Step};
+
+/// How a job is doing. Ranks and hosts are numbered across the job.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Status {
+    /// Why the host that was asked is not in a running job. The rest is then empty, or only its last view.
+    pub problem: Option<String>,
+    /// How often the members or the agents have changed.
+    pub epoch: Epoch,
+    /// The ranks that steps wait for.
+    pub members: Vec<Rank>,
+    /// The others.
+    pub missing: Vec<Rank>,
+    /// The hosts that were asked about, ascending.
+    pub hosts: Vec<HostStatus>,
+    /// The NICs that are slow, and then those that were lately, the latest first.
+    pub slow_nics: Vec<SlowNic>,
+    /// The same for paths.
+    pub slow_paths: Vec<SlowPath>,
+    /// The ranks that are often late, the costliest first.
+    pub late_ranks: Vec<LateRank>,
+    /// The oldest step that has not completed, of each group.
+    pub steps: Vec<StepStatus>,
+}
+
+/// One position in the job's layout.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct HostStatus {
+    pub host: Host,
+    /// Nothing unless it answered.
+    pub name: Option<String>,
+    /// Nothing if the job has gone on without its agent.
+    pub address: Option<SocketAddr>,
+    /// It is still in the job, but did not answer.
+    pub silent: bool,
+    pub ranks: Vec<Rank>,
+    pub nics: Vec<Nic>,
+}
+
+/// What a NIC has done since its agent started. Only the bytes of frames count.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Nic {
+    pub name: String,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+    pub slow_spells: u64,
+}
+
+/// A NIC that is or was slow.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct SlowNic {
+    pub host: Host,
+    pub rail: Rail,
+    pub nic: String,
+    /// What it moved while it had frames in flight.
+    pub mbit_s: f64,
+    /// What others like it have reached.
+    pub expected_mbit_s: f64,
+    #[serde(flatten)]
+    pub spell: Spell,
+}
+
+/// A path that is or was slow or dead, on all rails.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct SlowPath {
+    /// Its ends, ascending.
+    pub hosts: [Host; 2],
+    pub dead: bool,
+    /// How long frames queue on it, unless it is dead.
+    pub queued_ms: Option<f64>,
+    /// The same for the other paths of its ends.
+    pub usual_ms: Option<f64>,
+    #[serde(flatten)]
+    pub spell: Spell,
+}
+
+/// A group's oldest step that has not completed.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct StepStatus {
+    /// `world`, or else a subgroup's name and a digest of its ranks.
+    pub group: String,
+    pub step: Step,
+    /// How long ago it was first called. 0 if nobody has yet.
+    pub waited_s: f64,
+    pub waiting_for: WaitingFor,
+}
+
+/// What keeps a step from completing. If several things do, it is the first of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum WaitingFor {
+    /// More ranks are missing than `max_missing` allows.
+    MissingRanks { ranks: Vec<Rank> },
+    /// Nobody has called it: all are computing.
+    FirstCall,
+    /// These hosts do not answer.
+    SilentHosts { hosts: Vec<Host> },
+    /// The hosts are agreeing on new members.
+    ViewChange,
+    /// These members have not called it.
+    Calls { ranks: Vec<Rank> },
+    /// These hosts don't have all of the result. If none, their acknowledgements are on the way.
+    Data { hosts: Vec<Host> },
+}
+
+impl From<Census> for Status {
+    fn from(Census { scope, view, problem, accounts }: Census) -> Status {
+        let Some(view) = view else { return Status { problem, ..Status::default() } };
+        let (members, missing) = (0..view.members.len() as Rank).partition(|&rank| view.has(rank));
+        let hosts = hosts(scope, &view, &accounts);
+        let waits = Vec::from_iter(accounts.iter().flat_map(|account| &account.waits));
+        Status {
+            problem,
+            epoch: view.epoch,
+            members,
+            missing,
+            slow_nics: slow_nics(&accounts),
+            slow_paths: slow_paths(&accounts, &hosts),
+            late_ranks: if scope == Scope::Job { lateness::often_late(&waits) } else { Vec::new() },
+            steps: steps(&view, &accounts, &hosts),
+            hosts,
+        }
+    }
+}
+
+fn hosts(scope: Scope, view: &View, accounts: &[Account]) -> Vec<HostStatus> {
+    let accounts = BTreeMap::from_iter(accounts.iter().map(|account| (account.host, account)));
+    let describe = |(host, ranks): (Host, &Vec<Rank>)| {
+        let account = accounts.get(&host);
+        let address = view.agent(host).and_then(|card| card.rails.first().copied());
+        let nics =
+            account.iter().flat_map(|account| account.names.nics.iter().zip(&account.counts));
+        let nics = nics.map(|(name, &([received_bytes, sent_bytes], slow_spells))| Nic {
+            name: name.clone(),
+            received_bytes,
+            sent_bytes,
+            slow_spells,
+        });
+        (scope == Scope::Job || account.is_some()).then(|| HostStatus {
+            host,
+            name: account.map(|account| account.names.host.clone()),
+            address,
+            silent: address.is_some() && account.is_none(),
+            ranks: ranks.clone(),
+            nics: nics.collect(),
+        })
+    };
+    (0..).zip(view.layout.hosts()).filter_map(describe).collect()
+}
+
+fn latest_first(a: &Spell, b: &Spell) -> std::cmp::Ordering {
+    a.ended_s_ago.unwrap_or(-1.0).total_cmp(&b.ended_s_ago.unwrap_or(-1.0))
+}
+
+fn slow_nics(accounts: &[Account]) -> Vec<SlowNic> {
+    let mbit_s = |rate: f32| (f64::from(rate) * 8e-5).round() / 10.0;
+    let mut nics = Vec::from_iter(accounts.iter().flat_map(|account| {
+        account.slow_nics.iter().map(move |&(finding, spell)| SlowNic {
+            host: account.host,
+            rail: finding.rail,
+            nic: account.names.nic(finding.rail).to_owned(),
+            mbit_s: mbit_s(finding.rate),
+            expected_mbit_s: mbit_s(finding.expected),
+            spell,
+        })
+    }));
+    nics.sort_by(|a, b| latest_first(&a.spell, &b.spell));
+    nics
+}
+
+/// Both ends report a path, and it is listed once. A silent host is not listed again for each path to it.
+fn slow_paths(accounts: &[Account], hosts: &[HostStatus]) -> Vec<SlowPath> {
+    let ms = |time: std::time::Duration| time.as_micros() as f64 / 1e3;
+    let is_silent = |peer| hosts.iter().any(|host| host.host == peer && host.silent);
+    let mut paths = Vec::from_iter(accounts.iter().flat_map(|account| {
+        let spells = account.slow_paths.iter().filter(|(finding, _)| !is_silent(finding.peer));
+        spells.map(|&(finding, spell)| SlowPath {
+            hosts: [account.host.min(finding.peer), account.host.max(finding.peer)],
+            dead: finding.queued.is_none(),
+            queued_ms: finding.queued.map(|(queued, _)| ms(queued)),
+            usual_ms: finding.queued.map(|(_, usual)| ms(usual)),
+            spell,
+        })
+    }));
+    paths.sort_by(|a, b| latest_first(&a.spell, &b.spell));
+    let mut began = BTreeMap::new();
+    paths.retain(|SlowPath { hosts, spell, .. }| {
+        let later = began.insert(*hosts, spell.began_s_ago);
+        later.is_none_or(|later| spell.ended_s_ago.is_some_and(|ended| ended > later))
+    });
+    paths
+}
+
+fn steps(view: &View, accounts: &[Account], hosts: &[HostStatus]) -> Vec<StepStatus> {
+    let mut groups: BTreeMap<GroupId, Vec<(&Account, &Progress)>> = BTreeMap::new();
+    for account in accounts {
+        for progress in &account.groups {
+            groups.entry(progress.group).or_default().push((account, progress));
+        }
+    }
+    let describe = |(id, reports): (GroupId, Vec<(&Account, &Progress)>)| {
+        let (_, ahead) = *reports.iter().max_by_key(|(_, progress)| progress.completed)?;
+        let step = ahead.completed;
+        let current = reports.iter().filter(|(_, progress)| progress.completed == step);
+        let waited = current.filter_map(|(_, progress)| progress.waited).max();
+        // A group that no view lists yet has ranks on most hosts.
+        let in_group = |&rank: &Rank| {
+            view.has(rank)
+                && view.cuts.get(&id).is_none_or(|cut| cut.group.index_of(rank).is_some())
+        };
+        let silent = hosts.iter().filter(|host| host.silent && host.ranks.iter().any(in_group));
+        let waiting_for = if !ahead.lacks.0.is_empty() {
+            WaitingFor::MissingRanks { ranks: ahead.lacks.0.clone() }
+        } else if waited.is_none() {
+            WaitingFor::FirstCall
+        } else {
+            obstacle(step, &reports, silent.map(|host| host.host).collect())
+        };
+        let group = match id {
+            GroupId::WORLD => "world".to_owned(),
+            _ => format!("{}#{:08x}", ahead.name, id.0 >> 32),
+        };
+        let waited_s = waited.unwrap_or_default().as_secs_f64();
+        Some(StepStatus { group, step, waited_s, waiting_for })
+    };
+    groups.into_iter().filter_map(describe).collect()
+}
+
+fn obstacle(step: Step, reports: &[(&Account, &Progress)], silent: Vec<Host>) -> WaitingFor {
+    let called = reports.iter().flat_map(|(_, progress)| &progress.called);
+    let mut ranks = Vec::from_iter(called.filter(|(_, next)| *next <= step).map(|(rank, _)| *rank));
+    ranks.sort_unstable();
+    if !silent.is_empty() {
+        WaitingFor::SilentHosts { hosts: silent }
+    } else if reports.iter().any(|(account, _)| account.wedged) {
+        WaitingFor::ViewChange
+    } else if !ranks.is_empty() {
+        WaitingFor::Calls { ranks }
+    } else {
+        let lacking = reports.iter().filter(|(_, progress)| progress.prepared <= step);
+        WaitingFor::Data { hosts: lacking.map(|(account, _)| account.host).collect() }
+    }
+}

@@ -1,0 +1,136 @@
+//! Turning noisy samples into a verdict that rarely changes.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// Samples are counted, not weighed by time, so that one long wait for a processor is only one sample.
+const WINDOW_SAMPLES: u32 = 16;
+/// How many spells that have ended are remembered, for a host's NICs and for its paths.
+const PAST_SPELLS: usize = 16;
+
+/// A time during which something was slow. Ages need no common clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spell {
+    /// How long ago it began.
+    pub began_s_ago: f64,
+    /// How long ago it ended, if it has.
+    pub ended_s_ago: Option<f64>,
+}
+
+impl Spell {
+    pub(super) fn at(now: Time, began: Time, ended: Option<Time>) -> Spell {
+        let age = |then| now.saturating_sub(then).as_secs_f64();
+        Spell { began_s_ago: age(began), ended_s_ago: ended.map(age) }
+    }
+}
+
+/// A run of samples.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Window {
+    began: Time,
+    samples: u32,
+    suspect: u32,
+}
+
+impl Window {
+    /// Adds a sample. Returns the window once it is full, and starts the next.
+    pub fn add(&mut self, now: Time, suspect: bool) -> Option<Window> {
+        if self.samples == 0 {
+            self.began = now;
+        }
+        self.samples += 1;
+        self.suspect += u32::from(suspect);
+        (self.samples == WINDOW_SAMPLES).then(|| std::mem::take(self))
+    }
+
+    pub fn is_mostly_suspect(&self) -> bool {
+        4 * self.suspect >= 3 * self.samples
+    }
+
+    pub fn is_mostly_clear(&self) -> bool {
+        4 * self.suspect <= self.samples
+    }
+}
+
+/// A change of verdict, dated by the first of the windows that brought it about.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Change {
+    Degraded,
+    Recovered { began: Time, ended: Time },
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Verdict {
+    pub slow_since: Option<Time>,
+    /// The start and the length of the present run of windows that say otherwise.
+    doubt: Option<(Time, u32)>,
+}
+
+impl Verdict {
+    /// The verdict changes once `needed` windows in a row contradict it.
+    pub fn weigh(&mut self, window: Window, contradicts: bool, needed: u32) -> Option<Change> {
+        let (since, windows) = self.doubt.take().unwrap_or((window.began, 0));
+        if !contradicts {
+            return None;
+        }
+        if windows + 1 < needed {
+            self.doubt = Some((since, windows + 1));
+            return None;
+        }
+        Some(match self.slow_since.take() {
+            Some(began) => Change::Recovered { began, ended: since },
+            None => {
+                self.slow_since = Some(since);
+                Change::Degraded
+            }
+        })
+    }
+
+    /// Whether it is slow, or may be about to be found so.
+    pub fn is_suspect(&self) -> bool {
+        self.slow_since.is_some() || self.doubt.is_some()
+    }
+}
+
+/// The latest spells that have ended, each with what was measured in it.
+pub(super) struct Past<T>(VecDeque<(Time, Time, T)>);
+
+impl<T> Default for Past<T> {
+    fn default() -> Self {
+        Past(VecDeque::new())
+    }
+}
+
+impl<T: Copy> Past<T> {
+    pub fn push(&mut self, began: Time, ended: Time, finding: T) {
+        if self.0.len() == PAST_SPELLS {
+            self.0.pop_front();
+        }
+        self.0.push_back((began, ended, finding));
+    }
+
+    pub fn spells(&self, now: Time) -> impl Iterator<Item = (T, Spell)> {
+        self.0.iter().map(move |&(began, ended, what)| (what, Spell::at(now, began, Some(ended))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unbroken_run_of_windows_changes_the_verdict() {
+        let mut verdict = Verdict::default();
+        let mut changes = Vec::new();
+        for (second, sign) in (0..).zip("..xx.xx.xxxx..x...".chars()) {
+            let window = Window { began: Time::from_secs(second), ..Window::default() };
+            let contradicts = (sign == 'x') != verdict.slow_since.is_some();
+            changes.extend(verdict.weigh(window, contradicts, 3));
+        }
+        let (began, ended) = (Time::from_secs(8), Time::from_secs(15));
+        assert_eq!(changes, [Change::Degraded, Change::Recovered { began, ended }]);
+    }
+}
