@@ -60,7 +60,7 @@ pub enum Action {
     Install(Arc<View>),
     /// This local rank cannot be in the job.
     Refuse(Rank, Fault),
-    /// The agent has no ranks, and nobody needs it any more.
+    /// The agent has no ranks, and nobody needs it any more. It is said again and again, until a rank comes after all.
     Exit,
 }
 
@@ -78,7 +78,6 @@ enum Stage {
     /// The job cannot start. Every rank and agent that comes is told why.
     Doomed(Box<Fault>),
     Running(Box<Run>),
-    Ended,
 }
 
 /// What an agent knows of itself, at every stage.
@@ -165,7 +164,7 @@ impl Membership {
             _ if agent == self.local.me.id => {}
             Stage::Starting(start) => start.refused(now, agent, &mut self.seeds),
             Stage::Running(run) => run.refused(agent),
-            Stage::Doomed(_) | Stage::Ended => {}
+            Stage::Doomed(_) => {}
         }
     }
 
@@ -200,7 +199,6 @@ impl Membership {
                     self.local.ranks.closed.contains(&rank) && now < since + linger::BETWEEN_JOBS;
                 self.local.linger.job_lives(now) && !just_closed
             }
-            Stage::Ended => false,
         }
     }
 
@@ -282,7 +280,7 @@ impl Membership {
                  or be waiting for another silent host: see `driftsum status`"
                     .into(),
             )),
-            Stage::Running(_) | Stage::Ended => None,
+            Stage::Running(_) => None,
         }
     }
 
@@ -314,7 +312,6 @@ impl Membership {
                 [run.deadline(&self.local), run.scouts().then(|| self.seeds.deadline(SCOUTING))]
             }
             Stage::Doomed(_) => [None, None],
-            Stage::Ended => return None,
         };
         timers.into_iter().chain([self.local.linger.deadline()]).flatten().min()
     }
@@ -327,10 +324,8 @@ impl Membership {
             Stage::Running(run) if run.view().agents.len() == 1 && local.linger.is_empty() => true,
             Stage::Running(run) => local.linger.poll(now, run.neighbours(), out),
             Stage::Starting(_) | Stage::Doomed(_) => local.linger.poll(now, [].into_iter(), out),
-            Stage::Ended => false,
         };
         if ends {
-            *stage = Stage::Ended;
             out.push(Action::Exit);
         }
         match stage {
@@ -351,7 +346,7 @@ impl Membership {
                 }
                 run.poll(now, *waiting, local, out);
             }
-            Stage::Doomed(_) | Stage::Ended => {}
+            Stage::Doomed(_) => {}
         }
     }
 
@@ -363,7 +358,6 @@ impl Membership {
                 self.local.refuse(now, &mut self.out, |_| Some((**fault).clone()))
             }
             Stage::Running(run) => run.ranks_changed(),
-            Stage::Ended => {}
         }
     }
 
