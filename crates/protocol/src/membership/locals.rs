@@ -45,6 +45,7 @@ impl Locals {
             }
             if member.is_some() && !self.closed.contains(&rank) {
                 wishes.drops.insert(rank);
+                wishes.replaced.extend(life.map(|_| rank));
             }
             wishes.admits.extend(life.filter(|_| self.applied.contains(&rank)).map(|&l| (rank, l)));
         }
