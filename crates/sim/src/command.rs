@@ -12,6 +12,7 @@ use tracing::Level;
 
 use crate::faults::{run_seed, sweep};
 use crate::speed::{Machines, Timed, run_scenario};
+use crate::trace::say;
 
 /// The command's arguments.
 #[derive(Debug, clap::Args)]
@@ -77,19 +78,19 @@ fn time(mut scenario: Scenario, args: &Args) -> bool {
     if let Each::Same(_) = scenario.ranks_per_host {
         scenario.hosts = scenario.hosts.max(args.hosts.unwrap_or(0).into());
     }
-    println!("{}", Timed::HEADING);
+    say(Timed::HEADING);
     let seed = args.seed.unwrap_or(scenario.seed);
-    let report = run_scenario(&scenario, &args.machines, seed, args.log, |step| println!("{step}"));
-    println!("{report}");
+    let report = run_scenario(&scenario, &args.machines, seed, args.log, |step| say(step));
+    say(&report);
     report.stopped.is_none()
 }
 
 fn replay(seed: u64, level: Level) -> bool {
     let run = run_seed(seed, Some(level));
-    println!("{} steps, {} views, {} events", run.steps, run.views, run.events);
+    say(format_args!("{} steps, {} views, {} events", run.steps, run.views, run.events));
     match &run.outcome {
-        Ok(ending) => println!("seed {seed} passed at {:.3?}: {ending:?}", run.end),
-        Err(violation) => println!("seed {seed} failed at {:.6?}: {violation}", run.end),
+        Ok(ending) => say(format_args!("seed {seed} passed at {:.3?}: {ending:?}", run.end)),
+        Err(violation) => say(format_args!("seed {seed} failed at {:.6?}: {violation}", run.end)),
     }
     run.outcome.is_ok()
 }
@@ -101,11 +102,11 @@ fn search(args: &Args) -> bool {
     let total = sweep(args.seeds.clone(), cores, args.most_failures, || bar.inc(1));
     bar.finish_and_clear();
     for (mark, seeds) in total.marks.iter().filter(|_| args.marks) {
-        println!("{seeds:9} {mark}");
+        say(format_args!("{seeds:9} {mark}"));
     }
-    println!("{total}. It took {:.1?} on {cores} cores.", started.elapsed());
+    say(format_args!("{total}. It took {:.1?} on {cores} cores.", started.elapsed()));
     if let Some(seed) = total.failures.keys().next() {
-        println!("To see what happened: driftsum sim --seed {seed}");
+        say(format_args!("To see what happened: driftsum sim --seed {seed}"));
     }
     total.failures.is_empty()
 }

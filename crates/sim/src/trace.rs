@@ -40,6 +40,11 @@ pub fn take_protocol_logged() -> bool {
     PROTOCOL_LOGGED.replace(false)
 }
 
+/// Prints a line. A reader that has seen enough, such as `head`, is no reason to panic.
+pub fn say(line: impl fmt::Display) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}
+
 /// Runs `work`, prints what it logs at `level` or above, and counts its marks.
 pub fn record<T>(level: Option<Level>, work: impl FnOnce() -> T) -> (T, Marks) {
     PROTOCOL_LOGGED.set(false);
@@ -86,9 +91,7 @@ impl Subscriber for Recorder {
         if self.prints(metadata) {
             let (now, actor) = SCENE.get();
             let (message, fields) = text(event);
-            let line = format!("{:>11.6} {actor:<9} {message}{fields}", now.as_secs_f64());
-            // A reader that has seen enough, such as `head`, is no reason to stop.
-            let _ = writeln!(std::io::stdout(), "{line}");
+            say(format_args!("{:>11.6} {actor:<9} {message}{fields}", now.as_secs_f64()));
         }
     }
 
