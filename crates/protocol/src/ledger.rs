@@ -73,6 +73,14 @@ impl<B> Ledger<B> {
         let consecutive =
             before.as_ref().is_some_and(|term| term.team.stamp.epoch + 1 == view.epoch);
         let released = if consecutive { self.release(cut) } else { Vec::new() };
+        match (self.held.len(), consecutive) {
+            (0, _) => {}
+            (steps, true) => tracing::debug!(steps, cut, "discarding results above the cut"),
+            (steps, false) => tracing::debug!(steps, cut, "discarding results after a missed view"),
+        }
+        if !released.is_empty() {
+            tracing::debug!(cut, "releasing results that the cut commits");
+        }
         self.held.clear();
 
         self.lost |= view.cuts.get(&id).is_some_and(|cut| cut.lost);

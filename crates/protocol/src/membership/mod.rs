@@ -337,6 +337,7 @@ impl Membership {
             Stage::Running(run) if run.is_forsaken(now) => {
                 let start = Start::new(now, local.me.clone(), local.settings.clone());
                 *stage = Stage::Starting(Box::new(start));
+                tracing::debug!("nobody answers, so start-up begins again");
                 seeds.begin_again();
                 self.ranks_changed(now);
             }

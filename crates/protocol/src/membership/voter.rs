@@ -174,6 +174,7 @@ impl Voter {
 
     fn agree(&mut self, now: Time, out: &mut Outbox) {
         if self.pass_over_at.take_if(|at| *at <= now).is_some() {
+            tracing::debug!("passing over the proposer");
             self.agreement.pass_over_proposer();
             self.stirred = true;
         }
@@ -181,6 +182,7 @@ impl Voter {
             self.agreement.act();
             let phase = self.agreement.phase();
             if self.phase.replace(phase) != Some(phase) {
+                tracing::debug!(ballot = phase.0, proposed = phase.1, "agreement moves on");
                 self.spread.began(now);
                 self.pass_over_at = None;
                 self.ballots_seen += u32::from(!phase.1);

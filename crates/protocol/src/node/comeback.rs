@@ -82,6 +82,7 @@ impl<M: Memory> Node<M> {
     pub(super) fn fetch_result(&mut self, now: Time, group: GroupId, step: Step) {
         let item = Item::Result(group, step);
         if !self.fetches.contains_key(&item) {
+            tracing::debug!(step, "fetching a result");
             let donors = self.donors(group, step).into_iter().map(|(card, _)| card);
             self.fetches.insert(item, Fetch::new(now, donors.collect()));
         }

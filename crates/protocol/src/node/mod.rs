@@ -226,6 +226,7 @@ impl<M: Memory> Node<M> {
                 self.links.post(now, &to, Parcel::control(Message::Membership(Box::new(message))));
             }
             Action::Wedge => {
+                tracing::debug!("wedging");
                 self.wedged = true;
                 let report = |ledger: &mut Ledger<_>| Some((ledger.group.clone(), ledger.wedge()?));
                 self.membership.report(now, self.ledgers.values_mut().filter_map(report).collect());

@@ -79,6 +79,7 @@ impl<M: Memory> Node<M> {
             if !fetch.is_ignored() && (fetch.has_begun() || now < wish.until) {
                 return None;
             }
+            tracing::debug!(rank, "giving up on a snapshot's donor");
             wish.slow_donors += 1;
             self.fetches.remove(&Item::State(wish.ticket));
         }
@@ -115,6 +116,7 @@ impl<M: Memory> Node<M> {
             if let Some(turn) = ticket.checked_rem(sharers.len() as u64) {
                 let rank = sharers[turn as usize];
                 self.snapshots.offers.insert(ticket, Offer { rank, asked: now, saved: None });
+                tracing::debug!(rank, "asking for a snapshot");
                 self.notify(rank, Notice::WantState { ticket });
                 self.watch.wake(now);
             }

@@ -116,6 +116,7 @@ impl<M: Memory> Node<M> {
         given_up.sort_unstable();
         given_up.dedup();
         if given_up != self.watch.given_up {
+            tracing::debug!(ranks = ?given_up, "out of patience");
             self.watch.given_up = given_up.clone();
             self.membership.give_up_on(now, given_up);
         }
