@@ -19,6 +19,8 @@ pub mod local;
 pub mod membership;
 mod memory;
 mod node;
+#[doc(hidden)]
+pub mod rehearsal;
 mod seat;
 mod settings;
 mod signature;

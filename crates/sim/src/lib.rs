@@ -15,3 +15,5 @@ mod rank;
 pub mod speed;
 mod trace;
 mod world;
+
+pub use memory::Lengths;

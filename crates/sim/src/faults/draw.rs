@@ -57,6 +57,8 @@ pub struct Strike {
     pub delay: Duration,
     /// Nothing if it lasts as long as it may: until the calm, or for a crash, for good.
     pub length: Option<Duration>,
+    /// Nothing leaves it to the trigger, or to chance.
+    pub host: Option<Host>,
 }
 
 /// All that a seed stands for.
@@ -241,7 +243,13 @@ fn strikes(dice: &mut Dice, cluster: &Cluster) -> Vec<Strike> {
             1..5 => Some(dice.micros(100, patience_us)),
             _ => Some(dice.micros(patience_us, 3 * patience_us)),
         };
-        Strike { kind: dice.pick(&kinds), trigger, delay: dice.micros(1, most_delay_us), length }
+        Strike {
+            kind: dice.pick(&kinds),
+            trigger,
+            delay: dice.micros(1, most_delay_us),
+            length,
+            host: None,
+        }
     };
     (0..count).map(strike).collect()
 }

@@ -1,6 +1,8 @@
 //! Seeded runs under faults, with a checker for each promise.
 
 mod causes;
+#[cfg(test)]
+mod corners;
 mod draw;
 mod promises;
 mod run;

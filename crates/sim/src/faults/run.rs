@@ -61,9 +61,15 @@ pub struct Run {
 
 /// Runs one seed, and prints what happens at `level` or above.
 pub fn run_seed(seed: u64, level: Option<Level>) -> Run {
+    run_bent(seed, level, |_| {})
+}
+
+/// Runs a seed's case after `bend` has changed it.
+pub(super) fn run_bent(seed: u64, level: Option<Level>, bend: impl Fn(&mut Case)) -> Run {
     let ((director, outcome), marks) = trace::record(level, || {
         let mut dice = Dice::new(seed);
-        let case = Case::draw(&mut dice);
+        let mut case = Case::draw(&mut dice);
+        bend(&mut case);
         tracing::info!("seed {seed}: {case}");
         let mut director = Director::new(case, dice);
         let outcome = catch_unwind(AssertUnwindSafe(|| director.run())).unwrap_or_else(|panic| {
@@ -242,8 +248,9 @@ impl Director {
         if self.weather != Weather::Storm {
             return;
         }
-        let Strike { kind, length, .. } = self.strikes[strike];
-        let host = host.unwrap_or_else(|| self.dice.below(self.world.cluster.hosts.len()));
+        let Strike { kind, length, host: named, .. } = self.strikes[strike];
+        let host =
+            named.or(host).unwrap_or_else(|| self.dice.below(self.world.cluster.hosts.len()));
         let trouble = kind.at(host, &self.world.cluster, &mut self.dice);
         self.promises.shortage |= matches!(trouble, Trouble::NoMemory(_));
         self.causes.began(&self.world, strike, &trouble);

@@ -1,0 +1,118 @@
+//! The corners in which bugs have been found, each visited far more often than plain seeds would.
+//!
+//! A seed that once failed makes a poor regression test: any change to a timer sends it elsewhere. These tests keep
+//! the circumstances, and leave the timing to chance. `mutations/` has a patch that undoes each fix.
+
+use std::time::Duration;
+
+use driftsum_protocol::{Collective, DataType, Group, Op, Place, Signature};
+
+use super::draw::{Case, Kind, Strike, Trigger};
+use super::run::run_bent;
+use crate::program::{Planned, Round};
+
+const SEEDS: u64 = 150;
+
+fn visit(bend: impl Fn(&mut Case)) {
+    for seed in 0..SEEDS {
+        if let Err(violation) = run_bent(seed, None, &bend).outcome {
+            panic!("\nbroken: {:?} in a corner\nseed {seed}: {violation}", violation.rule);
+        }
+    }
+}
+
+fn strike(kind: Kind, trigger: Trigger, length: Option<Duration>) -> Strike {
+    Strike { kind, trigger, delay: Duration::from_micros(100), length, host: None }
+}
+
+fn at_once(kind: Kind, host: u32, length: Option<Duration>) -> Strike {
+    Strike { host: Some(host), ..strike(kind, Trigger::Round(2), length) }
+}
+
+fn ms(milliseconds: u64) -> Option<Duration> {
+    Some(Duration::from_millis(milliseconds))
+}
+
+/// Gives a case this layout, and one sum a round.
+fn reshape(case: &mut Case, hosts: &[&[u32]], max_missing: u32) {
+    let Case { cluster, program, .. } = case;
+    cluster.hosts = hosts.iter().map(|ranks| ranks.to_vec()).collect();
+    cluster.seeds = (0..hosts.len() as u32).collect();
+    cluster.wiring.nic_bytes_per_s = vec![1e9; hosts.len() * cluster.wiring.rails];
+    cluster.settings.world_size = hosts.concat().len() as u32;
+    cluster.settings.max_missing = max_missing;
+    program.groups = vec![Group::world(cluster.settings.world_size)];
+    let signature = Signature {
+        collective: Collective::AllReduce(Op::Sum),
+        dtype: DataType::F32,
+        count: 5000,
+        place: Place::Alone,
+    };
+    let calls = vec![Planned { group: 0, signature, deviant: None }];
+    program.cycle = vec![Round { calls, is_iteration: false, window: 1 }];
+}
+
+#[test]
+fn a_dropped_host_comes_back_without_any_history() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 1);
+        case.cluster.history_bytes = 0;
+        case.strikes = vec![at_once(Kind::PauseHost, 1, Some(2 * case.cluster.settings.patience))];
+    });
+}
+
+#[test]
+fn ranks_are_replaced_in_the_middle_of_iterations() {
+    visit(|case| {
+        case.cluster.settings.max_missing = case.cluster.settings.max_missing.min(1);
+        case.strikes.iter_mut().for_each(|it| (it.kind, it.length) = (Kind::KillRank, ms(1)));
+    });
+}
+
+#[test]
+fn a_rank_is_replaced_while_its_agent_is_paused() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1]], 0);
+        case.program.compute = Duration::ZERO;
+        let restart =
+            Strike { host: Some(0), ..strike(Kind::KillRank, Trigger::PreviousBegins, ms(1)) };
+        case.strikes = vec![at_once(Kind::PauseHost, 0, ms(50)), restart];
+    });
+}
+
+#[test]
+fn a_rank_is_replaced_while_a_silent_host_holds_up_the_view_change() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2], &[3]], 1);
+        case.strikes = vec![at_once(Kind::KillRank, 2, ms(1)), at_once(Kind::KillHost, 3, None)];
+    });
+}
+
+#[test]
+fn the_hosts_of_half_of_the_ranks_are_replaced() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2, 3], &[4], &[5], &[6, 7]], 2);
+        case.strikes = [2, 5].map(|host| at_once(Kind::KillHost, host, ms(200))).into();
+    });
+}
+
+#[test]
+fn the_only_seed_is_replaced_and_houses_half_of_the_ranks() {
+    visit(|case| {
+        reshape(case, &[&[0, 1], &[2], &[3]], 2);
+        case.cluster.seeds = vec![0];
+        case.strikes = vec![at_once(Kind::KillHost, 0, ms(200))];
+    });
+}
+
+#[test]
+fn the_only_host_of_a_group_is_replaced() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 1);
+        case.program.groups.push(Group { ranks: [2].into(), name: "alone".into() });
+        let mut alone = case.program.cycle[0].clone();
+        alone.calls[0].group = 1;
+        case.program.cycle.insert(0, alone);
+        case.strikes = vec![at_once(Kind::KillHost, 2, ms(200))];
+    });
+}
