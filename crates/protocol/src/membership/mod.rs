@@ -60,7 +60,7 @@ pub enum Action {
     Install(Arc<View>),
     /// This local rank cannot be in the job.
     Refuse(Rank, Fault),
-    /// The agent has no ranks, and nobody needs it any more. It is said again and again, until a rank comes after all.
+    /// The agent has no ranks, and nobody needs it any more. A rank that comes after all takes this back.
     Exit,
 }
 
@@ -70,6 +70,8 @@ pub struct Membership {
     seeds: Seeds,
     stage: Stage,
     waiting: Waiting,
+    /// [`Action::Exit`] has been said.
+    leaving: bool,
     out: Outbox,
 }
 
@@ -114,6 +116,7 @@ impl Membership {
                 linger: Linger::new(now, timeout),
             },
             waiting: Waiting::No,
+            leaving: false,
             out: Outbox::default(),
         }
     }
@@ -178,6 +181,7 @@ impl Membership {
         }
         self.local.ranks.end_life(rank);
         self.local.ranks.lives.insert(rank, incarnation);
+        self.leaving = false;
         self.ranks_changed(now);
     }
 
@@ -317,7 +321,7 @@ impl Membership {
     }
 
     fn advance(&mut self, now: Time) {
-        let Membership { local, seeds, stage, waiting, out } = self;
+        let Membership { local, seeds, stage, waiting, leaving, out } = self;
         out.stamp.rank_seen_ms = local.linger.rank_seen_ms(now);
         let ends = match stage {
             // The only host of a job has nobody to stay for.
@@ -325,7 +329,7 @@ impl Membership {
             Stage::Running(run) => local.linger.poll(now, run.neighbours(), out),
             Stage::Starting(_) | Stage::Doomed(_) => local.linger.poll(now, [].into_iter(), out),
         };
-        if ends {
+        if ends && !std::mem::replace(leaving, true) {
             out.push(Action::Exit);
         }
         match stage {

@@ -233,7 +233,7 @@ impl<M: Memory> Node<M> {
             }
             Action::Install(view) => self.install(now, view),
             Action::Refuse(rank, fault) => self.refuse(now, rank, fault),
-            Action::Exit => self.leave_by = self.leave_by.or(Some(now + FAREWELL)),
+            Action::Exit => self.leave_by = Some(now + FAREWELL),
         }
     }
 
