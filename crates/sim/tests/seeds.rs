@@ -11,7 +11,7 @@ const SEEDS_PER_CORE: u64 = 320;
 fn every_promise_holds() {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let seeds = SEEDS_PER_CORE * cores as u64;
-    let total = sweep(0..seeds, cores, 1, || {});
+    let total = sweep(0..seeds, cores, 1, |_, _| {});
     if let Some((seed, violation)) = total.failures.first_key_value() {
         panic!(
             "\nbroken: {:?} in seed {seed}\n{violation}\nReplay it: driftsum sim --seed {seed}",

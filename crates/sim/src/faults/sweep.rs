@@ -27,14 +27,14 @@ pub fn sweep(
     seeds: Range<u64>,
     threads: usize,
     most_failures: usize,
-    each: impl Fn() + Sync,
+    each: impl Fn(u64, &Run) + Sync,
 ) -> Sweep {
     let (next, total) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
     let work = || {
         let unclaimed = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in unclaimed.take_while(|seed| seeds.contains(seed)) {
             let run = run_seed(seed, None);
-            each();
+            each(seed, &run);
             let mut total = total.lock().expect("adding up doesn't panic");
             total.add(seed, run);
             if total.failures.len() >= most_failures {
@@ -61,10 +61,6 @@ impl Sweep {
 
 impl fmt::Display for Sweep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (seed, violation) in &self.failures {
-            let headline = violation.to_string();
-            writeln!(f, "seed {seed}: {:.200}", headline.lines().next().unwrap_or_default())?;
-        }
         let Sweep { steps, views, events, endings, .. } = self;
         let (passed, failed) = (endings.values().sum::<u64>(), self.failures.len());
         write!(f, "{passed} seeds passed and {failed} failed, with {steps} steps, {views} views ")?;
