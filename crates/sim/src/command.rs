@@ -100,12 +100,14 @@ fn search(args: &Args) -> bool {
     let bar = ProgressBar::new(args.seeds.end.saturating_sub(args.seeds.start));
     let started = Instant::now();
     let total = sweep(args.seeds.clone(), cores, args.most_failures, |seed, run| {
-bar.inc(1);
-if let Err(violation) = &run.outcome {
-let text = violation.to_string();
-bar.suspend(|| say(format_args!("seed {seed}: {:.200}", text.lines().next().unwrap_or(""))));
-}
-});
+        bar.inc(1);
+        if let Err(violation) = &run.outcome {
+            let text = violation.to_string();
+            bar.suspend(|| {
+                say(format_args!("seed {seed}: {:.200}", text.lines().next().unwrap_or("")))
+            });
+        }
+    });
     bar.finish_and_clear();
     for (mark, seeds) in total.marks.iter().filter(|_| args.marks) {
         say(format_args!("{seeds:9} {mark}"));

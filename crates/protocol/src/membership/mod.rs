@@ -324,9 +324,11 @@ impl Membership {
         let Membership { local, seeds, stage, waiting, leaving, out } = self;
         out.stamp.rank_seen_ms = local.linger.rank_seen_ms(now);
         let ends = match stage {
-            // The only host of a job has nobody to stay for.
-            Stage::Running(run) if run.view().agents.len() == 1 && local.linger.is_empty() => true,
-            Stage::Running(run) => local.linger.poll(now, run.neighbours(), out),
+            Stage::Running(run) => {
+                // The only host of a job has nobody to stay for.
+                let is_alone = run.view().agents.len() == 1 && local.linger.is_empty();
+                local.linger.poll(now, run.neighbours(), out) || is_alone
+            }
             Stage::Starting(_) | Stage::Doomed(_) => local.linger.poll(now, [].into_iter(), out),
         };
         if ends && !std::mem::replace(leaving, true) {
