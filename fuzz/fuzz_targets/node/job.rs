@@ -12,6 +12,8 @@ use driftsum_protocol::local::{Notice, Request};
 use driftsum_protocol::wire::Packet;
 use driftsum_protocol::*;
 
+use crate::liar::Liar;
+
 const HOSTS: usize = 3;
 pub const RANKS: u32 = 4;
 
@@ -38,6 +40,7 @@ pub struct Job {
     /// The next step of each rank that is there.
     steps: BTreeMap<Rank, Step>,
     pub flights: VecDeque<Flight>,
+    pub liar: Option<Liar>,
 }
 
 fn card(host: usize) -> Card {
@@ -64,7 +67,7 @@ impl Job {
         };
         let nodes = (0..HOSTS).map(node).collect();
         let (lanes, steps, flights) = Default::default();
-        let mut job = Job { now, settings, nodes, lanes, serial: 0, steps, flights };
+        let mut job = Job { now, settings, nodes, lanes, serial: 0, steps, flights, liar: None };
         (0..RANKS).for_each(|rank| job.start(rank));
         job
     }
@@ -176,6 +179,7 @@ impl Job {
                 let mut flight =
                     Flight { to: one + other - host, lane, packet: Vec::new(), payload };
                 packet.encode(&mut flight.packet);
+                self.liar.iter_mut().for_each(|liar| liar.tamper(&mut flight.packet));
                 self.flights.push_back(flight);
             }
             Output::Notify(rank, Notice::Refused(_)) => drop(self.steps.remove(&rank)),

@@ -3,6 +3,7 @@
 #![no_main]
 
 mod job;
+mod liar;
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use driftsum_handover::Span;
 use driftsum_protocol::local::Request;
 use driftsum_protocol::{Collective, DataType, Group, Op, Place, Signature};
 use job::{Job, RANKS};
+use liar::Liar;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
 const COLLECTIVES: [Collective; 6] = [
@@ -63,6 +65,11 @@ enum Move<'a> {
         insert: bool,
         bytes: &'a [u8],
     },
+    /// From now on, about one packet in `every` has one of its numbers replaced by an awkward one.
+    Lie {
+        every: u8,
+        seed: u32,
+    },
     ResizePayload {
         packet: u8,
         len: Option<u16>,
@@ -103,6 +110,7 @@ fn play(job: &mut Job, step: Move) {
             let end = if insert { start } else { flight.packet.len().min(start + bytes.len()) };
             flight.packet.splice(start..end, bytes.iter().copied());
         }
+        Move::Lie { every, seed } => job.liar = Some(Liar::new(every, seed)),
         Move::ResizePayload { packet, len } => {
             let Some(flight) = job.flight(packet) else { return };
             flight.payload = len.map(|len| vec![0; len.into()]);

@@ -1,0 +1,42 @@
+//! Edits that leave a packet well-formed, which blind ones rarely do.
+
+use driftsum_protocol::wire::Packet;
+
+pub struct Liar {
+    every: usize,
+    state: u64,
+}
+
+impl Liar {
+    pub fn new(every: u8, seed: u32) -> Liar {
+        Liar { every: usize::from(every % 32) + 1, state: seed.into() }
+    }
+
+    /// Nearly all of a packet is varints, so each byte below 128 ends a number.
+    pub fn tamper(&mut self, packet: &mut Vec<u8>) {
+        if self.below(self.every) > 0 {
+            return;
+        }
+        let mut numbers: Vec<_> = packet.split_inclusive(|&byte| byte < 128).collect();
+        let at = self.below(numbers.len());
+        let old: u128 = postcard::from_bytes(numbers[at]).unwrap_or(0);
+        let new = match self.below(5) {
+            0 => old.wrapping_add(1),
+            1 => old.saturating_sub(1),
+            2 => self.below(16) as u128,
+            3 => 1 << self.below(66),
+            _ => u128::MAX >> [0, 64, 96, 112, 121][self.below(5)],
+        };
+        let new = postcard::to_stdvec(&new).unwrap();
+        numbers[at] = &new;
+        let lie = numbers.concat();
+        if Packet::decode(&lie).is_some() {
+            *packet = lie;
+        }
+    }
+
+    fn below(&mut self, limit: usize) -> usize {
+        self.state = self.state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (self.state >> 33) as usize % limit
+    }
+}
