@@ -127,7 +127,7 @@ impl Watch {
             self.call_the_roll(now);
             self.tick_at = now + TICK;
         } else if due {
-            self.ping_next(now, QUIET, out);
+            self.ping_next(now, Duration::ZERO, out);
             self.tick_at = now + IDLE_PING;
         }
         self.pass_on(now, out);
