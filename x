@@ -74,6 +74,11 @@ task_python() {
     step python -m pytest --numprocesses $(($(nproc) / 4 + 1)) "$@"
 }
 
+## mutations      weaken each safety rule in turn, and check that the model notices
+task_mutations() {
+    crates/model/mutations/run
+}
+
 ## help           this list
 task_help() {
     echo "usage: ./x TASK"
