@@ -27,8 +27,8 @@ pub struct Wishes {
     pub joins: BTreeMap<Host, Card>,
     /// Members that are known to be dead.
     pub drops: BTreeSet<Rank>,
-    /// Those of `drops` whose replacements are already there.
-    pub replaced: BTreeSet<Rank>,
+    /// Ranks that are on their way back, but can't apply until the job moves. They are no reason for a change.
+    pub returning: BTreeSet<Rank>,
     /// Members to drop if `max_missing` allows.
     pub late: BTreeSet<Rank>,
     /// Outsiders that have caught up.
@@ -40,9 +40,9 @@ pub struct Wishes {
 impl Wishes {
     /// Adds other wishes, and says whether any is new.
     pub fn merge(&mut self, other: &Wishes) -> bool {
-        let ranks = |it: &Wishes| it.drops.len() + it.replaced.len() + it.late.len();
+        let ranks = |it: &Wishes| it.drops.len() + it.returning.len() + it.late.len();
         let ranks_before = ranks(self);
-        self.replaced.extend(&other.replaced);
+        self.returning.extend(&other.returning);
         self.drops.extend(&other.drops);
         self.late.extend(&other.late);
         (ranks(self) > ranks_before)
@@ -55,7 +55,7 @@ impl Wishes {
 
     pub(super) fn fits(&self, electorate: &Electorate) -> bool {
         let mut ranks =
-            self.drops.iter().chain(&self.replaced).chain(&self.late).chain(self.admits.keys());
+            self.drops.iter().chain(&self.returning).chain(&self.late).chain(self.admits.keys());
         self.dead.fits(electorate.hosts())
             && self.silent.fits(electorate.hosts())
             && self.joins.iter().all(|(&host, card)| host < electorate.hosts() && card.fits())
@@ -229,9 +229,9 @@ impl Change {
         let mut missing = electorate.missing_without(&leave);
         missing.merge(&wishes.drops.iter().copied().collect());
         missing = missing.minus(&admits.keys().copied().collect());
-        // Replacements can't apply until this change is made, so they mustn't be what holds it up.
+        // Returning ranks can't apply until this change is made, so they mustn't be what holds it up.
         let joiners = joining.iter().flat_map(|host| electorate.ranks(host));
-        let returning = joiners.chain(&wishes.replaced).copied().collect();
+        let returning = joiners.chain(&wishes.returning).copied().collect();
         if !unheard.is_empty() && missing.minus(&returning).len() > max_missing {
             return None;
         }

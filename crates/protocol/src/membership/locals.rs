@@ -15,6 +15,8 @@ pub(super) struct Locals {
     pub closed: BTreeSet<Rank>,
     /// Members to drop if `max_missing` allows.
     pub late: Vec<Rank>,
+    /// Outsiders that wait for an answer.
+    pub blocked: Vec<Rank>,
     /// A group here waits to be listed in a view.
     pub listing: bool,
 }
@@ -45,7 +47,9 @@ impl Locals {
             }
             if member.is_some() && !self.closed.contains(&rank) {
                 wishes.drops.insert(rank);
-                wishes.replaced.extend(life.map(|_| rank));
+            }
+            if life.is_some() && (member.is_some() || self.blocked.contains(&rank)) {
+                wishes.returning.insert(rank);
             }
             wishes.admits.extend(life.filter(|_| self.applied.contains(&rank)).map(|&l| (rank, l)));
         }

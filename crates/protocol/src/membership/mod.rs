@@ -253,6 +253,17 @@ impl Membership {
         }
     }
 
+    /// The local outsiders that wait for an answer, in place of the last such list. They will apply once the job
+    /// moves or stalls, so they don't count against `max_missing` when a silent host is what keeps it from either.
+    pub fn set_blocked(&mut self, _now: Time, outsiders: Vec<Rank>) {
+        if let Stage::Running(run) = &mut self.stage
+            && self.local.ranks.blocked != outsiders
+        {
+            self.local.ranks.blocked = outsiders;
+            run.ranks_changed();
+        }
+    }
+
     /// Whether anything here waits for other hosts, and if so, since when most of a step's ranks have been known to
     /// wait too. Called whenever it changes, but only for waits that have lasted 100 ms.
     pub fn set_waiting(&mut self, now: Time, waiting: Waiting) {
@@ -271,6 +282,7 @@ impl Membership {
             && let Some(voter) = run.voter()
         {
             voter.report(now, prepared);
+            run.ranks_changed();
         }
     }
 

@@ -198,7 +198,8 @@ impl Run {
         } else {
             self.restless = !self.dead.is_empty();
         }
-        if let Some(voter) = self.voter() {
+        let idle = wishes == Wishes { returning: wishes.returning.clone(), ..Wishes::default() };
+        if let Some(voter) = self.voter().filter(|voter| !idle || voter.is_changing()) {
             voter.wish(now, &wishes);
         }
     }

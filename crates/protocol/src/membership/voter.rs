@@ -159,12 +159,15 @@ impl Voter {
         if silent.is_empty() {
             return;
         }
-        // A wedge can't be taken back, so a change that could not be completed is not begun.
+        // A wedge can't be taken back, so a change that could not be completed is not begun. Whether the outsiders
+        // of the other hosts are on their way back is known only once those have reported.
         let affordable = || {
-            let (electorate, unheard) = (&self.electorate, self.unheard(now));
+            let electorate = &self.electorate;
+            let rest = electorate.voters.minus(&self.unheard(now));
+            let housed = rest.iter().map(|host| electorate.ranks(host).len() as u32).sum::<u32>();
             silent.iter().any(|host| electorate.working.contains(host))
-                && electorate.missing_without(&unheard).len() <= electorate.max_missing
-                && electorate.is_quorum(&electorate.voters.minus(&unheard))
+                && electorate.world_size() - housed <= electorate.max_missing
+                && electorate.is_quorum(&rest)
         };
         if self.is_changing() || affordable() {
             self.wish(now, &Wishes { silent, ..Wishes::default() });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Node;
 use crate::arrivals::Arrivals;
 use crate::ledger::Ledger;
+use crate::local::Role;
 use crate::membership::Waiting;
 use crate::seat::{Phase, Seat};
 use crate::slowdown::Slowdown;
@@ -120,6 +121,8 @@ impl<M: Memory> Node<M> {
             self.watch.given_up = given_up.clone();
             self.membership.give_up_on(now, given_up);
         }
+        let blocked = self.seats.iter().filter(|(_, s)| s.role != Role::Member && s.is_waiting());
+        self.membership.set_blocked(now, blocked.map(|(&rank, _)| rank).collect());
         self.links.set_lost(self.membership.silent(now).0);
         if self.seats.values().any(Seat::is_newcomer) {
             self.history.reserve(now);

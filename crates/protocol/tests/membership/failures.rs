@@ -1,5 +1,7 @@
 //! Crashes, pauses and partitions: who is left out, how soon, and how they come back.
 
+use driftsum_protocol::Incarnation;
+
 use crate::world::{PATIENCE, State, World, ms};
 
 #[test]
@@ -155,4 +157,18 @@ fn a_host_that_anyone_reaches_is_not_evicted() {
         world.run(ms(10_000));
         assert_eq!(world.views.len(), 2);
     }
+}
+
+#[test]
+fn an_outsider_that_waits_for_the_job_does_not_keep_a_silent_host_in() {
+    let mut world = World::started(5, 2, 2);
+    world.end_rank(0, 1, false);
+    world.run(ms(500));
+    // The stand-in for a node doesn't know of this life, so it never applies.
+    world.tell(0, |membership, now| membership.rank_joined(now, 1, Incarnation(7)));
+    world.agents[4].state = State::Off;
+    world.run(ms(10_000));
+    assert!(world.lacks([1]));
+    world.tell(0, |membership, now| membership.set_blocked(now, vec![1]));
+    world.run_until(ms(500), |world| world.lacks([1, 8, 9]));
 }
