@@ -17,7 +17,7 @@ Paxos fits this because promises and the highest vote travel together: whoever h
 least as high as any I had accepted. The value is the difference between two views, not a view.
 
 **Measured**, in a simulation of membership alone. Killing the proposer costs the mean host 61, 135 and 285 messages, in
-and out, at 64, 256 and 1,000 hosts, and @M@ at 16,384. Fifty hosts killed at once cost one view change. The busiest of
+and out, at 64, 256 and 1,000 hosts, and 1,143 at 16,384. Fifty hosts killed at once cost one view change. The busiest of
 1,000 hosts handles 702, which I had not expected: the grid's last row holds 8 hosts, which are the contacts of all 32
 columns. A last row with one host would be a true funnel. That is the grid's doing, and commit shares it.
 
@@ -26,6 +26,9 @@ columns. A last row with one host would be a true funnel. That is the grid's doi
 - *A change waits for a silent host that `max_missing` won't let go.* The alternative was to finish without its report
   and keep it as a member. But then a group that lives on that host alone has no cut, and would be lost because of a
   pause. The world's steps can't complete without that host in any case.
+  The simulator then found that this can deadlock. A replacement can't apply until the job moves or stalls, and while it
+  is missing, `max_missing` keeps the silent host that stops the job from doing either. So ranks that are on their way
+  back don't count when a silent host is left out. The view may then lack too many, and steps stall until they are in.
 - *A group is lost only if some host took part and none survived.* Read literally, "no survivor takes part" would also
   end a group whose ranks had all been dropped in an earlier view, at the very change that readmits them. With no
   members it made no steps, so its previous cut is exact.

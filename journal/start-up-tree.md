@@ -19,7 +19,7 @@ the child whose id is next below its own, as in a search tree.
 | simulated ms to the first view | 256 hosts | 1,000 | 16,384 |
 |---|---|---|---|
 | three seeds, random heir | 165 | 305 | 1,415 |
-| three seeds, search tree | 105 | 150 | @T@ |
-| host list, search tree | 115 | 170 | @U@ |
+| three seeds, search tree | 105 | 150 | 325 |
+| host list, search tree | 115 | 170 | 310 |
 
-Given the host list, the busiest host handles 61 messages at 64 hosts and @A@ at 16,384.
+Given the host list, the busiest host handles 61 messages at 64 hosts and 135 at 16,384.
