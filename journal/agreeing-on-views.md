@@ -36,4 +36,4 @@ columns. A last row with one host would be a true funnel. That is the grid's doi
 **The model.** The first version copied and hashed whole hosts, and managed 35,000 states a second; three of four
 explorations didn't end within 45 s. Sharing the unchanged parts of a state, and forgetting a Paxos instance once it has
 chosen (other explorations check that it chooses once), brought five explorations with 2.3 million states to 22 s. It
-found nothing wrong in the real machines, and catches all nine weakened rules in `crates/model/mutations`.
+found nothing wrong in the real machines, and catches all nine weakened rules in `mutations/model`.
