@@ -74,9 +74,9 @@ task_python() {
     step python -m pytest --numprocesses $(($(nproc) / 4 + 1)) "$@"
 }
 
-## mutations      weaken each safety rule in turn, and check that the model notices
+## mutations      weaken each safety rule in turn, and check that the model or the simulator notices
 task_mutations() {
-    crates/model/mutations/run
+    mutations/run "$@"
 }
 
 ## help           this list
