@@ -21,6 +21,7 @@ pub enum Trigger {
     Launch,
     /// The first call of this round.
     Round(u64),
+    LastRound,
     /// The fault before it begins, or ends.
     PreviousBegins,
     PreviousEnds,
@@ -44,6 +45,7 @@ pub enum Kind {
     PauseRank,
     PauseHost,
     KillRank,
+    CloseRank,
     KillHost,
     Rejoin,
     NoMemory,
@@ -220,7 +222,7 @@ fn strikes(dice: &mut Dice, cluster: &Cluster) -> Vec<Strike> {
     let all = [
         SlowNic, SlowPath, Delay, Loss, DeadRail, DeadPath, Isolation, Isolation, Partition, Reset,
         Reset, Late, PauseRank, PauseHost, PauseHost, KillRank, KillRank, KillHost, KillHost,
-        Rejoin, NoMemory,
+        Rejoin, NoMemory, CloseRank,
     ];
     let kinds: Vec<Kind> = (0..dice.spread(1, 8)).map(|_| dice.pick(&all)).collect();
     let patience_us = cluster.settings.patience.as_micros() as u64;
@@ -252,6 +254,16 @@ fn strikes(dice: &mut Dice, cluster: &Cluster) -> Vec<Strike> {
         }
     };
     (0..count).map(strike).collect()
+}
+
+impl Strike {
+    /// A fault for the last round, while the first ranks leave. It is too short to get anybody dropped.
+    pub fn parting(dice: &mut Dice, patience: Duration) -> Strike {
+        use Kind::*;
+        let kind = dice.pick(&[SlowNic, Delay, DeadPath, Isolation, Reset, PauseRank, PauseHost]);
+        let (delay, length) = (dice.micros(1, 30_000), Some(dice.up_to(patience / 8)));
+        Strike { kind, trigger: Trigger::LastRound, delay, length, host: None }
+    }
 }
 
 impl Kind {
@@ -304,6 +316,7 @@ impl Kind {
             Kind::PauseRank => Trouble::PauseRank(rank),
             Kind::PauseHost => Trouble::PauseHost(host),
             Kind::KillRank => Trouble::KillRank(rank),
+            Kind::CloseRank => Trouble::CloseRank(rank),
             Kind::KillHost => {
                 // A job whose seeds have all moved can't be found.
                 let moves = dice.chance(40) && host != cluster.seeds[0];

@@ -234,6 +234,9 @@ impl Director {
 
     fn entered(&mut self, round: u64) {
         self.trigger_all(Trigger::Round(round));
+        if round + 1 == self.world.program.rounds {
+            self.trigger_all(Trigger::LastRound);
+        }
         if round <= self.round {
             return;
         }
@@ -245,7 +248,7 @@ impl Director {
     }
 
     fn begin(&mut self, strike: usize, host: Option<Host>) {
-        if self.weather != Weather::Storm {
+        if self.weather != Weather::Storm && self.strikes[strike].trigger != Trigger::LastRound {
             return;
         }
         let Strike { kind, length, host: named, .. } = self.strikes[strike];
@@ -320,7 +323,10 @@ impl Director {
         tracing::info!("the faults stop");
         self.weather = Weather::Calm { since: self.world.now(), round: self.round + 1 };
         for (strike, trouble) in self.active.clone() {
-            let is_crash = matches!(trouble, Trouble::KillRank(_) | Trouble::KillHost { .. });
+            let is_crash = matches!(
+                trouble,
+                Trouble::KillRank(_) | Trouble::CloseRank(_) | Trouble::KillHost { .. }
+            );
             if !is_crash || self.strikes[strike].length.is_some() {
                 self.end(strike);
             }
@@ -332,7 +338,7 @@ impl Director {
 
     fn dead(&self) -> BTreeSet<Rank> {
         let ranks = self.active.values().flat_map(|trouble| match *trouble {
-            Trouble::KillRank(rank) => vec![rank],
+            Trouble::KillRank(rank) | Trouble::CloseRank(rank) => vec![rank],
             Trouble::KillHost { host, .. } => self.world.cluster.hosts[host as usize].clone(),
             _ => Vec::new(),
         });
@@ -379,7 +385,9 @@ impl Director {
             tracing::info!("everyone is back");
             let processes = self.back.iter().filter_map(|&rank| self.world.process(rank));
             self.world.program.rounds =
-                processes.map(|process| process.round + 1).max().unwrap_or(0);
+                processes.map(|process| process.round + 2).max().unwrap_or(0);
+            self.strikes
+                .push(Strike::parting(&mut self.dice, self.world.cluster.settings.patience));
             self.weather = Weather::Closing { since: self.world.now() };
         }
     }

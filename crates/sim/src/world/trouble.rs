@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftsum_protocol::local::Request;
 use driftsum_protocol::{Host, Rank};
 
 use super::agent::Stimulus;
@@ -28,6 +29,8 @@ pub enum Trouble {
     PauseHost(Host),
     /// It ends with a restart.
     KillRank(Rank),
+    /// A rank leaves on purpose, in the middle of whatever it is doing. It ends with a restart.
+    CloseRank(Rank),
     /// Without power, a host closes no connection and answers no dial. It ends with a restart, on a machine at
     /// another address if it `moves`.
     KillHost {
@@ -58,6 +61,14 @@ impl<M: Simulated> World<M> {
                 self.slots[rank as usize].kills += 1;
                 self.kill(rank);
             }
+            Trouble::CloseRank(rank) => {
+                let slot = &mut self.slots[rank as usize];
+                slot.kills += 1;
+                slot.held.clear();
+                if slot.process.take().is_some() {
+                    self.tell_agent(rank, Stimulus::Request(rank, Request::Close));
+                }
+            }
             Trouble::KillHost { host, loses_power, .. } => {
                 self.machines[host as usize].kills += 1;
                 self.stop_agent(host, !loses_power);
@@ -86,7 +97,7 @@ impl<M: Simulated> World<M> {
                 self.machines[host as usize].pauses -= 1;
                 self.resume_host(host);
             }
-            Trouble::KillRank(rank) => {
+            Trouble::KillRank(rank) | Trouble::CloseRank(rank) => {
                 self.slots[rank as usize].kills -= 1;
                 self.launch(rank);
             }
