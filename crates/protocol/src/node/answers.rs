@@ -13,6 +13,7 @@ impl<M: Memory> Node<M> {
     /// Answers each rank's calls to a group, in order, for as long as their steps are committed and at hand.
     pub(super) fn answer(&mut self, now: Time, group: GroupId) {
         let Some(ledger) = self.ledgers.get(&group) else { return };
+        let cut = self.view.as_ref().map_or(0, |view| view.cut(group));
         let mut wanted = Vec::new();
         for (&rank, seat) in &mut self.seats {
             tell_standing(&mut self.outputs, rank, seat, group, ledger);
@@ -46,7 +47,11 @@ impl<M: Memory> Node<M> {
                     Err(_) => {}
                 }
                 calls.waiting.pop_front();
-                seat.free_since = now;
+                // A member that was admitted far behind computes every step that it missed, while the others wait.
+                let is_missed = step < cut && outcome.as_ref().is_ok_and(|it| !it.included);
+                if !is_missed {
+                    seat.free_since = now;
+                }
                 if seat.phase != Phase::Closed {
                     self.outputs
                         .push_back(Output::Notify(rank, Notice::Done { group, step, outcome }));
