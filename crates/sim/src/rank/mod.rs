@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use driftsum_protocol::local::{Boundary, Comeback, Notice, Request};
-use driftsum_protocol::{GroupId, Incarnation, Rank, Signature, Step, Time};
+use driftsum_protocol::{GroupId, Incarnation, Place, Rank, Signature, Step, Time};
 
 use crate::dice::Dice;
 use crate::memory::{Call, Origin, Simulated};
@@ -205,7 +205,7 @@ impl<M: Simulated> Process<M> {
                 Phase::Idle if self.round >= program.rounds => return self.close(),
                 Phase::Idle => self.begin_round(now, program),
                 Phase::Calling if self.to_call.is_empty() && unanswered == 0 => {
-                    self.end_round(now, program);
+                    self.end_round(now);
                 }
                 Phase::Calling if unanswered < program.round(self.round).window => {
                     let Some((seat, planned)) = self.to_call.pop_front() else { return };
@@ -273,13 +273,9 @@ impl<M: Simulated> Process<M> {
         self.observe(Observation::Entered { rank: self.rank, round: self.round });
     }
 
-    fn end_round(&mut self, now: Time, program: &Program) {
+    fn end_round(&mut self, now: Time) {
         if self.copied_at > now {
             return self.busy_until(Phase::CopyingOut, self.copied_at);
-        }
-        if program.round(self.round).is_iteration {
-            self.comeback.close_block();
-            self.boundary.close_block();
         }
         self.observe(Observation::Left { rank: self.rank, round: self.round });
         (self.phase, self.junk) = (Phase::Idle, None);
@@ -307,6 +303,11 @@ impl<M: Simulated> Process<M> {
         let Seat { group, id, index, .. } = self.seats[seat];
         let (step, place) = self.comeback.call(id);
         self.boundary.call(id, step, place);
+        // As with asynchronous calls, the block is left before its answers have come.
+        if self.to_call.is_empty() && place != Place::Alone {
+            self.comeback.close_block();
+            self.boundary.close_block();
+        }
         if place != planned.signature.place {
             return self.confused(format!("made to start in mid-iteration, at step {step}"));
         }
