@@ -108,7 +108,7 @@ fn the_only_seed_is_replaced_and_houses_half_of_the_ranks() {
 #[test]
 fn the_only_host_of_a_group_is_replaced() {
     visit(|case| {
-        reshape(case, &[&[0], &[1], &[2]], 1);
+        reshape(case, &[&[0], &[1], &[2]], 0);
         case.program.groups.push(Group { ranks: [2].into(), name: "alone".into() });
         let mut alone = case.program.cycle[0].clone();
         alone.calls[0].group = 1;
