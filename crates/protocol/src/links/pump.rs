@@ -10,6 +10,8 @@ use crate::{AgentId, Host, Step, Time};
 
 /// Letters without a payload ignore the window, but a peer that has stopped must not be buried in them.
 const MAX_FLIGHTS: usize = 256;
+/// Only a lane that takes at most this many times the usual round trip has room for more than its share.
+const HELPED_WITHIN: f32 = 2.0;
 /// The longest that a slow lane goes untried.
 const MAX_PROBE_GAP: Duration = Duration::from_millis(400);
 
@@ -36,6 +38,8 @@ pub(crate) struct Queue {
     pub frame_bytes: u64,
     /// How many bytes each lane may keep waiting in the network's queues.
     pub allowance_bytes: u64,
+    /// Much more is waiting for this host than for others.
+    pub behind: bool,
 }
 
 impl<V: Clone> Links<V> {
@@ -170,6 +174,7 @@ impl<V> Peer<V> {
         Some(Queue {
             frames: self.bulk.len() + fresh.map_or(0, |queue| queue.frames),
             frame_bytes: first.bytes,
+            behind: fresh.is_some_and(|queue| queue.behind),
             allowance_bytes: fresh.map_or(first.bytes, |queue| queue.allowance_bytes),
         })
     }
@@ -186,7 +191,10 @@ impl<V> Peer<V> {
         self.quickest(now, |lane| {
             let delay = lane.delay(now);
             let untried = lane.flights.is_empty() && now > lane.used + MAX_PROBE_GAP.min(2 * delay);
-            lane.has_room(queue.frame_bytes, queue.allowance_bytes)
+            // A lane's share of a NIC goes by its window, so the peer that would finish last gets a second helping.
+            let helped = queue.behind && delay.as_secs_f32() <= HELPED_WITHIN * usual.as_secs_f32();
+            let helping = if helped { queue.allowance_bytes.max(queue.frame_bytes) } else { 0 };
+            lane.has_room(queue.frame_bytes, queue.allowance_bytes + helping)
                 && self.may_load(lane)
                 && (delay <= tolerable || untried)
         })

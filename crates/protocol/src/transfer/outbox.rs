@@ -79,15 +79,12 @@ impl<M: Memory> Transfer<M> {
 
     pub(super) fn queue(&self, to: u32) -> Option<Queue> {
         let queue = self.outbox.queues.get(&to).filter(|queue| !queue.is_empty())?;
-        // A lane's share of a NIC goes by its window, so the peer that would finish last gets a second helping.
         let mean = self.outbox.len as f32 / self.duties.mates.len().max(1) as f32;
-        let behind = queue.len() as f32 > BEHIND_FACTOR * mean + BEHIND_FRAMES;
-        let frame_bytes = self.plan.frame_bytes.min(self.plan.result_bytes);
-        let helping = if behind { self.plan.allowance_bytes.max(frame_bytes) } else { 0 };
         Some(Queue {
             frames: queue.len(),
-            frame_bytes,
-            allowance_bytes: self.plan.allowance_bytes + helping,
+            frame_bytes: self.plan.frame_bytes.min(self.plan.result_bytes),
+            allowance_bytes: self.plan.allowance_bytes,
+            behind: queue.len() as f32 > BEHIND_FACTOR * mean + BEHIND_FRAMES,
         })
     }
 
