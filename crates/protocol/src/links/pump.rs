@@ -10,7 +10,7 @@ use crate::{AgentId, Host, Step, Time};
 
 /// Letters without a payload ignore the window, but a peer that has stopped must not be buried in them.
 const MAX_FLIGHTS: usize = 256;
-/// Only a lane that takes at most this many times the usual round trip has room for more than its share.
+/// Only a lane that takes at most this many times as long as its peer's best has room for more than its share.
 const HELPED_WITHIN: f32 = 2.0;
 /// The longest that a slow lane goes untried.
 const MAX_PROBE_GAP: Duration = Duration::from_millis(400);
@@ -192,7 +192,8 @@ impl<V> Peer<V> {
             let delay = lane.delay(now);
             let untried = lane.flights.is_empty() && now > lane.used + MAX_PROBE_GAP.min(2 * delay);
             // A lane's share of a NIC goes by its window, so the peer that would finish last gets a second helping.
-            let helped = queue.behind && delay.as_secs_f32() <= HELPED_WITHIN * usual.as_secs_f32();
+            let helped = queue.behind
+                && delay.as_secs_f32() <= HELPED_WITHIN * best.max(usual).as_secs_f32();
             let helping = if helped { queue.allowance_bytes.max(queue.frame_bytes) } else { 0 };
             lane.has_room(queue.frame_bytes, queue.allowance_bytes + helping)
                 && self.may_load(lane)

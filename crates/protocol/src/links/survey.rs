@@ -9,7 +9,7 @@ use super::peer::{Path, Peer};
 use crate::{Host, Rail, Time};
 
 /// A path is slow if it takes this many times as long as both its ends' lanes usually do, until it takes half that.
-const SLOW_PATH: f32 = 3.0;
+const SLOW_PATH: f32 = 2.0;
 /// Nothing is believed of a path that has carried no frame for this long, so that it gets tried again.
 const PATH_MEMORY: Duration = Duration::from_secs(1);
 /// Speeds above this are noise.
