@@ -92,6 +92,8 @@ pub(crate) struct Detour {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
+    /// Only its acknowledgement matters: it times a new lane before there is any queue.
+    Ping,
     /// Best effort: membership repeats itself.
     Membership(Box<membership::Message>),
     /// Delivered at least once, as long as its epoch lasts.

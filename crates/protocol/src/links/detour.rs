@@ -7,7 +7,7 @@ use super::{Feed, Links, Parcel};
 use crate::wire::{Detour, Message};
 use crate::{AgentId, Host, Time};
 
-/// A path is dead once an answer has been due for this long. A wrong guess only costs some bytes.
+/// A path is dead once an answer is this much overdue. A wrong guess only costs some bytes.
 const DEAD_AFTER: Duration = Duration::from_millis(400);
 /// After this long, even a host that is cut off from the peer too is worth a try: it may know one that isn't.
 const DESPERATE_AFTER: Duration = Duration::from_secs(1);
@@ -28,7 +28,9 @@ impl<V: Clone> Links<V> {
         if peer.drained() && peer.queue(feed).is_none() {
             return;
         }
-        let due = *peer.expected.get_or_insert(now) + DEAD_AFTER;
+        let best = peer.lanes.iter().map(|lane| lane.rtt).min().unwrap_or_default();
+        let patience = DEAD_AFTER + (2 * best).min(DESPERATE_AFTER);
+        let due = *peer.expected.get_or_insert(now) + patience;
         if now >= due {
             peer.expected = Some(now);
             peer.recall();
@@ -38,9 +40,9 @@ impl<V: Clone> Links<V> {
                 self.list_troubled();
             }
         }
-        self.set_alarm(if now >= due { now + DEAD_AFTER } else { due });
+        self.set_alarm(if now >= due { now + patience } else { due });
         let path = self.peers[&agent].path;
-        if let Path::Dead(_) = path {
+        if path != Path::Good && !self.peers[&agent].control.is_empty() {
             self.divert_control(now, agent);
         }
         if path != Path::Good && self.peers[&agent].queue(feed).is_some() {
@@ -59,7 +61,8 @@ impl<V: Clone> Links<V> {
         let Some(via) = relays.min_by_key(|via| (!informed(via), turn(via))) else { return };
         let via = via.card.clone();
         let Some(peer) = self.peers.get_mut(&agent) else { return };
-        let (movable, fixed) = peer.control.drain(..).partition(Parcel::may_detour);
+        let path = peer.path;
+        let (movable, fixed) = peer.control.drain(..).partition(|parcel| parcel.may_avoid(path));
         peer.control = fixed;
         for parcel in Vec::from(movable) {
             self.post(now, &via, parcel.detoured(to));
@@ -76,10 +79,7 @@ impl<V: Clone> Links<V> {
         let via = self.peers.get(&agent).filter(|_| !self.troubled.is_empty())?;
         let (to, id, lane) = self.troubled.iter().find_map(|&to| {
             let peer = self.peers.get(&self.agent_at(to)?.id)?;
-            let once_is_enough =
-                |parcel: &Parcel<V>| peer.path == Path::Slow && parcel.letter.detour.is_some();
-            let movable =
-                peer.bulk.front().is_none_or(|first| first.may_detour() && !once_is_enough(first));
+            let movable = peer.bulk.front().is_none_or(|first| first.may_avoid(peer.path));
             let queue = peer.queue(feed).filter(|_| movable && self.may_relay(now, via, peer))?;
             // A slow path carries what it can. Only the frames that fall behind the others take two hops.
             let lags = || via.queue(feed).is_none_or(|own| queue.frames > own.frames + 1);
@@ -131,9 +131,11 @@ impl<V: Clone> Parcel<V> {
         copy
     }
 
-    fn may_detour(&self) -> bool {
+    /// Whether it may go around such a path. A slow one is worth one detour, and a dead one several.
+    fn may_avoid(&self, path: Path) -> bool {
+        let most_hops = if path == Path::Slow { 1 } else { MAX_HOPS };
         matches!(self.letter.message, Message::Team(..))
-            && self.letter.detour.is_none_or(|detour| detour.hops < MAX_HOPS)
+            && self.letter.detour.is_none_or(|detour| detour.hops < most_hops)
     }
 
     /// The same letter, for a relay. One that was on a detour already keeps its destination.

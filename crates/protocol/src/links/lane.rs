@@ -21,13 +21,38 @@ pub(super) struct Hearsay {
     pub peak: f32,
 }
 
+/// The round trip to a peer with empty queues: the least of late.
+pub(super) struct BareRtt {
+    /// In this period, and in the one before.
+    least: [Duration; 2],
+    since: Time,
+}
+
+impl BareRtt {
+    /// Long enough to hold a quiet moment. A queue that was taken for the path would feed on itself.
+    const PERIOD: Duration = Duration::from_secs(20);
+
+    pub fn new(now: Time) -> BareRtt {
+        BareRtt { least: [Duration::MAX; 2], since: now }
+    }
+
+    pub fn get(&self) -> Duration {
+        self.least[0].min(self.least[1])
+    }
+
+    fn observe(&mut self, now: Time, rtt: Duration) {
+        if now > self.since + Self::PERIOD {
+            (self.least, self.since) = ([rtt, self.least[0]], now);
+        }
+        self.least[0] = self.least[0].min(rtt);
+    }
+}
+
 pub(super) struct Flight<V> {
     pub parcel: Parcel<V>,
     pub sent: Time,
     /// The lane's bytes in flight once this was sent.
     with_bytes: u64,
-    /// This host had no other frame in flight, so the round trip may show the bare path.
-    quiet: bool,
 }
 
 pub(super) struct Lane<V> {
@@ -36,7 +61,7 @@ pub(super) struct Lane<V> {
     pub flights: VecDeque<Flight<V>>,
     flight_bytes: u64,
     /// The smoothed round trip, queues included.
-    rtt: Duration,
+    pub rtt: Duration,
     /// How many bytes are on the path itself, as opposed to waiting in its queues.
     path_bytes: u64,
     /// How much of a frame, in 256ths, must fit the window. It varies, so that a window of 1.4 frames is that on
@@ -92,7 +117,7 @@ impl<V> Lane<V> {
         !self.has_frames() || needed <= self.path_bytes + queue_bytes
     }
 
-    pub fn launch(&mut self, now: Time, parcel: Parcel<V>, quiet: bool) {
+    pub fn launch(&mut self, now: Time, parcel: Parcel<V>) {
         if parcel.bytes > 0 {
             if !self.has_frames() && now > self.used + self.rtt {
                 // A whole window at once, from every lane, would overflow the NIC's queue.
@@ -102,25 +127,20 @@ impl<V> Lane<V> {
             self.rounding = self.rounding.wrapping_add(GOLDEN_STEP);
         }
         self.flight_bytes += parcel.bytes;
-        self.flights.push_back(Flight { parcel, sent: now, with_bytes: self.flight_bytes, quiet });
+        self.flights.push_back(Flight { parcel, sent: now, with_bytes: self.flight_bytes });
     }
 
     /// The oldest letter in flight has been acknowledged. Also corrects the peer's round trip with empty queues.
-    pub fn land(&mut self, now: Time, bare_rtt: &mut Duration) -> Option<Flight<V>> {
+    pub fn land(&mut self, now: Time, bare_rtt: &mut BareRtt) -> Option<Flight<V>> {
         let flight = self.flights.pop_front()?;
         let rtt = now.saturating_sub(flight.sent);
         self.flight_bytes -= flight.parcel.bytes;
-        if rtt < *bare_rtt {
-            *bare_rtt = rtt;
-        } else if flight.quiet && flight.parcel.bytes == 0 {
-            // Paths do get longer, but one late answer must not open the window wide.
-            *bare_rtt += (rtt - *bare_rtt).min(*bare_rtt) / 4;
-        }
+        bare_rtt.observe(now, rtt);
         if flight.parcel.bytes > 0 {
             self.used = now;
             self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
             // Little's law. The quarter more lets the window grow until a queue does form.
-            let on_path = (bare_rtt.mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
+            let on_path = (bare_rtt.get().mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
             self.path_bytes = (flight.with_bytes as f32 * on_path) as u64;
         }
         Some(flight)

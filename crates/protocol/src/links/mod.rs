@@ -90,7 +90,6 @@ pub(crate) struct Links<V> {
     nics: Vec<Nic>,
     survey: Survey,
     budget: Budget,
-    frames_in_flight: usize,
     commands: std::collections::VecDeque<Command<V>>,
 }
 
@@ -108,7 +107,6 @@ impl<V: Clone> Links<V> {
             alarm: None,
             troubled: Vec::new(),
             lost: Vec::new(),
-            frames_in_flight: 0,
             commands: Default::default(),
         }
     }
@@ -178,6 +176,9 @@ impl<V: Clone> Links<V> {
         self.lanes.insert(id, card.id);
         let peer = self.peer(now, &card);
         peer.heard = now;
+        if peer.lanes.is_empty() {
+            peer.enqueue(Parcel::control(Message::Ping));
+        }
         peer.lanes.push(Lane::new(now, id, rail));
         let mut on_rail = peer.lanes.iter().filter(|lane| lane.rail == rail).map(|lane| lane.id);
         if let Some(oldest) = on_rail.next().filter(|_| on_rail.count() > spare) {
@@ -190,8 +191,6 @@ impl<V: Clone> Links<V> {
         let Some(agent) = self.lanes.remove(&id) else { return };
         let Some(peer) = self.peers.get_mut(&agent) else { return };
         let Some(index) = peer.lanes.iter().position(|lane| lane.id == id) else { return };
-        let flights = peer.lanes[index].flights.iter();
-        self.frames_in_flight -= flights.filter(|flight| flight.parcel.bytes > 0).count();
         peer.remove_lane(now, index);
         self.stirred.insert(agent);
     }
@@ -218,7 +217,6 @@ impl<V: Clone> Links<V> {
         let (nic, beacon, mut landed_step) = (&mut self.nics[lane.rail], packet.beacon, None);
         for flight in (0..packet.received).map_while(|_| lane.land(now, &mut peer.bare_rtt)) {
             if flight.parcel.bytes > 0 {
-                self.frames_in_flight -= 1;
                 nic.delivered(flight.parcel.bytes);
                 self.survey.outdated = true;
             }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Parcel;
-use super::lane::Lane;
+use super::lane::{BareRtt, Lane};
 use crate::wire::Message;
 use crate::{Card, Host, Rail, Time};
 
@@ -35,8 +35,8 @@ pub(super) struct Peer<V> {
     pub host: Option<Host>,
     pub lanes: Vec<Lane<V>>,
     pub dials: Vec<Dial>,
-    /// The round trip with empty queues. Shared by the lanes, since some of them only ever carry frames under load.
-    pub bare_rtt: Duration,
+    /// Shared by the lanes, since some of them only ever carry frames under load.
+    pub bare_rtt: BareRtt,
     /// Letters without a payload, which go at once.
     pub control: VecDeque<Parcel<V>>,
     /// Letters with a payload, which wait for room, but go before the steps' new frames.
@@ -64,7 +64,7 @@ impl<V> Peer<V> {
             card,
             host,
             lanes: Vec::new(),
-            bare_rtt: Duration::MAX,
+            bare_rtt: BareRtt::new(now),
             control: VecDeque::new(),
             bulk: VecDeque::new(),
             kept: false,
@@ -84,6 +84,7 @@ impl<V> Peer<V> {
         let queue = if parcel.payload.is_some() { &mut self.bulk } else { &mut self.control };
         let kind = std::mem::discriminant(&parcel.letter.message);
         let limit = match parcel.letter.message {
+            Message::Ping => 1,
             Message::Membership(_) => WAITING_GOSSIP,
             Message::Past { .. } | Message::Inquiry(_) => WAITING_OTHERS,
             Message::Team(..) => usize::MAX,

@@ -127,10 +127,8 @@ impl<V: Clone> Links<V> {
         let payload = parcel.as_ref().and_then(|parcel| parcel.payload.clone());
         self.commands.push_back(Command::Send(lane.id, packet, payload));
         if let Some(parcel) = parcel {
-            let quiet = self.frames_in_flight == 0;
-            self.frames_in_flight += usize::from(parcel.bytes > 0);
             self.budget.earn();
-            lane.launch(now, parcel, quiet);
+            lane.launch(now, parcel);
         }
     }
 

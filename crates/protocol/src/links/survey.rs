@@ -9,7 +9,10 @@ use super::peer::{Path, Peer};
 use crate::{Host, Rail, Time};
 
 /// A path is slow if it takes this many times as long as both its ends' lanes usually do, until it takes half that.
-const SLOW_PATH: f32 = 2.0;
+/// Among many peers some lane is always twice as slow as the median, and needless detours slow down others in turn.
+const SLOW_PATH: f32 = 3.0;
+const SLOW_PATH_AMONG_FEW: f32 = 2.0;
+const FEW_PEERS: usize = 8;
 /// Nothing is believed of a path that has carried no frame for this long, so that it gets tried again.
 const PATH_MEMORY: Duration = Duration::from_secs(1);
 /// Speeds above this are noise.
@@ -80,7 +83,8 @@ impl<V: Clone> Links<V> {
         self.survey =
             Survey { speed, usual, outdated: false, at: now, count: self.survey.count + 1 };
 
-        let judge = |changed, peer: &mut Peer<V>| peer.judge_path(now, usual) | changed;
+        let factor = if self.peers.len() < FEW_PEERS { SLOW_PATH_AMONG_FEW } else { SLOW_PATH };
+        let judge = |changed, peer: &mut Peer<V>| peer.judge_path(now, usual, factor) | changed;
         if self.peers.values_mut().fold(false, judge) {
             self.list_troubled();
         }
@@ -113,16 +117,16 @@ impl<V: Clone> Links<V> {
 
 impl<V> Peer<V> {
     /// Compares the path with what both of its ends usually see. Says whether the verdict has changed.
-    fn judge_path(&mut self, now: Time, usual: Duration) -> bool {
+    fn judge_path(&mut self, now: Time, usual: Duration, factor: f32) -> bool {
         let factor = match self.path {
-            Path::Good => SLOW_PATH,
-            Path::Slow => SLOW_PATH / 2.0,
+            Path::Good => factor,
+            Path::Slow => factor / 2.0,
             Path::Dead(_) => return false,
         };
         // Each end's quickest NIC is the yardstick: two hosts may each have good NICs, but none on the same rail.
         let slow =
             quickest(self.lanes.iter().map(|lane| lane.hearsay.usual)).is_some_and(|theirs| {
-                let queued = |rtt: Duration| rtt.saturating_sub(self.bare_rtt);
+                let queued = |rtt: Duration| rtt.saturating_sub(self.bare_rtt.get());
                 let bar = queued(usual.max(theirs)).mul_f32(factor) + JITTER;
                 self.lanes.iter().all(|lane| queued(lane.delay(now)) > bar)
                     && self.lanes.iter().any(|lane| now < lane.used + PATH_MEMORY)
