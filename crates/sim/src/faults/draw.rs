@@ -119,6 +119,7 @@ fn cluster(dice: &mut Dice) -> Cluster {
                 dice.spread(10_000_000, 10_000_000_000) as f64;
                 count as usize * rails
             ],
+            burst: Duration::from_millis(1),
             delay: dice.micros(5, 2000),
             jitter: dice.micros(1, 2000),
         },

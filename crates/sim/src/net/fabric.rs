@@ -9,7 +9,6 @@ use super::Hop;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 
-const BURST_S: f64 = 0.001;
 const LEAST_BURST_BYTES: f64 = 80.0 * 1024.0;
 const QUEUE_S: f64 = 0.020;
 const LEAST_QUEUE_BYTES: f64 = 256.0 * 1024.0;
@@ -21,6 +20,8 @@ pub struct Wiring {
     pub rails: usize,
     /// Each NIC's rate in each direction, host by host.
     pub nic_bytes_per_s: Vec<f64>,
+    /// How much idle time a NIC may make up for at once.
+    pub burst: Duration,
     /// From one agent to another on an idle network: propagation and processing.
     pub delay: Duration,
     /// The most that chance adds to `delay`.
@@ -100,8 +101,8 @@ struct Bucket {
 }
 
 impl Bucket {
-    fn new(bytes_per_s: f64) -> Bucket {
-        let burst_bytes = (bytes_per_s * BURST_S).max(LEAST_BURST_BYTES);
+    fn new(bytes_per_s: f64, burst: Duration) -> Bucket {
+        let burst_bytes = (bytes_per_s * burst.as_secs_f64()).max(LEAST_BURST_BYTES);
         Bucket {
             healthy_bytes_per_s: bytes_per_s,
             burst_bytes,
@@ -140,7 +141,8 @@ pub struct Fabric {
 
 impl Fabric {
     pub fn new(hosts: usize, wiring: Wiring, dice: Dice) -> Fabric {
-        let buckets = || wiring.nic_bytes_per_s.iter().copied().map(Bucket::new).collect();
+        let buckets =
+            || wiring.nic_bytes_per_s.iter().map(|&rate| Bucket::new(rate, wiring.burst)).collect();
         Fabric {
             outward: buckets(),
             inward: buckets(),
@@ -223,7 +225,9 @@ impl Fabric {
             Stage::In(nic) => &mut self.inward[nic as usize],
             Stage::Pair(from, to, rail) => {
                 let bytes_per_s = self.wiring.nic_bytes_per_s[self.nic(from, rail) as usize];
-                self.pairs.entry((from, to, rail)).or_insert_with(|| Bucket::new(bytes_per_s))
+                self.pairs
+                    .entry((from, to, rail))
+                    .or_insert_with(|| Bucket::new(bytes_per_s, self.wiring.burst))
             }
         }
     }

@@ -191,7 +191,13 @@ mod tests {
     impl Bench {
         fn new(jitter: Duration) -> Bench {
             let nic_bytes_per_s = vec![1e7; 3];
-            let wiring = Wiring { rails: 1, nic_bytes_per_s, delay: Duration::ZERO, jitter };
+            let wiring = Wiring {
+                rails: 1,
+                nic_bytes_per_s,
+                burst: Duration::ZERO,
+                delay: Duration::ZERO,
+                jitter,
+            };
             let network = Network::new(3, Fabric::new(3, wiring, Dice::new(1)));
             Bench { network, agenda: Agenda::new() }
         }

@@ -26,6 +26,9 @@ pub struct Machines {
     /// The most microseconds that chance adds to a packet, and to a message between a rank and its agent.
     #[arg(long, default_value_t = Machines::default().jitter_us)]
     pub jitter_us: u64,
+    /// Microseconds of idle time that a NIC may make up for at once. The lab's shapers do that; a real NIC doesn't.
+    #[arg(long, default_value_t = Machines::default().burst_us)]
+    pub burst_us: u64,
     /// Gigabytes a second that a rank copies to and from shared memory.
     #[arg(long, default_value_t = Machines::default().copy_gb_s)]
     pub copy_gb_s: f64,
@@ -33,7 +36,7 @@ pub struct Machines {
 
 impl Default for Machines {
     fn default() -> Self {
-        Machines { delay_us: 30, jitter_us: 100, copy_gb_s: 4.0 }
+        Machines { delay_us: 30, jitter_us: 100, burst_us: 1000, copy_gb_s: 4.0 }
     }
 }
 

@@ -31,6 +31,7 @@ pub fn cluster(scenario: &Scenario, machines: &Machines) -> Cluster {
         wiring: Wiring {
             rails,
             nic_bytes_per_s: nics.collect(),
+            burst: Duration::from_micros(machines.burst_us),
             delay: Duration::from_micros(machines.delay_us) + milliseconds(scenario.rtt_ms / 2.0),
             jitter,
         },
