@@ -174,6 +174,18 @@ impl<B> Ledger<B> {
         }
     }
 
+    /// No host has this step's result, so nobody can go through its iteration again. If no member is left who was in
+    /// that iteration either, newcomers begin another one, rather than being sent back to it for ever.
+    pub fn forget_iteration(&mut self, view: &View, step: Step) {
+        let admitted = view.cuts.get(&self.group.id()).map(|cut| &cut.admitted);
+        let is_new = |rank| admitted.and_then(|all| all.get(rank)) >= Some(&self.completed);
+        let mut members = self.group.ranks.iter().filter(|&&rank| view.has(rank));
+        if step >= self.resume && members.all(is_new) {
+            tracing::debug!(step, "nobody can finish an iteration");
+            self.resume = self.completed;
+        }
+    }
+
     fn release(&mut self, steps: Step) -> Vec<(Step, Record<B>)> {
         let mut released = Vec::new();
         while let Some(entry) = self.held.first_entry().filter(|entry| *entry.key() < steps) {

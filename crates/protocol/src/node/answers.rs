@@ -64,6 +64,9 @@ impl<M: Memory> Node<M> {
     /// A committed result is nowhere to be had, so the ranks that wait for it can't go on.
     pub(super) fn give_up_on_result(&mut self, now: Time, group: GroupId, step: Step) {
         tracing::debug!(step, "no host has a result any more");
+        if let Some((view, ledger)) = self.view.as_ref().zip(self.ledgers.get_mut(&group)) {
+            ledger.forget_iteration(view, step);
+        }
         for seat in self.seats.values_mut().filter(|seat| seat.phase == Phase::Running) {
             if seat.call_mut(group, step).is_some() {
                 seat.phase = Phase::Behind;
