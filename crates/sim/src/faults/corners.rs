@@ -52,6 +52,17 @@ fn reshape(case: &mut Case, hosts: &[&[u32]], max_missing: u32) {
     program.cycle = vec![Round { calls, is_iteration: false, window: 1 }];
 }
 
+/// Makes every round one iteration of many calls, each of which takes a while.
+fn lengthen_iterations(case: &mut Case) {
+    let round = &mut case.program.cycle[0];
+    let call = |earlier| {
+        let signature = Signature { place: Place::Within(earlier), ..round.calls[0].signature };
+        Planned { group: 0, signature, deviant: None }
+    };
+    (round.calls, round.is_iteration) = ((0..12).map(call).collect(), true);
+    case.cluster.wiring.delay = Duration::from_millis(3);
+}
+
 #[test]
 fn a_dropped_host_comes_back_without_any_history() {
     visit(|case| {
@@ -66,6 +77,17 @@ fn ranks_are_replaced_in_the_middle_of_iterations() {
     visit(|case| {
         case.cluster.settings.max_missing = case.cluster.settings.max_missing.min(1);
         case.strikes.iter_mut().for_each(|it| (it.kind, it.length) = (Kind::KillRank, ms(1)));
+    });
+}
+
+#[test]
+fn two_ranks_are_lost_one_after_the_other_in_a_long_iteration() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2], &[3]], 1);
+        lengthen_iterations(case);
+        let second = |kind| Strike { delay: Duration::from_millis(230), ..at_once(kind, 3, None) };
+        let kind = if case.cluster.wiring.rails > 1 { Kind::KillHost } else { Kind::KillRank };
+        case.strikes = vec![at_once(Kind::KillRank, 2, ms(200)), second(kind)];
     });
 }
 

@@ -34,6 +34,8 @@ pub struct Promises {
     outcomes: BTreeMap<(usize, Step), (Rank, Outcome)>,
     /// Every call made for each group and step.
     calls: BTreeMap<(usize, Step), Vec<Call>>,
+    /// The lives that were told that a step included them, or that it was skipped.
+    included: BTreeMap<(usize, Step), Vec<Incarnation>>,
     copied: BTreeMap<(Incarnation, usize, Step), Copied>,
     /// Whether any host has ever been out of memory.
     pub shortage: bool,
@@ -47,6 +49,13 @@ impl Promises {
     /// How many steps have completed or been skipped.
     pub fn steps(&self) -> u64 {
         self.outcomes.len() as u64
+    }
+
+    /// Whether a life that was in the step before this one is a member still.
+    pub fn has_survivor(&self, world: &World<Symbolic>, group: usize, step: Step) -> bool {
+        let before = step.checked_sub(1).and_then(|step| self.included.get(&(group, step)));
+        let members = world.view().into_iter().flat_map(|view| view.members.iter().flatten());
+        before.is_some_and(|lives| { members }.any(|member| lives.contains(member)))
     }
 
     /// A stored byte never changes, so an early copy is sound if its bytes were there and the buffer is the final one.
@@ -97,6 +106,9 @@ impl Promises {
                 Outcome::Skipped
             }
         };
+        if answer.as_ref().map_or(!call.junk, |completed| completed.included) {
+            self.included.entry((call.group, step)).or_default().push(call.incarnation);
+        }
         match self.outcomes.get(&(call.group, step)) {
             Some((first, known)) => require(*known == outcome, Rule::SameBits, || {
                 format!("{call} got {outcome}, but rank {first} got {known}")

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use driftsum_protocol::view::View;
-use driftsum_protocol::{Fault, Host, Rank, Time};
+use driftsum_protocol::{Fault, Host, Rank, Step, Time};
 use tracing::Level;
 
 use super::causes::Causes;
@@ -40,6 +40,8 @@ pub enum Ending {
     WorldLost,
     /// Every agent died, and their replacements began a new run.
     StartedOver,
+    /// An unfinished iteration was lost with all its members. A real job begins another, but this program can't.
+    IterationLost,
 }
 
 /// What came of one seed.
@@ -190,6 +192,9 @@ impl Director {
             }
             Observation::Rejoined { .. } | Observation::Left { .. } => {}
             Observation::Stuck { rank, fault } => drop(self.complaints.insert(rank, fault)),
+            Observation::Misplaced { rank, group, step } => {
+                return self.misplaced(rank, group, step);
+            }
             Observation::Confused { rank, why } => {
                 return Err(Rule::Interfaces.broken(format!("rank {rank} was {why}")));
             }
@@ -355,8 +360,14 @@ impl Director {
             && !is_gone(&&cluster.hosts[cluster.seeds[0] as usize])
     }
 
+    /// A view whose only witnesses have died is of no help: the rest still need a majority of the one before.
     fn has_quorum(&self) -> bool {
-        let Some(view) = self.world.view() else { return true };
+        let hosts = 0..self.world.cluster.hosts.len() as Host;
+        let known = hosts.filter_map(|host| self.world.view_of(host)).max_by_key(|view| view.epoch);
+        [known, self.world.view()].into_iter().flatten().all(|view| self.has_majority(view))
+    }
+
+    fn has_majority(&self, view: &View) -> bool {
         let voters =
             (0..).zip(&view.agents).filter_map(|(host, card)| Some((host, card.as_ref()?)));
         let alive = voters.clone().filter(|(host, card)| self.world.agent(*host) == Some(card.id));
@@ -416,6 +427,14 @@ impl Director {
                 group.ranks.iter().for_each(|&rank| self.world.begin(0, &Trouble::Rejoin(rank)));
             }
         }
+    }
+
+    fn misplaced(&self, rank: Rank, group: usize, step: Step) -> Verdict<Option<Ending>> {
+        let is_lost = !self.promises.has_survivor(&self.world, group, step);
+        require(is_lost, Rule::Interfaces, || {
+            format!("rank {rank} was sent to mid-iteration, at step {step}")
+        })?;
+        Ok(Some(Ending::IterationLost))
     }
 
     /// Processes that remember nothing may start the job again, but only if nobody is left who remembers.

@@ -309,7 +309,7 @@ impl<M: Simulated> Process<M> {
             self.boundary.close_block();
         }
         if place != planned.signature.place {
-            return self.confused(format!("made to start in mid-iteration, at step {step}"));
+            return self.observe(Observation::Misplaced { rank: self.rank, group, step });
         }
         let deviation = planned.deviant.filter(|(rank, _)| *rank == self.rank);
         let signature = Signature { place, ..deviation.map_or(planned.signature, |(_, it)| it) };

@@ -84,6 +84,12 @@ pub enum Observation<M: Simulated> {
         rank: Rank,
         fault: Fault,
     },
+    /// A rank was told to start at a step that is in the middle of an iteration.
+    Misplaced {
+        rank: Rank,
+        group: usize,
+        step: Step,
+    },
     /// An agent has told a rank something that the local protocol rules out.
     Confused {
         rank: Rank,
