@@ -223,8 +223,17 @@ impl<M: Memory> Node<M> {
                 arrivals.insert(index);
             }
         }
+        // Ranks on silent hosts can't be known to have arrived. Were they counted, one of two would never be most.
+        let silent = self.membership.silent(now).0;
+        let silent = Vec::from_iter(silent.into_iter().filter_map(|host| team.position(host)));
+        let is_unheard = |&index: &usize| {
+            silent.contains(&team.homes[index])
+                && !arrivals.contains(index)
+                && team.absent.0.binary_search(&ranks[index]).is_err()
+        };
+        let expected = team.members() - (0..ranks.len()).filter(is_unheard).count();
         // Nobody has a result before everyone has called.
-        if has_result || 2 * arrivals.count() as usize > team.members() {
+        if has_result || 2 * arrivals.count() as usize > expected {
             wait.held_up.get_or_insert(now);
         }
         if now >= wait.gossip
