@@ -111,6 +111,19 @@ fn a_rank_is_replaced_while_a_silent_host_holds_up_the_view_change() {
 }
 
 #[test]
+fn one_of_a_pair_of_ranks_goes_silent() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 1);
+        case.program.groups.push(Group { ranks: [1, 2].into(), name: "pair".into() });
+        let mut pair = case.program.cycle[0].clone();
+        pair.calls[0].group = 1;
+        // Only the pair is at work when the host dies, so the world's step has too few callers to blame it.
+        case.program.cycle.splice(0..0, [pair.clone(), pair.clone(), pair.clone(), pair]);
+        case.strikes = vec![at_once(Kind::KillHost, 2, None)];
+    });
+}
+
+#[test]
 fn the_hosts_of_half_of_the_ranks_are_replaced() {
     visit(|case| {
         reshape(case, &[&[0], &[1], &[2, 3], &[4], &[5], &[6, 7]], 2);

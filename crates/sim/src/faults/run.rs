@@ -354,7 +354,7 @@ impl Director {
         let (cluster, dead) = (&self.world.cluster, self.dead());
         let is_gone = |ranks: &&Vec<Rank>| ranks.iter().all(|rank| dead.contains(rank));
         let homeless: usize = cluster.hosts.iter().filter(is_gone).map(Vec::len).sum();
-        self.world.view().is_some()
+        (0..cluster.hosts.len() as Host).any(|host| self.world.view_of(host).is_some())
             && dead.len() <= cluster.settings.max_missing as usize
             && 2 * homeless < cluster.settings.world_size as usize
             && !is_gone(&&cluster.hosts[cluster.seeds[0] as usize])
