@@ -41,6 +41,8 @@ pub struct Job {
     steps: BTreeMap<Rank, Step>,
     pub flights: VecDeque<Flight>,
     pub liar: Option<Liar>,
+    /// How many calls have been answered with a result.
+    pub results: u32,
 }
 
 fn card(host: usize) -> Card {
@@ -67,7 +69,8 @@ impl Job {
         };
         let nodes = (0..HOSTS).map(node).collect();
         let (lanes, steps, flights) = Default::default();
-        let mut job = Job { now, settings, nodes, lanes, serial: 0, steps, flights, liar: None };
+        let mut job =
+            Job { now, settings, nodes, lanes, serial: 0, steps, flights, liar: None, results: 0 };
         (0..RANKS).for_each(|rank| job.start(rank));
         job
     }
@@ -186,6 +189,7 @@ impl Job {
             Output::Notify(rank, Notice::Standing { group: GroupId::WORLD, standing }) => {
                 self.steps.entry(rank).and_modify(|next| *next = standing.resume.max(*next));
             }
+            Output::Notify(_, Notice::Done { outcome: Ok(_), .. }) => self.results += 1,
             Output::Notify(..) => {}
             Output::Exit => self.nodes[host] = None,
         }

@@ -122,12 +122,22 @@ fn play(job: &mut Job, step: Move) {
     }
 }
 
+/// Also shows that this harness can complete a step, without which it would test little.
+fn warm_up(job: &mut Job) {
+    for _ in 0..5 {
+        job.deliver(300);
+        job.wait(Duration::from_millis(20));
+    }
+    play(job, Move::Step { except: 0, collective: 0, half: false, count: 64 });
+    job.deliver(300);
+    assert_eq!(job.results, RANKS);
+}
+
 libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Move>)| {
     let (max_missing, has_started, moves) = input;
     let mut job = Job::new(u32::from(max_missing % 3));
-    for _ in 0..if has_started { 5 } else { 0 } {
-        job.deliver(300);
-        job.wait(Duration::from_millis(20));
+    if has_started {
+        warm_up(&mut job);
     }
     moves.into_iter().take(100).for_each(|step| play(&mut job, step));
     job.deliver(300);
