@@ -165,8 +165,8 @@ impl Voter {
             let electorate = &self.electorate;
             let rest = electorate.voters.minus(&self.unheard(now));
             let housed = rest.iter().map(|host| electorate.ranks(host).len() as u32).sum::<u32>();
-            silent.iter().any(|host| electorate.working.contains(host))
-                && electorate.world_size() - housed <= electorate.max_missing
+            // Even a host without members can hold a step up: it may have been relaying frames.
+            electorate.world_size() - housed <= electorate.max_missing
                 && electorate.is_quorum(&rest)
         };
         if self.is_changing() || affordable() {

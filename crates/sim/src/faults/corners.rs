@@ -124,6 +124,26 @@ fn one_of_a_pair_of_ranks_goes_silent() {
 }
 
 #[test]
+fn a_relay_without_members_goes_silent() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2], &[3], &[4]], 1);
+        case.program.cycle[0].calls[0].signature.count = 100_000;
+        let after = |kind, host, delay_ms, length| Strike {
+            delay: Duration::from_millis(delay_ms),
+            host: Some(host),
+            ..strike(kind, Trigger::PreviousBegins, length)
+        };
+        case.program.compute = Duration::ZERO;
+        case.cluster.wiring.nic_bytes_per_s.fill(2e6);
+        case.strikes = vec![
+            at_once(Kind::KillRank, 4, None),
+            after(Kind::SlowPath, 0, 200, None),
+            after(Kind::KillHost, 4, 1000, None),
+        ];
+    });
+}
+
+#[test]
 fn the_hosts_of_half_of_the_ranks_are_replaced() {
     visit(|case| {
         reshape(case, &[&[0], &[1], &[2, 3], &[4], &[5], &[6, 7]], 2);
