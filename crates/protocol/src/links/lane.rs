@@ -58,6 +58,7 @@ pub(super) struct Flight<V> {
 pub(super) struct Lane<V> {
     pub id: LaneId,
     pub rail: Rail,
+    pub opened: Time,
     pub flights: VecDeque<Flight<V>>,
     flight_bytes: u64,
     /// The smoothed round trip, queues included.
@@ -80,6 +81,7 @@ impl<V> Lane<V> {
         Lane {
             id,
             rail,
+            opened: now,
             flights: VecDeque::new(),
             flight_bytes: 0,
             rtt: Duration::ZERO,

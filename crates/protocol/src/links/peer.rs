@@ -102,7 +102,9 @@ impl<V> Peer<V> {
     pub fn remove_lane(&mut self, now: Time, index: usize) {
         let lane = self.lanes.remove(index);
         if let Some(dial) = self.dials.get_mut(lane.rail) {
-            *dial = Dial::Due(now);
+            // The peer may have hung up for the sake of a newer lane that isn't open here yet. Dialling at once would
+            // have it hang up that one too, and so on for ever.
+            *dial = Dial::Due(now.max(lane.opened + super::REDIAL));
         }
         let undelivered = lane.flights.into_iter().map(|flight| flight.parcel);
         undelivered.filter(|parcel| !parcel.settled).for_each(|parcel| self.enqueue(parcel));
