@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 
 use crate::net::socket;
 
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// Scrapers are served one at a time, so none may take long.
 const REQUEST_TIME: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BYTES: usize = 8 << 10;
@@ -85,7 +85,12 @@ fn render(status: &Status) -> String {
     page.steps(status);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &page.0).expect("a string takes anything");
-    text
+    // The encoder writes OpenMetrics. The older format, which all scrapers and promtool read, differs only in this.
+    let counters =
+        text.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    counters.fold(text.clone(), |text, name| {
+        text.replace(&format!(" {name} "), &format!(" {name}_total "))
+    })
 }
 
 struct Page(Registry);
