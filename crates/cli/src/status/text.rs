@@ -98,8 +98,8 @@ impl Text<'_> {
     }
 
     fn path(&self, path: &SlowPath) -> String {
-        let state = match path.queued_ms.zip(path.usual_ms) {
-            Some((queued, usual)) => format!("queues of {queued:.1} ms, against {usual:.1} ms,"),
+        let state = match path.mbit_s.zip(path.others_mbit_s) {
+            Some((rate, others)) => format!("{rate:.0} Mbit/s, where others carry {others:.0},"),
             None => "dead".to_owned(),
         };
         let [one, other] = path.hosts.map(|host| self.host(host));

@@ -16,9 +16,9 @@ const STEPS_KEPT: usize = 64;
 const RECORDS_REPORTED: usize = 64;
 /// Less than this is what any scheduler does.
 const LEAST_LATE_MS: u32 = 50;
-/// A rank is late only if it trails the middle rank by this many times as much as the early quarter leads it.
-const SPREADS: u32 = 5;
-/// A rank is often late if it was so in this many steps in a row, or in as many and a quarter of all.
+/// A rank is late only if it trails the middle rank by this many times the scatter, and by a tenth of the wait.
+const SCATTERS: u32 = 5;
+/// A rank is often late if it was so in this many steps in a row, or in twice as many and a quarter of all.
 const OFTEN: usize = 3;
 
 /// A rank's waits in consecutive steps of a group.
@@ -84,8 +84,8 @@ pub(super) fn often_late(records: &[&Record]) -> Vec<LateRank> {
     }
     let norms = BTreeMap::from_iter(steps.into_iter().map(|(step, mut waits)| {
         waits.sort_unstable();
-        let (middle, early) = (waits[waits.len() / 2], waits[waits.len() * 3 / 4]);
-        let margin = (early - middle).saturating_mul(SPREADS).max(middle / 10).max(LEAST_LATE_MS);
+        let middle = waits[waits.len() / 2];
+        let margin = scatter(&waits).saturating_mul(SCATTERS).max(middle / 10).max(LEAST_LATE_MS);
         (step, (middle, margin))
     }));
     let mut late = Vec::from_iter(records.iter().filter_map(|record| {
@@ -97,7 +97,7 @@ pub(super) fn often_late(records: &[&Record]) -> Vec<LateRank> {
         let (late_steps, steps) = (delays().count(), by_step.len());
         let in_a_row = by_step.windows(OFTEN).any(|run| run.iter().all(Option::is_some));
         let (median_ms, worst_ms) = (median(delays())?, delays().max()?);
-        (in_a_row || late_steps >= OFTEN.max(steps / 4)).then_some(LateRank {
+        (in_a_row || late_steps >= (2 * OFTEN).max(steps / 4)).then_some(LateRank {
             rank: record.rank,
             late_steps,
             steps,
@@ -109,6 +109,13 @@ pub(super) fn often_late(records: &[&Record]) -> Vec<LateRank> {
     let mut listed = std::collections::BTreeSet::new();
     late.retain(|late| listed.insert(late.rank));
     late
+}
+
+/// The range of the middle half, less its widest gap: a whole host that is late together is not scatter.
+fn scatter(sorted: &[u32]) -> u32 {
+    let half = &sorted[sorted.len() / 4..=sorted.len() * 3 / 4];
+    let gaps = || half.windows(2).map(|pair| pair[1] - pair[0]);
+    gaps().sum::<u32>() - gaps().max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -129,6 +136,12 @@ mod tests {
         let found = late(|rank, step| if rank == 5 && step % 2 == 0 { 100 } else { 400 });
         let five = LateRank { rank: 5, late_steps: 32, steps: 64, median_ms: 300, worst_ms: 300 };
         assert_eq!(found, [five]);
+    }
+
+    #[test]
+    fn half_of_the_ranks_can_be_late_together() {
+        let found = late(|rank, _| if rank < 8 { 100 } else { 400 });
+        assert_eq!(Vec::from_iter(found.iter().map(|late| late.rank)), Vec::from_iter(0..8));
     }
 
     #[test]

@@ -122,8 +122,3 @@ fn median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
     let middle = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable(middle).1)
 }
-
-/// Whether frames queue so much longer than is `usual` that scheduling doesn't explain it.
-fn stands_out(queued: Duration, usual: Duration) -> bool {
-    queued > usual.saturating_mul(3).saturating_add(Duration::from_millis(2))
-}

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::verdict::{Change, Past, Spell, Verdict, Window};
-use super::{Who, median, stands_out};
+use super::{Who, median};
 use crate::links::{LaneReading, NicReading};
 use crate::{Rail, Time};
 
@@ -112,7 +112,7 @@ impl Nics {
         let mut windows = Vec::new();
         for (rail, nic) in self.nics.iter_mut().enumerate() {
             nic.work.add(fresh[rail]);
-            if on(rail).any(|lane| lane.has_frames) {
+            if on(rail).any(|lane| lane.rate.is_some()) {
                 nic.busy.add(fresh[rail]);
             }
             let queued = queued[rail].unwrap_or_default();
@@ -174,4 +174,9 @@ impl Nic {
         let is_well = (is_calm && 2.0 * rate > best) || 3.0 * rate > 2.0 * self.expected;
         self.verdict.weigh(siblings, is_well, WINDOWS_TO_RECOVER)
     }
+}
+
+/// Whether frames queue so much longer than is `usual` that scheduling doesn't explain it.
+fn stands_out(queued: Duration, usual: Duration) -> bool {
+    queued > usual.saturating_mul(3).saturating_add(Duration::from_millis(2))
 }

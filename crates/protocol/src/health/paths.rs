@@ -1,17 +1,23 @@
 //! Which paths from this host are slow or dead, though the NICs at both ends are well.
+//!
+//! Lanes keep little in flight, so a slow path's queue is only somewhat longer than others. It must also carry much
+//! less than this host's other paths do.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::verdict::{Change, Past, Spell, Verdict, Window};
-use super::{Who, stands_out};
+use super::{Who, median};
 use crate::links::LaneReading;
 use crate::{Host, Time};
 
 /// How many windows in a row it takes to change the verdict on a path.
 const WINDOWS: u32 = 6;
+/// A rate is smoothed over about this many samples.
+const SMOOTHING: f32 = 16.0;
 /// By now, a host that is itself stopped or cut off is known to be silent, and its paths are not blamed.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 
@@ -19,16 +25,18 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Finding {
     pub peer: Host,
-    /// How long frames queue on it, and on the other paths of its ends. Nothing if it is dead.
-    pub queued: Option<(Duration, Duration)>,
+    /// The bytes a second that it carries, and that this host's other paths do. Nothing if it is dead.
+    pub rates: Option<(f32, f32)>,
 }
 
 #[derive(Default)]
 struct Path {
     window: Window,
     verdict: Verdict,
-    /// Smoothed over the suspect samples.
-    queued: (Duration, Duration),
+    /// Smoothed over the samples in which it was in use.
+    rate: f32,
+    /// That, and the others', in the last suspect sample.
+    rates: (f32, f32),
 }
 
 #[derive(Default)]
@@ -42,7 +50,7 @@ impl Paths {
     /// The far ends of the paths that are slow or dead, ascending.
     pub fn slow(&self) -> impl Iterator<Item = Host> {
         let peers = self.present().map(|(finding, _)| finding.peer);
-        std::collections::BTreeSet::from_iter(peers).into_iter()
+        BTreeSet::from_iter(peers).into_iter()
     }
 
     pub fn spells(&self, now: Time) -> impl Iterator<Item = (Finding, Spell)> {
@@ -67,21 +75,24 @@ impl Paths {
         usual_here: Duration,
         lanes: &[LaneReading],
     ) {
+        let rates = self.paths.values().map(|path| path.rate as u64);
+        let others =
+            median(rates.filter(|&rate| rate > 0).map(Reverse)).map_or(0.0, |it| it.0 as f32);
         for lanes in lanes.chunk_by(|a, b| a.host == b.host) {
             let there = lanes.iter().filter_map(|lane| lane.usual_there).min();
             let queued = lanes.iter().map(|lane| lane.queued).min();
-            let in_use = lanes.iter().any(|lane| lane.has_frames);
             let Some((there, queued)) = there.zip(queued) else { continue };
-            let (peer, usual) = (lanes[0].host, usual_here.max(there));
-            let suspect = stands_out(queued, usual);
-            // An idle path's figures may be old. If they are good, though, that is why its frames have gone.
-            if suspect && !in_use {
-                continue;
-            }
+            let (peer, lingers) = (lanes[0].host, queued / 3 > usual_here.max(there) / 2);
             let path = self.paths.entry(peer).or_default();
+            // Not their sum, since lanes that happen to be idle would make the path look slow.
+            let Some(best) = lanes.iter().filter_map(|lane| lane.rate).reduce(f32::max) else {
+                continue;
+            };
+            let rate = best * lanes.len() as f32;
+            path.rate += (rate - path.rate) / SMOOTHING;
+            let suspect = lingers && 2.0 * path.rate < others;
             if suspect {
-                let smooth = |old: Duration, new: Duration| old - old / 16 + new / 16;
-                path.queued = (smooth(path.queued.0, queued), smooth(path.queued.1, usual));
+                path.rates = (path.rate, others);
             }
             let Some(window) = path.window.add(now, suspect) else { continue };
             let contradicts = match path.verdict.slow_since {
@@ -89,7 +100,7 @@ impl Paths {
                 None => window.is_mostly_suspect(),
             };
             if let Some(change) = path.verdict.weigh(window, contradicts, WINDOWS) {
-                let finding = Finding { peer, queued: Some(path.queued) };
+                let finding = Finding { peer, rates: Some(path.rates) };
                 self.announce(who, finding, change);
             }
         }
@@ -106,7 +117,7 @@ impl Paths {
         let back = self.dead.extract_if(.., |peer, _| !unanswered.contains_key(peer));
         for (peer, began) in Vec::from_iter(back) {
             let change = Change::Recovered { began, ended: now };
-            self.announce(who, Finding { peer, queued: None }, change);
+            self.announce(who, Finding { peer, rates: None }, change);
         }
         unanswered
             .retain(|peer, since| now >= *since + DEAD_AFTER && !self.dead.contains_key(peer));
@@ -116,25 +127,26 @@ impl Paths {
         let silent = silent();
         for (peer, since) in unanswered.into_iter().filter(|(peer, _)| !silent.contains(peer)) {
             self.dead.insert(peer, since);
-            self.announce(who, Finding { peer, queued: None }, Change::Degraded);
+            self.announce(who, Finding { peer, rates: None }, Change::Degraded);
         }
     }
 
     fn present(&self) -> impl Iterator<Item = (Finding, Time)> {
         let slow = self.paths.iter().filter_map(|(&peer, path)| {
-            Some((Finding { peer, queued: Some(path.queued) }, path.verdict.slow_since?))
+            Some((Finding { peer, rates: Some(path.rates) }, path.verdict.slow_since?))
         });
-        slow.chain(self.dead.iter().map(|(&peer, &since)| (Finding { peer, queued: None }, since)))
+        slow.chain(self.dead.iter().map(|(&peer, &since)| (Finding { peer, rates: None }, since)))
     }
 
     fn announce(&mut self, who: Who, finding: Finding, change: Change) {
-        let news = match (change, finding.queued) {
+        let news = match (change, finding.rates) {
             (Change::Recovered { began, ended }, _) => {
                 self.past.push(began, ended, finding);
                 format!("has recovered after {:.1?}", ended - began)
             }
-            (Change::Degraded, Some((queued, usual))) => {
-                format!("is slow: frames queue for {queued:.1?}, elsewhere for {usual:.1?}")
+            (Change::Degraded, Some((rate, others))) => {
+                let [rate, others] = [rate, others].map(|rate| rate * 8e-6);
+                format!("is slow: {rate:.0} Mbit/s, where others carry {others:.0}")
             }
             (Change::Degraded, None) => "is dead".to_owned(),
         };

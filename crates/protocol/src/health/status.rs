@@ -79,10 +79,10 @@ pub struct SlowPath {
     /// Its ends, ascending.
     pub hosts: [Host; 2],
     pub dead: bool,
-    /// How long frames queue on it, unless it is dead.
-    pub queued_ms: Option<f64>,
-    /// The same for the other paths of its ends.
-    pub usual_ms: Option<f64>,
+    /// What it carries, unless it is dead.
+    pub mbit_s: Option<f64>,
+    /// What the other paths of one of its ends do.
+    pub others_mbit_s: Option<f64>,
     #[serde(flatten)]
     pub spell: Spell,
 }
@@ -163,12 +163,15 @@ fn hosts(scope: Scope, view: &View, accounts: &[Account]) -> Vec<HostStatus> {
     (0..).zip(view.layout.hosts()).filter_map(describe).collect()
 }
 
+fn mbit_s(bytes_s: f32) -> f64 {
+    (f64::from(bytes_s) * 8e-5).round() / 10.0
+}
+
 fn latest_first(a: &Spell, b: &Spell) -> std::cmp::Ordering {
     a.ended_s_ago.unwrap_or(-1.0).total_cmp(&b.ended_s_ago.unwrap_or(-1.0))
 }
 
 fn slow_nics(accounts: &[Account]) -> Vec<SlowNic> {
-    let mbit_s = |rate: f32| (f64::from(rate) * 8e-5).round() / 10.0;
     let mut nics = Vec::from_iter(accounts.iter().flat_map(|account| {
         account.slow_nics.iter().map(move |&(finding, spell)| SlowNic {
             host: account.host,
@@ -185,15 +188,14 @@ fn slow_nics(accounts: &[Account]) -> Vec<SlowNic> {
 
 /// Both ends report a path, and it is listed once. A silent host is not listed again for each path to it.
 fn slow_paths(accounts: &[Account], hosts: &[HostStatus]) -> Vec<SlowPath> {
-    let ms = |time: std::time::Duration| time.as_micros() as f64 / 1e3;
     let is_silent = |peer| hosts.iter().any(|host| host.host == peer && host.silent);
     let mut paths = Vec::from_iter(accounts.iter().flat_map(|account| {
         let spells = account.slow_paths.iter().filter(|(finding, _)| !is_silent(finding.peer));
         spells.map(|&(finding, spell)| SlowPath {
             hosts: [account.host.min(finding.peer), account.host.max(finding.peer)],
-            dead: finding.queued.is_none(),
-            queued_ms: finding.queued.map(|(queued, _)| ms(queued)),
-            usual_ms: finding.queued.map(|(_, usual)| ms(usual)),
+            dead: finding.rates.is_none(),
+            mbit_s: finding.rates.map(|(rate, _)| mbit_s(rate)),
+            others_mbit_s: finding.rates.map(|(_, others)| mbit_s(others)),
             spell,
         })
     }));

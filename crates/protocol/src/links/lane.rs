@@ -60,7 +60,7 @@ pub(super) struct Lane<V> {
     pub rail: Rail,
     pub opened: Time,
     pub flights: VecDeque<Flight<V>>,
-    flight_bytes: u64,
+    pub flight_bytes: u64,
     /// The smoothed round trip, queues included.
     pub rtt: Duration,
     /// How many bytes are on the path itself, as opposed to waiting in its queues.

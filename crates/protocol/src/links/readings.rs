@@ -24,7 +24,8 @@ pub(crate) struct LaneReading {
     pub queued: Duration,
     /// The same for a usual lane of the far end's NIC, if it has said.
     pub usual_there: Option<Duration>,
-    pub has_frames: bool,
+    /// The bytes a second that its frames in flight make, by Little's law. Nothing if it has none.
+    pub rate: Option<f32>,
 }
 
 impl<V> Links<V> {
@@ -46,7 +47,12 @@ impl<V> Links<V> {
                     rail,
                     queued: lane.map_or(Duration::MAX, |lane| queued(lane.delay(now))),
                     usual_there: usual_there.map(queued),
-                    has_frames: lane.is_some_and(|lane| lane.has_frames()),
+                    rate: lane.filter(|lane| lane.has_frames() && !lane.rtt.is_zero()).map(
+                        |lane| {
+                            lane.flight_bytes as f32
+                                / lane.delay(now).as_secs_f32().max(f32::EPSILON)
+                        },
+                    ),
                 })
             })
         })
