@@ -155,7 +155,8 @@ impl Nic {
 
     /// `best` is the rate of this host's busiest NIC in the same window.
     fn judge(&mut self, (siblings, neighbours): (Window, Window), best: f32) -> Option<Change> {
-        let (rate, busy) = (std::mem::take(&mut self.work).rate(), std::mem::take(&mut self.busy));
+        let (work, busy) = (std::mem::take(&mut self.work), std::mem::take(&mut self.busy));
+        let rate = work.rate();
         let by_siblings = siblings.is_mostly_suspect() && 2.0 * rate < best;
         let by_neighbours = neighbours.is_mostly_suspect() && 3.0 * best < self.line;
         let is_bad = by_siblings || by_neighbours;
@@ -171,7 +172,10 @@ impl Nic {
             return self.verdict.weigh(siblings, is_bad, needed);
         }
         let is_calm = siblings.is_mostly_clear() && neighbours.is_mostly_clear();
-        let is_well = (is_calm && 2.0 * rate > best) || 3.0 * rate > 2.0 * self.expected;
+        // A short queue alone proves nothing: lanes soon learn to keep little waiting at a slow NIC.
+        let has_room = 2 * busy.time < work.time || busy.rate() > 2.0 * self.slow.rate();
+        let is_well =
+            (is_calm && has_room && 2.0 * rate > best) || 3.0 * rate > 2.0 * self.expected;
         self.verdict.weigh(siblings, is_well, WINDOWS_TO_RECOVER)
     }
 }
