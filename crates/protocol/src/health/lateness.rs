@@ -82,11 +82,12 @@ pub(super) fn often_late(records: &[&Record]) -> Vec<LateRank> {
     for (step, wait) in records.iter().flat_map(|record| record.waits()) {
         steps.entry(step).or_default().push(wait);
     }
-    let norms = BTreeMap::from_iter(steps.into_iter().map(|(step, mut waits)| {
-        waits.sort_unstable();
-        let middle = waits[waits.len() / 2];
-        let margin = scatter(&waits).saturating_mul(SCATTERS).max(middle / 10).max(LEAST_LATE_MS);
-        (step, (middle, margin))
+    steps.values_mut().for_each(|waits| waits.sort_unstable());
+    // Where processors are short, a step in which most ranks happen to be close together proves little.
+    let usual = median(steps.values().map(|waits| scatter(waits))).unwrap_or(0);
+    let norms = BTreeMap::from_iter(steps.iter().map(|(step, waits)| {
+        let (middle, scatter) = (waits[waits.len() / 2], scatter(waits).max(usual));
+        (step, (middle, scatter.saturating_mul(SCATTERS).max(middle / 10).max(LEAST_LATE_MS)))
     }));
     let mut late = Vec::from_iter(records.iter().filter_map(|record| {
         let by_step = Vec::from_iter(record.waits().map(|(step, wait)| {
@@ -111,10 +112,11 @@ pub(super) fn often_late(records: &[&Record]) -> Vec<LateRank> {
     late
 }
 
-/// The range of the middle half, less its widest gap: a whole host that is late together is not scatter.
+/// The range without the latest tenth and the earliest quarter, less its widest gap: a whole host that is late
+/// together is not scatter.
 fn scatter(sorted: &[u32]) -> u32 {
-    let half = &sorted[sorted.len() / 4..=sorted.len() * 3 / 4];
-    let gaps = || half.windows(2).map(|pair| pair[1] - pair[0]);
+    let most = &sorted[(sorted.len() + 5) / 10..=sorted.len() * 3 / 4];
+    let gaps = || most.windows(2).map(|pair| pair[1] - pair[0]);
     gaps().sum::<u32>() - gaps().max().unwrap_or(0)
 }
 

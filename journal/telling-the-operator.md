@@ -1,0 +1,37 @@
+# Verdicts that an operator can act on
+
+Routing judges links every few milliseconds, and a wrong guess costs it a frame. An operator who is told the same would
+be sent to the wrong rack. So `health/` samples the same measurements every 10 ms, counts them in windows of 16, and
+changes a verdict only after several windows in a row. Samples are counted rather than weighed by time, so that a long
+wait for a processor is one sample. All figures are from the lab, on 32 cores at a load of 70 to 135.
+
+**NICs.** A host's other NICs share its processors, which makes them the best yardstick. The first version named every
+slowed NIC of `moving` and no other, at 21 to 26 Mbit/s (really 25), and none with all of `healthy` pinned to one core.
+One guess was wrong: I took a short queue for recovery. In `slow-host` a NIC "recovered" after 5.4 s of about 15, and was
+not named again. Now it must also move more, or have time to spare, and all four spells were whole.
+
+**Paths.** I began with the routing's test, a queue three times the usual. It never fired in `slow-path`: lanes keep so
+little in flight that the slow path queued for 5 to 13 ms against 2 to 4. What differs is how much it carries, which
+Little's law gives from the frames in flight with no new counter: 101 Mbit/s (really 100) against 308.
+
+**Late ranks.** Clocks don't agree, but a step commits everywhere at nearly the same moment, so lateness is the middle
+rank's wait less one's own. In `moving`, delays of 522, 586 and 385 ms read as 511, 576 and 381. The hard part is a
+machine short of processors, where ranks really are late. With 64 ranks and 16 agents on one core:
+
+| margin | ranks named in `healthy` |
+|---|---|
+| 5 times the early quarter's lead | 3, and 1 in another run. The scatter is nearly all on the late side |
+| 5 times the middle half's range, less its widest gap; more steps unless they are in a row | 2, each about 1.2 s late |
+| the same from the latest tenth on, and never below the job's usual | @N@ |
+
+The price is that small delays go unnamed on a noisy machine. Each rank's time on the run queue would tell the two apart
+directly; that was not tried.
+
+**Asking.** One host of each row collects its row, and rows with a gap are asked again through up to three others. In a
+unit test of 1,000 hosts nobody handles more than 128 messages, or 320 with a row, a column and 5% of hosts silent. In
+the lab, 16 hosts answered in 12 ms during a stuck step, the command's start included.
+
+**Metrics.** `prometheus-client` writes OpenMetrics, in which a counter's help is under another name than its samples.
+`promtool` 2.42 rejects that, so the agent renames those lines and serves the older format.
+
+To repeat: `./x python tests/test_status.py`.
