@@ -22,7 +22,7 @@ machine short of processors, where ranks really are late. With 64 ranks and 16 a
 |---|---|
 | 5 times the early quarter's lead | 3, and 1 in another run. The scatter is nearly all on the late side |
 | 5 times the middle half's range, less its widest gap; more steps unless they are in a row | 2, each about 1.2 s late |
-| the same from the latest tenth on, and never below the job's usual | @N@ |
+| the same from the latest tenth on, and never below the job's usual | none |
 
 The price is that small delays go unnamed on a noisy machine. Each rank's time on the run queue would tell the two apart
 directly; that was not tried.

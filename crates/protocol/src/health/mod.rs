@@ -3,7 +3,7 @@
 //! Routing reacts within milliseconds and is often wrong, which costs it little. A verdict here sends somebody to a
 //! rack, so it takes many samples to reach and as many to lift. Nothing here has any effect on routing or on a sum.
 //!
-//! Each host keeps its own [`Account`]. An inquiry collects them into a [`Census`], and whoever asked works out the
+//! Each host keeps its own account. An inquiry collects them into a [`Census`], and whoever asked works out the
 //! job's [`Status`] from that.
 
 mod account;
