@@ -32,6 +32,11 @@ impl Grid {
         &self.rows
     }
 
+    /// How many hosts the fullest row has, and at least 1.
+    pub fn widest(&self) -> usize {
+        self.rows.iter().map(Vec::len).fold(1, usize::max)
+    }
+
     /// The row that a position lies in.
     pub fn row_of(&self, at: u32) -> u32 {
         at / self.width

@@ -1,7 +1,8 @@
 //! All the planning that one host does, without the rest of a node, so that a benchmark can time it.
 
 use crate::ledger::Ledger;
-use crate::transfer::Transfer;
+use crate::links::Rates;
+use crate::transfer::{Grain, Transfer};
 use crate::view::View;
 use crate::wire::Heading;
 use crate::{Group, Host, Memory, Signature, Step};
@@ -17,8 +18,11 @@ impl Rehearsal {
 
     /// What is worked out once a step: its slices, and which are this host's. Says whether the step could begin.
     pub fn step<M: Memory>(&self, step: Step, signature: Signature, memory: &mut M) -> bool {
-        let heading = Heading { step, signature, witness: 0 };
-        let open = |team| Transfer::open(team, heading, 0, memory).ok();
-        std::hint::black_box(self.0.working_team().cloned().and_then(open)).is_some()
+        let Some(team) = self.0.working_team().cloned() else { return false };
+        let rates = Rates::default();
+        let grain =
+            Grain::choose(&team.grid, signature.result_bytes(team.group.ranks.len()), rates);
+        let heading = Heading { step, signature, witness: 0, grain };
+        std::hint::black_box(Transfer::open(team, heading, 0, rates, memory)).is_ok()
     }
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::Ack;
 use crate::health::inquiry;
+use crate::transfer::Grain;
 use crate::{Epoch, Fault, Group, GroupId, Host, Place, Rank, Ranks, Signature, Step, membership};
 
 /// The longest encoded [`Packet`]. Only a whole view of a huge job comes near it.
@@ -21,6 +22,8 @@ pub struct Packet {
     /// The sender's load in the step of the last frame among those.
     pub(crate) received_load: Option<Load>,
     pub(crate) letter: Option<Letter>,
+    /// The letter's receipt may wait a little for a packet that is coming back anyway.
+    pub(crate) unhurried: bool,
     /// The sender's load in the step of this packet's own frame.
     pub(crate) load: Option<Load>,
 }
@@ -127,7 +130,7 @@ pub(crate) struct Stamp {
 pub(crate) enum TeamMessage {
     /// A named value. Its payload is absent if it is empty.
     Frame(Heading, Frame),
-    /// These slices have new owners in the receiver's row.
+    /// These slices have new owners in the receiver's row. With none, it only spreads the heading.
     Moved(Heading, Vec<(u32, Owner)>),
     /// The sender is prepared, and its ranks have had their answers to `served` steps.
     Prepared { ack: Ack, served: Step },
@@ -146,6 +149,7 @@ pub(crate) struct Heading {
     pub signature: Signature,
     /// A member that made this call, to be named if another made a different one.
     pub witness: Rank,
+    pub grain: Grain,
 }
 
 /// The name of a value within its step.

@@ -10,6 +10,9 @@ use crate::{LaneId, Rail, Step, Time};
 /// Queueing that a lane always allows itself, to ride out the scheduling of both ends' processes.
 pub(super) const JITTER: Duration = Duration::from_millis(1);
 
+/// How long the receipt for an unhurried letter may wait.
+pub(super) const RECEIPT_DELAY: Duration = Duration::from_millis(3);
+
 /// 256 over the golden ratio: adding it again and again visits all bytes evenly.
 const GOLDEN_STEP: u8 = 159;
 
@@ -50,7 +53,9 @@ impl BareRtt {
 
 pub(super) struct Flight<V> {
     pub parcel: Parcel<V>,
+    /// Its clock starts late if it is `unhurried`.
     pub sent: Time,
+    unhurried: bool,
     /// The lane's bytes in flight once this was sent.
     with_bytes: u64,
 }
@@ -71,8 +76,9 @@ pub(super) struct Lane<V> {
     /// When a frame was last sent or acknowledged.
     pub used: Time,
     pub hearsay: Hearsay,
-    /// Letters that have arrived since the last packet went out, and the step of the last frame among them.
+    /// Letters that have arrived since the last packet went out, when their receipt is due, and the step of the last frame among them.
     pub owed: u32,
+    pub owed_by: Option<Time>,
     pub owed_step: Option<(Stamp, Step)>,
 }
 
@@ -90,6 +96,7 @@ impl<V> Lane<V> {
             used: now,
             hearsay: Hearsay::default(),
             owed: 0,
+            owed_by: None,
             owed_step: None,
         }
     }
@@ -119,7 +126,14 @@ impl<V> Lane<V> {
         !self.has_frames() || needed <= self.path_bytes + queue_bytes
     }
 
-    pub fn launch(&mut self, now: Time, parcel: Parcel<V>) {
+    /// A letter has arrived, which may be a frame of `step`.
+    pub fn owe(&mut self, due: Time, step: Option<(Stamp, Step)>) {
+        self.owed += 1;
+        self.owed_by = Some(self.owed_by.map_or(due, |earlier| earlier.min(due)));
+        self.owed_step = step.or(self.owed_step);
+    }
+
+    pub fn launch(&mut self, now: Time, parcel: Parcel<V>, unhurried: bool) {
         if parcel.bytes > 0 {
             if !self.has_frames() && now > self.used + self.rtt {
                 // A whole window at once, from every lane, would overflow the NIC's queue.
@@ -129,7 +143,8 @@ impl<V> Lane<V> {
             self.rounding = self.rounding.wrapping_add(GOLDEN_STEP);
         }
         self.flight_bytes += parcel.bytes;
-        self.flights.push_back(Flight { parcel, sent: now, with_bytes: self.flight_bytes });
+        let sent = if unhurried { now + RECEIPT_DELAY } else { now };
+        self.flights.push_back(Flight { parcel, sent, unhurried, with_bytes: self.flight_bytes });
     }
 
     /// The oldest letter in flight has been acknowledged. Also corrects the peer's round trip with empty queues.
@@ -137,7 +152,9 @@ impl<V> Lane<V> {
         let flight = self.flights.pop_front()?;
         let rtt = now.saturating_sub(flight.sent);
         self.flight_bytes -= flight.parcel.bytes;
-        bare_rtt.observe(now, rtt);
+        if !flight.unhurried {
+            bare_rtt.observe(now, rtt);
+        }
         if flight.parcel.bytes > 0 {
             self.used = now;
             self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };

@@ -18,12 +18,12 @@ use std::time::Duration;
 
 use self::gauge::Nic;
 use self::hedge::Budget;
-use self::lane::{Hearsay, Lane};
+use self::lane::{Hearsay, Lane, RECEIPT_DELAY};
 use self::peer::{Dial, Path, Peer};
 pub(crate) use self::pump::{Feed, Queue};
 pub(crate) use self::readings::{LaneReading, NicReading};
-pub(crate) use self::survey::Fitness;
 use self::survey::Survey;
+pub(crate) use self::survey::{Fitness, Rates};
 use crate::grid::Grid;
 use crate::view::View;
 use crate::wire::{Letter, Load, Message, Packet, Stamp};
@@ -229,8 +229,9 @@ impl<V: Clone> Links<V> {
         let usual = Duration::from_micros(beacon.usual_us.into());
         lane.hearsay = Hearsay { usual, peak: beacon.peak_kb_s as f32 * 1e3 };
         let step = packet.letter.as_ref().and_then(|letter| letter.message.frame_of());
-        lane.owed += u32::from(packet.letter.is_some());
-        lane.owed_step = step.or(lane.owed_step);
+        if packet.letter.is_some() {
+            lane.owe(if packet.unhurried { now + RECEIPT_DELAY } else { now }, step);
+        }
 
         (peer.heard, peer.expected) = (now, None);
         peer.kept |= step.is_some() && peer.host.is_some();

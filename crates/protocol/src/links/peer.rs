@@ -45,6 +45,8 @@ pub(super) struct Peer<V> {
     pub kept: bool,
     /// When a letter was last posted to it.
     pub posted: Option<Time>,
+    /// When a letter without a payload last left.
+    pub last_control: Option<Time>,
     pub heard: Time,
     /// When membership was last told that it had been heard.
     pub vouched: Option<Time>,
@@ -69,6 +71,7 @@ impl<V> Peer<V> {
             bulk: VecDeque::new(),
             kept: false,
             posted: None,
+            last_control: None,
             heard: now,
             vouched: None,
             expected: None,

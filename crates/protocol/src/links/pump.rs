@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::lane::Lane;
+use super::lane::{Lane, RECEIPT_DELAY};
 use super::peer::{Dial, Path, Peer};
 use super::{Command, IDLE, Links, Parcel};
 use crate::wire::{Beacon, Load, Packet, Stamp};
@@ -69,9 +69,15 @@ impl<V: Clone> Links<V> {
         while let Some((lane, parcel)) = self.next_hedge(now, agent, feed) {
             self.transmit(now, agent, lane, Some(parcel), feed);
         }
-        let owing = |peer: &Peer<V>| peer.lanes.iter().position(|lane| lane.owed > 0);
-        while let Some(lane) = self.peers.get(&agent).and_then(owing) {
+        let is_due = |lane: &Lane<V>| lane.owed_by.is_some_and(|due| due <= now);
+        while let Some(lane) =
+            self.peers.get(&agent).and_then(|peer| peer.lanes.iter().position(is_due))
+        {
             self.transmit(now, agent, lane, None, feed);
+        }
+        let lanes = self.peers.get(&agent).into_iter().flat_map(|peer| &peer.lanes);
+        if let Some(due) = lanes.filter_map(|lane| lane.owed_by).min() {
+            self.set_alarm(due);
         }
     }
 
@@ -117,7 +123,13 @@ impl<V: Clone> Links<V> {
             peak_kb_s: (nic.peak() / 1e3) as u32,
             troubled: self.troubled.clone(),
         };
+        // In a run of tiny steps, receipts of their own would double the packets.
+        let is_control = parcel.as_ref().is_some_and(|parcel| parcel.bytes == 0);
+        let unhurried = is_control
+            && peer.last_control.replace(now).is_some_and(|last| now < last + RECEIPT_DELAY);
+        lane.owed_by = None;
         let packet = Packet {
+            unhurried,
             beacon,
             received: std::mem::take(&mut lane.owed),
             received_load: lane.owed_step.take().and_then(|step| feed.load(step)),
@@ -128,7 +140,7 @@ impl<V: Clone> Links<V> {
         self.commands.push_back(Command::Send(lane.id, packet, payload));
         if let Some(parcel) = parcel {
             self.budget.earn();
-            lane.launch(now, parcel);
+            lane.launch(now, parcel, unhurried);
         }
     }
 

@@ -31,6 +31,13 @@ pub(crate) struct Fitness {
     pub troubled: bool,
 }
 
+/// What a healthy NIC and a healthy host can move, in bytes a second, or 0 if that isn't known yet.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rates {
+    pub nic: f32,
+    pub host: f32,
+}
+
 /// What the last survey found.
 pub(super) struct Survey {
     /// Of all this host's NICs together.
@@ -55,6 +62,11 @@ impl<V: Clone> Links<V> {
         self.survey.speed
     }
 
+    pub fn rates(&self) -> Rates {
+        let host = self.nics.iter().map(|nic| nic.line).sum();
+        Rates { nic: host / self.nics.len() as f32, host }
+    }
+
     pub fn fitness(&self, host: Host) -> Fitness {
         let peer = self.agent_at(host).and_then(|card| self.peers.get(&card.id));
         let troubled = peer.is_some_and(|peer| peer.path != Path::Good);
@@ -76,7 +88,7 @@ impl<V: Clone> Links<V> {
         let took = (now - self.survey.at).min(4 * gap);
         (0..self.nics.len()).for_each(|rail| self.survey_rail(now, rail, took));
 
-        let line: f32 = self.nics.iter().map(|nic| nic.line).sum();
+        let line = self.rates().host;
         let able: f32 = self.nics.iter().map(|nic| nic.line * nic.speed()).sum();
         let usual = quickest(self.nics.iter().map(|nic| nic.usual)).unwrap_or_default();
         let speed = if able < AS_GOOD_AS_ANY * line { able / line } else { 1.0 };

@@ -7,7 +7,7 @@ use crate::links::Parcel;
 use crate::local::Notice;
 use crate::seat::{Call, Phase};
 use crate::team::Team;
-use crate::transfer::{Context, Contribution, Transfer};
+use crate::transfer::{Context, Contribution, Grain, Transfer};
 use crate::wire::{Heading, Message, TeamMessage, Verdict};
 use crate::{Fault, GroupId, Host, Memory, Step, Time};
 
@@ -75,7 +75,17 @@ impl<M: Memory> Node<M> {
             };
             let Call { signature, unfilled, .. } = *call;
             filled = filled.map(|least| if unfilled > 0 { least.min(call.filled) } else { least });
-            self.meet(now, group, Heading { step, signature, witness: rank });
+            let grain = self.transfers.get(group, step).map_or_else(
+                || {
+                    Grain::choose(
+                        &team.grid,
+                        signature.result_bytes(team.group.ranks.len()),
+                        self.links.rates(),
+                    )
+                },
+                |transfer| transfer.heading.grain,
+            );
+            self.meet(now, group, Heading { step, signature, witness: rank, grain });
         }
         let Some((transfer, filled)) = self.transfers.get_mut(group, step).zip(filled) else {
             return;
@@ -153,9 +163,10 @@ impl<M: Memory> Node<M> {
         group: GroupId,
         heading: Heading,
     ) -> Option<(&mut Transfer<M>, Context<'_, M>)> {
-        let Heading { step, signature, witness } = heading;
+        let Heading { step, signature, witness, grain } = heading;
         match self.transfers.get(group, step).map(|transfer| transfer.heading) {
-            Some(known) if known.signature == signature => {}
+            Some(known) if known.signature == signature && known.grain == grain => {}
+            Some(known) if known.signature == signature => self.settle_grain(now, group, heading),
             Some(known) => {
                 let (one, other) = ((known.witness, known.signature), (witness, signature));
                 self.void(now, group, step, Fault::Mismatch { step, one, other });
@@ -164,7 +175,26 @@ impl<M: Memory> Node<M> {
             None => self.open(now, group, heading),
         }
         let cx = Context { now, memory: &mut self.memory, links: &mut self.links };
-        Some((self.transfers.get_mut(group, step)?, cx))
+        Some((self.transfers.get_mut(group, step).filter(|open| open.heading.grain == grain)?, cx))
+    }
+
+    /// Another host has cut a step into slices of another size. The smaller wins, and the word is spread.
+    ///
+    /// This needs no agreement either: whoever chose the smaller never sends its part of the larger.
+    fn settle_grain(&mut self, now: Time, group: GroupId, theirs: Heading) {
+        let step = theirs.step;
+        let unfinished = self.transfers.get(group, step).filter(|ours| ours.verdict().is_none());
+        if unfinished.is_some_and(|ours| theirs.grain < ours.heading.grain) {
+            tracing::debug!(step, ?theirs.grain, "starting again with smaller frames");
+            self.transfers.remove(group, step);
+            self.open(now, group, theirs);
+            self.work_on(now, group, step);
+        }
+        let Some(ours) = self.transfers.get_mut(group, step) else { return };
+        if !std::mem::replace(&mut ours.disputed, true) {
+            let (team, news) = (ours.team.clone(), TeamMessage::Moved(ours.heading, Vec::new()));
+            self.tell_neighbours(now, &team, &news);
+        }
     }
 
     fn open(&mut self, now: Time, group: GroupId, heading: Heading) {
@@ -180,7 +210,13 @@ impl<M: Memory> Node<M> {
         self.introduce(now, &team);
         self.watch.wake(now);
         let rank = team.local[0].1;
-        match Transfer::open(team, heading, self.transfers.next_attempt(), &mut self.memory) {
+        match Transfer::open(
+            team,
+            heading,
+            self.transfers.next_attempt(),
+            self.links.rates(),
+            &mut self.memory,
+        ) {
             Ok(transfer) => self.transfers.insert(transfer),
             Err(_) => {
                 let signature = heading.signature;

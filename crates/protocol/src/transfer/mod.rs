@@ -10,6 +10,7 @@ mod bits;
 mod duties;
 mod fan_out;
 mod gather;
+mod grain;
 mod outbox;
 mod plan;
 mod result;
@@ -21,11 +22,12 @@ use std::sync::Arc;
 
 use self::duties::Duties;
 use self::gather::Gather;
+pub(crate) use self::grain::Grain;
 use self::outbox::Outbox;
 use self::plan::{Plan, Source};
 use self::result::Assembly;
 pub(crate) use self::set::{Supply, Transfers};
-use crate::links::Links;
+use crate::links::{Links, Rates};
 use crate::team::Team;
 use crate::wire::{Frame, Heading, Load, Owner, Part, Verdict};
 use crate::{Collective, Fault, Host, Memory, Rank, Ranks, Time};
@@ -51,6 +53,8 @@ pub(crate) struct Transfer<M: Memory> {
     /// The ranks that are not in the sum.
     pub missing: Ranks,
     pub result: Assembly<M>,
+    /// The neighbours have been told that hosts differ about the grain.
+    pub disputed: bool,
     plan: Plan,
     row: u32,
     contributions: Vec<Contribution<M::Input>>,
@@ -74,12 +78,13 @@ impl<M: Memory> Transfer<M> {
         team: Arc<Team>,
         heading: Heading,
         attempt: u64,
+        rates: Rates,
         memory: &mut M,
     ) -> Result<Self, u64> {
         let Heading { step, signature, .. } = heading;
         let missing = team.missing(step, signature.place);
         let possible = Plan::possible(&signature, &team.group.ranks, &missing);
-        let plan = Plan::new(&team.grid, team.group.ranks.len(), step, signature, possible);
+        let plan = Plan::new(&team.grid, team.group.ranks.len(), heading, possible);
         let buffer = memory.allocate(plan.result_bytes).ok_or(plan.result_bytes)?;
         let mut transfer = Transfer {
             heading,
@@ -92,7 +97,8 @@ impl<M: Memory> Transfer<M> {
             restless: true,
             gathers: BTreeMap::new(),
             awaited: 0,
-            outbox: Outbox::default(),
+            outbox: Outbox::new(heading.grain.allowance_bytes(&team.grid, rates)),
+            disputed: false,
             duties: Duties::new(&team, step),
             plan,
             team,
@@ -174,7 +180,8 @@ impl<M: Memory> Transfer<M> {
         if self.result.lacking() > 0 {
             return None;
         }
-        let (Heading { step, signature, witness }, missing) = (self.heading, self.missing.clone());
+        let (Heading { step, signature, witness, .. }, missing) =
+            (self.heading, self.missing.clone());
         Some(match Plan::possible(&signature, &self.team.group.ranks, &missing) {
             true => Verdict::Summed { signature, witness, epoch: self.team.stamp.epoch, missing },
             false => Verdict::Skipped(Fault::Incomplete { step, signature, missing }),

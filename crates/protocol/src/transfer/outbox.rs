@@ -42,15 +42,14 @@ impl Turn {
 pub(super) struct Outbox<V> {
     queues: BTreeMap<u32, BTreeMap<Turn, (Part, Option<V>)>>,
     len: u32,
-}
-
-impl<V> Default for Outbox<V> {
-    fn default() -> Self {
-        Outbox { queues: BTreeMap::new(), len: 0 }
-    }
+    allowance_bytes: u64,
 }
 
 impl<V> Outbox<V> {
+    pub fn new(allowance_bytes: u64) -> Self {
+        Outbox { queues: BTreeMap::new(), len: 0, allowance_bytes }
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -83,7 +82,7 @@ impl<M: Memory> Transfer<M> {
         Some(Queue {
             frames: queue.len(),
             frame_bytes: self.plan.frame_bytes.min(self.plan.result_bytes),
-            allowance_bytes: self.plan.allowance_bytes,
+            allowance_bytes: self.outbox.allowance_bytes,
             behind: queue.len() as f32 > BEHIND_FACTOR * mean + BEHIND_FRAMES,
         })
     }

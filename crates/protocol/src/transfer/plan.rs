@@ -1,22 +1,13 @@
 //! How a step is cut into slices, and who owns each to begin with.
 //!
-//! Every host works this out for itself from the call and the view, in constant time a slice. Nothing measured goes
-//! into it, so it can't go stale and nobody has to agree on it.
+//! Every host works this out for itself from the step's heading and the view, in constant time a slice. Nobody's
+//! speed goes into the shares, so they can't go stale.
 
 use std::ops::Range;
 
 use crate::grid::Grid;
-use crate::{Collective, Op, Ranks, Reduction, Signature, Step};
-
-/// Frames shorter than this cost too much processor time. Longer ones overflow a switch's buffer, and take too long
-/// to cross a slow NIC; a fast lane carries many at once instead.
-const MIN_FRAME_BYTES: u64 = 8 << 10;
-const MAX_FRAME_BYTES: u64 = 64 << 10;
-/// Filling the pipeline should take about this fraction of a step.
-const ROUNDS_PER_HOP: u64 = 64;
-/// How many frames should be waiting at a NIC: enough that it never idles, and few enough for a switch's buffer.
-const FRAMES_PER_NIC: u64 = 8;
-const BYTES_PER_NIC: u64 = 192 << 10;
+use crate::wire::Heading;
+use crate::{Collective, Op, Ranks, Reduction, Signature};
 
 /// Where a slice's result comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +39,6 @@ pub(super) struct Plan {
     pub summed: u32,
     pub result_bytes: u64,
     pub frame_bytes: u64,
-    /// How many bytes a lane may keep waiting in the network.
-    pub allowance_bytes: u64,
     signature: Signature,
     /// The bytes of one input, and of one slice of it.
     input_bytes: u64,
@@ -64,15 +53,8 @@ pub(super) struct Plan {
 
 impl Plan {
     /// With `possible` false, the step carries no data and only takes the roll.
-    pub fn new(
-        grid: &Grid,
-        ranks: usize,
-        step: Step,
-        signature: Signature,
-        possible: bool,
-    ) -> Plan {
-        let widest = grid.rows().iter().map(Vec::len).max().unwrap_or(1) as u64;
-        let hops = if grid.rows().len() == 1 { 2 } else { 4 };
+    pub fn new(grid: &Grid, ranks: usize, heading: Heading, possible: bool) -> Plan {
+        let Heading { step, signature, grain, .. } = heading;
         let (input_bytes, result_bytes) = match possible {
             true => (signature.count * signature.dtype.bytes(), signature.result_bytes(ranks)),
             false => (0, 0),
@@ -83,21 +65,19 @@ impl Plan {
             _ => 0..0,
         };
         let widening = signature.dtype.widened().bytes() / signature.dtype.bytes();
-        let ideal = (result_bytes / (ROUNDS_PER_HOP * hops * widest)).max(1);
-        let frame_bytes = (1 << ideal.ilog2()).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
+        let frame_bytes = grain.frame_bytes();
         let slice_bytes = if senders.is_empty() { frame_bytes / widening } else { frame_bytes };
         let pieces = input_bytes.div_ceil(slice_bytes) as u32;
         let summed = if senders.is_empty() { pieces.max(1) } else { 1 };
         // A row with few hosts has enough to do already.
-        let nearly_full = |row: &Vec<u32>| row.len() as u64 * 8 >= widest * 7;
+        let widest = grid.widest();
+        let nearly_full = |row: &Vec<u32>| row.len() * 8 >= widest * 7;
         let tops = (0..).zip(grid.rows()).filter(|(_, row)| nearly_full(row)).map(|(top, _)| top);
         Plan {
             slices: summed + pieces * senders.len() as u32,
             summed,
             result_bytes,
             frame_bytes,
-            allowance_bytes: (FRAMES_PER_NIC * frame_bytes).min(BYTES_PER_NIC)
-                / (widest - 1).max(1),
             signature,
             input_bytes,
             slice_bytes,
@@ -171,10 +151,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::links::Rates;
+    use crate::transfer::Grain;
     use crate::{DataType, Place};
 
-    fn signature(collective: Collective, count: u64) -> Signature {
-        Signature { collective, dtype: DataType::F16, count, place: Place::Alone }
+    fn heading(step: u64, collective: Collective, count: u64) -> Heading {
+        let signature = Signature { collective, dtype: DataType::F16, count, place: Place::Alone };
+        let grain = Grain::choose(&Grid::new(1, |_| true), 0, Rates::default());
+        Heading { step, signature, witness: 0, grain }
     }
 
     proptest! {
@@ -182,7 +166,7 @@ mod tests {
         fn slices_cover_the_result_exactly_once(count in 0u64..100_000, kind in 0usize..3) {
             let collective =
                 [Collective::AllReduce(Op::Sum), Collective::AllGather, Collective::Broadcast { root: 2 }][kind];
-            let plan = Plan::new(&Grid::new(3, |_| true), 5, 0, signature(collective, count), true);
+            let plan = Plan::new(&Grid::new(3, |_| true), 5, heading(0, collective, count), true);
             let mut slices: Vec<_> = (0..plan.slices).map(|index| plan.slice(index)).collect();
             slices.sort_by_key(|slice| (slice.offset, slice.bytes()));
             let mut covered = 0;
@@ -196,8 +180,8 @@ mod tests {
         #[test]
         fn a_row_s_hosts_start_with_equal_shares(hosts in 2u32..200, gone in 2u32..9, step in 0u64..99) {
             let grid = Grid::new(hosts, |at| at % gone != 1);
-            let call = signature(Collective::AllReduce(Op::Sum), 1 << 24);
-            let plan = Plan::new(&grid, hosts as usize, step, call, true);
+            let call = heading(step, Collective::AllReduce(Op::Sum), 1 << 24);
+            let plan = Plan::new(&grid, hosts as usize, call, true);
             for (row, present) in (0..).zip(grid.rows()) {
                 for &host in present {
                     let owned = (0..plan.slices).filter(|&at| plan.owner(&grid, row, at) == host).count();
