@@ -8,7 +8,7 @@ use crate::wire::{Detour, Message};
 use crate::{AgentId, Host, Time};
 
 /// A path is dead once an answer is this much overdue. A wrong guess only costs some bytes.
-const DEAD_AFTER: Duration = Duration::from_millis(400);
+pub(super) const DEAD_AFTER: Duration = Duration::from_millis(400);
 /// After this long, even a host that is cut off from the peer too is worth a try: it may know one that isn't.
 const DESPERATE_AFTER: Duration = Duration::from_secs(1);
 /// A letter that has made this many hops rests until the next look at its path, so that it can't spin.

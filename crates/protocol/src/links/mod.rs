@@ -11,6 +11,8 @@ mod peer;
 mod pump;
 mod readings;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -177,6 +179,8 @@ impl<V: Clone> Links<V> {
         let peer = self.peer(now, &card);
         peer.heard = now;
         if peer.lanes.is_empty() {
+            // It may have forgotten this host meanwhile, and so count its packets from the start.
+            peer.serial_in = 0;
             peer.enqueue(Parcel::control(Message::Ping));
         }
         peer.lanes.push(Lane::new(now, id, rail));
@@ -240,7 +244,7 @@ impl<V: Clone> Links<V> {
             peer.vouched = Some(now);
         }
         let mut loads = [None; 2];
-        if beacon.serial.wrapping_sub(peer.serial_in).cast_signed() > 0 {
+        if peer.serial_in == 0 || beacon.serial.wrapping_sub(peer.serial_in).cast_signed() > 0 {
             peer.serial_in = beacon.serial;
             peer.speed = f32::from(beacon.speed_percent.clamp(1, 100)) / 100.0;
             peer.troubled = beacon.troubled;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::detour::DEAD_AFTER;
 use super::lane::{Lane, RECEIPT_DELAY};
 use super::peer::{Dial, Path, Peer};
 use super::{Command, IDLE, Links, Parcel};
@@ -141,6 +142,8 @@ impl<V: Clone> Links<V> {
         if let Some(parcel) = parcel {
             self.budget.earn();
             lane.launch(now, parcel, unhurried);
+            peer.expected.get_or_insert(now);
+            self.set_alarm(now + DEAD_AFTER);
         }
     }
 

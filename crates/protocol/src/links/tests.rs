@@ -1,0 +1,111 @@
+//! One host's links, with the test playing the network and everyone else.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::*;
+use crate::view::Layout;
+use crate::wire::{Beacon, TeamMessage};
+use crate::{GroupId, Incarnation};
+
+struct NoSteps;
+
+impl Feed<()> for NoSteps {
+    fn queue(&self, _: Host) -> Option<Queue> {
+        None
+    }
+
+    fn take(&mut self, _: Host) -> Option<Parcel<()>> {
+        None
+    }
+
+    fn load(&self, _: (Stamp, Step)) -> Option<Load> {
+        None
+    }
+}
+
+/// Host 0 of 64, whose neighbours are its row of 8 and its column. Each peer's one lane has the peer's number.
+struct Bench {
+    links: Links<()>,
+    now: Time,
+}
+
+fn card(host: Host) -> Card {
+    Card { id: AgentId(host.into()), rails: [SocketAddr::from(([127, 0, 0, 1], 1))].into() }
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let layout = Layout::new((0..64).map(|rank| vec![rank]).collect()).unwrap().into();
+        let (agents, members) =
+            (0..64).map(|host| (Some(card(host)), Some(Incarnation(0)))).unzip();
+        let view = View { run: 0, epoch: 0, layout, agents, members, cuts: BTreeMap::new() };
+        let mut links = Links::new(Time::ZERO, card(0));
+        links.install(Time::ZERO, view.into());
+        Bench { links, now: Time::ZERO }
+    }
+
+    fn connect(&mut self, host: Host) {
+        self.links.lane_up(self.now, LaneId(host.into()), card(host), 0);
+        let received = self.wait(0).len() as u32;
+        let beacon = Beacon::default();
+        let receipt = Packet {
+            beacon,
+            received,
+            received_load: None,
+            letter: None,
+            unhurried: false,
+            load: None,
+        };
+        self.links.receive(self.now, LaneId(host.into()), receipt, 0);
+        self.wait(0);
+    }
+
+    /// Lets time pass, and returns the lanes on which something was sent, or that were closed (as negative).
+    fn wait(&mut self, millis: u64) -> Vec<i64> {
+        self.now += Duration::from_millis(millis);
+        self.links.pump(self.now, &mut NoSteps);
+        let lane = |command| match command {
+            Command::Send(LaneId(lane), ..) => Some(lane as i64),
+            Command::HangUp(LaneId(lane)) => Some(-(lane as i64)),
+            Command::Dial(..) => None,
+        };
+        std::iter::from_fn(|| self.links.next_command()).filter_map(lane).collect()
+    }
+
+    fn post_frame(&mut self, to: Host) {
+        let stamp = Stamp { run: 0, epoch: 0, group: GroupId::WORLD };
+        let message = Message::Team(stamp, TeamMessage::Arrived(0, Vec::new()));
+        self.links.post_to(self.now, to, Parcel::new(message, Some(()), 1000));
+    }
+}
+
+#[test]
+fn lanes_to_a_host_that_is_no_neighbour_are_closed_once_idle() {
+    let mut bench = Bench::new();
+    bench.connect(1);
+    bench.connect(9);
+    assert_eq!(bench.wait(30_000), [-9]);
+}
+
+#[test]
+fn what_is_stuck_on_a_dead_path_goes_through_a_third_host() {
+    let mut bench = Bench::new();
+    bench.connect(1);
+    bench.connect(2);
+    bench.post_frame(1);
+    assert_eq!(bench.wait(0), [1]);
+    assert_eq!(bench.wait(500), [2]);
+}
+
+/// This lost one frame in ten million, and hung a step of 1,000 ranks.
+#[test]
+fn an_idle_relay_is_not_forgotten_while_it_owes_a_receipt() {
+    let mut bench = Bench::new();
+    bench.connect(1);
+    bench.connect(9);
+    bench.wait(9_700);
+    bench.post_frame(1);
+    assert_eq!(bench.wait(0), [1]);
+    assert_eq!(bench.wait(500), [9]);
+}
