@@ -1,0 +1,35 @@
+# Going round a slow path, and the frame that it lost
+
+Figures are from the simulator, one run each.
+
+## The rule
+
+A path is slow if all its lanes take much longer than both ends' lanes usually do. Results then ride to that peer as a
+duty on a mate's copy, which is free. Leaves that fall behind the other queues take two hops, which is not. Without this,
+`slow-path` takes 2.1 times its floor.
+
+## How much longer is "much"
+
+| factor | `slow-path` (4 hosts) | `thousand` (125 hosts): its first step, which has no faults; detours in three steps |
+|---|---|---|
+| 3 | 1.20 to 1.24, and at times never noticed: 1.95 | 1.05; 2,160 |
+| 2 | 1.13 | 1.34; 84,071 |
+
+With few peers a lane holds several frames, and its window shrinks as it slows, so a path at a tenth shows as only two to
+four times the delay. With 22 peers, some lane is always at twice the median; its detours load two more paths, which then
+look slow too. I landed the factor of 2 on the strength of the small scenarios, and it was a mistake. It is now 2 below
+eight peers and 3 above.
+
+Also tried, and never committed: letting results ride on a mate's copy for any peer whose queue is long, with no verdict
+on the path. It changed no scenario by more than 0.03.
+
+## The lost frame
+
+One simulated run of `thousand` hung in its tenth step, after ten million frames, with every queue empty and one leaf
+missing. Tens of thousands of seeds with small buffers had never shown it.
+
+Lanes to a host that is no neighbour are closed after ten idle seconds. A detour may pick any host with a good lane as
+its relay, and taking one didn't count as use. So a frame could be written to such a lane in the very turn in which the
+peer was forgotten, along with the record that the frame was in flight. If the frame then didn't arrive, nobody sent it
+again. No sum could be wrong, but the step never ended. Now every letter that leaves makes an answer due, and a peer that
+owes one is kept. `links/tests.rs` has the case.

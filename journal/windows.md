@@ -1,0 +1,61 @@
+# How much a lane keeps in flight
+
+Figures are mean wait over floor in the simulator (`driftsum sim SCENARIO --steps N`, 3 to 12 steps, one run each), unless
+they say otherwise. Differences under 0.02 are noise.
+
+## The problem
+
+Whatever is in a NIC's queue when the NIC slows is stuck there, so a lane should hold as little as it can. A prototype
+fixed that at 12 frames a NIC. But a fixed window can't fill a path with a real round trip, nor a fast link between two
+processes that wait for a processor now and then.
+
+## The choice
+
+`window = allowance + in_flight x (1.25 x bare round trip + 1 ms) / round trip`. By Little's law the second term is what
+is on the path itself, so each lane keeps just its allowance waiting in queues. It needs no estimate of the rate, and
+when a NIC slows, the round trip grows and the window collapses within one.
+
+## What went wrong with it
+
+**Twice, a queue was taken for the path.** That feeds on itself: a larger window makes a longer queue.
+
+1. Each lane had its own bare round trip, and lanes whose first letter was a frame under load took 8 ms for it. They
+   got two or three frames to the others' one, and every slice waited for its slowest pair: `healthy` 1.18. With one
+   figure for all of a peer's lanes, 1.03.
+2. To follow a path that gets longer, the figure crept up with each small letter sent while the host had no frames in
+   flight. But a late host has none in flight while everyone else fills the queues. Together with the detours that
+   [slow-paths.md](slow-paths.md) describes, `thousand` had 34,000 overflows and steps of 1.63. Now it is the least of
+   the last 20 to 40 s, and a new peer is pinged before there is any queue.
+
+**Whole frames made windows bistable.** A lane with one frame in flight worked out 1.4 and stayed at one; its twin with two
+worked out 1.6 and stayed at two. Varying the rounding from frame to frame took `unequal-nics` from 1.15 to 1.11 and
+`late-all-but-one` from 1.10 to 1.06.
+
+## The starved direction: three attempts
+
+Receipts wait in the opposite direction's queue, so a full way out throttles the way in of the very host that is the
+bottleneck.
+
+| | `healthy` | `late-rank` | `slow-host` | `slow-path` | `hosts-2` | `late-staircase` |
+|---|---|---|---|---|---|---|
+| round trips alone | 1.03 | 1.08 | 1.12 | 1.95 | 1.11 | 1.51 |
+| one-way delays, so that the reverse queue counts as path (6d3b4fe) | 1.08 | 1.08 | 1.09 | 1.97 | 1.02 | 1.54 |
+| **a second helping for a peer whose queue is well above the mean** | 1.03 | 1.06 | 1.09 | 1.22 | 1.11 | 1.38 |
+| the same, with later smoothing of speeds | 1.05 | 1.05 | 1.08 | 1.22 | 1.08 | 1.26 |
+| and a wider window for a NIC's less busy direction (548d8dd) | 1.05 | 1.06 | 1.13 | 1.21 | 1.72 | 1.24 |
+
+One-way delays were the principled answer, and I expected them to win. They lost for two reasons. Lanes no longer shared
+a NIC evenly, and a slice waits for its slowest lane. And a token bucket hides the direction: on the slow path a frame
+showed 0.05 ms on its way out and 5 ms on the way back, because the bucket refilled while the sender waited for its
+receipt. Widening the starved direction overflowed queues with few hosts.
+
+The second helping is given only on a peer's good lanes. Given on a slow NIC too, it cost `thousand` (at a quarter of its
+size) 1.32 against 1.18 without any. Given only where a lane is as quick as the sender's usual one, it never reached a
+slow host: `slow-host` 1.10 against 1.08, and `slow-path` 1.39 against 1.14.
+
+Frames a NIC: 30 gave `healthy` 1.08 and 7% more bytes in repeats, 12 gave 1.03 to 1.06, and 8 and 4 gave 1.03. It is 8.
+
+## What remains
+
+A NIC that is slow one way only costs both directions. With 16 hosts the others make up for it (`nic-one-way` 1.04), but
+among 3 hosts such a step took 1.4.
