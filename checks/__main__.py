@@ -1,0 +1,79 @@
+"""Runs recorded jobs under faults, and checks their records."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+from .cluster import ISOLATE
+from .faults import Job, draw_job
+from .timing import observations
+from .verify import Checker, read
+
+
+def record(folder: Path, seed: int, seconds: float, max_ranks: int) -> None:
+    folder.mkdir(parents=True)
+    (folder / "job.json").write_text(json.dumps(draw_job(seed, max_ranks)))
+    command = [*ISOLATE, sys.executable, "-m", "checks", "inside", folder.resolve(), str(seconds)]
+    with (folder / "output.txt").open("w") as output:
+        root = Path(__file__).parent.parent
+        subprocess.run(command, cwd=root, stdout=output, stderr=output, check=True)
+
+
+def judge(folder: Path) -> bool:
+    events = read(folder)
+    checker = Checker(events)
+    found = list(checker.violations())
+    output = folder / "output.txt"
+    if output.exists():
+        found += [(16, line) for line in output.read_text().splitlines() if "panicked" in line]
+    print(f"{folder}: {len(found)} violations; {json.dumps(dict(sorted(checker.counts.items())))}")
+    shown: Counter[int] = Counter()
+    for promise, text in found:
+        shown[promise] += 1
+        if shown[promise] <= 3:
+            print(f"  promise {promise}: {text}")
+    if checker.starts:
+        for text in observations(events, checker.job["max_missing"]):
+            print(f"  timing: {text}")
+    return not found
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m checks", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="record each seed on this machine, and check it")
+    run.add_argument("folder", type=Path)
+    run.add_argument("seeds", type=int, nargs="+")
+    run.add_argument("--seconds", type=float, default=40)
+    run.add_argument("--max-ranks", type=int, default=64)
+    verify = commands.add_parser("verify", help="check records made here or elsewhere")
+    verify.add_argument("folders", type=Path, nargs="+")
+    inside = commands.add_parser("inside", help="what `run` starts inside its namespaces")
+    inside.add_argument("folder", type=Path)
+    inside.add_argument("seconds", type=float)
+    options = parser.parse_args()
+
+    passed = []
+    if options.command == "inside":
+        if os.getpid() != 1:
+            parser.error("this signals every process that it sees, so only `run` may start it")
+        job = json.loads((options.folder / "job.json").read_text())
+        Job(options.folder, job).run(options.seconds)
+    elif options.command == "verify":
+        passed = [judge(folder) for folder in options.folders]
+    else:
+        for seed in options.seeds:
+            folder = options.folder / f"seed-{seed}"
+            record(folder, seed, options.seconds, options.max_ranks)
+            passed.append(judge(folder))
+    return 0 if all(passed) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,275 @@
+"""The rank program: makes the workload's calls, and writes down what it sent and got.
+
+It judges nothing and knows of no fault. Its settings are the usual DRIFTSUM_* variables.
+"""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import dataclasses
+import json
+import os
+import random
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import driftsum
+
+from .workload import Call, Workload, digest, digest_of_values, period, repeat, storage
+
+STILL_BOUND = (driftsum.Timeout, driftsum.TooManyMissing, driftsum.NoQuorum)
+TICK_SECONDS = 0.25
+
+
+class Log:
+    """One file for each process. Nothing is buffered, so a SIGKILL loses nothing."""
+
+    def __init__(self, folder: Path):
+        folder.mkdir(parents=True, exist_ok=True)
+        name = f"rank-{os.environ['DRIFTSUM_RANK']}-{time.time_ns()}.jsonl"
+        self._file = (folder / name).open("wb", buffering=0)
+        self._waiting: list | None = None
+        threading.Thread(target=self._watch, daemon=True).start()
+
+    def __call__(self, event: str, **fields) -> None:
+        self._file.write(json.dumps({"event": event, "at": time.time(), **fields}).encode() + b"\n")
+
+    def error(self, event: str, error: driftsum.Error, **fields) -> None:
+        ranks = list(error.ranks or [])
+        name, text = type(error).__name__, str(error)
+        self(event, error=name, text=text, error_step=error.step, ranks=ranks, **fields)
+
+    def timed(self, what: str, function):
+        self._waiting = [what, 0]
+        try:
+            return function()
+        finally:
+            self._waiting = None
+
+    def _watch(self) -> None:
+        # Counting ticks leaves out the time in which this process was stopped, and it also sees a
+        # wait that never ends.
+        while True:
+            time.sleep(TICK_SECONDS)
+            if waiting := self._waiting:
+                waiting[1] += TICK_SECONDS
+                if waiting[1] % 2 == 0:
+                    self("waiting", what=waiting[0], seconds=waiting[1])
+
+
+@dataclasses.dataclass
+class Pending:
+    call: Call
+    salt: int
+    array: np.ndarray
+    out: np.ndarray
+    before: list[str]
+    handle: driftsum.Handle | None = None
+    overtook: bool = False
+
+    def contents(self) -> list[str]:
+        return [digest(self.array), digest(self.out)]
+
+
+class Rank:
+    def __init__(self, comm, log: Log, options: argparse.Namespace):
+        self.comm, self.log, self.rng = comm, log, random.Random()
+        self.work = Workload(options.seed, comm.world_size, options.max_bytes)
+        self.groups = {
+            name: comm if name == "world" else comm.group(ranks, name=name)
+            for name, ranks in self.work.groups.items()
+            if comm.rank in ranks
+        }
+        self.iteration, self.chain = 0, ""
+        self.ballast = np.arange(options.state_bytes // 8, dtype=np.uint64)
+        self.ballast_digest = digest(self.ballast)
+        self.shared: dict[int, np.ndarray] = {}
+        self.pending: list[Pending] = []
+
+    def run(self, until: float) -> None:
+        self.log("groups", layouts={name: group.layout for name, group in self.groups.items()})
+        self.rejoin()
+        if self.work.snapshots:
+            self.comm.share_state(self.save)
+        while time.time() < until:
+            try:
+                self.iterate()
+            except driftsum.Error:
+                self.rejoin()
+
+    def save(self) -> list:
+        return [json.dumps([self.iteration, self.chain]).encode(), self.ballast]
+
+    def load(self, buffers: list) -> None:
+        self.iteration, self.chain = json.loads(bytes(buffers[0]))
+        intact = digest(buffers[1]) == self.ballast_digest
+        self.log("loaded", iteration=self.iteration, chain=self.chain, intact=intact)
+
+    def rejoin(self) -> None:
+        load = self.load if self.work.snapshots else None
+        persist(self.log, "rejoin", lambda: self.comm.rejoin(load))
+        for given_up in self.pending:
+            with contextlib.suppress(driftsum.Error):
+                self.attempt(given_up, given_up.handle.wait)
+        self.pending.clear()
+        if not self.work.snapshots:
+            self.iteration = self.work.iteration_at(self.comm.step)
+        self.log("joined", iteration=self.iteration, founder=self.comm.founder)
+
+    def iterate(self) -> None:
+        calls = [call for call in self.work.calls(self.iteration) if call.group in self.groups]
+        blocking, results = self.rng.random() < 0.4, []
+        alone = len(self.work.calls(self.iteration)) == 1
+        with contextlib.nullcontext() if alone else self.comm.iteration():
+            lag = self.comm.lag
+            if lag == 0:
+                # Compute takes time, which is what lets a rank that skips it catch up.
+                time.sleep(self.rng.uniform(0, 0.02) + 0.1 * (self.rng.random() < 0.003))
+            for slot, call in enumerate(calls):
+                pending = self.prepare(call, slot, lag)
+                if blocking:
+                    results.append(self.finish(pending, self.method(pending, "")))
+                else:
+                    self.submit(pending)
+            while self.pending:
+                self.note_overtaking()
+                pending = self.pending.pop(0)
+                results.append(self.finish(pending, pending.handle.wait))
+        common = [
+            result
+            for call, result in zip(calls, results, strict=True)
+            if call.group == "world" and call.kind != "reduce_scatter"
+        ]
+        self.iteration += 1
+        if self.work.snapshots:
+            self.chain = digest(np.frombuffer(f"{self.chain}{common}".encode(), np.uint8))
+            self.log("state", iteration=self.iteration, chain=self.chain)
+
+    def prepare(self, call: Call, slot: int, lag: int) -> Pending:
+        group, salt = self.groups[call.group], self.rng.getrandbits(48)
+        array = repeat(period(call, salt), call.size)
+        if slot < 8 and self.rng.random() < 0.5:
+            if slot not in self.shared:
+                self.shared[slot] = self.comm.empty(self.work.max_bytes + (1 << 16), np.uint8)
+            view = self.shared[slot][: array.nbytes].view(array.dtype)
+            view[:] = array
+            array = view
+        sizes = {
+            "all_gather": call.size * group.world_size,
+            "reduce_scatter": call.size // group.world_size,
+        }
+        out = np.full(sizes.get(call.kind, 0), 7, storage(call.dtype))
+        pending = Pending(call, salt, array, out, [])
+        pending.before = pending.contents()
+        self.log("call", salt=salt, lag=lag, next_step=group.step, call=dataclasses.astuple(call))
+        return pending
+
+    def method(self, pending: Pending, suffix: str):
+        call, array, out = pending.call, pending.array, pending.out
+        how = {"op": call.op} | ({"dtype": "bfloat16"} if call.dtype == "bfloat16" else {})
+        arguments, keywords = {
+            "all_reduce": ((array,), how),
+            "reduce_scatter": ((out, array), how),
+            "all_gather": ((out, array), {}),
+            "broadcast": ((array, call.root), {}),
+            "barrier": ((), {}),
+        }[call.kind]
+        method = getattr(self.groups[call.group], call.kind + suffix)
+        return lambda: method(*arguments, **keywords)
+
+    def submit(self, pending: Pending) -> None:
+        try:
+            pending.handle = self.log.timed("submit", self.method(pending, "_async"))
+        except driftsum.Error as error:
+            self.failed(pending, error)
+            raise
+        self.pending.append(pending)
+
+    def note_overtaking(self) -> None:
+        first = self.pending[0]
+        same_group = [it for it in self.pending[1:] if it.call.group == first.call.group]
+        done = [it for it in same_group if it.handle.done()]
+        if not first.handle.done():
+            for later in done:
+                later.overtook = True
+
+    def finish(self, pending: Pending, wait) -> str:
+        while True:
+            try:
+                return self.attempt(pending, wait)
+            except driftsum.Incomplete:
+                return "incomplete"
+            except STILL_BOUND as error:
+                # The array is ours until the next wait, and this must not reach the sum.
+                pending.array.view(np.uint8)[:] = self.rng.randrange(256)
+                pending.before, pending.overtook = pending.contents(), False
+                wait = error.handle.wait
+
+    def attempt(self, pending: Pending, wait) -> str:
+        call = pending.call
+        try:
+            report = self.log.timed(f"{call.group} step {call.step}", wait)
+        except driftsum.Error as error:
+            self.failed(pending, error)
+            raise
+        separate = call.kind in ("all_gather", "reduce_scatter")
+        result = pending.out if separate else pending.array
+        bits = digest(result)
+        self.log(
+            "result",
+            salt=pending.salt,
+            group=call.group,
+            step=report.step,
+            members=list(report.members),
+            missing=list(report.missing),
+            included=report.included,
+            bits=bits,
+            values=digest_of_values(call, result) if call.specials else bits,
+            input_kept=not separate or digest(pending.array) == pending.before[0],
+            overtook=pending.overtook,
+        )
+        return bits
+
+    def failed(self, pending: Pending, error: driftsum.Error) -> None:
+        self.log.error("error", error, salt=pending.salt, kept=pending.contents() == pending.before)
+        self.shared.clear()
+
+
+def persist(log: Log, what: str, function):
+    while True:
+        try:
+            return log.timed(what, function)
+        except driftsum.Error as error:
+            log.error("refused", error, what=what)
+            time.sleep(0.5)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--max-bytes", type=int, default=4 << 20, help="of one iteration")
+    parser.add_argument("--state-bytes", type=int, default=1 << 20)
+    parser.add_argument("--seconds", type=float, default=3600, help="then it leaves")
+    parser.add_argument("--max-missing", type=int, default=0)
+    parser.add_argument("--timeout", type=float, default=6, help="in seconds")
+    options = parser.parse_args()
+    log, until = Log(options.folder), time.time() + options.seconds
+    limits = {"max_missing": options.max_missing, "timeout": options.timeout}
+    try:
+        comm = persist(log, "init", lambda: driftsum.init(**limits))
+        layout = [list(host) for host in comm.layout]
+        log("start", layout=layout, seed=options.seed, **limits)
+        Rank(comm, log, options).run(until)
+        comm.abort()
+    except Exception as error:
+        log("crash", text=repr(error))
+        raise
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,42 @@
+"""The promises that depend on the clock. A busy machine can break them, so they fail no run."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Iterator
+
+from .faults import PATIENCE
+from .verify import Record
+
+AT_ONCE = {"kill_ranks", "kill_host", "kill_agent"}
+# These make steps slower for as long as they last, and no bound is promised.
+SLOWING = {"slow", "loss", "resets"}
+
+
+def observations(record: Record, max_missing: int) -> Iterator[str]:
+    faults = record.get("faults", [])
+    results = [e for events in record.values() for e in events if e["event"] == "result"]
+    first: dict[tuple[str, int], dict] = {}
+    for result in sorted(results, key=lambda result: result["at"]):
+        first.setdefault((result["group"], result["step"]), result)
+    # An `Incomplete` is a step that ended too.
+    errors = [e for events in record.values() for e in events if e.get("error") == "Incomplete"]
+    ended = sorted(event["at"] for event in [*first.values(), *errors])
+    wholes = [event for event in faults if event["event"] == "whole"]
+    for before, after in itertools.pairwise(wholes):
+        begin, end = before["at"], after["at"]
+        episode = [e for e in faults if e["event"] == "fault" and begin < e["at"] < end]
+        harmed = {rank for fault in episode for rank in fault["ranks"]}
+        kinds = {fault["kind"] for fault in episode}
+        name = f"{[(e['kind'], e['hosts']) for e in episode]} at {begin:.1f}"
+        steps = [r for (group, _), r in first.items() if group == "world" and begin < r["at"] < end]
+        if bystanders := {rank for step in steps for rank in step["missing"]} - harmed:
+            yield f"promise 15: {name} cost the unharmed ranks {sorted(bystanders)}"
+        single = len({tuple(fault["hosts"]) for fault in episode}) == 1
+        if single and len(harmed) <= max_missing and not kinds & SLOWING:
+            times = [begin, *(at for at in ended if begin < at < end)]
+            gap = max((b - a for a, b in itertools.pairwise(times)), default=0)
+            if gap > 1.5 + (0 if kinds <= AT_ONCE else PATIENCE):
+                yield f"promise 17: {name} left {gap:.1f} s between steps"
+        if after["seconds"] > 10:
+            yield f"promise 12: {name} took {after['seconds']:.0f} s to become whole"

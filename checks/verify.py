@@ -1,0 +1,209 @@
+"""Tests a record against promises.md. It needs only the recorders' files, from any machines."""
+
+from __future__ import annotations
+
+import itertools
+import json
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from .arithmetic import expected
+from .workload import Call, Workload, digest_of_values
+
+STILL_BOUND = {"Timeout", "TooManyMissing", "NoQuorum"}
+# What a correct program may meet under faults that a run is promised to outlive.
+EXPECTED = STILL_BOUND | {"Incomplete", "FellBehind", "AgentLost", "Closed"}
+SLACK_SECONDS = 5
+Record = dict[str, list[dict]]
+Violation = tuple[int, str]
+
+
+def read(folder: Path) -> Record:
+    """Events by file. A last line without its newline was cut short by a kill."""
+    return {
+        path.stem: [json.loads(line) for line in path.read_bytes().split(b"\n")[:-1]]
+        for path in sorted(folder.glob("*.jsonl"))
+    }
+
+
+@dataclass
+class Attempt:
+    """One call by one process. `rank` is in the numbers of the call's group."""
+
+    process: str
+    rank: int
+    call: Call
+    salt: int
+    lag: int
+    result: dict | None = None
+    errors: list[str] = field(default_factory=list)
+
+
+class Checker:
+    def __init__(self, record: Record):
+        self.faults = record.get("faults", [])
+        self.processes = {name: events for name, events in record.items() if name != "faults"}
+        self.starts = [e for es in self.processes.values() for e in es if e["event"] == "start"]
+        self.steps: dict[tuple[str, int], list[Attempt]] = defaultdict(list)
+        self.layouts: dict[str, list[list[int]]] = {}
+        self.chains: dict[int, str] = {}
+        self.counts: Counter[str] = Counter()
+
+    def violations(self) -> Iterator[Violation]:
+        for event in self.faults:
+            if event["event"] == "stuck":
+                yield 12, f"not whole {event['seconds']:.0f} s after every fault was repaired"
+            if event["event"] == "fault":
+                self.counts[f"fault {event['kind']}"] += 1
+        if not self.starts:
+            yield 12, "the job never started"
+            return
+        self.job = self.starts[0]
+        if any(start["layout"] != self.job["layout"] for start in self.starts):
+            yield 7, "processes were told different layouts"
+        self.groups = Workload(self.job["seed"], sum(map(len, self.job["layout"])), 1).groups
+        for name, events in self.processes.items():
+            for promise, text in self.check_process(name, events):
+                yield promise, f"{name}: {text}"
+        for (group, step), attempts in sorted(self.steps.items()):
+            for promise, text in self.check_step(attempts):
+                yield promise, f"{group} step {step}: {text}"
+        world = [it for (group, _), it in sorted(self.steps.items()) if group == "world"]
+        reports = [[it.result for it in attempts if it.result] for attempts in world]
+        last = [results[0] for results in reports if results][-20:]
+        self.counts["of the last 20 steps, lacking ranks"] = sum(bool(it["missing"]) for it in last)
+        if not self.counts["steps"]:
+            yield 12, "no step completed"
+
+    def check_process(self, name: str, events: list[dict]) -> Iterator[Violation]:
+        rank, attempts = int(name.split("-")[1]), {}
+        handed: dict[str, int] = {}
+        for event in events:
+            kind = event["event"]
+            if kind == "call":
+                call = Call(*event["call"])
+                position = self.groups[call.group].index(rank)
+                attempt = Attempt(name, position, call, event["salt"], event["lag"])
+                attempts[attempt.salt] = attempt
+                self.steps[call.group, event["next_step"]].append(attempt)
+                if event["next_step"] != call.step:
+                    yield 4, f"at step {event['next_step']} of {call.group}, not {call.step}"
+            elif kind == "result":
+                attempt = attempts[event["salt"]]
+                attempt.result = event
+                yield from self.check_result(attempt, handed.get(attempt.call.group, -1))
+                handed[attempt.call.group] = event["step"]
+            elif kind in ("error", "refused"):
+                yield from self.check_error(event, attempts.get(event.get("salt")))
+            elif kind == "groups":
+                yield from self.check_layouts(event["layouts"])
+            elif kind == "joined":
+                handed.clear()
+            elif kind in ("state", "loaded"):
+                self.counts["snapshots"] += kind == "loaded"
+                chain = self.chains.setdefault(event["iteration"], event["chain"])
+                if chain != event["chain"] or not event.get("intact", True):
+                    yield 13, f"{kind} at iteration {event['iteration']} differs from the others'"
+            elif kind == "waiting" and event["seconds"] > self.job["timeout"] + SLACK_SECONDS:
+                yield 11, f"{event['what']} has waited {event['seconds']} s"
+            elif kind == "crash":
+                yield 10, f"an error that is no driftsum.Error: {event['text']}"
+
+    def check_layouts(self, layouts: dict[str, list[list[int]]]) -> Iterator[Violation]:
+        for group, layout in layouts.items():
+            ranks = self.groups[group]
+            hosts = [[ranks.index(r) for r in host if r in ranks] for host in self.job["layout"]]
+            agreed = self.layouts.setdefault(group, layout) == layout
+            if not agreed or sorted(filter(None, layout)) != sorted(filter(None, hosts)):
+                yield 7, f"{group} has the layout {layout}"
+
+    def check_result(self, attempt: Attempt, last_handed: int) -> Iterator[Violation]:
+        call, result = attempt.call, attempt.result
+        where, ranks = f"{call.group} step {call.step}", range(len(self.groups[call.group]))
+        self.counts["results"] += 1
+        if result["step"] != call.step or result["step"] <= last_handed or result["overtook"]:
+            yield 4, f"{where} came out of order, as step {result['step']}"
+        if result["members"] != [rank for rank in ranks if rank not in result["missing"]]:
+            yield 3, f"{where}: members and missing don't make up the group"
+        if len(result["missing"]) > self.job["max_missing"]:
+            yield 5, f"{where} lacks {result['missing']}"
+        needed = {"broadcast": [call.root], "all_gather": ranks, "reduce_scatter": ranks}
+        if set(needed.get(call.kind, [])) - set(result["members"]):
+            yield 5, f"{where}: {call.kind} returned without {result['missing']}"
+        if result["included"] and attempt.rank not in result["members"]:
+            yield 6, f"{where}: included, but no member"
+        if result["included"] and attempt.lag:
+            yield 14, f"{where}: included, though lag was {attempt.lag}"
+        if not result["input_kept"]:
+            yield 9, f"{where}: {call.kind} changed its input"
+
+    def check_error(self, event: dict, attempt: Attempt | None) -> Iterator[Violation]:
+        error, text = event["error"], f"{event['error']}: {event['text']}"
+        self.counts[f"error {error}"] += 1
+        if error not in EXPECTED and not (error == "ConfigError" and self.twins_at(event["at"])):
+            yield 10, f"{event.get('what', 'a call')} raised {text}"
+        if attempt is None:
+            return
+        attempt.errors.append(error)
+        call = attempt.call
+        if not event["kept"]:
+            yield 9, f"{call.group} step {call.step}: the arrays changed, with {text}"
+        if error in STILL_BOUND | {"Incomplete"} and event["error_step"] != call.step:
+            yield 10, f"{call.group} step {call.step} is not named by {text}"
+        if error in ("TooManyMissing", "NoQuorum", "Incomplete") and not event["ranks"]:
+            yield 10, f"no rank is named by {text}"
+
+    def twins_at(self, moment: float) -> bool:
+        """Whether two processes then claimed one rank, so that one of them had to be refused."""
+        past = [e.get("kind", e["event"]) for e in self.faults if e["at"] <= moment]
+        return "twin" in itertools.takewhile(lambda kind: kind != "whole", reversed(past))
+
+    def check_step(self, attempts: list[Attempt]) -> Iterator[Violation]:
+        done = [attempt for attempt in attempts if attempt.result]
+        if not done:
+            return
+        call, members = done[0].call, done[0].result["members"]
+        self.counts["steps"] += 1
+        self.counts["steps that lack ranks"] += bool(done[0].result["missing"])
+        if any("Incomplete" in attempt.errors for attempt in attempts):
+            yield 1, "returned on some ranks, and was Incomplete on others"
+        if any(attempt.result["members"] != members for attempt in done):
+            yield 1, f"members differ: {set(tuple(it.result['missing']) for it in done)} missing"
+            return
+        if call.kind != "reduce_scatter" and len({it.result["bits"] for it in done}) > 1:
+            yield 1, f"bits differ: {Counter(it.result['bits'] for it in done)} in {call}"
+            return
+        choices = []
+        for rank in members:
+            own = [it for it in attempts if it.rank == rank and "Mismatch" not in it.errors]
+            claimed = [it for it in own if it.result and it.result["included"]]
+            # A call that was never answered may be in the sum, unless its compute was skipped.
+            possible = claimed or [it for it in own if not it.result and not it.lag]
+            self.counts["contributions of the unanswered"] += not claimed
+            self.counts["steps called twice by a member"] += len(own) > 1
+            if len(claimed) > 1:
+                yield 3, f"rank {rank} was told twice that it is included"
+            if not possible:
+                calls = [(it.process, f"lag {it.lag}", it.errors, bool(it.result)) for it in own]
+                yield 6, f"rank {rank} is a member, but none of its calls can be in it: {calls}"
+                return
+            choices.append([attempt.salt for attempt in possible])
+        combinations = (dict(zip(members, c, strict=True)) for c in itertools.product(*choices))
+        # Only a record that is already broken has many, and it must not hang the checker.
+        if not any(self.explains(salts, done) for salts in itertools.islice(combinations, 1024)):
+            yield 2, f"not the result of what {len(members)} members sent: {call}"
+
+    def explains(self, salts: dict[int, int], done: list[Attempt]) -> bool:
+        call = done[0].call
+        ranks = self.groups[call.group]
+        if call.kind == "broadcast" and call.root not in salts:
+            return False
+        whole = expected(call, salts, self.layouts[call.group])
+        if call.kind != "reduce_scatter":
+            return digest_of_values(call, whole) == done[0].result["values"]
+        parts = np.split(whole, len(ranks))
+        return all(digest_of_values(call, parts[it.rank]) == it.result["values"] for it in done)
