@@ -28,9 +28,9 @@ signature. Whoever holds a whole result therefore knows that every member made t
 two different calls knows that nobody can hold a result in this epoch, and may acknowledge the step as void by itself.
 The same argument covers a host with no memory for the result, and hosts that choose different frame sizes.
 
-## A short last row is a funnel
+## A short last row was a funnel
 
-A host's contact in a row that lacks its column is one of those that are there. With 1,000 hosts the last row has 8, each
-with about 120 callers; with 1,025 it has one, which everybody calls. The data path bears it (`moving` on 33, 35 and 66
-hosts: 1.09 to 1.11 in the simulator), but that host's sockets and control messages grow with H and not with its root.
-Folding a short row into the one before it would fix that, and is not done.
+A host's contact in a row that lacks its column is one of those that are there. With 1,000 hosts the last row had 8, each
+with about 120 callers; with 1,025 it had one, which everybody called. The data path bore it, but that host's sockets and
+control messages grew with H and not with its root. A last row of at most a quarter of the width is now folded into the
+one before it: see [scale.md](scale.md).

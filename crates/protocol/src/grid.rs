@@ -6,9 +6,13 @@ const FLAT_HOSTS: u32 = 32;
 /// The widest row, and the most rows: a set of either fits in one word.
 pub const MAX_WIDTH: u32 = 128;
 
-/// Positions `0..hosts` in rows of a power of two, so that each row is a subtree of the sum. Some may be absent.
+/// Positions `0..hosts` in blocks of a power of two, so that each block is a subtree of the sum. Some may be absent.
+///
+/// Each block is a row. But the few hosts of a short last block would be the contacts of everyone, so they are
+/// *folded* into the row before, as extra columns.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Grid {
+    hosts: u32,
     width: u32,
     rows: Vec<Vec<u32>>,
 }
@@ -18,13 +22,30 @@ impl Grid {
     pub fn new(hosts: u32, present: impl Fn(u32) -> bool) -> Grid {
         let across = if hosts <= FLAT_HOSTS { hosts } else { (hosts - 1).isqrt() + 1 };
         let width = across.next_power_of_two();
-        let row = |start| (start..hosts.min(start + width)).filter(|&at| present(at)).collect();
-        Grid { width, rows: (0..hosts).step_by(width as usize).map(row).collect() }
+        let rest = hosts % width;
+        let folds = hosts > width && rest <= width / 4 && width + rest <= MAX_WIDTH;
+        let count = if folds { hosts / width } else { hosts.div_ceil(width) };
+        let end = |row| if row + 1 == count { hosts } else { (row + 1) * width };
+        let row = |row| (row * width..end(row)).filter(|&at| present(at)).collect();
+        Grid { hosts, width, rows: (0..count).map(row).collect() }
     }
 
-    /// How many positions a row spans.
+    /// How many positions a block spans.
     pub fn width(&self) -> u32 {
         self.width
+    }
+
+    /// How many columns a row has: the width, and any that were folded in.
+    pub fn columns(&self, row: u32) -> u32 {
+        let is_last = row as usize + 1 == self.rows.len();
+        if is_last { self.width.max(self.hosts - row * self.width) } else { self.width }
+    }
+
+    /// The blocks in which a host of `row` is present, ascending: its own, and one that was folded in.
+    pub fn blocks(&self, row: u32) -> impl Iterator<Item = u32> + use<> {
+        let present = &self.rows[row as usize];
+        let ends = present.first().zip(present.last());
+        ends.map(|(first, last)| first / self.width..=last / self.width).into_iter().flatten()
     }
 
     /// The positions that are present in each row, ascending.
@@ -39,11 +60,18 @@ impl Grid {
 
     /// The row that a position lies in.
     pub fn row_of(&self, at: u32) -> u32 {
-        at / self.width
+        let block = at / self.width;
+        block - u32::from(block as usize == self.rows.len() && at < self.hosts)
+    }
+
+    /// A position's place in its row.
+    pub fn column_of(&self, at: u32) -> u32 {
+        at - self.row_of(at) * self.width
     }
 
     /// The host that `from` turns to in `row`: the one in its column, or else one that depends on its own row, so
-    /// that the work of an absent host is spread out. Nothing if the row is empty.
+    /// that the work of an absent host is spread out. An extra column counts as the one that it was folded from.
+    /// Nothing if the row is empty.
     pub fn contact(&self, from: u32, row: u32) -> Option<u32> {
         let present = self.rows.get(row as usize)?;
         let column = from % self.width;
@@ -66,9 +94,18 @@ impl Grid {
     /// The hosts of other rows whose contact in `me`'s row is `me`.
     pub fn callers(&self, me: u32) -> impl Iterator<Item = u32> {
         let my_row = self.row_of(me);
-        let calls =
-            move |&at: &u32| self.row_of(at) != my_row && self.contact(at, my_row) == Some(me);
-        self.rows.iter().flatten().copied().filter(calls)
+        let may_call = move |column: &u32| {
+            let contact = my_row * self.width + column;
+            contact == me || !self.has(contact)
+        };
+        let in_column = |column| (column..self.hosts).step_by(self.width as usize);
+        (0..self.width).filter(may_call).flat_map(in_column).filter(move |&at| {
+            self.row_of(at) != my_row && self.has(at) && self.contact(at, my_row) == Some(me)
+        })
+    }
+
+    fn has(&self, at: u32) -> bool {
+        self.rows[self.row_of(at) as usize].binary_search(&at).is_ok()
     }
 }
 
@@ -84,6 +121,30 @@ mod tests {
             let near: Vec<_> = grid.neighbours(0).chain([0]).collect();
             let far: Vec<_> = near.iter().flat_map(|&at| grid.neighbours(at)).chain([0]).collect();
             assert!((0..hosts).all(|at| far.contains(&at) == present(at)), "{hosts} hosts");
+        }
+    }
+
+    #[test]
+    fn callers_are_those_whose_contact_it_is() {
+        for hosts in [7, 33, 35, 66, 125, 260] {
+            let grid = Grid::new(hosts, |at| at % 11 != 3);
+            let everyone = || grid.rows().iter().flatten().copied();
+            for me in everyone() {
+                let row = grid.row_of(me);
+                let calls = |&at: &u32| grid.row_of(at) != row && grid.contact(at, row) == Some(me);
+                let mut callers = Vec::from_iter(grid.callers(me));
+                callers.sort_unstable();
+                assert_eq!(callers, Vec::from_iter(everyone().filter(calls)), "{me} of {hosts}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_host_of_a_short_last_block_is_a_funnel() {
+        for hosts in (33..300).chain([1000, 1025, 1041, 4033]) {
+            let grid = Grid::new(hosts, |_| true);
+            let most = (0..hosts).map(|at| grid.callers(at).count()).max().unwrap();
+            assert!(most <= 4 * grid.rows().len(), "{most} callers among {hosts} hosts");
         }
     }
 

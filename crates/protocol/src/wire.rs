@@ -173,7 +173,7 @@ pub(crate) struct Owner {
 pub(crate) enum Part {
     /// The sum over the ranks of the host in this column of the receiver's row.
     Leaf { column: u8 },
-    /// The sum over a row's hosts.
+    /// The sum over a row's hosts. Extra columns have a sum of their own, with the next number.
     Row { row: u8 },
     /// The result, with the duty to get it to these columns of the receiver's row, and to all of these rows.
     Result { columns: u128, rows: u128 },

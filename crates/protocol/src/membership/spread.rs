@@ -25,14 +25,10 @@ impl Neighbours {
     pub fn new(electorate: &Electorate, me: Host, present: impl Fn(Host) -> bool) -> Neighbours {
         let present = |host| host == me || electorate.voters.contains(host) && present(host);
         let grid = Grid::new(electorate.hosts(), present);
-        let (my_row, width) = (grid.row_of(me), grid.width());
+        let my_row = grid.row_of(me);
         let (row, mut across): (Vec<_>, Vec<_>) =
             grid.neighbours(me).partition(|&host| grid.row_of(host) == my_row);
-        // Hosts whose column is empty in this row turn to somebody else in it.
-        for column in (0..width).filter(|column| !present(my_row * width + column)) {
-            let hosts = (column..electorate.hosts()).step_by(width as usize);
-            across.extend(hosts.filter(|&h| present(h) && grid.contact(h, my_row) == Some(me)));
-        }
+        across.extend(grid.callers(me));
         across.sort_unstable();
         across.dedup();
         Neighbours { row, across }

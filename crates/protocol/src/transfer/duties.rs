@@ -64,6 +64,8 @@ pub(super) struct Duties {
     pub mates: Set,
     /// The rows that take part, this one included.
     pub rows: Set,
+    /// The blocks that take part. Each has a sum of its own, though the last two may share a row.
+    pub blocks: Set,
     /// The rows in which this host's contact is very slow or hard to reach.
     pub awkward_rows: Set,
     /// The mates that are hard to reach, and those that are fit for more duties.
@@ -81,14 +83,16 @@ impl Duties {
         let grid = &team.grid;
         let mates = grid.rows()[grid.row_of(team.me) as usize].iter().filter(|&&at| at != team.me);
         let rows = (0..).zip(grid.rows()).filter(|(_, present)| !present.is_empty());
+        let rows: Set = rows.map(|(row, _)| row).collect();
         let unknown = Standing { load: Load::default(), speed: 1.0 };
         Duties {
-            mates: mates.map(|at| at % grid.width()).collect(),
-            rows: rows.map(|(row, _)| row).collect(),
+            mates: mates.map(|&at| grid.column_of(at)).collect(),
+            rows,
+            blocks: rows.iter().flat_map(|row| grid.blocks(row)).collect(),
             awkward_rows: Set::EMPTY,
             troubled: Set::EMPTY,
             fit: Set::EMPTY,
-            by_column: vec![unknown; grid.width() as usize],
+            by_column: vec![unknown; grid.columns(grid.row_of(team.me)) as usize],
             by_row: vec![unknown; grid.rows().len()],
             survey: None,
             random: step << 20 ^ u64::from(team.me),
@@ -103,7 +107,7 @@ impl Duties {
     pub fn hear(&mut self, team: &Team, from: u32, load: Load) {
         let (grid, row) = (&team.grid, team.grid.row_of(from));
         if row == grid.row_of(team.me) {
-            self.by_column[(from % grid.width()) as usize].load = load;
+            self.by_column[grid.column_of(from) as usize].load = load;
         } else if grid.contact(team.me, row) == Some(from) {
             self.by_row[row as usize].load = load;
         }
@@ -118,7 +122,7 @@ impl Duties {
         (self.troubled, self.fit, self.awkward_rows) = (Set::EMPTY, Set::EMPTY, Set::EMPTY);
         for at in grid.neighbours(team.me) {
             let Fitness { speed, troubled } = links.fitness(team.hosts[at as usize]);
-            let (row, column) = (grid.row_of(at), at % grid.width());
+            let (row, column) = (grid.row_of(at), grid.column_of(at));
             let fit = !troubled && speed >= TOO_SLOW_FOR_DUTIES;
             if row == my_row {
                 self.by_column[column as usize].speed = speed;

@@ -45,9 +45,9 @@ impl<M: Memory> Transfer<M> {
             self.send(cx, self.mate(helper), slice, copy(far_columns, far_rows), value.clone());
             (columns, rows) = (columns.without(helper).and(!far_columns.0), rows.and(!far_rows.0));
         }
-        let whole_row = Set::first(self.team.grid.width());
         for row in rows.iter() {
             if let Some(contact) = self.team.grid.contact(self.team.me, row) {
+                let whole_row = Set::first(self.team.grid.columns(row));
                 self.send(cx, contact, slice, copy(whole_row, Set::EMPTY), value.clone());
             }
         }

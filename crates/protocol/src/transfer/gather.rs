@@ -102,11 +102,16 @@ impl<M: Memory> Transfer<M> {
         }
         let mut parts = std::mem::take(&mut leaves.values);
         parts.extend(self.own_leaf(cx.memory, slice).map(|own| (self.column(self.team.me), own)));
-        let sum = self.add(cx.memory, slice, parts);
         if !self.is_top(slice) {
             self.gathers.remove(&slice);
         }
-        self.take_row_sum(cx, slice, self.row, sum);
+        // Extra columns are another subtree of the sum, so adding them in here would change the bits.
+        let width = self.team.grid.width();
+        for block in self.team.grid.blocks(self.row) {
+            let in_block = |(column, _): &mut (u32, _)| self.row + *column / width == block;
+            let sum = self.add(cx.memory, slice, parts.extract_if(.., in_block).collect());
+            self.take_row_sum(cx, slice, block, sum);
+        }
     }
 
     /// Adds in a row's sum if this is its slice's owner in the top row, or else sends it one hop nearer.
@@ -161,7 +166,7 @@ impl<M: Memory> Transfer<M> {
     }
 
     fn rows_into(&self, slice: u32) -> Set {
-        if self.is_top(slice) { self.duties.rows } else { Set::EMPTY }
+        if self.is_top(slice) { self.duties.blocks } else { Set::EMPTY }
     }
 
     fn is_top(&self, slice: u32) -> bool {

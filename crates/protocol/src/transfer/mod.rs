@@ -212,7 +212,7 @@ impl<M: Memory> Transfer<M> {
             && bytes.is_none_or(|bytes| bytes > 0 && widths.contains(&bytes));
         match frame.part {
             Part::Leaf { column } => partial_sum && self.duties.mates.contains(column.into()),
-            Part::Row { row } => partial_sum && self.duties.rows.contains(row.into()),
+            Part::Row { row } => partial_sum && self.duties.blocks.contains(row.into()),
             Part::Result { .. } => bytes == Some(slice.bytes()).filter(|&bytes| bytes > 0),
         }
     }
@@ -223,6 +223,6 @@ impl<M: Memory> Transfer<M> {
     }
 
     fn column(&self, at: u32) -> u32 {
-        at % self.team.grid.width()
+        self.team.grid.column_of(at)
     }
 }

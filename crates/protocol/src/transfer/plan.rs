@@ -70,7 +70,7 @@ impl Plan {
         let pieces = input_bytes.div_ceil(slice_bytes) as u32;
         let summed = if senders.is_empty() { pieces.max(1) } else { 1 };
         // A row with few hosts has enough to do already.
-        let widest = grid.widest();
+        let widest = grid.widest().min(grid.width() as usize);
         let nearly_full = |row: &Vec<u32>| row.len() * 8 >= widest * 7;
         let tops = (0..).zip(grid.rows()).filter(|(_, row)| nearly_full(row)).map(|(top, _)| top);
         Plan {
@@ -136,11 +136,13 @@ impl Plan {
             return nth(turn);
         }
         // The same column in every row, so that a row's sum needs one hop. Empty columns are dealt out evenly.
-        let column = turn % width;
+        // Extra columns take their share out of all the others.
+        let columns = u64::from(grid.columns(row));
+        let column = Some(turn % columns).filter(|&extra| extra >= width).unwrap_or(turn % width);
         match present.binary_search(&(row * grid.width() + column as u32)) {
             Ok(found) => present[found],
             Err(before) => {
-                nth(turn / width * (width - present.len() as u64) + column - before as u64)
+                nth(turn / columns * (columns - present.len() as u64) + column - before as u64)
             }
         }
     }
