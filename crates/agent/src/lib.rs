@@ -30,6 +30,7 @@ pub fn main() -> ExitCode {
     };
     log::start();
     process::settle_in();
+    process::ask_for_prompt_turns();
     let site = Site::survey(&options);
     let signals = Signals::new().and_then(Signals::catch);
     match signals

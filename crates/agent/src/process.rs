@@ -4,15 +4,41 @@ use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    Resource, Rlimit, getpriority_process, getrlimit, setpriority_process, setrlimit,
+};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
+
+const TURN: Duration = Duration::from_micros(100);
+/// How much less nice than its ranks the agent is, where the system lets it be.
+const FAVOUR: i32 = 5;
 
 /// Lets go of the rank's working directory, and makes room for lanes. The agent works without either.
 pub fn settle_in() {
     let _ = std::env::set_current_dir("/");
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Asks to run as soon as there is something to do. The ranks fill the processors with copies just when the first
+/// frames should leave, and every peer waits for this process's receipts. The agent works without it.
+pub fn ask_for_prompt_turns() {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        // From Linux 6.12 on, any process may ask for short turns, and then gets them sooner.
+        sched_runtime: TURN.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call only reads `attributes`, which is as long as it says.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    let _ = setpriority_process(None, attributes.sched_nice - FAVOUR);
 }
 
 /// Schedulers signal every process of a job, and ranks may answer with a last checkpoint that needs the agent. So a
