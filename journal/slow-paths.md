@@ -31,5 +31,5 @@ missing. Tens of thousands of seeds with small buffers had never shown it.
 Lanes to a host that is no neighbour are closed after ten idle seconds. A detour may pick any host with a good lane as
 its relay, and taking one didn't count as use. So a frame could be written to such a lane in the very turn in which the
 peer was forgotten, along with the record that the frame was in flight. If the frame then didn't arrive, nobody sent it
-again. No sum could be wrong, but the step never ended. Now every letter that leaves makes an answer due, and a peer that
+again; a replay of the run showed that very leaf being forgotten. No sum could be wrong, but the step never ended. Now every letter that leaves makes an answer due, and a peer that
 owes one is kept. `links/tests.rs` has the case.

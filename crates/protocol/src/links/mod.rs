@@ -25,7 +25,7 @@ use self::peer::{Dial, Path, Peer};
 pub(crate) use self::pump::{Feed, Queue};
 pub(crate) use self::readings::{LaneReading, NicReading};
 use self::survey::Survey;
-pub(crate) use self::survey::{Fitness, Rates};
+pub(crate) use self::survey::{AS_GOOD_AS_ANY, Fitness, Rates};
 use crate::grid::Grid;
 use crate::view::View;
 use crate::wire::{Letter, Load, Message, Packet, Stamp};

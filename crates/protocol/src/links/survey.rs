@@ -16,7 +16,7 @@ const FEW_PEERS: usize = 8;
 /// Nothing is believed of a path that has carried no frame for this long, so that it gets tried again.
 const PATH_MEMORY: Duration = Duration::from_secs(1);
 /// Speeds above this are noise.
-const AS_GOOD_AS_ANY: f32 = 0.9;
+pub(crate) const AS_GOOD_AS_ANY: f32 = 0.9;
 /// A lane has stalled once a letter has taken this many of the usual round trips.
 const STALLED: u32 = 4;
 const MIN_GAP: Duration = Duration::from_micros(500);
@@ -105,7 +105,8 @@ impl<V: Clone> Links<V> {
     fn survey_rail(&mut self, now: Time, rail: Rail, took: Duration) {
         let lanes =
             || self.peers.values().flat_map(|peer| &peer.lanes).filter(|lane| lane.rail == rail);
-        let nic: &mut Nic = &mut self.nics[rail];
+        let best_line = self.nics.iter().map(Nic::peak).fold(0.0, f32::max);
+        let nic = &mut self.nics[rail];
         let mut delays =
             Vec::from_iter(lanes().filter(|lane| lane.is_measured()).map(|lane| lane.delay(now)));
         delays.sort_unstable();
@@ -115,15 +116,19 @@ impl<V: Clone> Links<V> {
         peaks.sort_unstable_by(f32::total_cmp);
         nic.line = peaks.get(peaks.len() / 2).copied().unwrap_or_default();
 
-        // A dead NIC brings no frames to judge by.
+        // A dead NIC brings no frames to judge by. Its lanes stall, and in the end they close.
         let stalled =
             |lane: &&Lane<V>| lane.oldest_age(now) > STALLED * self.survey.usual.max(JITTER);
-        nic.weigh(
-            now,
-            took,
-            self.me.rails.len(),
-            lanes().filter(stalled).count() > (delays.len() / 2).max(1),
-        );
+        let in_use = |peer: &&Peer<V>| peer.lanes.iter().any(Lane::is_measured);
+        let cut_off = |peer: &&Peer<V>| {
+            rail < peer.dials.len() && peer.lanes.iter().all(|lane| lane.rail != rail)
+        };
+        let closed = self.peers.values().filter(in_use).filter(cut_off).count();
+        let dead = lanes().filter(stalled).count() + closed > ((delays.len() + closed) / 2).max(1);
+        if dead && peaks.is_empty() {
+            nic.line = best_line;
+        }
+        nic.weigh(now, took, self.me.rails.len(), dead);
     }
 }
 

@@ -5,7 +5,7 @@
 
 use super::bits::Set;
 use super::{Context, Transfer};
-use crate::links::{Fitness, Links};
+use crate::links::{AS_GOOD_AS_ANY, Fitness, Links};
 use crate::team::Team;
 use crate::wire::Load;
 use crate::{Memory, Step};
@@ -68,6 +68,8 @@ pub(super) struct Duties {
     pub blocks: Set,
     /// The rows in which this host's contact is very slow or hard to reach.
     pub awkward_rows: Set,
+    /// This host's speed. Like all speeds here, it is relative to the best of its row.
+    pub speed: f32,
     /// The mates that are hard to reach, and those that are fit for more duties.
     troubled: Set,
     fit: Set,
@@ -90,6 +92,7 @@ impl Duties {
             rows,
             blocks: rows.iter().flat_map(|row| grid.blocks(row)).collect(),
             awkward_rows: Set::EMPTY,
+            speed: 1.0,
             troubled: Set::EMPTY,
             fit: Set::EMPTY,
             by_column: vec![unknown; grid.columns(grid.row_of(team.me)) as usize],
@@ -120,8 +123,17 @@ impl Duties {
         }
         let (grid, my_row) = (&team.grid, team.grid.row_of(team.me));
         (self.troubled, self.fit, self.awkward_rows) = (Set::EMPTY, Set::EMPTY, Set::EMPTY);
+        // If a whole rail fails, every host is slower than it was, and none is slower than the others.
+        let speed_of = |&at: &u32| {
+            if at == team.me { links.speed() } else { links.fitness(team.hosts[at as usize]).speed }
+        };
+        let best =
+            grid.rows()[my_row as usize].iter().map(speed_of).fold(f32::MIN_POSITIVE, f32::max);
+        let relative = |speed: f32| if speed < AS_GOOD_AS_ANY * best { speed / best } else { 1.0 };
+        self.speed = relative(links.speed());
         for at in grid.neighbours(team.me) {
             let Fitness { speed, troubled } = links.fitness(team.hosts[at as usize]);
+            let speed = relative(speed);
             let (row, column) = (grid.row_of(at), grid.column_of(at));
             let fit = !troubled && speed >= TOO_SLOW_FOR_DUTIES;
             if row == my_row {
@@ -180,7 +192,7 @@ impl<M: Memory> Transfer<M> {
     /// A mate out of `among` that should take a duty off this host, if any should.
     pub(super) fn heir(&mut self, cx: &Context<M>, among: Set, way: Way) -> Option<u32> {
         self.duties.refresh(&self.team, cx.links);
-        let me = Standing { load: self.load(), speed: cx.links.speed() };
+        let me = Standing { load: self.load(), speed: self.duties.speed };
         let column = self.duties.idlest(among, way)?;
         let mate = self.duties.by_column[column as usize];
         let mut theirs = mate.finish(way, self.duties.margin(way));

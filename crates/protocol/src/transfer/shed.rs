@@ -17,9 +17,10 @@ const BARELY_BEGUN: f32 = 0.75;
 impl<M: Memory> Transfer<M> {
     /// While this host is behind on its way in, gives away the slices that have the most still to come.
     pub(super) fn shed(&mut self, cx: &mut Context<M>) {
+        self.duties.refresh(&self.team, cx.links);
         let row = self.duties.mates.len() + 1;
         let worth =
-            if cx.links.speed() < 1.0 { WORTH_MOVING } else { (row as f32 * BARELY_BEGUN) as u32 };
+            if self.duties.speed < 1.0 { WORTH_MOVING } else { (row as f32 * BARELY_BEGUN) as u32 };
         let mut moves = Vec::new();
         while let Some(heir) = self.heir(cx, self.duties.mates, Way::In) {
             let gathers =
