@@ -68,8 +68,8 @@ pub(crate) struct Transfer<M: Memory> {
     awaited: u32,
     outbox: Outbox<M::Value>,
     duties: Duties,
-    /// Loads have changed since shedding was last considered.
-    restless: bool,
+    /// The links' survey at which shedding was last considered.
+    rebalanced: Option<u64>,
 }
 
 impl<M: Memory> Transfer<M> {
@@ -94,7 +94,7 @@ impl<M: Memory> Transfer<M> {
             contributions: Vec::new(),
             offered: 0,
             owners: BTreeMap::new(),
-            restless: true,
+            rebalanced: None,
             gathers: BTreeMap::new(),
             awaited: 0,
             outbox: Outbox::new(heading.grain.allowance_bytes(&team.grid, rates)),
@@ -144,7 +144,6 @@ impl<M: Memory> Transfer<M> {
         if !self.is_well_formed(frame, value.as_ref().map(|value| cx.memory.value_bytes(value))) {
             return tracing::warn!(?frame, "ignored a frame that doesn't fit its step");
         }
-        self.restless = true;
         self.moved(cx, frame.slice, frame.owner);
         match frame.part {
             Part::Leaf { column } => self.take_leaf(cx, frame.slice, column.into(), value),
@@ -157,7 +156,6 @@ impl<M: Memory> Transfer<M> {
     pub fn hear_load(&mut self, host: Host, load: Load) {
         if let Some(at) = self.team.position(host) {
             self.duties.hear(&self.team, at, load);
-            self.restless = true;
         }
     }
 

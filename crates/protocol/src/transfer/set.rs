@@ -43,10 +43,11 @@ impl<M: Memory> Transfers<M> {
         }
     }
 
-    /// Sheds slices in the steps in which anything has changed. Doing it once for many events batches the news.
+    /// Considers shedding slices, once for each survey of the links. That batches the news of moves.
     pub fn rebalance(&mut self, cx: &mut Context<M>) {
+        let survey = Some(cx.links.surveys());
         for transfer in &mut self.open {
-            if std::mem::take(&mut transfer.restless) {
+            if std::mem::replace(&mut transfer.rebalanced, survey) != survey {
                 transfer.shed(cx);
             }
         }
