@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 use crate::local::{Role, Standing};
 use crate::{GroupId, Place, Step};
 
+/// After this many iterations without a new least lag, skipping compute is evidently no help.
+const FUTILE_ITERATIONS: u32 = 64;
+
 /// Whether the rank has promised that all its calls carry real data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Promise {
@@ -46,6 +49,28 @@ impl Track {
     }
 }
 
+/// How catching up goes. A rank gains only the compute that it skips, so it may never catch members that have none.
+/// It then applies from where it is, and they wait while it is handed the rest.
+#[derive(Debug, Default)]
+struct Chase {
+    least_lag: Option<u64>,
+    iterations_since: u32,
+}
+
+impl Chase {
+    fn note(&mut self, lag: u64) {
+        if self.least_lag.is_none_or(|least| lag < least) {
+            *self = Chase { least_lag: Some(lag), iterations_since: 0 };
+        } else {
+            self.iterations_since = self.iterations_since.saturating_add(1);
+        }
+    }
+
+    fn is_futile(&self) -> bool {
+        self.iterations_since >= FUTILE_ITERATIONS
+    }
+}
+
 /// An iteration that has made its first call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Iteration {
@@ -65,6 +90,7 @@ pub struct Comeback {
     settled: bool,
     /// It has given up this life's calls.
     withdrawn: bool,
+    chase: Chase,
 }
 
 impl Comeback {
@@ -182,7 +208,7 @@ impl Comeback {
             track.standing.is_some_and(|standing| standing.role == Role::Outsider)
                 && !track.told_to_skip
                 && track.junk_until <= track.completed
-                && self.lag(track) == 0
+                && (self.lag(track) == 0 || self.chase.is_futile())
         };
         let applies = self.promise == Promise::None
             && self.settled
@@ -190,7 +216,7 @@ impl Comeback {
             && self.iteration != Some(Iteration::Junk)
             && self.tracks.values().all(caught_up);
         if applies {
-            self.promise = Promise::Sent;
+            (self.promise, self.chase) = (Promise::Sent, Chase::default());
         }
         applies
     }
@@ -219,7 +245,11 @@ impl Comeback {
     }
 
     fn end_iteration(&mut self) {
-        self.iteration = None;
+        if self.iteration.take() == Some(Iteration::Junk) {
+            self.chase.note(
+                self.tracks.values().map(|track| self.lag(track)).fold(0, u64::saturating_add),
+            );
+        }
         for track in self.tracks.values_mut() {
             (track.calls, track.told_to_skip) = (0, false);
         }

@@ -19,6 +19,21 @@ fn dropped(completed: Step) -> Comeback {
 }
 
 #[test]
+fn a_rank_that_gains_nothing_by_skipping_compute_applies_all_the_same() {
+    let (mut gaining, mut outrun) = (dropped(1000), dropped(1000));
+    for iteration in 1..=u64::from(FUTILE_ITERATIONS) + 1 {
+        outrun.hear(WORLD, standing(Role::Outsider, 1000 + iteration));
+        for rank in [&mut gaining, &mut outrun] {
+            assert!(!rank.apply() && rank.read_lag(WORLD) > 0);
+            rank.call(WORLD);
+        }
+    }
+    assert!(!gaining.apply());
+    assert!(outrun.apply());
+    assert_eq!(outrun.read_lag(WORLD), 0, "every call must carry real data from now on");
+}
+
+#[test]
 fn a_dropped_rank_applies_once_it_has_caught_up() {
     let mut rank = dropped(3);
     for lag in [2, 1] {
