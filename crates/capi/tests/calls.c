@@ -3,10 +3,11 @@
 #include <assert.h>
 #include <driftsum.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
-#define OK(call) assert((call) == DRIFTSUM_OK)
+#define OK(call) assert((call) == DRIFTSUM_OK || !fprintf(stderr, "%s\n", driftsum_last_error()))
 #define INVALID(call) assert((call) == DRIFTSUM_INVALID_ARGUMENT)
 
 static void collectives(driftsum_comm *comm, int32_t rank) {
@@ -100,8 +101,13 @@ int main(void) {
         state = 42;
         OK(driftsum_share_state(comm, save, &state));
     }
-    do OK(driftsum_barrier(comm, &report));
-    while (report.missing_count > 0);
+    for (bool whole = false; !whole;) {
+        /* The others compute nothing between steps, so they can outrun rank 1 and the history. */
+        driftsum_status status = driftsum_barrier(comm, &report);
+        whole = status == DRIFTSUM_OK && report.missing_count == 0;
+        if (status == DRIFTSUM_FELL_BEHIND && rank == 1) status = driftsum_rejoin(comm, load, &state);
+        OK(status);
+    }
     assert(state == 42);
     driftsum_close(comm);
     return 0;
