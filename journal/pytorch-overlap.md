@@ -1,0 +1,38 @@
+# DDP's overlap against Gloo, and a newcomer that could never catch up
+
+## Overlap
+
+`benchmarks/overlap.py`: 8 hosts, four NICs of 500 Mbit/s each, 105 MB of gradients, which need
+0.74 s on the wire. The NIC slows at the first timed iteration. Seconds an iteration, every run:
+
+| batch, iterations | load on 32 cores | compute alone | Driftsum | slow NIC | Gloo, split over NICs | slow NIC | plain Gloo |
+|---|---|---|---|---|---|---|---|
+| 384, 4 | 37 to 60 | 1.413 | 3.023 | 1.497 | 1.550 | 8.765 | |
+| 384, 6 | falling from 122 to 13 | 1.221 | 1.377 | 1.397 | 1.499 | cut off | 1.939 |
+| 384, 6 | about 15 | | 1.422 | 1.537 | | | |
+| 256, 8 (Gloo: 3) | about 16 | 0.878 | 1.215 | cut off | 1.290 | cut off | |
+
+The first row is from an earlier commit, beside other people's builds. We take its 3.023 for their
+doing, but did not show that. "Cut off" means that our own limit on the whole command ran out, as
+it did for plain Gloo's slow NIC.
+
+In the other rows Driftsum is ahead of Gloo when healthy, and keeps 99% and 93% of its rate with the
+slow NIC. But at batch 384 the wire's time is 38% of compute plus wire. Batch 256 is nearer a half
+(46%), and its slow-NIC figure is still owed. All of this deserves longer runs on an idle machine.
+
+## A newcomer that could never catch up
+
+The C test kills a rank while the others call `barrier` back to back. Under load the restarted rank
+got `FellBehind`, which the test wrongly took for an error. But handling that as documented showed
+a real fault: with three jobs on two cores, several runs were still without the rank after 60 s.
+
+A rank catches up by skipping its compute. Members with no compute are as fast as it is, so its lag
+wandered until it passed the history, and after `rejoin` the same happened again.
+
+Slowing the members from the start would tax every comeback, and we did not build it. Instead a rank
+that reaches no new least lag in 64 iterations applies from where it is. That is safe for the same
+reason that the delay between applying and admission is: from then on its lag reads 0, so every call
+carries real data. After the change, 42 runs of 42 in the same conditions ended within 2 s.
+
+The cost: a rank whose link, not the lack of compute, keeps it behind is now admitted too, and the
+others wait while it is handed what it missed.
