@@ -44,3 +44,19 @@ The slow host judges itself, from the same speed, and asks to be dropped after 3
 the results it only receives, so it can't see that its way out is still slow. Hence a relapse within a minute keeps it
 out for 10 s, then 20, and so on. In `max-slowdown` the others' steps took 1.03 to 1.04 times the floor while it was
 slow, and 1.10 while it caught up.
+
+## Steps of a few megabytes
+
+The scenarios all have large buffers, and hid this. `slow-nic` with 4 MiB took 1.29, because nothing was shed.
+
+| | 16 hosts, 4 MiB | 16 hosts, 1 MiB | 8 hosts, 2 MB |
+|---|---|---|---|
+| before | 1.29 | 1.43 | 1.54 |
+| pauses between steps hardly count towards a NIC's peak | 1.10 | 1.39 | 1.34 |
+| and the margin for moving a duty shrinks with the step | 1.07 | 1.31 | 1.32 |
+| and a slow NIC regains its speed by bytes moved, not by time | 1.07 | 1.27 | 1.28 |
+
+The smaller margin costs steps of 256 KiB something (1.36 to 1.52, of a floor of 4 ms).
+
+On real processes one more case showed: two seconds after a NIC dies its lanes close, the evidence with them, and the host
+read as healthy again. `no-common-rail` went from 1.15 to 1.67 at that moment. Closed lanes now count as stalled.

@@ -51,7 +51,14 @@ impl Nic {
             calm: false,
             total: [0; 2],
             held_up: [None; 2],
-            peak: Peak { bytes: [0; 2], since: now, last_rate: 0.0, best: [0.0; 2], blocks: 0 },
+            peak: Peak {
+                bytes: [0; 2],
+                took: Duration::ZERO,
+                since: now,
+                last_rate: 0.0,
+                best: [0.0; 2],
+                blocks: 0,
+            },
         }
     }
 
@@ -88,16 +95,19 @@ impl Nic {
     /// Takes in what was moved in the last `took`. If `stalled`, frames for most peers are long overdue.
     pub fn weigh(&mut self, now: Time, took: Duration, rails: usize, stalled: bool) {
         let (moved, calm) = (std::mem::take(&mut self.moved), std::mem::take(&mut self.calm));
-        self.peak.add(now, moved);
+        self.peak.add(now, took, moved);
         self.total = [self.total[0] + moved[0], self.total[1] + moved[1]];
         let full = !calm && (stalled || self.held_up[1].is_some_and(|(_, until)| now < until));
         let capacity = self.line * took.as_secs_f32();
-        if capacity > 0.0 {
-            let weight =
-                (rails as f32 * capacity / (SMOOTHING_FRAMES * self.frame_bytes as f32)).min(1.0);
-            for (level, moved) in self.level.iter_mut().zip(moved) {
-                *level += weight * (if full { moved as f32 / capacity } else { 1.0 } - *level);
-            }
+        if capacity <= 0.0 {
+            return;
+        }
+        // A slow NIC that is let alone has no queue either. So it regains its good name by what it moves, not by time.
+        let evidence = if full { capacity } else { capacity.min(moved[0].max(moved[1]) as f32) };
+        let weight =
+            (rails as f32 * evidence / (SMOOTHING_FRAMES * self.frame_bytes as f32)).min(1.0);
+        for (level, moved) in self.level.iter_mut().zip(moved) {
+            *level += weight * (if full { moved as f32 / capacity } else { 1.0 } - *level);
         }
     }
 
@@ -111,6 +121,7 @@ impl Nic {
 struct Peak {
     /// The present block.
     bytes: [u64; 2],
+    took: Duration,
     since: Time,
     last_rate: f32,
     /// In this generation of blocks, and in the one before.
@@ -119,13 +130,16 @@ struct Peak {
 }
 
 impl Peak {
-    fn add(&mut self, now: Time, moved: [u64; 2]) {
+    fn add(&mut self, now: Time, gap: Duration, moved: [u64; 2]) {
         self.bytes = [self.bytes[0] + moved[0], self.bytes[1] + moved[1]];
-        let (bytes, took) = (self.bytes[0].max(self.bytes[1]), now - self.since);
+        // A pause between steps counts a little, or else a run of bursts would pass for a very fast NIC.
+        self.took += (now - std::mem::replace(&mut self.since, now)).min(gap.max(BLOCK_TIME));
+        let (bytes, took) = (self.bytes[0].max(self.bytes[1]), self.took);
         if bytes < BLOCK_BYTES || took < BLOCK_TIME {
             return;
         }
-        (self.bytes, self.since, self.blocks) = ([0; 2], now, self.blocks.wrapping_add(1));
+        (self.bytes, self.took, self.blocks) =
+            ([0; 2], Duration::ZERO, self.blocks.wrapping_add(1));
         if self.blocks.is_multiple_of(PEAK_BLOCKS) {
             self.best = [0.0, self.best[0]];
         }

@@ -20,6 +20,8 @@ const SHEDDING_RELUCTANCE: f32 = 1.1;
 /// In slices, on the way in and on the way out.
 const SHEDDING_MARGIN: u32 = 4;
 const HANDING_MARGIN: u32 = 2;
+/// In a small step, the margin is at most this fraction of its slices.
+const MARGIN_SHARE: u32 = 16;
 
 /// A direction through a host's NICs. Gathering loads the way in, and fanning out the way out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,11 +79,12 @@ pub(super) struct Duties {
     by_row: Vec<Standing>,
     /// Which of the links' surveys the speeds come from.
     survey: Option<u64>,
+    slices: u32,
     random: u64,
 }
 
 impl Duties {
-    pub fn new(team: &Team, step: Step) -> Duties {
+    pub fn new(team: &Team, step: Step, slices: u32) -> Duties {
         let grid = &team.grid;
         let mates = grid.rows()[grid.row_of(team.me) as usize].iter().filter(|&&at| at != team.me);
         let rows = (0..).zip(grid.rows()).filter(|(_, present)| !present.is_empty());
@@ -98,6 +101,7 @@ impl Duties {
             by_column: vec![unknown; grid.columns(grid.row_of(team.me)) as usize],
             by_row: vec![unknown; grid.rows().len()],
             survey: None,
+            slices,
             random: step << 20 ^ u64::from(team.me),
         }
     }
@@ -177,7 +181,8 @@ impl Duties {
     }
 
     fn margin(&self, way: Way) -> u32 {
-        way.margin_slices() * (self.mates.len() + 1)
+        (way.margin_slices() * (self.mates.len() + 1))
+            .min((self.slices / MARGIN_SHARE).max(self.mates.len() + 1))
     }
 
     /// Knuth's linear congruential generator: choices need only differ between hosts, and replay in the simulator.

@@ -99,7 +99,7 @@ impl<M: Memory> Transfer<M> {
             awaited: 0,
             outbox: Outbox::new(heading.grain.allowance_bytes(&team.grid, rates)),
             disputed: false,
-            duties: Duties::new(&team, step),
+            duties: Duties::new(&team, step, plan.slices),
             plan,
             team,
         };

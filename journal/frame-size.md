@@ -1,0 +1,48 @@
+# How large a frame is
+
+## The problem
+
+A prototype chose S / (64 x hops x row), from 8 to 256 KiB, with 12 frames a NIC in flight. That was only ever run with 4
+hosts or more. With 2 hosts at 250 Mbit/s it puts 3 MB into a queue of 625 kB, and in the simulator, which is harsher
+about loss than Linux is, `hosts-2` took 35 times its floor.
+
+| | `hosts-2`, simulated | `unshaped`, ms | `nic-fast` |
+|---|---|---|---|
+| at most 256 KiB | 35 | 345 to 481, on a busy machine | |
+| at most 64 KiB, and 192 KiB a NIC | 1.03 | 664 | 1.19 |
+| **by the measured rate, from 8 to 512 KiB** | 1.03 | 240 | see [speed.md](speed.md) |
+
+No one size serves both, so it has to follow the rate. But all hosts must cut a step alike, and each measures for itself.
+
+## The options
+
+| | why not |
+|---|---|
+| agree on a size in the view | a view change repeats the steps in flight |
+| let step s carry advice for a later step | with 64 steps in flight, the first that is sure to have it is s + 64 |
+| large slices, cut up and put together again by the links | a second layer of naming, and a copy |
+| **each host chooses, and the smallest wins** | chosen |
+
+A host that has heard of the step takes the size that it heard. One that then hears of a smaller size starts again, and
+tells its neighbours. Whoever chose the smaller never sends its part of the larger, so the larger can't complete
+anywhere, and the bits don't depend on the size at all. A disagreement costs about a round trip's frames. With sizes
+drawn at random for each host and step, 4,000 fault seeds passed.
+
+## Wrong guesses about the processor
+
+With 1,000 ranks the agents take 18 processor-seconds a GB, and I expected that to be the limit. On a quiet 32-core machine:
+
+| change | `healthy`, ms | `moving` | `thousand`, 7 steps |
+|---|---|---|---|
+| none | 518 | 1.090 | 1.127 |
+| sleeping 3% of a round trip between turns, to batch wake-ups | 517 | 1.092 | 1.118 |
+| frames twice as large | 514 | 1.114, worst step 1.25 | |
+| short scheduler turns for the agent | 515 | 1.088 | |
+| a higher priority for the agent | 509 | 1.090 | 1.110, with the sleep and short turns |
+
+One run each. Batching gained nothing, since the machine was 40% idle over a step. What mattered was *when* the agent runs:
+the ranks fill every core with copies just as the first frames should leave. So the agent asks for short turns, and for a
+higher priority where it may have one.
+
+In a run of tiny steps, half of all packets were receipts for acknowledgements. These now wait up to 3 ms for a packet
+that is going that way.
