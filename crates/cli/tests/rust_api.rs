@@ -70,6 +70,7 @@ fn calls_in_flight_complete_without_their_caller() {
         let calls: Vec<_> = (0..20u64).map(start).collect();
         assert_eq!(reports.iter().take(20).filter(Result::is_ok).count(), 20);
         for (number, call) in (0..).zip(calls) {
+            assert_eq!(format!("{call:?}"), format!("Pending {{ step: {number}, .. }}"));
             assert_eq!(call.wait().unwrap().step, number);
             assert_eq!(call.into_inner(), [3 * number; 999]);
         }
@@ -99,6 +100,20 @@ fn a_borrowed_buffer_is_free_after_a_timeout_and_the_call_stays_bound() {
             handle.wait_into(&mut buffer).unwrap();
         }
         assert!(buffer.iter().all(|&element| element == 3));
+    });
+}
+
+#[test]
+fn waiting_into_a_buffer_for_a_call_that_has_ended_is_an_error() {
+    let done = Barrier::new(RANKS as usize);
+    job(Options::new().timeout(Duration::from_secs(5)), |comm, _| {
+        let kind = (comm.rank() == 0).then(|| {
+            let error = comm.all_reduce(&mut [1u8], Op::Sum).unwrap_err();
+            comm.abort();
+            error.handle().unwrap().wait_into(&mut [1u8]).unwrap_err().kind()
+        });
+        done.wait();
+        assert!(kind.is_none_or(|kind| kind == ErrorKind::Closed), "{kind:?}");
     });
 }
 

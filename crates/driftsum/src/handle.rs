@@ -61,21 +61,22 @@ impl Handle {
     pub unsafe fn wait_into_region(&self, output: Region) -> Result<Report> {
         let Holder { session, call } = &*self.0;
         session.check_process()?;
-        match &mut *call.buffers.lock() {
-            Some(buffers) if buffers.lacks_output() && output.len() == call.part.len() => {
-                let claims = session.shared.claim([Region::EMPTY, output]);
-                // SAFETY: `wait_borrowing` takes the region back before it returns.
-                unsafe { buffers.redirect(Some(output), claims) };
-            }
-            Some(_) => {
-                return Err(Error::argument(format!(
-                    "step {} needs a buffer of {} bytes, and only if it has none of its own",
-                    call.step,
-                    call.part.len()
-                )));
-            }
-            None => return self.wait().and(Err(Error::argument("the result was already taken"))),
+        let mut locked = call.buffers.lock();
+        let Some(buffers) = &mut *locked else {
+            drop(locked);
+            return self.wait().and(Err(Error::argument("the result was already taken")));
+        };
+        if !buffers.lacks_output() || output.len() != call.part.len() {
+            return Err(Error::argument(format!(
+                "step {} needs a buffer of {} bytes, and only if it has none of its own",
+                call.step,
+                call.part.len()
+            )));
         }
+        let claims = session.shared.claim([Region::EMPTY, output]);
+        // SAFETY: `wait_borrowing` takes the region back before it returns.
+        unsafe { buffers.redirect(Some(output), claims) };
+        drop(locked);
         self.wait_borrowing()
     }
 
@@ -145,12 +146,18 @@ impl fmt::Debug for Handle {
 }
 
 /// An asynchronous call that owns its buffer.
-#[derive(Debug)]
 #[must_use = "dropping it loses the result, though the call still goes on"]
 pub struct Pending<B> {
     pub(crate) handle: Handle,
     /// The call holds it too, so that it stays in place if this is dropped.
     pub(crate) buffer: Arc<Mutex<Option<B>>>,
+}
+
+/// Leaves the buffer out, since another thread may be writing to it.
+impl<B> fmt::Debug for Pending<B> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Pending").field("step", &self.handle.step()).finish_non_exhaustive()
+    }
 }
 
 impl<B> Pending<B> {
