@@ -4,7 +4,7 @@
 const FLAT_HOSTS: u32 = 32;
 
 /// The widest row, and the most rows: a set of either fits in one word.
-pub const MAX_WIDTH: u32 = 128;
+const MAX_WIDTH: u32 = 128;
 
 /// Positions `0..hosts` in blocks of a power of two, so that each block is a subtree of the sum. Some may be absent.
 ///
@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn the_largest_job_has_rows_that_fit_a_word() {
-        let grid = Grid::new(MAX_WIDTH * MAX_WIDTH, |_| true);
-        assert_eq!((grid.width(), grid.rows().len()), (MAX_WIDTH, MAX_WIDTH as usize));
+        let grid = Grid::new(crate::MAX_HOSTS, |_| true);
+        assert_eq!((grid.width(), grid.rows().len() as u32), (MAX_WIDTH, MAX_WIDTH));
     }
 }

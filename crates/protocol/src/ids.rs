@@ -29,6 +29,9 @@ pub const MAX_RAILS: usize = 32;
 /// The most ranks that a job may have. It bounds what a message can make a node allocate.
 pub const MAX_RANKS: u32 = 1 << 20;
 
+/// The most hosts that a job may have: 128 rows of 128, so that a set of rows or of columns fits in one word.
+pub const MAX_HOSTS: u32 = 128 * 128;
+
 /// One life of a rank, drawn at random when its process starts or calls `rejoin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);

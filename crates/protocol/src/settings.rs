@@ -30,7 +30,7 @@ pub struct Config {
     pub seeds: Vec<SocketAddr>,
     /// The job-wide settings.
     pub settings: Settings,
-    /// The longest that any call waits. An agent whose ranks crashed keeps its vote for this long.
+    /// The longest that any call waits. An agent whose ranks crashed keeps its vote for at most this long.
     pub timeout: Duration,
     /// How many bytes of past results to keep for ranks that fell behind.
     pub history_bytes: u64,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{AgentId, Card, Epoch, Group, GroupId, Host, Incarnation, Rank, Step, digest};
+use crate::{
+    AgentId, Card, Epoch, Group, GroupId, Host, Incarnation, MAX_HOSTS, Rank, Step, digest,
+};
 
 /// The ranks of each host, ascending, with hosts ordered by their lowest rank. Fixed by the first view.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -117,6 +119,7 @@ impl View {
         self.layout.homes.len() == world_size as usize
             && self.members.len() == world_size as usize
             && self.agents.len() == self.layout.hosts.len()
+            && self.agents.len() <= MAX_HOSTS as usize
             && self.agents.iter().zip(&self.layout.hosts).all(sound_host)
             && self.cuts.contains_key(&GroupId::WORLD)
             && self.cuts.iter().all(sound_cut)

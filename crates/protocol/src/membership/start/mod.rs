@@ -397,6 +397,9 @@ impl Start {
         if changed {
             let (came, clash) = self.roster.count();
             let whole = clash.is_none() && came.len() == self.settings.world_size;
+            if let Some(fault) = self.roster.excess().filter(|_| whole) {
+                return Some(self.doom(Box::new(fault), out));
+            }
             let same = self.clash.take().filter(|(old, _)| Some(old) == clash.as_ref());
             (self.came, self.clash) = (Arc::new(came), same.or(clash.map(|clash| (clash, 0))));
             match whole.then(|| self.roster.view()).flatten() {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Bits;
 use crate::view::View;
-use crate::{Card, Fault, Incarnation, Rank, Settings};
+use crate::{Card, Fault, Incarnation, MAX_HOSTS, Rank, Settings};
 
 /// What one agent says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +81,17 @@ impl Roster {
         (came, clash)
     }
 
+    /// The error for a job with more hosts than the data path can name, if this is one.
+    pub fn excess(&self) -> Option<Fault> {
+        let hosts = self.len();
+        (hosts > MAX_HOSTS).then(|| {
+            Fault::Config(format!(
+                "the job has {hosts} hosts, but may have at most {MAX_HOSTS}. Ranks on one machine \
+                 share a host unless DRIFTSUM_HOST tells them apart"
+            ))
+        })
+    }
+
     /// The first view, given that every rank has come once.
     pub fn view(&self) -> Option<View> {
         View::first(&Vec::from_iter(self.0.iter().map(|entry| (&entry.card, &entry.lives[..]))))
@@ -117,4 +128,29 @@ pub fn settings_differ(one: (&Card, &Settings), other: (&Card, &Settings)) -> Op
         one.0.rails.first()?,
         other.0.rails.first()?
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+    use crate::AgentId;
+
+    fn roster(hosts: u32) -> Roster {
+        let rails: Arc<[SocketAddr]> = [([127, 0, 0, 1], 1).into()].into();
+        let entry = |rank: Rank| {
+            let card = Card { id: AgentId(rank.into()), rails: rails.clone() };
+            Arc::new(Entry { card, version: 0, lives: vec![(rank, Incarnation(0))] })
+        };
+        Roster((0..hosts).map(entry).collect())
+    }
+
+    #[test]
+    fn a_job_with_too_many_hosts_is_refused() {
+        for (hosts, fits) in [(MAX_HOSTS, true), (MAX_HOSTS + 1, false)] {
+            assert_eq!(roster(hosts).excess().is_none(), fits);
+            assert_eq!(roster(hosts).view().unwrap().fits(hosts), fits);
+        }
+    }
 }
