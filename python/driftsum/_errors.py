@@ -40,7 +40,7 @@ class NoQuorum(Error):
 
 
 class GroupLost(Error):
-    """Every member of the group was lost at once."""
+    """Every host with a member of the group was lost at once."""
 
 
 class FellBehind(Error):

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 _Self = TypeVar("_Self", bound="Group")
 
 # Copying less takes microseconds, and each shared array costs a file descriptor.
-_MIN_SHARED_BYTES = 64 << 10
+MIN_SHARED_BYTES = 64 << 10
 
 
 class Group:
@@ -128,7 +128,7 @@ class Group:
         size = math.prod(sides) * kind.itemsize
         if kind.hasobject or min(sides, default=0) < 0 or size >= 1 << 63:
             raise InvalidArgument(f"empty: there can be no shared array of {shape} {kind}")
-        if size < _MIN_SHARED_BYTES:
+        if size < MIN_SHARED_BYTES:
             return np.zeros(sides, kind)
         memory = self._native.empty(size)
         return _arrays.at_address(memory.address, size, memory).view(kind).reshape(sides)

@@ -17,7 +17,7 @@ pub enum driftsum_status {
     DRIFTSUM_TOO_MANY_MISSING = 2,
     /// As DRIFTSUM_TIMEOUT, because half of the hosts or more can't be reached.
     DRIFTSUM_NO_QUORUM = 3,
-    /// Every member of the group was lost at once.
+    /// Every host with a member of the group was lost at once.
     DRIFTSUM_GROUP_LOST = 4,
     /// The step's result is no longer kept. Call driftsum_rejoin.
     DRIFTSUM_FELL_BEHIND = 5,

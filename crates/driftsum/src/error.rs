@@ -20,7 +20,7 @@ pub enum ErrorKind {
     TooManyMissing,
     /// The wait ran out because half of the hosts or more can't be reached. The call stays bound.
     NoQuorum,
-    /// Every member of the group was lost at once.
+    /// Every host with a member of the group was lost at once.
     GroupLost,
     /// The step's result is no longer kept. Call `rejoin`.
     FellBehind,

@@ -14,9 +14,7 @@ import numpy as np
 import torch
 
 import driftsum
-
-# `Communicator.empty` gives smaller arrays no pages of their own.
-_SMALLEST_BYTES = 64 << 10
+from driftsum._group import MIN_SHARED_BYTES
 
 
 class Streams:
@@ -83,7 +81,7 @@ class PinnedPool:
     def take(self, size_bytes: int) -> torch.Tensor:
         """A buffer of at least that many bytes."""
         # Eight sizes to each doubling waste little, and serve sizes that vary from call to call.
-        grain = max(_SMALLEST_BYTES, 1 << max(size_bytes.bit_length() - 4, 0))
+        grain = max(MIN_SHARED_BYTES, 1 << max(size_bytes.bit_length() - 4, 0))
         size_bytes = (max(size_bytes, 1) + grain - 1) // grain * grain
         with self._lock:
             if self._free[size_bytes]:

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 
 use anyhow::{Context, bail, ensure};
-use rustix::rand::{GetRandomFlags, getrandom};
+use driftsum_handover::random;
 
 use super::hostfile::Host;
 
@@ -27,7 +27,7 @@ pub struct Share {
 impl Share {
     /// A job on this machine alone. Its own token and ports keep it apart from other jobs.
     pub fn whole_job(ranks: u32) -> anyhow::Result<Self> {
-        let token = random::<16>()?.map(|byte| format!("{byte:02x}")).concat();
+        let token = random::<16>().map(|byte| format!("{byte:02x}")).concat();
         let variables = unless_set([
             ("DRIFTSUM_TOKEN", token),
             ("DRIFTSUM_SEEDS", Ipv4Addr::LOCALHOST.to_string()),
@@ -107,17 +107,10 @@ fn unless_set<const N: usize>(
 /// Drawn at random, so that launchers that start together don't all find the same one.
 fn free_port() -> anyhow::Result<u16> {
     for _ in 0..100 {
-        let port = PORTS.start + u16::from_ne_bytes(random()?) % (PORTS.end - PORTS.start);
+        let port = PORTS.start + u16::from_ne_bytes(random()) % (PORTS.end - PORTS.start);
         if TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).is_ok() {
             return Ok(port);
         }
     }
     bail!("found no free port between {} and {}", PORTS.start, PORTS.end)
-}
-
-fn random<const N: usize>() -> anyhow::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    let filled = getrandom(&mut bytes, GetRandomFlags::empty())?;
-    ensure!(filled == N, "the kernel gave too few random bytes");
-    Ok(bytes)
 }
