@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::view::View;
-use driftsum_protocol::{Host, Incarnation, Rank, Step, Time};
+use driftsum_protocol::{AgentId, Host, Incarnation, Rank, Step, Time};
 
 use super::{Rule, Verdict, require};
 use crate::memory::Call;
@@ -17,6 +17,9 @@ use crate::world::{Trouble, World};
 /// long as it was dead, plus the first timeout.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(200);
 
+/// How long after its last news of a rank an agent without any has gone.
+const FORGETFULNESS: Duration = Duration::from_secs(2);
+
 /// A time during which a host could not be relied on to answer.
 struct Outage {
     hosts: Vec<Host>,
@@ -24,6 +27,13 @@ struct Outage {
     ended: Option<Time>,
     /// Whether packets were lost, and not just held.
     lossy: bool,
+}
+
+impl Outage {
+    fn silence(&self, now: Time) -> Duration {
+        let length = self.ended.unwrap_or(now) - self.began;
+        if self.lossy { 2 * length + FIRST_TIMEOUT } else { length }
+    }
 }
 
 #[derive(Default)]
@@ -101,7 +111,36 @@ impl Causes {
             require(is_just, Rule::Cause, || format!("view {epoch} drops rank {rank}"))?;
             self.admitted.remove(&was);
         }
+        let was_lost = |id| old.cuts.get(id).is_some_and(|cut| cut.lost);
+        for (id, cut) in view.cuts.iter().filter(|(id, cut)| cut.lost && !was_lost(id)) {
+            let members = cut.group.ranks.iter().filter(|&&rank| old.has(rank));
+            let mut hosts = members.map(|&rank| old.layout.home(rank));
+            let survivor = hosts.find(|&host| old.agent(host) == view.agent(host));
+            require(survivor.is_none(), Rule::Cause, || {
+                format!("view {epoch} ends {id:?}, though its host {survivor:?} is still there")
+            })?;
+        }
         Ok(())
+    }
+
+    /// A voter that leaves can cost the job its quorum. It may do so only if it can't have known of any member.
+    pub fn exited(&self, world: &World<Symbolic>, agent: AgentId) -> Verdict {
+        let Some(view) = &self.view else { return Ok(()) };
+        let Some(host) = view.host_of(agent) else { return Ok(()) };
+        let member = (0..).zip(&view.members).find(|&(rank, &life)| {
+            world.process(rank).is_some_and(|process| Some(process.incarnation) == life)
+                && !self.may_be_apart(world.now(), [host, world.home(rank)])
+        });
+        require(member.is_none(), Rule::Cause, || {
+            format!("host {host} gives up its vote, within reach of the member {member:?}")
+        })
+    }
+
+    /// Whether an outage of either host may have kept news from the other in the last seconds.
+    fn may_be_apart(&self, now: Time, hosts: [Host; 2]) -> bool {
+        let involved = |outage: &&Outage| hosts.iter().any(|host| outage.hosts.contains(host));
+        let mut outages = self.outages.values().filter(involved);
+        outages.any(|outage| now <= outage.began + outage.silence(now) + FORGETFULNESS)
     }
 
     /// Allows for the time between a host's last word and the outage, and for messages on their way.
@@ -111,11 +150,8 @@ impl Causes {
 
     fn was_silent(&self, world: &World<Symbolic>, host: Host) -> bool {
         let outages = self.outages.values().filter(|outage| outage.hosts.contains(&host));
-        let lengths = outages.map(|outage| {
-            let length = outage.ended.unwrap_or(world.now()) - outage.began;
-            if outage.lossy { 2 * length + FIRST_TIMEOUT } else { length }
-        });
-        lengths.sum::<Duration>() >= Self::threshold(world)
+        outages.map(|outage| outage.silence(world.now())).sum::<Duration>()
+            >= Self::threshold(world)
     }
 
     /// Whether some step has waited for this life of the rank after half of its members had called.

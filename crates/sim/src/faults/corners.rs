@@ -9,15 +9,25 @@ use driftsum_protocol::{Collective, DataType, Group, Op, Place, Signature};
 
 use super::draw::{Case, Kind, Strike, Trigger};
 use super::run::run_bent;
+use super::{Ending, Rule};
 use crate::program::{Planned, Round};
 
 const SEEDS: u64 = 150;
 
+/// Every run must finish.
 fn visit(bend: impl Fn(&mut Case)) {
+    visit_allowing(&[], bend);
+}
+
+/// Every run must finish, or end in one of these ways.
+fn visit_allowing(excuses: &[Ending], bend: impl Fn(&mut Case)) {
     for seed in 0..SEEDS {
-        if let Err(violation) = run_bent(seed, None, &bend).outcome {
-            panic!("\nbroken: {:?} in a corner\nseed {seed}: {violation}", violation.rule);
-        }
+        let violation = match run_bent(seed, None, &bend).outcome {
+            Ok(ending) if ending == Ending::Finished || excuses.contains(&ending) => continue,
+            Ok(ending) => Rule::Progress.broken(format!("it ended as {ending:?}")),
+            Err(violation) => violation,
+        };
+        panic!("\nbroken: {:?} in a corner\nseed {seed}: {violation}", violation.rule);
     }
 }
 
@@ -74,7 +84,8 @@ fn a_dropped_host_comes_back_without_any_history() {
 
 #[test]
 fn ranks_are_replaced_in_the_middle_of_iterations() {
-    visit(|case| {
+    // The layout is the seed's, so these may be all the ranks that there are.
+    visit_allowing(&[Ending::StartedOver], |case| {
         case.cluster.settings.max_missing = case.cluster.settings.max_missing.min(1);
         case.strikes.iter_mut().for_each(|it| (it.kind, it.length) = (Kind::KillRank, ms(1)));
     });
@@ -160,14 +171,21 @@ fn the_only_seed_is_replaced_and_houses_half_of_the_ranks() {
     });
 }
 
+fn replace_the_only_host_of_a_group(case: &mut Case, max_missing: u32) {
+    reshape(case, &[&[0], &[1], &[2]], max_missing);
+    case.program.groups.push(Group { ranks: [2].into(), name: "alone".into() });
+    let mut alone = case.program.cycle[0].clone();
+    alone.calls[0].group = 1;
+    case.program.cycle.insert(0, alone);
+    case.strikes = vec![at_once(Kind::KillHost, 2, ms(200))];
+}
+
 #[test]
-fn the_only_host_of_a_group_is_replaced() {
-    visit(|case| {
-        reshape(case, &[&[0], &[1], &[2]], 0);
-        case.program.groups.push(Group { ranks: [2].into(), name: "alone".into() });
-        let mut alone = case.program.cycle[0].clone();
-        alone.calls[0].group = 1;
-        case.program.cycle.insert(0, alone);
-        case.strikes = vec![at_once(Kind::KillHost, 2, ms(200))];
-    });
+fn the_only_host_of_a_group_is_replaced_while_the_job_waits() {
+    visit(|case| replace_the_only_host_of_a_group(case, 0));
+}
+
+#[test]
+fn the_only_host_of_a_group_is_replaced_while_the_job_goes_on() {
+    visit(|case| replace_the_only_host_of_a_group(case, 1));
 }

@@ -4,13 +4,15 @@ mod causes;
 #[cfg(test)]
 mod corners;
 mod draw;
+mod endings;
 mod promises;
 mod run;
 mod sweep;
 
 use std::fmt;
 
-pub use run::{Ending, Run, run_seed};
+pub use endings::Ending;
+pub use run::{Run, run_seed};
 pub use sweep::{Sweep, sweep};
 
 /// Something that must hold in every run.

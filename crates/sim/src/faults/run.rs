@@ -5,11 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use driftsum_protocol::view::View;
-use driftsum_protocol::{Fault, Host, Rank, Step, Time};
+use driftsum_protocol::{Fault, Host, Rank, Time};
 use tracing::Level;
 
 use super::causes::Causes;
 use super::draw::{Case, Strike, Trigger};
+use super::endings::{self, Ending};
 use super::promises::{Promises, check_state};
 use super::{Rule, Verdict, Violation, require};
 use crate::dice::Dice;
@@ -28,21 +29,6 @@ const TICK: Duration = Duration::from_secs(1);
 const MOST_EVENTS: u64 = 30_000_000;
 /// From this round on, compute grows, so that a long fault doesn't cost thousands of steps.
 const BRISK_ROUNDS: u64 = 12;
-
-/// How a run that broke no rule ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ending {
-    /// Everyone came back and finished.
-    Finished,
-    /// Half of a view's agents died, which ends a run.
-    QuorumLost,
-    /// No member of the world survived, which ends a run.
-    WorldLost,
-    /// Every agent died, and their replacements began a new run.
-    StartedOver,
-    /// An unfinished iteration was lost with all its members. A real job begins another, but this program can't.
-    IterationLost,
-}
 
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -183,7 +169,7 @@ impl Director {
                 self.promises.answered(&self.world, call, step, &outcome)?;
                 match outcome {
                     Ok(completed) if completed.included => self.included(call),
-                    Err(Fault::GroupLost { .. }) => return self.group_lost(call),
+                    Err(Fault::GroupLost { .. }) => return endings::group_lost(&self.world, call),
                     _ => {}
                 }
             }
@@ -193,18 +179,19 @@ impl Director {
             Observation::Rejoined { .. } | Observation::Left { .. } => {}
             Observation::Stuck { rank, fault } => drop(self.complaints.insert(rank, fault)),
             Observation::Misplaced { rank, group, step } => {
-                return self.misplaced(rank, group, step);
+                return endings::misplaced(&self.world, &self.promises, rank, group, step);
             }
             Observation::Confused { rank, why } => {
                 return Err(Rule::Interfaces.broken(format!("rank {rank} was {why}")));
             }
             Observation::View(view) if !self.causes.is_of_the_run(&view) => {
-                return self.started_over();
+                return endings::started_over(&self.world, &self.causes);
             }
             Observation::View(view) => {
                 self.causes.new_view(&self.world, view.clone())?;
                 self.abandon_groups(&view);
             }
+            Observation::Exited(agent) => self.causes.exited(&self.world, agent)?,
             Observation::Logged(host) => self.logged(host),
         }
         Ok(None)
@@ -292,15 +279,14 @@ impl Director {
         match self.weather {
             Weather::Storm if self.has_storm_passed() => self.calm_down(),
             Weather::Storm => {}
-            Weather::Calm { since, .. } | Weather::Closing { since } if now > since + GRACE => {
-                return if self.has_quorum() {
-                    Err(self.stuck())
-                } else {
-                    Ok(Some(Ending::QuorumLost))
-                };
-            }
-            Weather::Calm { since, .. } if !self.has_quorum() && now > since + 5 * TICK => {
+            // No such excuse once the job is closing: its agents then go one by one, and must not strand the rest.
+            Weather::Calm { since, .. }
+                if !endings::has_quorum(&self.world) && now > since + 5 * TICK =>
+            {
                 return Ok(Some(Ending::QuorumLost));
+            }
+            Weather::Calm { since, .. } | Weather::Closing { since } if now > since + GRACE => {
+                return Err(self.stuck());
             }
             Weather::Calm { .. } => self.help_out(),
             Weather::Closing { .. } if self.is_everyone_gone() => {
@@ -360,20 +346,6 @@ impl Director {
             && !is_gone(&&cluster.hosts[cluster.seeds[0] as usize])
     }
 
-    /// A view whose only witnesses have died is of no help: the rest still need a majority of the one before.
-    fn has_quorum(&self) -> bool {
-        let hosts = 0..self.world.cluster.hosts.len() as Host;
-        let known = hosts.filter_map(|host| self.world.view_of(host)).max_by_key(|view| view.epoch);
-        [known, self.world.view()].into_iter().flatten().all(|view| self.has_majority(view))
-    }
-
-    fn has_majority(&self, view: &View) -> bool {
-        let voters =
-            (0..).zip(&view.agents).filter_map(|(host, card)| Some((host, card.as_ref()?)));
-        let alive = voters.clone().filter(|(host, card)| self.world.agent(*host) == Some(card.id));
-        2 * alive.count() > voters.count()
-    }
-
     /// Where nobody is left who has the state, newcomers start afresh.
     fn help_out(&mut self) {
         let ranks = 0..self.world.cluster.settings.world_size;
@@ -403,13 +375,6 @@ impl Director {
         }
     }
 
-    fn group_lost(&self, call: Call) -> Verdict<Option<Ending>> {
-        let id = self.world.program.groups[call.group].id();
-        let is_lost = self.world.view().and_then(|view| view.cuts.get(&id)).is_some_and(|c| c.lost);
-        require(is_lost, Rule::Errors, || format!("{call} was told that its group is lost"))?;
-        Ok((call.group == 0).then_some(Ending::WorldLost))
-    }
-
     /// When the world goes on while a group has no member, the group's steps fall out of line with the world's. A real
     /// application leaves such calls out while it catches up. The program here is tied to its steps, so it drops the
     /// group for good, and the ranks that may be blocked in it start afresh.
@@ -427,26 +392,6 @@ impl Director {
                 group.ranks.iter().for_each(|&rank| self.world.begin(0, &Trouble::Rejoin(rank)));
             }
         }
-    }
-
-    fn misplaced(&self, rank: Rank, group: usize, step: Step) -> Verdict<Option<Ending>> {
-        let is_lost = !self.promises.has_survivor(&self.world, group, step);
-        require(is_lost, Rule::Interfaces, || {
-            format!("rank {rank} was sent to mid-iteration, at step {step}")
-        })?;
-        Ok(Some(Ending::IterationLost))
-    }
-
-    /// Processes that remember nothing may start the job again, but only if nobody is left who remembers.
-    fn started_over(&self) -> Verdict<Option<Ending>> {
-        let remembers = |&host: &Host| {
-            self.world.view_of(host).is_some_and(|view| self.causes.is_of_the_run(view))
-        };
-        let witness = (0..self.world.cluster.hosts.len() as Host).find(remembers);
-        require(witness.is_none(), Rule::OneRun, || {
-            format!("a rival run began, with {witness:?} alive")
-        })?;
-        Ok(Some(Ending::StartedOver))
     }
 
     /// An agent whose ranks crashed keeps its vote for a long time, so it need not have gone.

@@ -18,6 +18,8 @@ use crate::trace::{self, Actor};
 const MOST_SPINS: u32 = 1000;
 /// More outputs than this from one round of polling mean that it would never end.
 const MOST_OUTPUTS: u32 = 1 << 24;
+/// How often the node is asked about a process that it keeps waiting.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 pub struct Agent<M: Simulated> {
     pub node: Node<M>,
@@ -26,6 +28,8 @@ pub struct Agent<M: Simulated> {
     pub ends: Vec<End>,
     /// The number of the process that is connected as each rank.
     clients: BTreeMap<Rank, u32>,
+    /// The processes that the node has yet to welcome: the number and life of each, and when it came.
+    lobby: BTreeMap<Rank, (u32, Incarnation, Time)>,
     /// What came while its host was paused.
     pub held: Vec<Stimulus<M>>,
     /// When it will next poll. Alarms for any other moment are stale.
@@ -63,8 +67,9 @@ impl<M: Simulated> World<M> {
         let mut memory = M::default();
         memory.set_exhausted(machine.shortages > 0);
         let (id, node) = (card.id, Node::new(now, config, memory));
-        let (ends, clients, held) = Default::default();
-        machine.agent = Some(Agent { node, card, ends, clients, held, wake: None, spins: 0 });
+        let (ends, clients, lobby, held) = Default::default();
+        machine.agent =
+            Some(Agent { node, card, ends, clients, lobby, held, wake: None, spins: 0 });
         id
     }
 
@@ -99,11 +104,8 @@ impl<M: Simulated> World<M> {
         let agent = self.machines[host as usize].agent.as_mut().expect("only a running agent acts");
         match stimulus {
             Stimulus::Joined(rank, number, incarnation) => {
-                agent.clients.insert(rank, number);
-                let joined = agent.node.rank_joined(now, rank, incarnation, &self.cluster.settings);
-                if let Err(fault) = joined {
-                    self.notify(host, rank, Notice::Refused(*fault));
-                }
+                agent.lobby.insert(rank, (number, incarnation, now));
+                self.admit(host);
             }
             Stimulus::Request(rank, request) if agent.clients.contains_key(&rank) => {
                 if matches!(request, Request::Close) {
@@ -114,10 +116,28 @@ impl<M: Simulated> World<M> {
             Stimulus::Lost(rank) if agent.clients.remove(&rank).is_some() => {
                 agent.node.rank_lost(now, rank);
             }
-            Stimulus::Request(..) | Stimulus::Lost(_) => {}
+            Stimulus::Request(rank, Request::Close) | Stimulus::Lost(rank) => {
+                agent.lobby.remove(&rank);
+            }
+            Stimulus::Request(..) => {}
             Stimulus::Message(end, message) => self.deliver(host, end, message),
             Stimulus::Broken(end) => self.broken(host, end, false),
             Stimulus::Impatient(end) => self.impatient(host, end),
+        }
+    }
+
+    fn admit(&mut self, host: Host) {
+        let (now, settings) = (self.now(), self.cluster.settings.clone());
+        for (rank, (number, incarnation, since)) in self.agent_mut(host).lobby.clone() {
+            let agent = self.agent_mut(host);
+            if !agent.node.welcomes(now, rank, since) {
+                continue;
+            }
+            agent.lobby.remove(&rank);
+            agent.clients.insert(rank, number);
+            if let Err(fault) = agent.node.rank_joined(now, rank, incarnation, &settings) {
+                self.notify(host, rank, Notice::Refused(*fault));
+            }
         }
     }
 
@@ -135,6 +155,10 @@ impl<M: Simulated> World<M> {
     pub(super) fn poll(&mut self, host: Host) {
         let now = self.now();
         trace::enter(now, Actor::Agent(host));
+        if !self.agent_mut(host).lobby.is_empty() {
+            self.admit(host);
+            self.wake_by(host, now + ASK_AGAIN_AFTER);
+        }
         for outputs in 0.. {
             assert!(outputs < MOST_OUTPUTS, "host {host} never runs out of things to do");
             match self.agent_mut(host).node.poll(now) {
@@ -197,6 +221,8 @@ impl<M: Simulated> World<M> {
         tracing::debug!("exits");
         let clients = std::mem::take(&mut self.agent_mut(host).clients);
         assert!(clients.is_empty(), "host {host} exits under its ranks {:?}", clients.keys());
+        let agent = self.agent_mut(host).card.id;
+        self.observations.push_back(Observation::Exited(agent));
         self.stop_agent(host, true);
         // A rank that was just connecting finds nobody there, and starts another agent.
         for rank in self.cluster.hosts[host as usize].clone() {

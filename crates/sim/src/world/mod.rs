@@ -97,6 +97,8 @@ pub enum Observation<M: Simulated> {
     },
     /// An agent has installed a view later than any before.
     View(Arc<View>),
+    /// An agent has ended of its own accord.
+    Exited(AgentId),
     /// An agent's node has logged something.
     Logged(Host),
 }
