@@ -136,8 +136,8 @@ pub(crate) enum TeamMessage {
     Prepared { ack: Ack, served: Step },
     /// No host can complete this step, so it is used up.
     Void(Step, Box<Fault>),
-    /// One bit for each of the group's ranks that is known to have called a step that is taking long.
-    Arrived(Step, Vec<u64>),
+    /// The group's ranks, by its own numbering, that are known to have called a step that is taking long.
+    Arrived(Step, membership::Bits),
     /// What the stamp's group is, for a host whose ranks have yet to say.
     Introduce(Group),
 }

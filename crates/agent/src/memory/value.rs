@@ -60,8 +60,9 @@ impl Value {
             Source::Own(own) => return own.block.get_or_init(|| own.work_out(self.len)),
         };
         // SAFETY: `address` has checked the bounds, `self` keeps the mapping alive, and seals keep it from shrinking.
-        // A stored part of a result is never written again, and a rank leaves an input alone while it is bound. One
-        // that doesn't only garbles its own numbers: no length, index or branch that guards memory depends on them.
+        // A stored part of a result is never written again, and a rank leaves an input alone while it is bound. If it
+        // doesn't, only numbers are garbled: no length, index or branch that guards memory depends on them. The same
+        // goes for a frame that is sent again after its step has ended, which its receiver ignores.
         unsafe { slice::from_raw_parts(start, self.len) }
     }
 

@@ -75,7 +75,7 @@ impl Bench {
 
     fn post_frame(&mut self, to: Host) {
         let stamp = Stamp { run: 0, epoch: 0, group: GroupId::WORLD };
-        let message = Message::Team(stamp, TeamMessage::Arrived(0, Vec::new()));
+        let message = Message::Team(stamp, TeamMessage::Arrived(0, Default::default()));
         self.links.post_to(self.now, to, Parcel::new(message, Some(()), 1000));
     }
 }

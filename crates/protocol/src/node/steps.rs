@@ -39,8 +39,8 @@ impl<M: Memory> Node<M> {
                 self.tell(now, group, acks.unwrap_or_default());
             }
             TeamMessage::Void(step, fault) => self.void(now, group, step, *fault),
-            TeamMessage::Arrived(step, words) => {
-                return self.hear_arrivals(now, group, step, &words);
+            TeamMessage::Arrived(step, ranks) => {
+                return self.hear_arrivals(now, group, step, &ranks);
             }
             TeamMessage::Introduce(group) => {
                 if self.learn_group(group) {

@@ -8,7 +8,7 @@ use super::Node;
 use crate::arrivals::Arrivals;
 use crate::ledger::Ledger;
 use crate::local::Role;
-use crate::membership::Waiting;
+use crate::membership::{Bits, Waiting};
 use crate::seat::{Phase, Seat};
 use crate::slowdown::Slowdown;
 use crate::team::{self, Team};
@@ -77,14 +77,10 @@ impl Watch {
 }
 
 impl<M: Memory> Node<M> {
-    pub(super) fn hear_arrivals(&mut self, now: Time, group: GroupId, step: Step, words: &[u64]) {
-        if let Some(ledger) = self.ledgers.get(&group).filter(|ledger| ledger.expects(step)) {
-            let ranks = ledger.group.ranks.len();
-            self.watch
-                .arrivals
-                .entry((group, step))
-                .or_insert_with(|| Arrivals::new(ranks))
-                .merge(words);
+    pub(super) fn hear_arrivals(&mut self, now: Time, group: GroupId, step: Step, ranks: &Bits) {
+        let ledger = self.ledgers.get(&group).filter(|ledger| ledger.expects(step));
+        if ledger.is_some_and(|ledger| ranks.fits(ledger.group.ranks.len() as u32)) {
+            self.watch.arrivals.entry((group, step)).or_default().ranks.merge(ranks);
             self.watch.wake(now);
         }
     }
@@ -173,7 +169,7 @@ impl<M: Memory> Node<M> {
             let has_called = |index, rank| {
                 let here = self.seats.get(&rank);
                 here.is_some_and(|seat| seat.has_arrived(group, ledger.completed))
-                    || arrivals.is_some_and(|arrivals| arrivals.contains(index))
+                    || arrivals.is_some_and(|arrivals| arrivals.ranks.contains(index as u32))
             };
             let late = |&(index, &rank): &(usize, &Rank)| {
                 view.has(rank) && silent.0.binary_search(&rank).is_err() && !has_called(index, rank)
@@ -214,13 +210,12 @@ impl<M: Memory> Node<M> {
 
     fn count_arrivals(&mut self, now: Time, team: &Arc<Team>, wait: &mut Wait) {
         let (group, step, ranks) = (team.stamp.group, wait.step, &team.group.ranks);
-        let arrivals =
-            self.watch.arrivals.entry((group, step)).or_insert_with(|| Arrivals::new(ranks.len()));
+        let arrivals = self.watch.arrivals.entry((group, step)).or_default();
         let has_result =
             self.transfers.get(group, step).is_some_and(|transfer| transfer.verdict().is_some());
         for (index, rank) in ranks.iter().enumerate() {
             if self.seats.get(rank).is_some_and(|seat| seat.has_arrived(group, step)) {
-                arrivals.insert(index);
+                arrivals.ranks.insert(index as u32);
             }
         }
         // Ranks on silent hosts can't be known to have arrived. Were they counted, one of two would never be most.
@@ -228,20 +223,20 @@ impl<M: Memory> Node<M> {
         let silent = Vec::from_iter(silent.into_iter().filter_map(|host| team.position(host)));
         let is_unheard = |&index: &usize| {
             silent.contains(&team.homes[index])
-                && !arrivals.contains(index)
+                && !arrivals.ranks.contains(index as u32)
                 && team.absent.0.binary_search(&ranks[index]).is_err()
         };
         let expected = team.members() - (0..ranks.len()).filter(is_unheard).count();
         // Nobody has a result before everyone has called.
-        if has_result || 2 * arrivals.count() as usize > expected {
+        if has_result || 2 * arrivals.ranks.len() as usize > expected {
             wait.held_up.get_or_insert(now);
         }
         if now >= wait.gossip
-            && let Some(words) = arrivals.news()
+            && let Some(called) = arrivals.news()
         {
             wait.gossip = now + self.watch.pace;
             self.introduce(now, team);
-            self.tell_neighbours(now, team, &TeamMessage::Arrived(step, words));
+            self.tell_neighbours(now, team, &TeamMessage::Arrived(step, called));
         }
     }
 
