@@ -48,8 +48,7 @@ fn reply<T: Serialize>(mut pipe: &PipeWriter, result: &Result<T>) {
 
 /// Runs `job` in new namespaces, below a first process that adopts and reaps orphans.
 fn contain(caller: Pid, job: impl FnOnce()) -> Result<()> {
-    // SAFETY: the default action runs none of our code. A Python caller's handler would only
-    // set a flag that nobody here reads.
+    // SAFETY: the default action runs none of our code.
     unsafe { signal(Signal::SIGINT, SigHandler::SigDfl) }.doing("resetting SIGINT")?;
     enter_namespaces()?;
     // Only now, because entering a user namespace clears it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Checker, Round, Rule};
 use crate::record::Spell;
-use crate::scenario::Expect;
+use crate::scenario::{Expect, Fault};
 use crate::show::list;
 
 /// A rank whose fault ended this long before the last step must be in that step.
@@ -41,7 +41,16 @@ impl<'a> Checker<'a> {
             let ranks = self.scenario.events[spell.event].fault.touches(self.scenario);
             ranks.into_iter().map(move |rank| Excuse { rank, spell, back: false })
         };
-        self.record.spells.iter().flat_map(of).collect()
+        self.record.spells.iter().filter(|spell| !self.is_brief_pause(spell)).flat_map(of).collect()
+    }
+
+    /// Slow is not dead: a pause that is well within `patience` excuses nothing.
+    fn is_brief_pause(&self, spell: &Spell) -> bool {
+        let fault = &self.scenario.events[spell.event].fault;
+        let of_event = self.record.spells.iter().filter(|other| other.event == spell.event);
+        let length_s: f64 = of_event.map(|other| other.until - other.from).sum();
+        matches!(fault, Fault::PauseRank { .. } | Fault::PauseHost { .. })
+            && length_s < self.scenario.patience_s / 2.0
     }
 
     /// The first `due` steps complete, on every rank that no fault touched and without an error.
@@ -55,7 +64,9 @@ impl<'a> Checker<'a> {
         let mut errors = BTreeMap::<_, (&str, Vec<_>)>::new();
         for call in self.record.calls.iter().filter(|call| call.number < due) {
             answered[call.rank] += u64::from(call.answer.is_some());
-            if let Some(failure) = call.failure.as_ref().filter(|_| !touched.contains(&call.rank)) {
+            // All ranks make the same calls, so no fault can make them differ.
+            let is_excused = |error: &str| touched.contains(&call.rank) && error != "Mismatch";
+            if let Some(failure) = call.failure.as_ref().filter(|it| !is_excused(&it.error)) {
                 let alike = errors.entry((call.number, &failure.error));
                 alike.or_insert((&failure.message, Vec::new())).1.push(call.rank);
             }

@@ -177,6 +177,33 @@ fn a_step_may_lack_only_struck_ranks_within_the_limit() {
 }
 
 #[test]
+fn a_pause_within_patience_excuses_nothing() {
+    let pause = "events = [{ step = 1, kind = 'pause_rank', rank = 2 }]";
+    let scenario = scenario(&format!("expect = 'survivors'\nmax_missing = 1\n{pause}"));
+    for (until, rules) in [(1.9, &[Rule::Expected][..]), (3.0, &[])] {
+        let mut record = run(&scenario, |number, rank| number == 2 && rank == 2);
+        record.calls.retain(|call| call.number <= 2);
+        record.steps = 3;
+        record.spells.push(spell(0, 1.7, until));
+        assert_eq!(broken(&scenario, &record), rules);
+    }
+}
+
+#[test]
+fn no_fault_excuses_a_mismatch() {
+    let scenario = scenario(&format!("expect = 'survivors'\nmax_missing = 1\n{KILL}"));
+    for (error, rules) in [("FellBehind", &[][..]), ("Mismatch", &[Rule::Expected])] {
+        let mut record = run(&scenario, |number, rank| number > 1 && rank == 2);
+        record.spells.push(spell(0, 1.7, f64::INFINITY));
+        let (error, message) = (error.to_owned(), String::new());
+        let failure = Some(Failure { at: 3.0, error, message, intact: true });
+        let last = record.calls[8].clone();
+        record.calls.push(Call { number: 2, returned: None, answer: None, failure, ..last });
+        assert_eq!(broken(&scenario, &record), rules);
+    }
+}
+
+#[test]
 fn a_restarted_rank_has_to_come_back() {
     let scenario = scenario(&format!("expect = 'survivors'\nmax_missing = 1\n{KILL}"));
     let mut record = run(&scenario, |number, rank| number > 1 && rank == 2);
