@@ -7,7 +7,7 @@ use crate::wire::Verdict;
 use crate::{Fault, GroupId, Step, Time};
 
 /// However small results are, each has a cost of its own.
-const MAX_RECORDS: usize = 4096;
+pub(crate) const MAX_RECORDS: usize = 4096;
 /// A newcomer needs the steps from where it starts until it is admitted, so a limit below that would keep it out for
 /// good. For its sake, and for an unfinished iteration, the limit is at least this, and at least a few results.
 const RESERVE_BYTES: u64 = 32 << 20;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::commit::{Ack, Commit};
 use crate::history::Record;
 use crate::team::{self, Team};
+use crate::timeline::Timeline;
 use crate::view::View;
 use crate::wire::TeamMessage;
 use crate::{Group, Host, Step};
@@ -38,6 +39,7 @@ pub(crate) struct Ledger<B> {
     pub lost: bool,
     /// No step may run until a view lists the group.
     pub unlisted: bool,
+    pub timeline: Timeline,
     /// The results of this epoch that are not yet released.
     held: BTreeMap<Step, Record<B>>,
 }
@@ -54,6 +56,7 @@ impl<B> Ledger<B> {
             stalled: false,
             lost: false,
             unlisted: false,
+            timeline: Timeline::default(),
             held: BTreeMap::new(),
         };
         ledger.install(view, me, max_missing);

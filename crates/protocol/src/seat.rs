@@ -1,13 +1,16 @@
 //! A local rank, as its agent sees it: one life, and the calls that it is waiting on.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use crate::local::{Role, Standing};
-use crate::{Epoch, GroupId, Incarnation, Signature, Step, Time};
+use crate::node::Search;
+use crate::{Epoch, GroupId, Incarnation, Moment, Place, Signature, Step, Time};
 
 pub(crate) struct Call<I> {
     pub step: Step,
     pub signature: Signature,
+    pub moment: Moment,
     pub input: I,
     pub made: Time,
     /// How many of the input's bytes have yet to be handed over.
@@ -24,11 +27,14 @@ pub(crate) struct Calls<I> {
     pub next: Option<Step>,
     /// What it was last told.
     pub standing: Option<Standing>,
+    /// The step of its next call, and the moment since which that has been the next.
+    pub upcoming: Option<(Step, Moment)>,
+    pub search: Option<Search>,
 }
 
 impl<I> Default for Calls<I> {
     fn default() -> Self {
-        Calls { waiting: VecDeque::new(), next: None, standing: None }
+        Calls { waiting: VecDeque::new(), next: None, standing: None, upcoming: None, search: None }
     }
 }
 
@@ -37,9 +43,9 @@ impl<I> Default for Calls<I> {
 pub(crate) enum Phase {
     /// It waits for `Ready`.
     Starting,
-    /// It waits for `Rejoined`, and if `with_state`, for a snapshot.
+    /// It waits for `Rejoined`, and for a snapshot if it has named a group to take one from.
     Rejoining {
-        with_state: bool,
+        state_from: Option<GroupId>,
     },
     Running,
     /// It has missed a step for good, so it may be handed no later one.
@@ -57,6 +63,8 @@ pub(crate) struct Seat<I> {
     /// Its host is too slow to be in the sum, so it may not apply.
     pub benched: bool,
     pub groups: BTreeMap<GroupId, Calls<I>>,
+    /// The moment of its next call, once it has taken its place.
+    pub moment: Option<Moment>,
     /// Since when nothing has kept it from making its next call.
     pub free_since: Time,
     /// It has been a member, and was dropped.
@@ -73,6 +81,7 @@ impl<I> Seat<I> {
             sharing: false,
             benched: false,
             groups,
+            moment: None,
             free_since: now,
             dropped: false,
         }
@@ -93,6 +102,29 @@ impl<I> Seat<I> {
     pub fn call(&self, group: GroupId, step: Step) -> Option<&Call<I>> {
         let waiting = &self.groups.get(&group).filter(|_| self.role == Role::Member)?.waiting;
         waiting.get(step.checked_sub(waiting.front()?.step)? as usize)
+    }
+
+    /// The step of its next call to a group, and the moments so far at which that was the next.
+    pub fn upcoming(&self, group: GroupId) -> Option<(Step, Range<Moment>)> {
+        let (step, since) = self.groups.get(&group)?.upcoming?;
+        Some((step, since..self.moment?.next()))
+    }
+
+    /// Moves its clock past a call.
+    pub fn pass(&mut self, group: GroupId, next: Step, place: Place) {
+        let (Some(moment), Some(calls)) = (self.moment, self.groups.get_mut(&group)) else {
+            return;
+        };
+        calls.upcoming = Some((next, if place == Place::Alone { moment } else { moment.next() }));
+        if place == Place::Alone && group == GroupId::WORLD {
+            self.moment = Some(Moment::at(next));
+        }
+    }
+
+    /// The moment of its oldest iteration that is not over.
+    pub fn unfinished(&self) -> Option<Moment> {
+        let oldest = self.groups.values().filter_map(|calls| Some(calls.waiting.front()?.moment));
+        self.moment.map(|moment| oldest.fold(moment, Moment::min))
     }
 
     /// Any unanswered call.
@@ -125,9 +157,10 @@ impl<I> Seat<I> {
     pub fn is_waiting(&self) -> bool {
         match self.phase {
             Phase::Starting | Phase::Rejoining { .. } => true,
-            Phase::Running | Phase::Behind => {
-                self.groups.values().any(|calls| !calls.waiting.is_empty())
-            }
+            Phase::Running | Phase::Behind => self
+                .groups
+                .values()
+                .any(|calls| !calls.waiting.is_empty() || calls.search.is_some()),
             Phase::Closed => false,
         }
     }

@@ -4,8 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::Ack;
 use crate::health::inquiry;
+use crate::local::Bookmark;
 use crate::transfer::Grain;
-use crate::{Epoch, Fault, Group, GroupId, Host, Place, Rank, Ranks, Signature, Step, membership};
+use crate::{
+    Epoch, Fault, Group, GroupId, Host, Moment, Place, Rank, Ranks, Signature, Step, membership,
+};
 
 /// The longest encoded [`Packet`]. Only a whole view of a huge job comes near it.
 pub const MAX_PACKET_BYTES: usize = 16 << 20;
@@ -186,6 +189,10 @@ pub(crate) enum PastMessage {
     HowFar { group: GroupId, newcomer: bool },
     /// This far.
     Head { group: GroupId, completed: Step, resume: Step },
+    /// Where does this group go on?
+    Where(Group, Question),
+    /// What this host knows about that.
+    Bearing(GroupId, Question, Bearing),
     /// Send this piece.
     Want(Item, u32),
     /// A piece, whose payload is absent if it is empty. Piece 0 says what the whole is.
@@ -194,13 +201,32 @@ pub(crate) enum PastMessage {
     Lack { item: Item, later: bool },
 }
 
+/// A newcomer wants a group's step at a moment, or else the moment that the group's members are at.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub rank: Rank,
+    pub at: Option<Moment>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Bearing {
+    /// The moment, and the group's step then. If no moment was given, the step is the world's.
+    At(Moment, Step),
+    /// The group has yet to get there.
+    Later,
+    /// It can't: its members are held up in an earlier iteration, where they may need the newcomer.
+    Stuck,
+    /// This host can't tell. If `passed`, it has seen the group at a later moment.
+    Unaware { completed: Step, passed: bool },
+}
+
 /// Something that can be fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Item {
     /// A committed step's result.
     Result(GroupId, Step),
-    /// The application's state, saved for whoever made up this ticket.
-    State(u64),
+    /// The application's state, saved by a member of this group for whoever made up this ticket.
+    State(GroupId, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -212,8 +238,7 @@ pub(crate) struct About {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Content {
     Result(Verdict),
-    /// Each group's next step when the state was saved.
-    State(Vec<(GroupId, Step)>),
+    State(Bookmark),
 }
 
 /// How a step ended.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use driftsum_protocol::{Group, Rank, Signature, Step};
+use driftsum_protocol::{Group, Moment, Rank, Signature, Step};
 
 /// One call of a round, made by every rank of its group.
 #[derive(Clone, Debug)]
@@ -77,6 +77,21 @@ impl Program {
         let rounds = (skipped..).zip(&self.cycle);
         let calls = rounds.flat_map(|(at, round)| round.calls.iter().map(move |call| (at, call)));
         calls.filter(|(_, call)| call.group == group).nth((step % per_cycle) as usize)
+    }
+
+    /// The moment at which a round begins.
+    pub fn moment(&self, round: u64) -> Moment {
+        let calls_world = |at: &u64| self.round(*at).calls.iter().any(|call| call.group == 0);
+        let since = (0..round).rev().take_while(|at| !calls_world(at));
+        let blocks = since.filter(|&at| self.round(at).is_iteration).count() as u64;
+        Moment { world: self.first_step(0, round), blocks }
+    }
+
+    /// The round that moves the clock on from `moment`.
+    pub fn round_at(&self, moment: Moment) -> u64 {
+        let before = moment.world.checked_sub(1).and_then(|step| self.locate(0, step));
+        let mut rounds = before.map_or(0, |(round, _)| round)..self.rounds;
+        rounds.find(|round| self.moment(round + 1) > moment).unwrap_or(self.rounds)
     }
 
     pub fn extra_delay(&self, rank: Rank, round: u64) -> Duration {

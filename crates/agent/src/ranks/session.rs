@@ -67,9 +67,10 @@ impl Session {
                     });
                 Notice::Done { group, step, outcome }
             }
-            Notice::Rejoined { steps, state } => {
-                Notice::Rejoined { steps, state: state.map(|state| self.lend(state)) }
-            }
+            Notice::Located { group, at, found } => Notice::Located { group, at, found },
+            Notice::Rejoined { state } => Notice::Rejoined {
+                state: state.map(|(bookmark, bytes)| (bookmark, self.lend(bytes))),
+            },
             Notice::Ready { layout, founder } => Notice::Ready { layout, founder },
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Standing { group, standing } => Notice::Standing { group, standing },
@@ -118,15 +119,18 @@ pub fn resolve(
         Request::Call { group, step, signature, input, filled } => {
             Request::Call { group, step, signature, input: find(input)?, filled }
         }
-        Request::State { ticket, steps, bytes } => {
-            Request::State { ticket, steps, bytes: find(bytes)? }
+        Request::State { ticket, bookmark, bytes } => {
+            Request::State { ticket, bookmark, bytes: find(bytes)? }
         }
         Request::Join(group) => Request::Join(group),
         Request::Filled { group, step, filled } => Request::Filled { group, step, filled },
         Request::Apply => Request::Apply,
         Request::Withdraw => Request::Withdraw,
         Request::Explain { group } => Request::Explain { group },
-        Request::Rejoin { incarnation, with_state } => Request::Rejoin { incarnation, with_state },
+        Request::Rejoin { incarnation, state_from } => Request::Rejoin { incarnation, state_from },
+        Request::Locate { group, at } => Request::Locate { group, at },
+        Request::Begin { group, step, moment } => Request::Begin { group, step, moment },
+        Request::Reached(moment) => Request::Reached(moment),
         Request::Sharing => Request::Sharing,
         Request::Close => Request::Close,
     })

@@ -7,7 +7,7 @@ use driftsum::ErrorKind;
 use driftsum_handover::greeting::{Answer, Challenge, Hello};
 use driftsum_handover::{Connection, Segment, SegmentId, Sender, ToAgent, ToRank, socket_address};
 use driftsum_protocol::local::{Notice, Request};
-use driftsum_protocol::{Fault, GroupId, Incarnation};
+use driftsum_protocol::{Fault, Incarnation};
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
 
@@ -141,8 +141,8 @@ fn a_rank_that_breaks_the_rules_is_sent_away() {
     let beyond_its_segment = |sender: &mut Sender| {
         let segment = Segment::create(4096).unwrap();
         sender.push_segment(&ToAgent::Attach(segment.id()), &segment);
-        let (steps, bytes) = (vec![(GroupId::WORLD, 0)], segment.span(4000, 100));
-        sender.push(&ToAgent::Request(Request::State { ticket: 0, steps, bytes }));
+        let (bookmark, bytes) = (Default::default(), segment.span(4000, 100));
+        sender.push(&ToAgent::Request(Request::State { ticket: 0, bookmark, bytes }));
     };
     let not_sealed = |sender: &mut Sender| {
         let file = std::fs::File::open(DRIFTSUM).unwrap();

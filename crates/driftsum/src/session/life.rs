@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use driftsum_handover as handover;
-use driftsum_protocol::local::{Boundary, Request, Role};
-use driftsum_protocol::{Group, GroupId, Incarnation, Rank, Step};
+use driftsum_protocol::local::{Bookmark, Boundary, Request};
+use driftsum_protocol::{Group, GroupId, Incarnation, Rank};
 use parking_lot::{Condvar, Mutex};
 
 use super::{Locked, Phase, Queue, Session, State, background, closed, unfinished_rejoin};
@@ -38,10 +38,11 @@ impl Session {
             founder: false,
             queues: [(GroupId::WORLD, world)].into(),
             ordinals: BTreeMap::new(),
-            inherited: BTreeMap::new(),
+            origin: None,
             comeback: Default::default(),
             boundary: Boundary::default(),
             blocks: 0,
+            stale_block: false,
             sharing: false,
             tickets: Vec::new(),
             background: Default::default(),
@@ -59,12 +60,12 @@ impl Session {
         });
         let mut state = session.state.lock();
         let joined = session.await_life(&mut state, deadline);
-        let joined = joined.and_then(|()| session.take_place(&mut state, deadline));
+        let joined = joined.and_then(|()| session.take_place(&mut state, GroupId::WORLD, deadline));
         if joined.is_ok() {
             state.phase = Phase::Running;
         }
         drop(state);
-        joined.inspect_err(|_| session.leave(true)).map(|()| session)
+        joined.inspect_err(|_| session.leave(true)).map(|_| session)
     }
 
     /// Makes a group, whose name is completed so that it differs from all earlier ones.
@@ -79,7 +80,7 @@ impl Session {
         state.queues.insert(id, Queue::new(group.clone()));
         state.outbox.push(Request::Join(group));
         state.flush();
-        self.start_group(&mut state, id, Instant::now() + self.options.agent.timeout)?;
+        self.place_group(&mut state, id, Instant::now() + self.options.agent.timeout)?;
         Ok(id)
     }
 
@@ -112,14 +113,22 @@ impl Session {
         if matches!(state.phase, Phase::Lost(_) | Phase::Starting) {
             self.reconnect(&mut state, deadline)?;
             if state.founder {
-                self.take_place(&mut state, deadline)?;
+                self.take_place(&mut state, GroupId::WORLD, deadline)?;
                 state.phase = Phase::Running;
-                return load.map_or(Ok(()), |_| Err(run_lost()));
+                return Err(run_lost());
             }
         }
-        self.ask_to_rejoin(&mut state, load.is_some())?;
-        self.await_life(&mut state, deadline)?;
-        self.take_place(&mut state, deadline)?;
+        let mut guide = GroupId::WORLD;
+        loop {
+            self.ask_to_rejoin(&mut state, load.is_some().then_some(guide))?;
+            self.await_life(&mut state, deadline)?;
+            let Some(astray) = self.take_place(&mut state, guide, deadline)? else { break };
+            if Instant::now() >= deadline {
+                state.phase = Phase::Stranded(unfinished_rejoin());
+                return Err(super::place::out_of_line(&state.queue(astray).group));
+            }
+            guide = astray;
+        }
 
         let loading = Phase::Stranded(unfinished_rejoin());
         if let Phase::Rejoined { state: Some(bytes) } = std::mem::replace(&mut state.phase, loading)
@@ -140,13 +149,14 @@ impl Session {
         Ok(())
     }
 
-    fn ask_to_rejoin(&self, state: &mut Locked<'_>, with_state: bool) -> Result<()> {
+    fn ask_to_rejoin(&self, state: &mut Locked<'_>, state_from: Option<GroupId>) -> Result<()> {
         state.check_connected()?;
+        let with_state = state_from.is_some();
         match &state.phase {
             // An earlier rejoin ran out of time, and its request still stands.
             Phase::Rejoining { with_state: asked } if *asked == with_state => {}
             _ => {
-                state.outbox.push(Request::Rejoin { incarnation: new_incarnation(), with_state });
+                state.outbox.push(Request::Rejoin { incarnation: new_incarnation(), state_from });
                 state.founder = false;
                 self.end_life(state, Phase::Rejoining { with_state }, &ended_by_rejoin());
             }
@@ -175,38 +185,12 @@ impl Session {
         })
     }
 
-    /// Starts every group at the right step.
-    fn take_place(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
-        // This rank may pass the snapshot on before it has made all its groups again.
-        for (group, step) in state.inherited.clone() {
-            state.boundary.start(group, step);
-        }
-        for group in state.queues.keys().copied().collect::<Vec<_>>() {
-            self.start_group(state, group, deadline)?;
-        }
-        Ok(())
-    }
-
-    fn start_group(&self, state: &mut Locked<'_>, group: GroupId, deadline: Instant) -> Result<()> {
-        let step = self.wait_until(state, group, deadline, |state| {
-            state.check_connected()?;
-            let standing = state.comeback.standing(group);
-            // Without a standing the lag would read 0, and an outsider would compute an iteration for nothing.
-            let known = standing.filter(|standing| standing.role != Role::Adrift);
-            let inherited = state.inherited.get(&group).copied();
-            Ok(if state.founder { Some(0) } else { known.map(|it| inherited.unwrap_or(it.resume)) })
-        })?;
-        state.comeback.start(group, step);
-        state.boundary.start(group, step);
-        Ok(())
-    }
-
     /// Fails every unanswered call, and leaves their inputs to the agent.
     pub(super) fn end_life(&self, state: &mut Locked<'_>, next: Phase, error: &Error) {
         state.life += 1;
         state.phase = next;
         state.boundary = Boundary::default();
-        state.inherited.clear();
+        state.origin = None;
         state.tickets.clear();
         let calls: Vec<_> = state.queues.values_mut().flat_map(|it| it.calls.drain(..)).collect();
         Locked::unlocked(state, || {
@@ -269,7 +253,8 @@ impl State {
     }
 
     /// The agent says that a new life has begun. That may be one which a later request has replaced.
-    pub(super) fn rejoined(&mut self, steps: Vec<(GroupId, Step)>, state: Option<Loan>) {
+    pub(super) fn rejoined(&mut self, snapshot: Option<(Bookmark, Loan)>) {
+        let (origin, state) = snapshot.unzip();
         if !matches!(self.phase, Phase::Rejoining { with_state } if with_state == state.is_some()) {
             return;
         }
@@ -277,7 +262,7 @@ impl State {
         let standings: Vec<_> = self.queues.keys().filter_map(standing).collect();
         self.comeback.restart();
         standings.into_iter().for_each(|(group, standing)| self.comeback.hear(group, standing));
-        self.inherited = steps.into_iter().collect();
+        self.origin = origin;
         self.phase = Phase::Rejoined { state };
     }
 }

@@ -5,6 +5,7 @@
 
 mod background;
 mod life;
+mod place;
 mod pump;
 mod submit;
 mod wait;
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use driftsum_protocol::local::{Boundary, Comeback, Request};
+use driftsum_protocol::local::{Bookmark, Boundary, Comeback, Request};
 use driftsum_protocol::{Fault, Group, GroupId, Rank, Step};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -68,6 +69,7 @@ struct Queue {
     calls: VecDeque<Arc<Call>>,
     /// When the agent was last asked what they wait for, and what it said.
     inquiry: Option<(Instant, Option<Fault>)>,
+    located: Option<place::Located>,
 }
 
 struct State {
@@ -83,12 +85,14 @@ struct State {
     queues: BTreeMap<GroupId, Queue>,
     /// How many groups have been made with these ranks and this name.
     ordinals: BTreeMap<Group, u32>,
-    /// Where groups go on according to the snapshot that this life began with, also those not yet made again.
-    inherited: BTreeMap<GroupId, Step>,
+    /// The boundary at which this life began. A snapshot also gives the steps of its donor's groups there.
+    origin: Option<Bookmark>,
     comeback: Comeback,
     boundary: Boundary,
     /// How many `iteration()` blocks are open. Only the outermost counts.
     blocks: usize,
+    /// The open block began in an earlier life, and this one has made no call in it.
+    stale_block: bool,
     sharing: bool,
     /// Newcomers' requests for the application's state.
     tickets: Vec<u64>,
@@ -97,7 +101,7 @@ struct State {
 
 impl Queue {
     fn new(group: Group) -> Queue {
-        Queue { group, calls: VecDeque::new(), inquiry: None }
+        Queue { group, calls: VecDeque::new(), inquiry: None, located: None }
     }
 }
 
@@ -186,7 +190,12 @@ impl Session {
             state.blocks -= 1;
             if state.blocks == 0 {
                 state.comeback.close_block();
-                state.boundary.close_block();
+                if !std::mem::take(&mut state.stale_block) && matches!(state.phase, Phase::Running)
+                {
+                    state.boundary.close_block();
+                    let moment = state.boundary.moment();
+                    state.outbox.push(Request::Reached(moment));
+                }
                 state.flush();
             }
         });

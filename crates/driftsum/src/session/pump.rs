@@ -9,6 +9,7 @@ use driftsum_protocol::health::Trouble;
 use driftsum_protocol::local::{Completed, Notice};
 use driftsum_protocol::{Fault, GroupId, Step};
 
+use super::place::Located;
 use super::{Locked, Phase, Session, State};
 use crate::call::{Answer, Call};
 use crate::link::Inbox;
@@ -99,9 +100,14 @@ impl Session {
                 }
             }
             Notice::Ready { layout, founder } => state.ready(layout, founder),
-            Notice::Rejoined { steps, state: bytes } => {
-                let loan = bytes.map(|bytes| inbox.borrow(bytes)).transpose()?;
-                state.rejoined(steps, loan);
+            Notice::Rejoined { state: snapshot } => {
+                let borrow = |(bookmark, bytes)| inbox.borrow(bytes).map(|loan| (bookmark, loan));
+                state.rejoined(snapshot.map(borrow).transpose()?);
+            }
+            Notice::Located { group, at, found } => {
+                if let Some(queue) = state.queues.get_mut(&group) {
+                    queue.located = Some(Located { at, found });
+                }
             }
             Notice::WantState { ticket } => state.tickets.push(ticket),
             Notice::Refused(fault) => return Err(io::Error::other(Error::from(fault))),

@@ -40,6 +40,7 @@ impl Session {
         }
         let (group, (step, place)) = (seat.group, state.comeback.call(seat.group));
         state.boundary.call(group, step, place);
+        state.stale_block = false;
         let input = buffers.input.exported().map_or(Span::EMPTY, |it| state.outbox.attach(it));
         let (signature, filled) = (Signature { place, ..signature }, buffers.filled as u64);
         state.outbox.push(Request::Call { group, step, signature, input, filled });

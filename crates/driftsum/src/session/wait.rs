@@ -102,7 +102,7 @@ impl Session {
         }
         let Some(mut save) = self.save.try_lock() else { return Ok(false) };
         let Some(save) = save.as_mut() else { return Ok(false) };
-        let (tickets, steps) = (std::mem::take(&mut state.tickets), state.boundary.steps());
+        let (tickets, bookmark) = (std::mem::take(&mut state.tickets), state.boundary.bookmark());
         let life = state.life;
         let packed = Locked::unlocked(state, || {
             // The buffer may be part of the state, which must not show a result that isn't final.
@@ -114,7 +114,7 @@ impl Session {
         if state.life == life {
             let bytes = state.outbox.attach(&packed);
             for ticket in tickets {
-                state.outbox.push(Request::State { ticket, steps: steps.clone(), bytes });
+                state.outbox.push(Request::State { ticket, bookmark: bookmark.clone(), bytes });
             }
         }
         drop(packed);

@@ -3,10 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use crate::{GroupId, Place, Step};
+use serde::{Deserialize, Serialize};
 
-/// The steps that one `iteration()` block used, by group.
-type Block = BTreeMap<GroupId, Range<Step>>;
+use crate::{GroupId, Moment, Place, Step};
+
+/// The boundary that a snapshot stands for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Which one it is.
+    pub moment: Moment,
+    /// The next step there of each group that the saving rank is in.
+    pub steps: Vec<(GroupId, Step)>,
+}
+
+/// One `iteration()` block, or a lone call to the world.
+#[derive(Debug, Default)]
+struct Block {
+    began: Moment,
+    steps: BTreeMap<GroupId, Range<Step>>,
+}
 
 /// Tracks which results the user has seen. It has no I/O and no clock.
 #[derive(Debug, Default)]
@@ -21,6 +36,16 @@ pub struct Boundary {
 }
 
 impl Boundary {
+    /// A life that begins at this moment.
+    pub fn new(began: Moment) -> Self {
+        Boundary { open: Block { began, ..Block::default() }, ..Boundary::default() }
+    }
+
+    /// The moment at which the open iteration began, or the next one will.
+    pub fn moment(&self) -> Moment {
+        self.open.began
+    }
+
     /// Sets the step at which a group goes on.
     pub fn start(&mut self, group: GroupId, step: Step) {
         self.unseen.insert(group, step);
@@ -28,14 +53,20 @@ impl Boundary {
 
     /// A call has been made.
     pub fn call(&mut self, group: GroupId, step: Step, place: Place) {
-        if place != Place::Alone {
-            self.open.entry(group).or_insert(step..step).end = step + 1;
+        if place != Place::Alone || group == GroupId::WORLD {
+            self.open.steps.entry(group).or_insert(step..step).end = step + 1;
+        }
+        if place == Place::Alone && group == GroupId::WORLD {
+            self.close_block();
         }
     }
 
     /// The user has left `iteration()`.
     pub fn close_block(&mut self) {
-        self.closed.push_back(std::mem::take(&mut self.open));
+        let world = self.open.steps.get(&GroupId::WORLD);
+        let began = world.map_or(self.open.began.next(), |used| Moment::at(used.end));
+        let next = Block { began, ..Block::default() };
+        self.closed.push_back(std::mem::replace(&mut self.open, next));
         self.forget_seen_blocks();
     }
 
@@ -57,10 +88,14 @@ impl Boundary {
         }
     }
 
-    /// Each group's next step at the boundary.
-    pub fn steps(&self) -> Vec<(GroupId, Step)> {
+    /// The boundary as it stands.
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { moment: self.closed.front().unwrap_or(&self.open).began, steps: self.steps() }
+    }
+
+    fn steps(&self) -> Vec<(GroupId, Step)> {
         let mut steps = self.unseen.clone();
-        for (group, used) in self.closed.iter().chain([&self.open]).flatten() {
+        for (group, used) in self.closed.iter().chain([&self.open]).flat_map(|it| &it.steps) {
             steps.entry(*group).and_modify(|step| *step = used.start.min(*step));
         }
         steps.into_iter().collect()
@@ -69,7 +104,7 @@ impl Boundary {
     fn forget_seen_blocks(&mut self) {
         let unseen = &self.unseen;
         let seen = |(group, used): (&GroupId, &Range<Step>)| unseen.get(group) >= Some(&used.end);
-        while self.closed.front().is_some_and(|block| block.iter().all(seen)) {
+        while self.closed.front().is_some_and(|block| block.steps.iter().all(seen)) {
             self.closed.pop_front();
         }
     }
@@ -106,6 +141,18 @@ mod tests {
         assert_eq!(boundary.steps(), [(A, 4), (B, 9)]);
         boundary.hand(A, 4);
         assert_eq!(boundary.steps(), [(A, 6), (B, 9)]);
+    }
+
+    #[test]
+    fn the_moment_counts_blocks_and_world_calls_once_they_have_been_seen() {
+        let mut boundary = started();
+        boundary.call(A, 4, Place::Alone);
+        boundary.close_block();
+        boundary.call(GroupId::WORLD, 0, Place::Alone);
+        assert_eq!(boundary.moment(), Moment::at(1));
+        assert_eq!(boundary.bookmark().moment, Moment { world: 0, blocks: 1 });
+        boundary.hand(GroupId::WORLD, 0);
+        assert_eq!(boundary.bookmark().moment, Moment::at(1));
     }
 
     #[test]

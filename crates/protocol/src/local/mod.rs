@@ -10,10 +10,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::boundary::Boundary;
+pub use self::boundary::{Bookmark, Boundary};
 pub use self::comeback::Comeback;
 use crate::health::Trouble;
-use crate::{Fault, Group, GroupId, Incarnation, Rank, Ranks, Signature, Step};
+use crate::{Fault, Group, GroupId, Incarnation, Moment, Rank, Ranks, Signature, Step};
 
 /// The most calls that a rank may have unanswered in one group. A client holds back any more.
 pub const MAX_CALLS_IN_FLIGHT: usize = 4096;
@@ -38,12 +38,20 @@ pub enum Request<I> {
     /// A wait for this group (or for start-up) has run out. Answered at once by [`Notice::Stuck`].
     Explain { group: GroupId },
     /// The rank starts a new life as an outsider. Its unanswered calls are forgotten, and its groups stay.
-    /// Answered by [`Notice::Rejoined`], once a live rank has given its state if `with_state` asks for that.
-    Rejoin { incarnation: Incarnation, with_state: bool },
+    /// Answered by [`Notice::Rejoined`], once a live rank has given its state if `state_from` names a group
+    /// to take it from.
+    Rejoin { incarnation: Incarnation, state_from: Option<GroupId> },
+    /// At which step does this group go on from a moment? Without one: which moment are its members at?
+    /// Answered by [`Notice::Located`].
+    Locate { group: GroupId, at: Option<Moment> },
+    /// The rank's first call to this group will be `step`, which has been the next one since `moment`.
+    Begin { group: GroupId, step: Step, moment: Moment },
+    /// The rank has left an `iteration()` block, and is at this moment now.
+    Reached(Moment),
     /// The rank can answer [`Notice::WantState`] from now on.
     Sharing,
-    /// The application's state as of an iteration boundary, and each group's next step at that boundary.
-    State { ticket: u64, steps: Vec<(GroupId, Step)>, bytes: I },
+    /// The application's state as of an iteration boundary.
+    State { ticket: u64, bookmark: Bookmark, bytes: I },
     /// The rank is done, and leaves on purpose.
     Close,
 }
@@ -53,7 +61,7 @@ pub enum Request<I> {
 #[allow(missing_docs)]
 pub enum Notice<B> {
     /// The job runs. The world's [`Notice::Standing`] came just before.
-    /// A `founder` was in the first view, and starts every group at step 0; others start at [`Standing::resume`].
+    /// A `founder` was in the first view, and starts every group at step 0; others have to [`Request::Locate`].
     Ready { layout: Vec<Vec<Rank>>, founder: bool },
     /// The rank cannot be in this job. Nothing follows.
     Refused(Fault),
@@ -70,8 +78,10 @@ pub enum Notice<B> {
     /// A newcomer wants the application's state. Answered by [`Request::State`].
     WantState { ticket: u64 },
     /// The new life has begun, and nothing about the old one follows. Each group's standing came just before.
-    /// A group goes on from its entry in `steps`, or else from [`Standing::resume`].
-    Rejoined { steps: Vec<(GroupId, Step)>, state: Option<B> },
+    Rejoined { state: Option<(Bookmark, B)> },
+    /// The answer to [`Request::Locate`]. Nothing is `found` if the group is stuck before that moment, or is too far
+    /// past it. The rank then has to start from where that group's members are.
+    Located { group: GroupId, at: Option<Moment>, found: Option<(Moment, Step)> },
 }
 
 /// A step that completed.

@@ -93,12 +93,10 @@ impl<M: Memory> Node<M> {
                 }),
                 // Until the old life is out of the view, its inputs may still be read.
                 Phase::Rejoining { .. } if adrift || view.has(rank) => None,
-                Phase::Rejoining { with_state: false } => {
-                    Some(Notice::Rejoined { steps: Vec::new(), state: None })
-                }
-                Phase::Rejoining { with_state: true } => {
-                    let snapshot = self.snapshot_for(now, rank);
-                    snapshot.map(|(steps, state)| Notice::Rejoined { steps, state: Some(state) })
+                Phase::Rejoining { state_from: None } => Some(Notice::Rejoined { state: None }),
+                Phase::Rejoining { state_from: Some(group) } => {
+                    let snapshot = self.snapshot_for(now, rank, group);
+                    snapshot.map(|state| Notice::Rejoined { state: Some(state) })
                 }
                 _ => None,
             };

@@ -35,8 +35,12 @@ impl<M: Memory> Node<M> {
             PastMessage::Want(Item::Result(group, step), piece) => {
                 self.give_result(now, from, group, step, piece)
             }
-            PastMessage::Want(Item::State(ticket), piece) => {
-                self.give_state(now, from, ticket, piece)
+            PastMessage::Where(group, asked) => self.tell_bearing(now, from, &group, asked),
+            PastMessage::Bearing(group, asked, bearing) => {
+                self.hear_bearing(from.id, group, asked, bearing)
+            }
+            PastMessage::Want(Item::State(group, ticket), piece) => {
+                self.give_state(now, from, group, ticket, piece)
             }
             PastMessage::Piece(item, piece, about) => {
                 if let Some(fetch) = self.fetches.get_mut(&item) {
@@ -172,11 +176,14 @@ impl<M: Memory> Node<M> {
                 self.history.trim(now);
             }
             (Item::Result(group, step), _) => self.give_up_on_result(now, group, step),
-            (Item::State(ticket), Some((About { content: Content::State(steps), .. }, buffer))) => {
-                self.snapshots.fetched(ticket, steps, buffer);
+            (
+                Item::State(_, ticket),
+                Some((About { content: Content::State(mark), .. }, buffer)),
+            ) => {
+                self.snapshots.fetched(ticket, mark, buffer);
                 self.update_ranks(now);
             }
-            (Item::State(_), _) => {}
+            (Item::State(..), _) => {}
         }
         true
     }

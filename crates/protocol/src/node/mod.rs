@@ -1,6 +1,7 @@
 //! One host's share of a job: the small machines, wired together.
 
 mod answers;
+mod bearings;
 mod comeback;
 mod ranks;
 mod snapshots;
@@ -13,6 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::bearings::Search;
 use self::snapshots::Snapshots;
 use self::watch::Watch;
 use crate::fetch::Fetch;
@@ -243,7 +245,7 @@ impl<M: Memory> Node<M> {
         let first = self.view.replace(view.clone()).is_none();
         (self.host, self.wedged) = (view.host_of(self.config.me.id), false);
         self.transfers.clear();
-        self.fetches.retain(|item, _| matches!(item, Item::State(_)));
+        self.fetches.retain(|item, _| matches!(item, Item::State(..)));
         self.links.install(now, view.clone());
         self.watch.forget_arrivals();
         for (&rank, seat) in &mut self.seats {

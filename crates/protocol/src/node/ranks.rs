@@ -147,15 +147,24 @@ impl<M: Memory> Node<M> {
             Request::Filled { group, step, filled } => self.fill(now, rank, group, step, filled),
             Request::Apply => self.apply(now, rank),
             Request::Withdraw => self.withdraw(now, rank),
-            Request::Rejoin { incarnation, with_state } => {
+            Request::Rejoin { incarnation, state_from } => {
                 let mut next =
-                    Seat::new(now, incarnation, Phase::Rejoining { with_state }, Role::Outsider);
+                    Seat::new(now, incarnation, Phase::Rejoining { state_from }, Role::Outsider);
                 next.groups.extend(seat.groups.keys().map(|&group| (group, Default::default())));
                 (next.sharing, next.benched) = (seat.sharing, seat.benched);
                 self.begin_life(now, rank, next);
             }
+            Request::Locate { group, at } => self.locate(now, rank, group, at),
+            Request::Begin { group, step, moment } => {
+                let calls = seat.groups.get_mut(&group).ok_or("it began a group before joining")?;
+                calls.upcoming = Some((step, moment));
+                seat.moment.get_or_insert(moment);
+            }
+            Request::Reached(moment) => seat.moment = Some(moment),
             Request::Sharing => seat.sharing = true,
-            Request::State { ticket, steps, bytes } => self.snapshots.saved(ticket, steps, bytes),
+            Request::State { ticket, bookmark, bytes } => {
+                self.snapshots.saved(ticket, bookmark, bytes)
+            }
         }
         Ok(())
     }
@@ -186,9 +195,13 @@ impl<M: Memory> Node<M> {
         signature: Signature,
         input: M::Input,
     ) -> Result<(), &'static str> {
-        let calls = self.seats.get_mut(&rank).and_then(|seat| seat.groups.get_mut(&group));
-        let (calls, ledger) =
-            calls.zip(self.ledgers.get(&group)).ok_or("it called a group before joining it")?;
+        let seat = self.seats.get_mut(&rank).ok_or("it has no seat")?;
+        let (upcoming, moment) = (seat.upcoming(group), seat.moment.unwrap_or_default());
+        let (calls, ledger) = seat
+            .groups
+            .get_mut(&group)
+            .zip(self.ledgers.get_mut(&group))
+            .ok_or("it called a group before joining it")?;
         let index = ledger.group.index_of(rank).ok_or("it called a group that it isn't in")?;
         let unfilled = signature.input_bytes(index);
         if !signature.fits(ledger.group.ranks.len()) || self.memory.input_bytes(&input) < unfilled {
@@ -202,12 +215,17 @@ impl<M: Memory> Node<M> {
         calls.waiting.push_back(Call {
             step,
             signature,
+            moment,
             input,
             made: now,
             unfilled,
             filled: 0,
             offered: None,
         });
+        if let Some((_, moments)) = upcoming {
+            ledger.timeline.note(step, moments);
+        }
+        seat.pass(group, step + 1, signature.place);
         Ok(())
     }
 

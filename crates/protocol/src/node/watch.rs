@@ -125,6 +125,7 @@ impl<M: Memory> Node<M> {
             busy = true;
         }
         self.expire_snapshots(now);
+        self.run_searches(now);
         self.update_ranks(now);
         if busy
             || self.watch.slowdown.is_out()
@@ -153,7 +154,8 @@ impl<M: Memory> Node<M> {
             Fault::GroupLost { step, ranks: Ranks(ledger.group.ranks.to_vec()) }
         } else if !quorum {
             Fault::NoQuorum { step, unreachable: silent }
-        } else if seat.is_some_and(|seat| seat.phase == Phase::Rejoining { with_state: true })
+        } else if seat
+            .is_some_and(|seat| matches!(seat.phase, Phase::Rejoining { state_from: Some(_) }))
             && !view.has(rank)
         {
             Fault::Config(format!(

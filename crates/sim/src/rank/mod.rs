@@ -4,11 +4,12 @@
 //! [`Comeback`] and [`Boundary`], so they are under test too.
 
 mod notices;
+mod place;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use driftsum_protocol::local::{Boundary, Comeback, Notice, Request};
+use driftsum_protocol::local::{Bookmark, Boundary, Comeback, Notice, Request};
 use driftsum_protocol::{GroupId, Incarnation, Place, Rank, Signature, Step, Time};
 
 use crate::dice::Dice;
@@ -47,6 +48,8 @@ pub enum Phase {
     Rejoining,
     /// Rejoining, with another rank's state.
     AwaitingState,
+    /// Finding out where its groups go on.
+    Locating,
     /// Between rounds.
     Idle,
     Computing,
@@ -94,6 +97,11 @@ pub struct Process<M: Simulated> {
     seats: Vec<Seat<M>>,
     comeback: Comeback,
     boundary: Boundary,
+    /// The boundary at which this life begins, with the steps that are known so far.
+    origin: Option<Bookmark>,
+    /// It has its state from a rank, and the group to whose members it turns next.
+    has_snapshot: bool,
+    guide: GroupId,
     /// The round's calls that it has yet to make, each with its seat.
     to_call: VecDeque<(usize, Planned)>,
     /// Whether it skipped the compute for the iteration that it is in.
@@ -122,6 +130,9 @@ impl<M: Simulated> Process<M> {
             seats: seats.collect(),
             comeback: Comeback::default(),
             boundary: Boundary::default(),
+            origin: None,
+            has_snapshot: false,
+            guide: GroupId::WORLD,
             to_call: VecDeque::new(),
             junk: None,
             filling: None,
@@ -170,6 +181,10 @@ impl<M: Simulated> Process<M> {
         !matches!(self.phase, Phase::Starting | Phase::Joining { .. })
     }
 
+    fn is_running(&self) -> bool {
+        self.has_started() && !self.is_rejoining() && self.phase != Phase::Locating
+    }
+
     fn is_rejoining(&self) -> bool {
         matches!(self.phase, Phase::Rejoining | Phase::AwaitingState)
     }
@@ -190,11 +205,11 @@ impl<M: Simulated> Process<M> {
     /// Runs the program until it blocks.
     fn go_on(&mut self, now: Time, program: &Program) {
         loop {
-            if self.has_started() && !self.is_rejoining() && self.comeback.apply() {
+            if self.is_running() && self.comeback.apply() {
                 tracing::debug!("applies");
                 self.request(Request::Apply);
             }
-            if self.has_started() && !self.is_rejoining() && self.comeback.withdraw() {
+            if self.is_running() && self.comeback.withdraw() {
                 self.request(Request::Withdraw);
             }
             if matches!(self.phase, Phase::Idle | Phase::Calling) {
@@ -239,7 +254,13 @@ impl<M: Simulated> Process<M> {
             }
             steps[at] += 1;
         }
+        if round.is_iteration {
+            self.check_place(program);
+        }
         if self.to_call.is_empty() {
+            if round.is_iteration {
+                self.close_block();
+            }
             self.round += 1;
             return;
         }
@@ -282,6 +303,12 @@ impl<M: Simulated> Process<M> {
         self.round += 1;
     }
 
+    fn close_block(&mut self) {
+        self.comeback.close_block();
+        self.boundary.close_block();
+        self.request(Request::Reached(self.boundary.moment()));
+    }
+
     fn resume(&mut self, now: Time, program: &Program) {
         match self.phase {
             Phase::Computing => match program.extra_delay(self.rank, self.round) {
@@ -303,11 +330,6 @@ impl<M: Simulated> Process<M> {
         let Seat { group, id, index, .. } = self.seats[seat];
         let (step, place) = self.comeback.call(id);
         self.boundary.call(id, step, place);
-        // As with asynchronous calls, the block is left before its answers have come.
-        if self.to_call.is_empty() && place != Place::Alone {
-            self.comeback.close_block();
-            self.boundary.close_block();
-        }
         if place != planned.signature.place {
             return self.observe(Observation::Misplaced { rank: self.rank, group, step });
         }
@@ -328,6 +350,10 @@ impl<M: Simulated> Process<M> {
         let filled = if program.copy_time(bytes).is_zero() { bytes } else { 0 };
         M::set_valid(&input, filled);
         self.request(Request::Call { group: id, step, signature, input: input.clone(), filled });
+        // As with asynchronous calls, the block is left before its answers have come.
+        if self.to_call.is_empty() && place != Place::Alone {
+            self.close_block();
+        }
         self.filling = Some(Filling { call, id, input, filled, bytes });
         self.copy_in(now, program);
     }
@@ -354,11 +380,12 @@ impl<M: Simulated> Process<M> {
 
     fn serve_state(&mut self, program: &Program) {
         for ticket in std::mem::take(&mut self.tickets) {
-            let (steps, size) = (self.boundary.steps(), program.state_bytes.unwrap_or(0));
+            let (bookmark, size) = (self.boundary.bookmark(), program.state_bytes.unwrap_or(0));
+            let steps = &bookmark.steps;
             tracing::debug!("gives its state as of {steps:?}");
             let bytes = M::input(Origin::State { rank: self.rank, steps: steps[..].into() }, size);
             M::set_valid(&bytes, size);
-            self.request(Request::State { ticket, steps, bytes });
+            self.request(Request::State { ticket, bookmark, bytes });
         }
     }
 
@@ -374,7 +401,10 @@ impl<M: Simulated> Process<M> {
         self.to_call.clear();
         self.tickets.clear();
         (self.junk, self.filling, self.sharing) = (None, None, false);
-        self.request(Request::Rejoin { incarnation: self.incarnation, with_state });
+        self.request(Request::Rejoin {
+            incarnation: self.incarnation,
+            state_from: with_state.then_some(self.guide),
+        });
     }
 
     fn confused(&mut self, why: String) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use driftsum_protocol::local::{Boundary, Completed, Notice, Request};
+use driftsum_protocol::local::{Bookmark, Completed, Notice, Request};
 use driftsum_protocol::{Fault, GroupId, Step, Time};
 
 use super::{Phase, Process, Seat, Unanswered};
@@ -29,20 +29,24 @@ impl<M: Simulated> Process<M> {
                 self.observe(Observation::Stuck { rank: self.rank, fault })
             }
             // The answer to a request that a later one has replaced.
-            Notice::Rejoined { state, .. }
+            Notice::Rejoined { state }
                 if self.is_rejoining()
                     && state.is_some() != (self.phase == Phase::AwaitingState) => {}
-            Notice::Rejoined { steps, state } if self.is_rejoining() => {
+            Notice::Rejoined { state } if self.is_rejoining() => {
                 let standing = |seat: &Seat<M>| Some((seat.id, self.comeback.standing(seat.id)?));
                 let standings: Vec<_> = self.seats.iter().filter_map(standing).collect();
                 self.comeback.restart();
                 standings.into_iter().for_each(|(id, standing)| self.comeback.hear(id, standing));
-                self.start(program, &steps, false);
+                let (origin, state) = state.unzip();
+                let steps = origin.as_ref().map(|origin| origin.steps.clone()).unwrap_or_default();
                 self.observe(Observation::Rejoined { rank: self.rank, steps, state });
+                self.take_place(program, origin);
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
+            Notice::Located { .. } if self.phase != Phase::Locating => {}
             // The rest may still be about the life that it has given up.
             _ if self.is_rejoining() => {}
+            Notice::Located { group, at, found } => self.located(program, group, at, found),
             Notice::WantState { ticket } => self.tickets.push(ticket),
             Notice::Partial { group, step, attempt, result, bytes } => {
                 self.copy_early(now, (group, step), attempt, result, bytes, program);
@@ -52,34 +56,14 @@ impl<M: Simulated> Process<M> {
         if let Phase::Joining { founder } = self.phase
             && self.seats.iter().all(|seat| self.comeback.standing(seat.id).is_some())
         {
-            if founder || program.state_bytes.is_none() {
-                self.start(program, &[], founder);
+            if founder {
+                let steps = self.seats.iter().map(|seat| (seat.id, 0)).collect();
+                self.take_place(program, Some(Bookmark { steps, ..Bookmark::default() }));
+            } else if program.state_bytes.is_none() {
+                self.take_place(program, None);
             } else {
                 self.rejoin(true);
             }
-        }
-    }
-
-    /// Finds its place in the program.
-    fn start(&mut self, program: &Program, steps: &[(GroupId, Step)], founder: bool) {
-        self.boundary = Boundary::default();
-        self.round = u64::MAX;
-        for seat in self.seats.iter().filter(|seat| !program.abandoned.contains(&seat.group)) {
-            let given = steps.iter().find(|(id, _)| *id == seat.id).map(|&(_, step)| step);
-            let resume = self.comeback.standing(seat.id).map_or(0, |standing| standing.resume);
-            let step = given.unwrap_or(if founder { 0 } else { resume });
-            self.comeback.start(seat.id, step);
-            self.boundary.start(seat.id, step);
-            let round = program.locate(seat.group, step).map_or(u64::MAX, |(round, _)| round);
-            self.round = self.round.min(round);
-        }
-        tracing::debug!("goes on from {:?}", self.boundary.steps());
-        self.abandon(program);
-        self.comeback.settle();
-        self.phase = Phase::Idle;
-        if program.state_bytes.is_some() {
-            self.sharing = true;
-            self.request(Request::Sharing);
         }
     }
 
