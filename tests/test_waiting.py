@@ -75,6 +75,26 @@ def test_ctrl_c_interrupts_a_call_which_stays_bound(launch, shared):
     job[0].run(wait_again)
 
 
+def test_a_call_does_not_report_the_timeout_of_an_earlier_step_that_has_since_completed(launch):
+    def first(comm):
+        MEMORY.handles = [comm.barrier_async() for _ in range(2)]
+        until(MEMORY.handles[1].done)
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.handles[0].wait()
+
+    def second(_):
+        assert MEMORY.handles[0].wait().step == 0
+        assert not MEMORY.handles[1].done()
+        with pytest.raises(driftsum.Timeout) as caught:
+            MEMORY.handles[1].wait(0.2)
+        return caught.value.step
+
+    job = launch([[0], [1]], timeout="3s")
+    job[0].run(first)
+    job[1].run(lambda comm: comm.barrier())
+    assert job[0].run(second) == 1
+
+
 def test_ctrl_c_interrupts_init(launch):
     job = launch([[0], [1]], init=False)
     job[0].start_init()

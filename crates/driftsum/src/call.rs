@@ -39,7 +39,8 @@ pub(crate) enum Status {
     /// The result goes to the caller's buffer as it comes.
     Waiting { deadline: Instant },
     /// A wait has failed, so the caller may be using its buffer again. An answer is held until it waits once more.
-    Parked { error: Error, reported: bool, answer: Option<Result<Answer>> },
+    /// `oldest` was the group's oldest unanswered step then, which is the one that the error is about.
+    Parked { error: Error, oldest: Step, reported: bool, answer: Option<Result<Answer>> },
     /// Nothing changes any more.
     Finished(Result<Report>),
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use driftsum_protocol::GroupId;
 use driftsum_protocol::local::Request;
+use driftsum_protocol::{GroupId, Step};
 
 use super::{Locked, Session, State, background};
 use crate::buffers::Buffers;
@@ -161,7 +161,8 @@ impl Session {
         self.wait(call, timeout)
     }
 
-    /// Lets a call use the caller's buffer again, if `again` and the caller knows that it was parked.
+    /// Lets a call use the caller's buffer again, if `again` and the caller knows that it was parked, or
+    /// the step that held it up has completed since, so that the error is no longer true.
     /// Returns its deadline if there is something to wait for.
     pub(super) fn resume(
         &self,
@@ -183,7 +184,11 @@ impl Session {
                 self.conclude(call, &mut buffers, answer);
                 None
             }
-            Status::Parked { reported, .. } if !(again && *reported) => None,
+            Status::Parked { reported, oldest, .. }
+                if !again || (!*reported && state.oldest(call) == *oldest) =>
+            {
+                None
+            }
             Status::Finished(_) => None,
             Status::Parked { .. } | Status::Waiting { .. } => {
                 progress.status = Status::Waiting { deadline };
@@ -198,7 +203,9 @@ impl Session {
         let mut buffers = call.buffers.lock();
         if matches!(call.progress.lock().status, Status::Waiting { .. }) {
             buffers.iter_mut().for_each(Buffers::withdraw);
-            self.announce(call, Status::Parked { error, reported, answer: None });
+            let oldest = self.state.lock().oldest(call);
+            let oldest = error.step().map_or(oldest, |step| step.min(oldest));
+            self.announce(call, Status::Parked { error, oldest, reported, answer: None });
         }
     }
 
@@ -262,7 +269,9 @@ impl Session {
                 }
                 match &call.progress.lock().status {
                     Status::Waiting { .. } => false,
-                    Status::Parked { reported, answer, .. } => !reported || answer.is_some(),
+                    Status::Parked { reported, oldest, answer, .. } => {
+                        (!reported && state.oldest(call) == *oldest) || answer.is_some()
+                    }
                     Status::Finished(_) => true,
                 }
             })
@@ -281,6 +290,12 @@ impl Session {
 }
 
 impl State {
+    /// The step that a call is waiting behind, or else its own.
+    fn oldest(&self, call: &Call) -> Step {
+        let front = self.queues.get(&call.group).and_then(|queue| queue.calls.front());
+        front.map_or(call.step, |front| front.step)
+    }
+
     pub(super) fn hand(&mut self, call: &Call) {
         if call.life == self.life {
             self.boundary.hand(call.group, call.step);
