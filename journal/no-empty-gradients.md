@@ -17,6 +17,9 @@ dropped again. The tests on real processes pass NaN whenever `lag` is above 0, s
 
 **Wrong guesses.**
 
+- The client weighed an application after every notice. A rank that had been stopped for 30 s found a long row of them, and by the
+  first it had caught up. It was admitted 54 steps behind, and everyone waited over 6 s while it computed them. It now reads all that
+  is queued first.
 - The tests first demanded that `included` always equals `rank in members`. That failed for a replacement which finishes an
   iteration that its predecessor began: the completed steps list its rank, but hold the predecessor's bytes. The system was
   right. The test now names exactly those calls, and demands that they are members and not included.

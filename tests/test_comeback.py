@@ -69,7 +69,8 @@ class Trainer:
             for number, group in enumerate([self.comm, self.group, self.comm]):
                 if number == die_before:
                     os.kill(os.getpid(), signal.SIGKILL)
-                array = data(group.rank, group.step, 1000) * np.float32(np.nan if skip else 1)
+                unused = skip or number < repeated
+                array = data(group.rank, group.step, 1000) * np.float32(np.nan if unused else 1)
                 report = group.all_reduce(array)
                 check_sum(group, array, report, number < repeated)
                 total, missing = total + array, missing | set(report.missing)
@@ -146,6 +147,23 @@ def test_a_rank_that_was_stopped_gets_the_steps_it_missed_and_is_let_back_in(lau
     wake()
     assert membership(job[2].run(steps(10, 100_000))) == membership(missed)
     assert len({str(membership(reports)) for reports in job.run(until_whole(step))}) == 1
+
+
+def test_a_rank_that_wakes_in_a_call_does_not_apply_on_old_news(launch):
+    def sleeper(comm):
+        handle = comm.all_reduce_async(data(comm.rank, 1, 1000))
+        os.kill(os.getpid(), signal.SIGSTOP)
+        handle.wait()
+        step(comm)
+        time.sleep(0.5)
+        return comm.lag
+
+    job = launch(LAYOUT, max_missing=1, patience="1s")
+    job.run(step)
+    job[2].start(sleeper)
+    job.run(steps(30), [0, 1, 3])
+    os.kill(job[2].process.pid, signal.SIGCONT)
+    assert job[2].result() == 28
 
 
 def test_a_rank_catches_up_with_iterations_while_the_others_run(launch):
@@ -270,14 +288,11 @@ def test_a_rejoin_that_nobody_serves_says_why(launch):
 def test_a_group_ends_with_its_last_host_but_not_with_its_last_rank(launch, whole_host):
     job = launch([[0, 1], [2], [3], [4]], max_missing=2)
     job[2].run(lambda comm: step(comm.group([2])))
-    # After a change of view, the hosts outside the group are sure to know of it.
-    job[1].kill()
-    job.run(step, [0, 2, 3, 4])
     agent = job.agent(2)
     job[2].kill()
     if whole_host:
         os.kill(agent, signal.SIGKILL)
-    job.run(step, [0, 3, 4])
+    job.run(step, [0, 1, 3, 4])
     job.restart(2)
     job[2].start(lambda comm: step(comm.group([2])))
     if whole_host:

@@ -40,6 +40,7 @@ impl Session {
             ordinals: BTreeMap::new(),
             origin: None,
             comeback: Default::default(),
+            reading: false,
             boundary: Boundary::default(),
             blocks: 0,
             stale_block: false,

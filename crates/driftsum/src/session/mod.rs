@@ -88,6 +88,9 @@ struct State {
     /// The boundary at which this life began. A snapshot also gives the steps of its donor's groups there.
     origin: Option<Bookmark>,
     comeback: Comeback,
+    /// A standing has been read, and newer ones may be queued behind it. A rank that was stopped finds a long row of
+    /// them, and by the first it has caught up. If it applied then, everyone would wait while it computed the rest.
+    reading: bool,
     boundary: Boundary,
     /// How many `iteration()` blocks are open. Only the outermost counts.
     blocks: usize,
@@ -125,10 +128,11 @@ impl State {
 
     /// Applies to be a member if the time has come, and sends what is queued.
     fn flush(&mut self) -> bool {
-        if matches!(self.phase, Phase::Running) && self.comeback.apply() {
+        let is_informed = matches!(self.phase, Phase::Running) && !self.reading;
+        if is_informed && self.comeback.apply() {
             self.outbox.push(Request::Apply);
         }
-        if matches!(self.phase, Phase::Running) && self.comeback.withdraw() {
+        if is_informed && self.comeback.withdraw() {
             self.outbox.push(Request::Withdraw);
         }
         self.outbox.flush()

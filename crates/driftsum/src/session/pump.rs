@@ -25,7 +25,8 @@ impl Session {
         let for_room = !state.flush();
         let outcome = Locked::unlocked(state, || {
             inbox.wait(timeout, for_room);
-            self.read(&mut inbox).map(drop)
+            while self.read(&mut inbox)? && self.state.lock().reading {}
+            Ok(())
         });
         self.put_back(state, inbox, outcome);
     }
@@ -41,6 +42,9 @@ impl Session {
     }
 
     fn put_back(&self, state: &mut Locked<'_>, inbox: Inbox, outcome: io::Result<()>) {
+        if std::mem::take(&mut state.reading) && outcome.is_ok() {
+            state.flush();
+        }
         match outcome {
             _ if state.check_connected().is_err() => {}
             Ok(()) => state.inbox = Some(inbox),
@@ -91,7 +95,7 @@ impl Session {
             }
             Notice::Standing { group, standing } if state.queues.contains_key(&group) => {
                 state.comeback.hear(group, standing);
-                state.flush();
+                state.reading = true;
             }
             Notice::Stuck { group, fault } => {
                 let inquiry = state.queues.get_mut(&group).and_then(|queue| queue.inquiry.as_mut());
