@@ -135,6 +135,7 @@ impl Communicator {
 
     /// Until the guard is dropped, all this rank's calls, in any group, belong to one iteration.
     /// Outside one, each call is its own. Ranks are admitted and state is saved only between iterations.
+    /// All ranks must enter the same iterations, since a newcomer finds its place by counting them.
     pub fn iteration(&self) -> Iteration {
         self.session().open_block();
         Iteration(self.session().clone())
@@ -155,6 +156,8 @@ impl Communicator {
     ///
     /// A rank that started with the job, and has neither called nor been dropped, has missed nothing. For it this
     /// does nothing, so a program may call it on every start.
+    ///
+    /// If every agent of the job has died, it fails with `GroupLost`, and leaves the rank in a new run at step 0.
     pub fn rejoin(&self) -> Result<()> {
         self.session().rejoin(None)
     }

@@ -32,6 +32,8 @@ pub(crate) struct Ledger<B> {
     pub completed: Step,
     /// The latest step known to be an iteration boundary.
     pub resume: Step,
+    /// No newcomer starts before this step, since the iteration before it can't be gone through again.
+    pub floor: Step,
     /// This host takes no part, and has yet to learn how far the others have come.
     pub adrift: bool,
     /// The view lacks too many ranks for any step to complete.
@@ -52,6 +54,7 @@ impl<B> Ledger<B> {
             term: None,
             completed: 0,
             resume: 0,
+            floor: 0,
             adrift: false,
             stalled: false,
             lost: false,
@@ -185,7 +188,7 @@ impl<B> Ledger<B> {
         let mut members = self.group.ranks.iter().filter(|&&rank| view.has(rank));
         if step >= self.resume && members.all(is_new) {
             tracing::debug!(step, "nobody can finish an iteration");
-            self.resume = self.completed;
+            (self.resume, self.floor) = (self.completed, self.completed);
         }
     }
 

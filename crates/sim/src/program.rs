@@ -41,6 +41,8 @@ pub struct Program {
     pub groups: Vec<Group>,
     /// The groups that ranks no longer call.
     pub abandoned: BTreeSet<usize>,
+    /// The groups that have been without any member, and so may have missed rounds.
+    pub orphaned: BTreeSet<usize>,
     /// Repeated until `rounds` have been run.
     pub cycle: Vec<Round>,
     pub rounds: u64,

@@ -91,12 +91,19 @@ pub struct Comeback {
     /// It has given up this life's calls.
     withdrawn: bool,
     chase: Chase,
+    /// It has had to do so since it was last a member. One group can be ahead of the step that the others are stuck
+    /// in, and skipping compute for that group's sake would only end the same way again.
+    needed: bool,
 }
 
 impl Comeback {
     /// Forgets all about a life that has ended. The user stays inside any `iteration()` block.
     pub fn restart(&mut self) {
-        *self = Comeback { in_block: self.in_block, ..Comeback::default() };
+        *self = Comeback {
+            in_block: self.in_block,
+            needed: self.needed || self.withdrawn,
+            ..Comeback::default()
+        };
     }
 
     /// The rank has taken whatever state it needed.
@@ -135,6 +142,7 @@ impl Comeback {
         track.standing = Some(standing);
         track.completed = track.completed.max(standing.completed);
         if group == GroupId::WORLD {
+            self.needed &= standing.role != Role::Member;
             self.promise = match (standing.role, self.promise) {
                 (Role::Member, _) => Promise::Kept,
                 (Role::Applicant, _) => Promise::Sent,
@@ -237,7 +245,8 @@ impl Comeback {
         // The others may be blocked in the middle of an iteration, and need this rank's real data for the rest.
         // An iteration spans groups, so one that is stalled holds up them all.
         let stalled = self.tracks.values().any(Track::is_stalled);
-        let awaited = stalled && self.at_boundary() && track.next >= standing.resume;
+        let awaited =
+            stalled && self.at_boundary() && (self.needed || track.next >= standing.resume);
         if self.promise != Promise::None || awaited {
             return 0;
         }

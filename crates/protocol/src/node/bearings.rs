@@ -61,10 +61,15 @@ impl<M: Memory> Node<M> {
         bearing: Bearing,
     ) {
         let hosts = self.hosts_of(group);
+        let floor = self.ledgers.get(&group).map_or(0, |ledger| ledger.floor);
         let Some(search) = self.open_search(rank, group).filter(|search| search.at == at) else {
             return;
         };
         let found = match bearing {
+            Bearing::At(moment, step) if at.is_some() => Some((moment, step.max(floor))),
+            Bearing::At(_, step) if group == GroupId::WORLD && step < floor => {
+                self.last_known(group)
+            }
             Bearing::At(moment, step) => Some((moment, step)),
             Bearing::Later => return,
             Bearing::Stuck => None,

@@ -222,10 +222,10 @@ impl<M: Memory> Node<M> {
             filled: 0,
             offered: None,
         });
-        if let Some((_, moments)) = upcoming {
+        seat.pass(group, step + 1, signature.place);
+        for (step, moments) in upcoming.into_iter().chain(seat.upcoming(group)) {
             ledger.timeline.note(step, moments);
         }
-        seat.pass(group, step + 1, signature.place);
         Ok(())
     }
 

@@ -16,6 +16,7 @@ use super::{Rule, Verdict, Violation, require};
 use crate::dice::Dice;
 use crate::memory::Call;
 use crate::memory::symbolic::Symbolic;
+use crate::program::Program;
 use crate::rank::Phase;
 use crate::trace::{self, Marks};
 use crate::world::{Observation, Trouble, World};
@@ -379,6 +380,9 @@ impl Director {
     /// application leaves such calls out while it catches up. The program here is tied to its steps, so it drops the
     /// group for good, and the ranks that may be blocked in it start afresh.
     fn abandon_groups(&mut self, view: &View) {
+        let Program { groups, orphaned, .. } = &mut self.world.program;
+        let is_empty = |&at: &usize| !groups[at].ranks.iter().any(|&rank| view.has(rank));
+        orphaned.extend((0..groups.len()).filter(is_empty));
         let absent = view.members.iter().filter(|member| member.is_none()).count();
         if absent > self.world.cluster.settings.max_missing as usize {
             return;

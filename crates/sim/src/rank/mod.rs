@@ -99,8 +99,10 @@ pub struct Process<M: Simulated> {
     boundary: Boundary,
     /// The boundary at which this life begins, with the steps that are known so far.
     origin: Option<Bookmark>,
-    /// It has its state from a rank, and the group to whose members it turns next.
+    /// The round that begins there.
+    first_round: u64,
     has_snapshot: bool,
+    /// The group whose members say where its next life begins.
     guide: GroupId,
     /// The round's calls that it has yet to make, each with its seat.
     to_call: VecDeque<(usize, Planned)>,
@@ -131,6 +133,7 @@ impl<M: Simulated> Process<M> {
             comeback: Comeback::default(),
             boundary: Boundary::default(),
             origin: None,
+            first_round: 0,
             has_snapshot: false,
             guide: GroupId::WORLD,
             to_call: VecDeque::new(),
@@ -261,7 +264,7 @@ impl<M: Simulated> Process<M> {
             if round.is_iteration {
                 self.close_block();
             }
-            self.round += 1;
+            self.next_round();
             return;
         }
         if round.is_iteration {
@@ -300,13 +303,7 @@ impl<M: Simulated> Process<M> {
         }
         self.observe(Observation::Left { rank: self.rank, round: self.round });
         (self.phase, self.junk) = (Phase::Idle, None);
-        self.round += 1;
-    }
-
-    fn close_block(&mut self) {
-        self.comeback.close_block();
-        self.boundary.close_block();
-        self.request(Request::Reached(self.boundary.moment()));
+        self.next_round();
     }
 
     fn resume(&mut self, now: Time, program: &Program) {

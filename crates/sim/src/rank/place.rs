@@ -3,7 +3,7 @@
 use driftsum_protocol::local::{Bookmark, Boundary, Request};
 use driftsum_protocol::{GroupId, Moment, Step};
 
-use super::{Phase, Process};
+use super::{Phase, Process, Seat};
 use crate::memory::Simulated;
 use crate::program::Program;
 
@@ -46,7 +46,8 @@ impl<M: Simulated> Process<M> {
             steps.push((seat.group, seat.id, step));
         }
         self.boundary = Boundary::new(origin.moment);
-        self.round = program.round_at(origin.moment);
+        self.first_round = program.round_at(origin.moment);
+        self.round = self.first_round;
         for (group, id, step) in steps {
             self.comeback.start(id, step);
             self.boundary.start(id, step);
@@ -65,15 +66,46 @@ impl<M: Simulated> Process<M> {
     }
 
     /// An application has one loop, so at the start of an iteration all its groups must be at that very iteration.
+    /// Only a group that has had no member can be elsewhere. This program then makes up the rounds that it missed.
     pub(super) fn check_place(&mut self, program: &Program) {
         let (round, moment) = (self.round, self.boundary.moment());
-        let mut seats = self.seats.iter().filter(|seat| !program.abandoned.contains(&seat.group));
-        let astray =
-            seats.find(|seat| self.comeback.next(seat.id) != program.first_step(seat.group, round));
-        if let Some(group) = astray.map(|seat| seat.group) {
+        let is_astray = |seat: &&Seat<M>| {
+            let (next, due) = (self.comeback.next(seat.id), program.first_step(seat.group, round));
+            let is_excused =
+                [&program.abandoned, &program.orphaned].iter().any(|it| it.contains(&seat.group));
+            let calls = program.first_step(seat.group, round + 1) > due;
+            !is_excused && if self.is_making_up() { calls && next <= due } else { next != due }
+        };
+        if let Some(group) = self.seats.iter().find(is_astray).map(|seat| seat.group) {
             self.confused(format!("in round {round}, but elsewhere in group {group}"));
-        } else if moment != program.moment(round) {
+        } else if !self.is_making_up()
+            && moment != program.moment(round)
+            && !program.orphaned.contains(&0)
+        {
             self.confused(format!("in round {round}, but at {moment:?}"));
         }
+    }
+
+    fn is_making_up(&self) -> bool {
+        self.round < self.first_round
+    }
+
+    pub(super) fn close_block(&mut self) {
+        self.comeback.close_block();
+        if !self.is_making_up() {
+            self.boundary.close_block();
+            self.request(Request::Reached(self.boundary.moment()));
+        }
+    }
+
+    /// Rounds that are made up don't move the clock, since the other ranks have counted them already.
+    pub(super) fn next_round(&mut self) {
+        if self.is_making_up() {
+            self.boundary = Boundary::new(self.boundary.moment());
+            for seat in &self.seats {
+                self.boundary.start(seat.id, self.comeback.next(seat.id));
+            }
+        }
+        self.round += 1;
     }
 }

@@ -69,6 +69,19 @@ fn a_junk_call_to_a_step_that_stalls_is_withdrawn() {
 }
 
 #[test]
+fn after_withdrawing_it_computes_even_if_one_group_is_ahead() {
+    let mut rank = Comeback::default();
+    for lag in [1, 0] {
+        rank.restart();
+        rank.hear(WORLD, Standing { stalled: true, ..standing(Role::Outsider, 0) });
+        rank.hear(OTHER, standing(Role::Outsider, 1));
+        assert_eq!(rank.read_lag(OTHER), lag);
+        rank.call(WORLD);
+        assert_eq!(rank.withdraw(), lag > 0);
+    }
+}
+
+#[test]
 fn a_junk_iteration_must_end_and_complete_first() {
     let mut rank = dropped(2);
     assert_eq!(rank.read_lag(WORLD), 1);

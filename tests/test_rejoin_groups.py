@@ -1,0 +1,131 @@
+"""A newcomer starts all its groups in one iteration, though no other rank is in them all."""
+
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+from harness import HANG_SECONDS, MEMORY, step
+
+import driftsum
+
+SIDE = 2
+LAYOUT = [[0, 1], [2], [3]]
+VICTIM = 3
+OTHERS = [0, 1, 2]
+
+
+class Grid:
+    """Rows and columns, as with tensor and data parallelism. All calls have the same size."""
+
+    def __init__(self, comm, *, state, groups_first, world):
+        self.comm, self.count, self.state, self.world = comm, 0, state, world
+        if groups_first:
+            self.make_groups()
+        self.rejoin()
+        if not groups_first:
+            self.make_groups()
+        if not state:
+            self.count = self.column.step
+        comm.share_state(lambda: str(self.count).encode())
+        MEMORY.grid = self
+
+    def make_groups(self):
+        row, column = divmod(self.comm.rank, SIDE)
+        self.row = self.comm.group(range(row * SIDE, (row + 1) * SIDE))
+        self.column = self.comm.group(range(column, SIDE * SIDE, SIDE))
+
+    def rejoin(self):
+        self.comm.rejoin(self.load if self.state else None)
+
+    def load(self, saved):
+        self.count = int(saved)
+
+    def train(self, until, die_before=None):
+        while self.count < until:
+            try:
+                self.iterate(die_before)
+            except driftsum.FellBehind:
+                self.rejoin()
+                self.count = self.count if self.state else self.column.step
+        return self.count
+
+    def iterate(self, die_before):
+        with self.comm.iteration():
+            groups = [self.comm] * self.world + [self.row, self.row, self.column]
+            for number, group in enumerate(groups):
+                if number - len(groups) == die_before:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                array = np.full(10, self.count)
+                report = group.all_reduce(array)
+                assert (array == self.count * len(report.members)).all(), (self.count, array)
+        self.count += 1
+
+
+def train(until, die_before=None):
+    return lambda _: MEMORY.grid.train(until, die_before)
+
+
+def variants(test):
+    for name in ("state", "groups_first", "world"):
+        test = pytest.mark.parametrize(name, [False, True], ids=[f"no_{name}", name])(test)
+    return test
+
+
+@variants
+def test_while_the_others_run_on(launch, state, groups_first, world):
+    def start(comm):
+        return Grid(comm, state=state, groups_first=groups_first, world=world).count
+
+    def slowly(_):
+        while MEMORY.grid.train(MEMORY.grid.count + 1) < 60:
+            time.sleep(0.05)
+
+    def newcomer(comm):
+        MEMORY.grid = Grid(comm, state=state, groups_first=groups_first, world=world)
+        return MEMORY.grid.train(60)
+
+    job = launch(LAYOUT, max_missing=1)
+    job.run(start)
+    job.run(train(3))
+    job[VICTIM].kill()
+    job.run(train(6), OTHERS)
+    job.restart(VICTIM)
+    job.start(slowly, OTHERS)
+    assert job[VICTIM].run(newcomer) == 60
+    job.results(OTHERS)
+
+
+@variants
+@pytest.mark.parametrize("die_before", [-2, -1])
+def test_while_some_are_stuck_and_others_have_gone_ahead(
+    launch, state, groups_first, world, die_before
+):
+    def start(comm):
+        return Grid(comm, state=state, groups_first=groups_first, world=world).count
+
+    job = launch(LAYOUT)
+    job.run(start)
+    job.run(train(3))
+    job.start(train(6), OTHERS)
+    job[VICTIM].start(train(6, die_before))
+    job[VICTIM].process.wait(HANG_SECONDS)
+    job.restart(VICTIM)
+    job[VICTIM].run(start)
+    job[VICTIM].start(train(6))
+    assert job.results() == [6] * 4
+
+
+@pytest.mark.parametrize("load", [None, print])
+def test_rejoin_raises_if_the_run_was_lost_with_every_agent(launch, load):
+    job = launch([[0, 1]])
+    job.run(step)
+    os.kill(job.agent(0), signal.SIGKILL)
+    job.start(step)
+    for rank in (0, 1):
+        job[rank].error(driftsum.AgentLost)
+    job.start(lambda comm: comm.rejoin(load))
+    for rank in (0, 1):
+        job[rank].error(driftsum.GroupLost, "checkpoint")
+    assert [report.step for report in job.run(step)] == [0, 0]
