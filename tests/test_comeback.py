@@ -275,11 +275,26 @@ def test_load_gets_what_save_gave(launch, state):
     np.testing.assert_equal(job[2].run(newcomer), [state])
 
 
+def test_a_host_that_the_job_cannot_admit_yet_times_out_and_may_try_again(launch):
+    job = launch([[0], [1], [2]], max_missing=1, timeout="4s")
+    job.run(step)
+    agent = job.agent(2)
+    wake = stop(job, 1, whole_host=True)
+    os.kill(agent, signal.SIGKILL)
+    job[2].start(step)
+    job[2].error(driftsum.AgentLost)
+    job[2].start(lambda comm: comm.rejoin())
+    job[2].error(driftsum.Timeout, "has not admitted")
+    wake()
+    job[2].run(lambda comm: comm.rejoin())
+    job.run(until_whole(step))
+
+
 def test_a_rejoin_that_nobody_serves_says_why(launch):
     job = launch([[0], [1], [2]], timeout="3s")
     job.run(step)
     job[2].start(lambda comm: comm.rejoin(print))
-    job[2].error(driftsum.Error, "share_state")
+    job[2].error(driftsum.Timeout, "share_state")
     job[2].run(lambda comm: comm.rejoin())
     job.run(step)
 

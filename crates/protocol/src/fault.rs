@@ -50,6 +50,18 @@ pub enum Fault {
     NoSeed { seeds: String },
 
     #[error(
+        "the job is running, but has not admitted this host in time. It may have lost its quorum, \
+         or be waiting for another silent host: see `driftsum status`, and try again"
+    )]
+    NotAdmitted,
+
+    #[error(
+        "no live rank gave rank {rank} its state in time. Have every rank call share_state(), and \
+         call rejoin() again"
+    )]
+    NoState { rank: Rank },
+
+    #[error(
         "step {step} timed out{}. Its outcome is unknown: wait again on the same handle, call \
          rejoin(), or raise DRIFTSUM_TIMEOUT",
         waiting_for(absent, silent)

@@ -291,11 +291,7 @@ impl Membership {
         match &self.stage {
             Stage::Starting(start) => Some(start.trouble(&self.seeds)),
             Stage::Doomed(fault) => Some((**fault).clone()),
-            Stage::Running(run) if !run.admitted => Some(Fault::Config(
-                "the job is running, but has not admitted this host. It may have lost its quorum, \
-                 or be waiting for another silent host: see `driftsum status`"
-                    .into(),
-            )),
+            Stage::Running(run) if !run.admitted => Some(Fault::NotAdmitted),
             Stage::Running(_) => None,
         }
     }

@@ -158,9 +158,7 @@ impl<M: Memory> Node<M> {
             .is_some_and(|seat| matches!(seat.phase, Phase::Rejoining { state_from: Some(_) }))
             && !view.has(rank)
         {
-            Fault::Config(format!(
-                "no live rank gave rank {rank} its state. Have every rank call share_state()"
-            ))
+            Fault::NoState { rank }
         } else if ledger.stalled {
             let (missing, max_missing) =
                 (team::absent(view, &ledger.group), self.config.settings.max_missing);
