@@ -160,10 +160,11 @@ def test_a_rank_that_wakes_in_a_call_does_not_apply_on_old_news(launch):
 
     job = launch(LAYOUT, max_missing=1, patience="1s")
     job.run(step)
-    job[2].start(sleeper)
-    job.run(steps(30), [0, 1, 3])
-    os.kill(job[2].process.pid, signal.SIGCONT)
-    assert job[2].result() == 28
+    # Its host still takes part, so it is told of every step as that completes.
+    job[1].start(sleeper)
+    job.run(steps(30), [0, 2, 3])
+    os.kill(job[1].process.pid, signal.SIGCONT)
+    assert job[1].result() == 28
 
 
 def test_a_rank_catches_up_with_iterations_while_the_others_run(launch):

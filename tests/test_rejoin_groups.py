@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import HANG_SECONDS, MEMORY, step
+from harness import HANG_SECONDS, MEMORY, step, until
 
 import driftsum
 
@@ -42,8 +42,8 @@ class Grid:
     def load(self, saved):
         self.count = int(saved)
 
-    def train(self, until, die_before=None):
-        while self.count < until:
+    def train(self, count, die_before=None):
+        while self.count < count:
             try:
                 self.iterate(die_before)
             except driftsum.FellBehind:
@@ -63,8 +63,8 @@ class Grid:
         self.count += 1
 
 
-def train(until, die_before=None):
-    return lambda _: MEMORY.grid.train(until, die_before)
+def train(count, die_before=None):
+    return lambda _: MEMORY.grid.train(count, die_before)
 
 
 def variants(test):
@@ -115,6 +115,37 @@ def test_while_some_are_stuck_and_others_have_gone_ahead(
     job[VICTIM].run(start)
     job[VICTIM].start(train(6))
     assert job.results() == [6] * 4
+
+
+def test_the_last_member_of_a_group_comes_back_while_the_others_run(launch):
+    def rank(comm):
+        deadline, failures = time.monotonic() + HANG_SECONDS, 0
+        while time.monotonic() < deadline:
+            try:
+                with comm.iteration():
+                    skip = comm.lag > 0
+                    report = comm.barrier()
+                    MEMORY.own.barrier()
+                    time.sleep(0 if skip else 0.001)
+            except driftsum.FellBehind:
+                failures += 1
+                comm.rejoin(lambda _: time.sleep(0.2))
+            else:
+                if report.step > 50 and not report.missing:
+                    return failures
+        pytest.fail("the rank never came back")
+
+    def start(comm):
+        MEMORY.own = comm.group([comm.rank])
+        comm.share_state(bytes)
+        comm.barrier()
+
+    job = launch([[0, 1], [2], [3]], max_missing=1, patience="1s")
+    job.run(start)
+    job.start(rank, [0, 2, 3])
+    job[1].run(lambda comm: until(lambda: comm.lag > 60))
+    assert job[1].run(rank) <= 1
+    job.results([0, 2, 3])
 
 
 @pytest.mark.parametrize("load", [None, print])
