@@ -30,3 +30,6 @@ finished it. No step is right then, so the newcomer takes the state again, from 
 
 **What is left.** The moment is not compared when a step runs. Ranks that enter different blocks, with no call to the world between
 them, can still be placed wrongly without an error.
+
+The last member of a group also has to withdraw if it calls that group while it lags. It then comes back in earnest, so the others
+wait for it while it computes the iterations that passed during its `rejoin`.
