@@ -26,7 +26,7 @@ finished it. No step is right then, so the newcomer takes the state again, from 
   result that was gone, for ever. A host now notes both sides of every call.
 - Seed 6460: one group was a call ahead of the step that everyone was stuck in. The newcomer saw a lag, skipped its compute, had to
   withdraw, and came back to the same place. A rank that has withdrawn now computes for as long as the job is stalled.
-- My first form of the rule was too strict. A group that has had no member has missed rounds, and is rightly elsewhere.
+- My first form of the rule was too strict. A group that is lost, or has had no member, has missed rounds, and is rightly elsewhere.
 
 **What is left.** The moment is not compared when a step runs. Ranks that enter different blocks, with no call to the world between
 them, can still be placed wrongly without an error.

@@ -41,7 +41,7 @@ pub struct Program {
     pub groups: Vec<Group>,
     /// The groups that ranks no longer call.
     pub abandoned: BTreeSet<usize>,
-    /// The groups that have been without any member, and so may have missed rounds.
+    /// The groups that are lost or have been without any member, and so may have missed rounds.
     pub orphaned: BTreeSet<usize>,
     /// Repeated until `rounds` have been run.
     pub cycle: Vec<Round>,

@@ -382,7 +382,8 @@ impl Director {
     fn abandon_groups(&mut self, view: &View) {
         let Program { groups, orphaned, .. } = &mut self.world.program;
         let is_empty = |&at: &usize| !groups[at].ranks.iter().any(|&rank| view.has(rank));
-        orphaned.extend((0..groups.len()).filter(is_empty));
+        let is_lost = |&at: &usize| view.cuts.get(&groups[at].id()).is_some_and(|cut| cut.lost);
+        orphaned.extend((0..groups.len()).filter(|at| is_empty(at) || is_lost(at)));
         let absent = view.members.iter().filter(|member| member.is_none()).count();
         if absent > self.world.cluster.settings.max_missing as usize {
             return;
