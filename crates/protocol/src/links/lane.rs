@@ -13,6 +13,12 @@ pub(super) const JITTER: Duration = Duration::from_millis(1);
 /// How long the receipt for an unhurried letter may wait.
 pub(super) const RECEIPT_DELAY: Duration = Duration::from_millis(3);
 
+/// A lane's cushion is one more allowance for each so much of its bare round trip, up to so many.
+const CUSHION_RTT: Duration = Duration::from_micros(500);
+const MOST_CUSHIONS: f32 = 3.0;
+/// It shrinks to nothing as the lane's queues grow to this, so that a slow NIC isn't buried.
+const CUSHION_GONE: Duration = Duration::from_millis(100);
+
 /// 256 over the golden ratio: adding it again and again visits all bytes evenly.
 const GOLDEN_STEP: u8 = 159;
 
@@ -118,6 +124,16 @@ impl<V> Lane<V> {
     /// Whether the delay says anything about frames.
     pub fn is_measured(&self) -> bool {
         self.has_frames() || !self.rtt.is_zero()
+    }
+
+    /// More room for a path of a millisecond or so. Such a path runs through software, which forwards in batches, so
+    /// under load it takes several times its bare round trip even while the NIC idles. A path that holds much
+    /// already gets none: its window would no longer fit a switch's buffer.
+    pub fn cushion_bytes(&self, now: Time, bare_rtt: Duration, allowance_bytes: u64) -> u64 {
+        let cushions = bare_rtt.div_duration_f32(CUSHION_RTT).floor().min(MOST_CUSHIONS);
+        let queued = self.delay(now).saturating_sub(bare_rtt);
+        let left = CUSHION_GONE.saturating_sub(queued).div_duration_f32(CUSHION_GONE);
+        ((allowance_bytes as f32 * cushions * left) as u64).saturating_sub(self.path_bytes)
     }
 
     /// Whether another frame fits, if the lane is to fill its path and keep `queue_bytes` waiting.

@@ -208,7 +208,8 @@ impl<V> Peer<V> {
             let helped = queue.behind
                 && delay.as_secs_f32() <= HELPED_WITHIN * best.max(usual).as_secs_f32();
             let helping = if helped { queue.allowance_bytes.max(queue.frame_bytes) } else { 0 };
-            lane.has_room(queue.frame_bytes, queue.allowance_bytes + helping)
+            let cushion = lane.cushion_bytes(now, self.bare_rtt.get(), queue.allowance_bytes);
+            lane.has_room(queue.frame_bytes, queue.allowance_bytes + helping + cushion)
                 && self.may_load(lane)
                 && (delay <= tolerable || untried)
         })
