@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-use driftsum_handover::Options;
 use driftsum_handover::greeting::Hello;
+use driftsum_handover::{Options, Tempo};
 use driftsum_protocol::local::Notice;
 use driftsum_protocol::{Config, Fault, Node, Output, Time};
 
@@ -41,6 +41,9 @@ struct Agent {
     network: Network,
     ranks: Ranks,
     crew: Crew,
+    tempo: Tempo,
+    /// This turn has answered a call.
+    has_answered: bool,
     desk: Desk,
     ready: Vec<Ready>,
     /// The parts of results that this turn's notices show, and whether any notice says more than that.
@@ -84,6 +87,8 @@ pub fn serve(
         network: Network::new(&poller, site, options.token)?,
         ranks,
         crew,
+        tempo: Tempo::default(),
+        has_answered: false,
         desk: Desk::default(),
         ready: Vec::new(),
         shown: Vec::new(),
@@ -112,7 +117,17 @@ impl Agent {
     }
 
     fn turn(&mut self) -> io::Result<()> {
-        self.poller.wait(self.deadline(), &mut self.ready)?;
+        let deadline = self.deadline();
+        loop {
+            let awake = self.tempo.stays_awake();
+            self.poller.wait(if awake { Some(Time::ZERO) } else { deadline }, &mut self.ready)?;
+            if !awake
+                || !self.ready.is_empty()
+                || deadline.is_some_and(|at| at <= self.poller.now())
+            {
+                break;
+            }
+        }
         let began = self.poller.now();
         for &ready in &self.ready {
             match ready.source {
@@ -140,6 +155,9 @@ impl Agent {
         self.tidy(now);
         self.flush();
         self.crew.observe(began, self.poller.now(), received_bytes);
+        if std::mem::take(&mut self.has_answered) {
+            self.tempo.beat();
+        }
         self.check_purpose();
         Ok(())
     }
@@ -194,6 +212,7 @@ impl Agent {
                 Output::Notify(rank, notice) => {
                     let notice = self.annotate(notice);
                     self.note_promise(&notice);
+                    self.has_answered |= matches!(notice, Notice::Done { .. });
                     self.ranks.notify(rank, notice);
                 }
                 Output::Knock(address) => self.network.knock(&self.poller, address),

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use driftsum_handover::{Connection, Receiver, Segment, SegmentId, Sender, Span, ToAgent, ToRank};
+use driftsum_handover::{
+    Connection, Receiver, Segment, SegmentId, Sender, Span, Tempo, ToAgent, ToRank,
+};
 use driftsum_protocol::local::{Notice, Request};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -50,7 +52,7 @@ pub(crate) fn open(connection: Connection) -> (Outbox, Inbox) {
         returns: returns.clone(),
         agent_pid,
     };
-    (outbox, Inbox { receiver, segments: HashMap::new(), returns })
+    (outbox, Inbox { receiver, segments: HashMap::new(), returns, tempo: Tempo::default() })
 }
 
 /// The sending end. It never waits, so a frozen agent can't hold a caller past its timeout.
@@ -112,12 +114,14 @@ pub(crate) struct Inbox {
     receiver: Receiver,
     segments: HashMap<SegmentId, Arc<Segment>>,
     returns: Returns,
+    tempo: Tempo,
 }
 
 impl Inbox {
     /// Waits for something to read, or with `for_room` also for room to send.
-    pub fn wait(&self, timeout: Duration, for_room: bool) {
+    pub fn wait(&mut self, timeout: Duration, for_room: bool) {
         let events = if for_room { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN };
+        let timeout = if self.tempo.stays_awake() { Duration::ZERO } else { timeout };
         let timeout = Timespec::try_from(timeout).ok();
         // A signal or an error only ends the wait early, and `read` tells what is wrong.
         let _ = poll(&mut [PollFd::new(&self.receiver, events)], timeout.as_ref());
@@ -136,7 +140,12 @@ impl Inbox {
                     self.segments.insert(id, Arc::new(self.receiver.take_segment(id)?));
                 }
                 Some(ToRank::Detach(id)) => drop(self.segments.remove(&id)),
-                Some(ToRank::Notice(notice)) => return Ok(Some(notice)),
+                Some(ToRank::Notice(notice)) => {
+                    if let Notice::Done { .. } = notice {
+                        self.tempo.beat();
+                    }
+                    return Ok(Some(notice));
+                }
                 None => return Ok(None),
             }
         }

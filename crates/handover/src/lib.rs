@@ -12,6 +12,7 @@ mod launch;
 mod message;
 mod options;
 mod segment;
+mod tempo;
 
 pub use channel::{Receiver, Sender, split};
 pub use copy::copy_part;
@@ -19,6 +20,7 @@ pub use launch::{Connection, connect, inherit, socket_address};
 pub use message::{SegmentId, Span, ToAgent, ToRank};
 pub use options::{DEFAULT_PORT, FALLBACK_PORTS, Options, Token};
 pub use segment::Segment;
+pub use tempo::Tempo;
 
 /// Bytes from the kernel's generator: for nonces, incarnations and tokens.
 pub fn random<const N: usize>() -> [u8; N] {
