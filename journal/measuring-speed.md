@@ -56,6 +56,9 @@ The scenarios all have large buffers, and hid this. `slow-nic` with 4 MiB took 1
 | and the margin for moving a duty shrinks with the step | 1.07 | 1.31 | 1.32 |
 | and a slow NIC regains its speed by bytes moved, not by time | 1.07 | 1.27 | 1.28 |
 
+Regaining speed *only* by bytes was a mistake that two fault seeds found: under `max_slowdown`, a host that had been cut
+off stayed out for good when the steps were tiny. Slowness now also fades over 5 s.
+
 The smaller margin costs steps of 256 KiB something (1.36 to 1.52, of a floor of 4 ms).
 
 On real processes one more case showed: two seconds after a NIC dies its lanes close, the evidence with them, and the host

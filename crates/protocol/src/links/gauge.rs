@@ -16,6 +16,8 @@ const PEAK_BLOCKS: u32 = 512;
 /// A speed is smoothed over the time that this many frames take through all of a host's NICs. With fewer, a
 /// process that loses its processor for a moment reads as a slow NIC.
 const SMOOTHING_FRAMES: f32 = 256.0;
+/// With next to no traffic, it is forgotten in about this long that a NIC was slow.
+const MEMORY: Duration = Duration::from_secs(5);
 /// A lane is held up by whatever it takes beyond this many times its NIC's usual round trip.
 const HELD_UP: f32 = 1.5;
 
@@ -36,6 +38,7 @@ pub(super) struct Nic {
     /// The last two peers in the present run of frames that were held up, and until when each is evidence.
     held_up: [Option<(AgentId, Time)>; 2],
     peak: Peak,
+    weighed: Time,
     /// All the bytes moved up to the last survey.
     pub total: [u64; 2],
 }
@@ -49,12 +52,12 @@ impl Nic {
             frame_bytes: 1,
             moved: [0; 2],
             calm: false,
+            weighed: now,
             total: [0; 2],
             held_up: [None; 2],
             peak: Peak {
                 bytes: [0; 2],
                 took: Duration::ZERO,
-                since: now,
                 last_rate: 0.0,
                 best: [0.0; 2],
                 blocks: 0,
@@ -95,17 +98,21 @@ impl Nic {
     /// Takes in what was moved in the last `took`. If `stalled`, frames for most peers are long overdue.
     pub fn weigh(&mut self, now: Time, took: Duration, rails: usize, stalled: bool) {
         let (moved, calm) = (std::mem::take(&mut self.moved), std::mem::take(&mut self.calm));
-        self.peak.add(now, took, moved);
+        let elapsed = now - std::mem::replace(&mut self.weighed, now);
+        // A pause between steps counts a little, or else a run of bursts would pass for a very fast NIC.
+        self.peak.add(elapsed.min(took.max(BLOCK_TIME)), moved);
         self.total = [self.total[0] + moved[0], self.total[1] + moved[1]];
         let full = !calm && (stalled || self.held_up[1].is_some_and(|(_, until)| now < until));
         let capacity = self.line * took.as_secs_f32();
         if capacity <= 0.0 {
             return;
         }
-        // A slow NIC that is let alone has no queue either. So it regains its good name by what it moves, not by time.
+        // A slow NIC that is let alone has no queue either. So it regains its good name by what it moves, and
+        // only slowly by time.
         let evidence = if full { capacity } else { capacity.min(moved[0].max(moved[1]) as f32) };
-        let weight =
-            (rails as f32 * evidence / (SMOOTHING_FRAMES * self.frame_bytes as f32)).min(1.0);
+        let forgetting = if full { 0.0 } else { elapsed.div_duration_f32(MEMORY) };
+        let frames = rails as f32 * evidence / self.frame_bytes as f32;
+        let weight = (frames / SMOOTHING_FRAMES + forgetting).min(1.0);
         for (level, moved) in self.level.iter_mut().zip(moved) {
             *level += weight * (if full { moved as f32 / capacity } else { 1.0 } - *level);
         }
@@ -122,7 +129,6 @@ struct Peak {
     /// The present block.
     bytes: [u64; 2],
     took: Duration,
-    since: Time,
     last_rate: f32,
     /// In this generation of blocks, and in the one before.
     best: [f32; 2],
@@ -130,10 +136,9 @@ struct Peak {
 }
 
 impl Peak {
-    fn add(&mut self, now: Time, gap: Duration, moved: [u64; 2]) {
+    fn add(&mut self, took: Duration, moved: [u64; 2]) {
         self.bytes = [self.bytes[0] + moved[0], self.bytes[1] + moved[1]];
-        // A pause between steps counts a little, or else a run of bursts would pass for a very fast NIC.
-        self.took += (now - std::mem::replace(&mut self.since, now)).min(gap.max(BLOCK_TIME));
+        self.took += took;
         let (bytes, took) = (self.bytes[0].max(self.bytes[1]), self.took);
         if bytes < BLOCK_BYTES || took < BLOCK_TIME {
             return;

@@ -81,7 +81,9 @@ impl<V: Clone> Links<V> {
     /// Looks at all lanes, a few times a round trip while frames are moving.
     pub fn survey(&mut self, now: Time) {
         let gap = (self.survey.usual / 4).clamp(MIN_GAP, MAX_GAP);
-        if !self.survey.outdated || now < self.survey.at + gap {
+        let has_news =
+            self.survey.outdated || self.survey.speed < 1.0 && now >= self.survey.at + MAX_GAP;
+        if !has_news || now < self.survey.at + gap {
             return;
         }
         // Idle time says nothing about a NIC, so it is as slow when the next step starts as it was before.
