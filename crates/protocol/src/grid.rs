@@ -69,6 +69,11 @@ impl Grid {
         at - self.row_of(at) * self.width
     }
 
+    /// Whether two positions share a row or a column.
+    pub fn are_in_line(&self, a: u32, b: u32) -> bool {
+        self.row_of(a) == self.row_of(b) || a % self.width == b % self.width
+    }
+
     /// The host that `from` turns to in `row`: the one in its column, or else one that depends on its own row, so
     /// that the work of an absent host is spread out. An extra column counts as the one that it was folded from.
     /// Nothing if the row is empty.

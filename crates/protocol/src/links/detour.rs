@@ -29,7 +29,7 @@ impl<V: Clone> Links<V> {
             return;
         }
         let best = peer.lanes.iter().map(|lane| lane.rtt).min().unwrap_or_default();
-        let patience = DEAD_AFTER + (2 * best).min(DESPERATE_AFTER);
+        let patience = DEAD_AFTER + (2 * best).min(DESPERATE_AFTER) + self.caution.extra(now);
         let due = *peer.expected.get_or_insert(now) + patience;
         if now >= due {
             peer.expected = Some(now);
@@ -96,7 +96,8 @@ impl<V: Clone> Links<V> {
     fn may_relay(&self, now: Time, via: &Peer<V>, peer: &Peer<V>) -> bool {
         let Some(to) = peer.host else { return false };
         let desperate = matches!(peer.path, Path::Dead(since) if now >= since + DESPERATE_AFTER);
-        via.host.is_some()
+        // Any other relay would have to dial, and in the end every host would have lanes to every other.
+        via.host.is_some_and(|via| desperate || self.grid.are_in_line(via, to))
             && via.path == Path::Good
             && !via.lanes.is_empty()
             && !self.lost.contains(&to)

@@ -3,6 +3,7 @@
 //! Nothing is assigned to a rail in advance. A frame waits in its step's queue for a peer until one of that peer's
 //! lanes has room, and lanes keep very little in flight, so traffic leaves a NIC as soon as the NIC slows.
 
+mod caution;
 mod detour;
 mod gauge;
 mod hedge;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::caution::Caution;
 use self::gauge::Nic;
 use self::hedge::Budget;
 use self::lane::{Hearsay, Lane, RECEIPT_DELAY};
@@ -80,6 +82,7 @@ pub(crate) struct Delivery {
 pub(crate) struct Links<V> {
     me: Card,
     view: Option<Arc<View>>,
+    grid: Grid,
     peers: BTreeMap<AgentId, Peer<V>>,
     lanes: BTreeMap<LaneId, AgentId>,
     /// The peers for which there may be something to do now, and the earliest time for the others.
@@ -92,6 +95,7 @@ pub(crate) struct Links<V> {
     nics: Vec<Nic>,
     survey: Survey,
     budget: Budget,
+    caution: Caution,
     commands: std::collections::VecDeque<Command<V>>,
 }
 
@@ -101,8 +105,10 @@ impl<V: Clone> Links<V> {
             nics: vec![Nic::new(now); me.rails.len()],
             survey: Survey::new(now),
             budget: Budget::new(now),
+            caution: Caution::default(),
             me,
             view: None,
+            grid: Grid::new(0, |_| false),
             peers: BTreeMap::new(),
             lanes: BTreeMap::new(),
             stirred: BTreeSet::new(),
@@ -136,6 +142,7 @@ impl<V: Clone> Links<V> {
         for host in grid.neighbours(me).chain(grid.callers(me)) {
             self.stir(now, host);
         }
+        self.grid = grid;
     }
 
     /// Sends a letter straight to an agent, which need not be in the view.
@@ -253,6 +260,7 @@ impl<V: Clone> Links<V> {
         let host = peer.host;
         if let Path::Dead(_) = peer.path {
             peer.path = Path::Good;
+            self.caution.false_alarm(now);
             self.list_troubled();
         }
         Some(Delivery { from, host, vouch, loads, letter: packet.letter })

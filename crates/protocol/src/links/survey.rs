@@ -98,7 +98,9 @@ impl<V: Clone> Links<V> {
             Survey { speed, usual, outdated: false, at: now, count: self.survey.count + 1 };
 
         let factor = if self.peers.len() < FEW_PEERS { SLOW_PATH_AMONG_FEW } else { SLOW_PATH };
-        let judge = |changed, peer: &mut Peer<V>| peer.judge_path(now, usual, factor) | changed;
+        let slack = JITTER + self.caution.extra(now);
+        let judge =
+            |changed, peer: &mut Peer<V>| peer.judge_path(now, usual, factor, slack) | changed;
         if self.peers.values_mut().fold(false, judge) {
             self.list_troubled();
         }
@@ -136,7 +138,7 @@ impl<V: Clone> Links<V> {
 
 impl<V> Peer<V> {
     /// Compares the path with what both of its ends usually see. Says whether the verdict has changed.
-    fn judge_path(&mut self, now: Time, usual: Duration, factor: f32) -> bool {
+    fn judge_path(&mut self, now: Time, usual: Duration, factor: f32, slack: Duration) -> bool {
         let factor = match self.path {
             Path::Good => factor,
             Path::Slow => factor / 2.0,
@@ -146,7 +148,7 @@ impl<V> Peer<V> {
         let slow =
             quickest(self.lanes.iter().map(|lane| lane.hearsay.usual)).is_some_and(|theirs| {
                 let queued = |rtt: Duration| rtt.saturating_sub(self.bare_rtt.get());
-                let bar = queued(usual.max(theirs)).mul_f32(factor) + JITTER;
+                let bar = queued(usual.max(theirs)).mul_f32(factor) + slack;
                 self.lanes.iter().all(|lane| queued(lane.delay(now)) > bar)
                     && self.lanes.iter().any(|lane| now < lane.used + PATH_MEMORY)
             });
