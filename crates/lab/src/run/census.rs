@@ -23,11 +23,6 @@ impl<'a> Census<'a> {
         Self { ranks, hosts_by_namespace: (0..scenario.hosts).filter_map(inode).collect() }
     }
 
-    /// A host's processes, other than its ranks.
-    pub fn agents_on(&self, host: usize) -> Vec<Pid> {
-        self.others().into_iter().filter(|other| other.1 == host).map(|other| other.0).collect()
-    }
-
     /// What the agents are using now, if there are any.
     pub fn agents(&self) -> Option<Agents> {
         self.others().into_iter().filter_map(|(pid, _)| usage(pid)).reduce(|a, b| Agents {
@@ -39,7 +34,8 @@ impl<'a> Census<'a> {
         })
     }
 
-    fn others(&self) -> Vec<(Pid, usize)> {
+    /// The hosts' processes other than their ranks, each with its host.
+    pub fn others(&self) -> Vec<(Pid, usize)> {
         let ranks: HashSet<Pid> = self.ranks.pids().into_iter().collect();
         let host_of = |pid: Pid| {
             let namespace = fs::metadata(format!("/proc/{pid}/ns/net")).ok()?;

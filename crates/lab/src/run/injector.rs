@@ -5,6 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use super::board::Board;
 use super::census::Census;
@@ -22,6 +23,9 @@ pub struct Injector<'a> {
     board: &'a Board,
     timers: Vec<Timer>,
     spells: Vec<Spell>,
+    /// The agents, and the moment for which they were looked up. With a search for each, hosts that are to die at once
+    /// would die over seconds.
+    agents: (f64, Vec<(Pid, usize)>),
 }
 
 /// One event's progress. A time is infinite while it isn't known.
@@ -51,7 +55,16 @@ impl<'a> Injector<'a> {
     ) -> Self {
         let timer = Timer { armed: false, flips: f64::INFINITY, ends: f64::INFINITY, spell: None };
         let timers = vec![timer; scenario.events.len()];
-        Self { scenario, fabric, ranks, census, board, timers, spells: Vec::new() }
+        Self {
+            scenario,
+            fabric,
+            ranks,
+            census,
+            board,
+            timers,
+            spells: Vec::new(),
+            agents: (f64::NAN, Vec::new()),
+        }
     }
 
     /// `reached` tells of each step's first call, and hangs up when the run is over.
@@ -87,6 +100,9 @@ impl<'a> Injector<'a> {
 
     fn flip(&mut self, index: usize, due: f64) -> Result<()> {
         let (event, timer) = (&self.scenario.events[index], &mut self.timers[index]);
+        if is_whole_host(&event.fault) && self.agents.0 != due {
+            self.agents = (due, self.census.others());
+        }
         let is_over = due >= timer.ends;
         let flap_s = event.flap_ms.filter(|_| !is_over).map_or(f64::INFINITY, |ms| ms / 1e3);
         timer.flips = due + flap_s;
@@ -147,8 +163,8 @@ impl<'a> Injector<'a> {
                 return self.ranks.start(host, ranks);
             }
         }
-        let is_whole_host = matches!(fault, Fault::PauseHost { .. } | Fault::KillHost { .. });
-        let mut pids = if is_whole_host { self.census.agents_on(host) } else { Vec::new() };
+        let agents = self.agents.1.iter().filter(|agent| agent.1 == host && is_whole_host(fault));
+        let mut pids = Vec::from_iter(agents.map(|agent| agent.0));
         pids.extend(self.ranks.strike(&ranks, begins));
         let signals: &[Signal] = match (begins, fault.kills()) {
             // Stopped first, so that none of a host's processes lives to see another die.
@@ -162,4 +178,8 @@ impl<'a> Injector<'a> {
         }
         Ok(())
     }
+}
+
+fn is_whole_host(fault: &Fault) -> bool {
+    matches!(fault, Fault::PauseHost { .. } | Fault::KillHost { .. })
 }

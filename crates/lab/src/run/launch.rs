@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, setsid};
 use serde_json::json;
 
 use super::{Job, Library, command, mpi};
@@ -179,8 +179,10 @@ impl<'a> Ranks<'a> {
             .stdout(log.try_clone().doing("opening a log")?)
             .stderr(log);
         if self.fabric.is_some() {
-            // Ctrl-C is for the lab, whose sandbox then ends everything.
-            command.process_group(0);
+            // Ctrl-C is for the lab, whose sandbox then ends everything. And Linux may share processors out by
+            // session, in which case ranks with one between them would starve beside the agents, which have their own.
+            // SAFETY: `setsid` is async-signal-safe, and touches no memory.
+            unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
         }
         Ok(())
     }
