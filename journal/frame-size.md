@@ -46,3 +46,15 @@ higher priority where it may have one.
 
 In a run of tiny steps, half of all packets were receipts for acknowledgements. These now wait up to 3 ms for a packet
 that is going that way.
+That was a wrong guess: `small` took 1.29 ms before and 1.30 after. The time went into waking processors, six times a
+step. So during a run of steps under 3 ms apart, agents and ranks now look again and yield, and don't sleep:
+
+| who stays awake | `small`, mean ms, three runs |
+|---|---|
+| nobody | 1.35, 1.32, 1.29 |
+| ranks | 0.96, 1.05, 0.99 |
+| agents | 0.47, 0.57, 0.60 |
+| **both** | 0.42, 0.42, 0.44 |
+
+On another, slower machine than that of the first table, `unshaped` took 494 and 470 ms with about one frame a lane, 421 with
+8 frames a NIC and 436 and 406 with 24. So frames of 256 KiB and more get 16 a NIC.

@@ -23,6 +23,9 @@ const FRAME_TIME: Duration = Duration::from_micros(500);
 const ANY_NIC_FRAME_BYTES: u64 = 64 << 10;
 /// How many frames should be waiting at a NIC, so that it never idles.
 const FRAMES_PER_NIC: u64 = 8;
+/// Only a very fast link has frames this large. They wait for threads at both ends, more than in the network.
+const LARGE_FRAME_BYTES: u64 = 256 << 10;
+const LARGE_FRAMES_PER_NIC: u64 = 16;
 /// What any switch port is taken to have room for: this long at its rate, or this many bytes.
 const QUEUE_TIME: Duration = Duration::from_millis(2);
 const ANY_QUEUE_BYTES: u64 = 192 << 10;
@@ -51,7 +54,11 @@ impl Grain {
 
     /// How many bytes each lane may keep waiting in the network.
     pub fn allowance_bytes(self, grid: &Grid, rates: Rates) -> u64 {
-        (FRAMES_PER_NIC * self.frame_bytes()).min(queue_bytes(rates)) / mates(grid)
+        let per_nic = match self.frame_bytes() {
+            large @ LARGE_FRAME_BYTES.. => LARGE_FRAMES_PER_NIC * large,
+            small => (FRAMES_PER_NIC * small).min(queue_bytes(rates)),
+        };
+        per_nic / mates(grid)
     }
 }
 
