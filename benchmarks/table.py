@@ -14,11 +14,11 @@ import sys
 from pathlib import Path
 
 
-def measure(entry: str, library: str) -> str:
+def measure(entry: str, library: str, python: str) -> str:
     name, _, steps = entry.partition(":")
     command = [str(Path(sys.executable).with_name("driftsum")), "lab", "--json"]
     command += ["--random", name] if name.isdigit() else [f"scenarios/{name}.toml"]
-    command += ["--library", library, *(["--steps", steps] if steps else [])]
+    command += ["--library", library, "--python", python, *(["--steps", steps] if steps else [])]
     run = subprocess.run(command, capture_output=True, text=True, check=False)
     if not run.stdout:
         return f"did not run: {run.stderr.strip()[-200:]}"
@@ -36,11 +36,14 @@ def measure(entry: str, library: str) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--library", default="driftsum")
+    parser.add_argument(
+        "--python", default=sys.executable, help="runs the ranks, with its driftsum"
+    )
     parser.add_argument("scenarios", nargs="+")
     args = parser.parse_args()
     print(f"{args.library}: ratio, worst step, ms, bytes/ideal, digest, reaction, recovery")
     for entry in args.scenarios:
-        print(entry, measure(entry, args.library), flush=True)
+        print(entry, measure(entry, args.library, args.python), flush=True)
 
 
 if __name__ == "__main__":
