@@ -38,7 +38,11 @@ pub fn ask_for_prompt_turns() {
     };
     // SAFETY: the call only reads `attributes`, which is as long as it says.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-    let _ = setpriority_process(None, attributes.sched_nice - FAVOUR);
+    let nice = attributes.sched_nice - FAVOUR;
+    if setpriority_process(None, nice).is_ok() {
+        // Where Linux shares processors out by session, only the session's niceness counts. Ours has nobody else in it.
+        let _ = std::fs::write("/proc/self/autogroup", nice.to_string());
+    }
 }
 
 /// Schedulers signal every process of a job, and ranks may answer with a last checkpoint that needs the agent. So a
