@@ -101,14 +101,18 @@ int main(void) {
         state = 42;
         OK(driftsum_share_state(comm, save, &state));
     }
+    assert(state == 42);
     for (bool whole = false; !whole;) {
         /* The others compute nothing between steps, so they can outrun rank 1 and the history. */
         driftsum_status status = driftsum_barrier(comm, &report);
         whole = status == DRIFTSUM_OK && report.missing_count == 0;
-        if (status == DRIFTSUM_FELL_BEHIND && rank == 1) status = driftsum_rejoin(comm, load, &state);
+        if (status == DRIFTSUM_FELL_BEHIND && rank == 1) {
+            state = 0;
+            status = driftsum_rejoin(comm, load, &state);
+        }
         OK(status);
+        assert(state == 42);
     }
-    assert(state == 42);
     driftsum_close(comm);
     return 0;
 }
