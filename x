@@ -71,7 +71,13 @@ task_python() {
     install_tools
     task_install
     # Each test starts several ranks of its own.
-    step python -m pytest --numprocesses $(($(nproc) / 4 + 1)) "$@"
+    local workers=$(($(nproc) / 4 + 1))
+    if (($#)); then
+        step python -m pytest --numprocesses $workers "$@"
+    else
+        step python -m pytest --numprocesses $workers -m "not alone"
+        step python -m pytest -m alone
+    fi
 }
 
 ## mutations      weaken each safety rule in turn, and check that the model or the simulator notices

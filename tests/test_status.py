@@ -151,6 +151,7 @@ def test_a_lack_of_processors_is_not_blamed_on_links(tmp_path: Path) -> None:
     assert (seen.names(), seen.log) == ((set(), set(), set()), [])
 
 
+@pytest.mark.alone
 def test_it_names_a_slow_nic(tmp_path: Path) -> None:
     seen = watch(tmp_path, "slow-nic", "--steps", 15)
     assert seen.names() == ({(5, 2)}, set(), set())
@@ -161,6 +162,7 @@ def test_it_names_a_slow_nic(tmp_path: Path) -> None:
     assert re.search(f"host 5 .* NIC {nic['nic']} is slow", line)
 
 
+@pytest.mark.alone
 def test_it_names_a_slow_path(tmp_path: Path) -> None:
     seen = watch(tmp_path, "slow-path")
     assert seen.names() == (set(), {(1, 2)}, set())
@@ -174,6 +176,7 @@ def test_it_names_a_dead_path(tmp_path: Path) -> None:
     assert all(path["dead"] for path in seen.all("slow_paths"))
 
 
+@pytest.mark.alone
 def test_it_follows_moving_stragglers(tmp_path: Path) -> None:
     # Two more steps, so that the last faults too are followed by an answer.
     nics, paths, ranks = watch(tmp_path, "moving", "--steps", 32).names()
@@ -186,6 +189,7 @@ def test_it_follows_moving_stragglers(tmp_path: Path) -> None:
     assert ranks >= {rank for event in late if event["delay_ms"] > 300 for rank in event["ranks"]}
 
 
+@pytest.mark.alone
 def test_a_step_reports_its_hosts_slow_nic() -> None:
     program = """
 import driftsum, numpy

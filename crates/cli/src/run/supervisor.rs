@@ -202,7 +202,7 @@ fn describe(status: ExitStatus) -> String {
     }
 }
 
-/// Unlike `eprintln!`, survives a closed terminal.
+/// Unlike `eprintln!`, survives a closed terminal, and makes one write: other launchers may share the stream.
 fn say(text: &str) {
-    let _ = writeln!(io::stderr(), "driftsum run: {text}");
+    let _ = io::stderr().write_all(format!("driftsum run: {text}\n").as_bytes());
 }
