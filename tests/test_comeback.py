@@ -149,7 +149,8 @@ def test_a_rank_that_was_stopped_gets_the_steps_it_missed_and_is_let_back_in(lau
     assert len({str(membership(reports)) for reports in job.run(until_whole(step))}) == 1
 
 
-def test_a_rank_that_wakes_in_a_call_does_not_apply_on_old_news(launch):
+@pytest.mark.parametrize("rank", [1, 2], ids=["its host takes part", "alone on its host"])
+def test_a_rank_that_wakes_in_a_call_does_not_apply_on_old_news(launch, rank):
     def sleeper(comm):
         handle = comm.all_reduce_async(data(comm.rank, 1, 1000))
         os.kill(os.getpid(), signal.SIGSTOP)
@@ -160,11 +161,10 @@ def test_a_rank_that_wakes_in_a_call_does_not_apply_on_old_news(launch):
 
     job = launch(LAYOUT, max_missing=1, patience="1s")
     job.run(step)
-    # Its host still takes part, so it is told of every step as that completes.
-    job[1].start(sleeper)
-    job.run(steps(30), [0, 2, 3])
-    os.kill(job[1].process.pid, signal.SIGCONT)
-    assert job[1].result() == 28
+    job[rank].start(sleeper)
+    job.run(steps(30), [other for other in range(4) if other != rank])
+    os.kill(job[rank].process.pid, signal.SIGCONT)
+    assert job[rank].result() == 28
 
 
 def test_a_rank_catches_up_with_iterations_while_the_others_run(launch):

@@ -1,6 +1,6 @@
 //! One host's account of one group: which steps it holds, which are committed, and what a new view does to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::commit::{Ack, Commit};
@@ -9,7 +9,7 @@ use crate::team::{self, Team};
 use crate::timeline::Timeline;
 use crate::view::View;
 use crate::wire::TeamMessage;
-use crate::{Group, Host, Step};
+use crate::{Card, Group, Host, Step};
 
 /// How many of a group's steps may be under way at once.
 pub(crate) const STEPS_IN_FLIGHT: Step = 64;
@@ -39,6 +39,8 @@ pub(crate) struct Ledger<B> {
     /// The view lacks too many ranks for any step to complete.
     pub stalled: bool,
     pub lost: bool,
+    /// The hosts that have asked how far the group has come, and are told again when the next step completes.
+    pub followers: BTreeSet<Card>,
     /// No step may run until a view lists the group.
     pub unlisted: bool,
     pub timeline: Timeline,
@@ -58,6 +60,7 @@ impl<B> Ledger<B> {
             adrift: false,
             stalled: false,
             lost: false,
+            followers: BTreeSet::new(),
             unlisted: false,
             timeline: Timeline::default(),
             held: BTreeMap::new(),

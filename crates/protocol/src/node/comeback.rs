@@ -24,10 +24,18 @@ impl<M: Memory> Node<M> {
                     self.history.reserve(now);
                 }
                 self.tell_head(now, from, group);
+                let votes = self.view.as_ref().is_some_and(|view| view.host_of(from.id).is_some());
+                if let Some(ledger) = self.ledgers.get_mut(&group).filter(|_| votes) {
+                    ledger.followers.insert(from.clone());
+                }
             }
             PastMessage::Head { group, completed, resume } => {
                 if let Some(ledger) = self.ledgers.get_mut(&group) {
+                    let moved_on = completed > ledger.completed;
                     ledger.follow(completed, resume);
+                    if moved_on {
+                        self.ask_how_far(now, group);
+                    }
                     self.answer(now, group);
                     self.update_ranks(now);
                 }
@@ -186,6 +194,15 @@ impl<M: Memory> Node<M> {
             (Item::State(..), _) => {}
         }
         true
+    }
+
+    /// Steps have completed. With older news, a rank could take itself for caught up when it is many steps behind.
+    pub(super) fn tell_followers(&mut self, now: Time, group: GroupId) {
+        let followers =
+            self.ledgers.get_mut(&group).map(|ledger| std::mem::take(&mut ledger.followers));
+        for follower in followers.unwrap_or_default() {
+            self.tell_head(now, &follower, group);
+        }
     }
 
     fn tell_head(&mut self, now: Time, to: &Card, group: GroupId) {

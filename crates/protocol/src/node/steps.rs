@@ -119,6 +119,7 @@ impl<M: Memory> Node<M> {
                 self.history.insert(group, step, record);
             }
             self.answer(now, group);
+            self.tell_followers(now, group);
             if let Some(served) = served {
                 self.history.forget_served(group, served.min(after - 1));
             }
