@@ -1,6 +1,7 @@
 //! The agent as a real process: how it starts and ends, and what it does with strangers.
 
 mod lifetime;
+mod seeds;
 mod start_up;
 mod strangers;
 
