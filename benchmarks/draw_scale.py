@@ -70,6 +70,13 @@ def main() -> None:
     messages = {event: curve("messages", "busiest", event=event) for event in events}
     draw("messages", "Control messages of the busiest host, in and out (simulated)", messages)
 
+    waits = {
+        library: curve("separate-machines", "wait_s", library=library)
+        for library in ("driftsum", "baseline", "gloo")
+    }
+    waits["floor"] = curve("separate-machines", "floor_s", library="driftsum")
+    draw("separate-machines", "Mean wait in seconds, healthy (separate VMs)", waits)
+
     seconds = {
         label: curve("start-up", column, ranks_per_host="1")
         for label, column in (("first view", "to_first_view_s"), ("first step", "to_first_step_s"))

@@ -19,7 +19,7 @@ least as high as any I had accepted. The value is the difference between two vie
 **Measured**, in a simulation of membership alone. Killing the proposer costs the mean host 61, 135 and 285 messages, in
 and out, at 64, 256 and 1,000 hosts, and 1,143 at 16,384. Fifty hosts killed at once cost one view change. The busiest of
 1,000 hosts handles 702, which I had not expected: the grid's last row holds 8 hosts, which are the contacts of all 32
-columns. A last row with one host would be a true funnel. That is the grid's doing, and commit shares it.
+columns. A last row with one host would be a true funnel. That was the grid's doing, and is [mended](scale.md).
 
 **Two rules that needed a decision.**
 
