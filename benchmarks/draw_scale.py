@@ -45,7 +45,8 @@ def draw(name: str, title: str, curves: dict[str, Curve]) -> None:
         return BOTTOM - (BOTTOM - TOP) * (math.log10(y) - decades[0]) / (len(decades) - 1)
 
     parts = ['<rect width="100%" height="100%" fill="white"/>', text(LEFT, 22, title)]
-    for tick in (10.0**decade for decade in decades):
+    ticks = [step * 10.0**decade for decade in decades for step in (1, 2, 5)]
+    for tick in ticks[:-2]:
         parts.append(f'<path d="M{LEFT} {up(tick):.0f}H{RIGHT}" stroke="#ddd"/>')
         parts.append(text(LEFT - 8, up(tick) + 4, f"{tick:,g}", "end"))
     parts += [text(across(x), BOTTOM + 18, f"{x:,.0f}", "middle") for x in sorted(set(xs))]

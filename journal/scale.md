@@ -35,7 +35,7 @@ host in a run.
 
 Next, three of 1,000 ranks were dropped for not calling within `patience`, and indeed they hadn't. Linux shared the
 processors out by session. Each agent has its own, and all the ranks had one between them. The lab now gives each rank a
-session. No live rank was dropped in the three runs since. A rank that gets no processor for all of `patience` still is.
+session. No live rank was dropped in the runs since. A rank that gets no processor for all of `patience` still is.
 
 The lab also searched `/proc` anew for each host that it killed. In one run only the first of 13 was out by the next
 view, which I first took for an eviction. It now searches once, though on a full machine 50 kills still take a second.
