@@ -10,7 +10,6 @@ exception, comes back. `MEMORY` is a rank's place for whatever must last between
 
 import contextlib
 import os
-import random
 import secrets
 import signal
 import socket
@@ -25,6 +24,7 @@ from typing import Any
 
 import cloudpickle
 import numpy as np
+from ports import free_port
 
 import driftsum
 
@@ -210,15 +210,6 @@ def _portable(error: BaseException) -> BaseException:
 
 class Crash(Exception):
     """Ends a rank's process, as an uncaught exception."""
-
-
-def free_port() -> int:
-    """Below the ephemeral ports, so that no outgoing connection takes it meanwhile."""
-    while True:
-        port = random.SystemRandom().randrange(16_384, 32_768)
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("", port))
-            return port
 
 
 def pause(pid: int) -> None:

@@ -3,11 +3,12 @@
 import contextlib
 import os
 import secrets
-import socket
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
+
+from ports import free_port
 
 ROOT = Path(__file__).parents[1]
 PROGRAMS = Path(sys.executable).parent
@@ -15,14 +16,7 @@ LIMIT_S = 300
 
 
 def free_ports(count):
-    """They are below the range of outgoing connections, so that they stay free."""
-    ports = set()
-    while len(ports) < count:
-        port = 17_000 + secrets.randbelow(15_000)
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("", port))
-            ports.add(port)
-    return list(ports)
+    return [free_port() for _ in range(count)]
 
 
 def environment(**settings):

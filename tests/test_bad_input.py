@@ -5,7 +5,8 @@ import socket
 
 import numpy as np
 import pytest
-from harness import free_port, step, until
+from harness import step, until
+from ports import free_port
 
 import driftsum
 from driftsum import AuthError, ConfigError, InvalidArgument, Mismatch, Timeout

@@ -18,8 +18,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import Job, free_port, pause, step, until
+from harness import Job, pause, step, until
 from lab_support import COMMAND, assert_passed, run_lab
+from ports import free_port
 
 SCENARIOS = Path(__file__).parents[1] / "scenarios"
 
