@@ -35,6 +35,8 @@ class Grid:
         row, column = divmod(self.comm.rank, SIDE)
         self.row = self.comm.group(range(row * SIDE, (row + 1) * SIDE))
         self.column = self.comm.group(range(column, SIDE * SIDE, SIDE))
+        # Making a group never fails, even if an earlier one has shown that this rank must rejoin.
+        self.comm.group(range(SIDE * SIDE), name="spare")
 
     def rejoin(self):
         self.comm.rejoin(self.load if self.state else None)

@@ -5,6 +5,7 @@ import os
 import queue
 import signal
 import threading
+import time
 import weakref
 
 import numpy as np
@@ -234,3 +235,19 @@ def test_a_dropped_handle_keeps_its_array_until_the_call_ends(launch):
     job[1].run(lambda comm: step(comm, SIZE))
     job.run(step)
     assert job[0].run(lambda _: MEMORY.array() is None)
+
+
+def test_a_call_behind_one_that_timed_out_gets_a_wait_of_its_own(launch):
+    def time_out(comm):
+        MEMORY.handles = [comm.all_reduce_async(data(comm.rank, n, 10)) for n in range(2)]
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.handles[0].wait()
+
+    job = launch([[0], [1]], timeout="3s")
+    job[0].run(time_out)
+    job[1].run(lambda comm: comm.all_reduce(data(comm.rank, 0, 10)).step)
+    assert job[0].run(lambda _: MEMORY.handles[0].wait().step) == 0
+    job[0].start(lambda _: MEMORY.handles[1].wait().step)
+    time.sleep(0.2)
+    job[1].run(lambda comm: comm.all_reduce(data(comm.rank, 1, 10)).step)
+    assert job[0].result() == 1

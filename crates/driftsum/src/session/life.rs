@@ -73,7 +73,11 @@ impl Session {
     pub fn make_group(&self, mut group: Group) -> Result<GroupId> {
         self.check_process()?;
         let mut state = self.state.lock();
-        state.check_running()?;
+        // A rank that must rejoin hears so from its next call. The rejoin will find this group's place too.
+        let must_rejoin = matches!(state.phase, Phase::Stranded(_)) && !self.rejoining.is_locked();
+        if !must_rejoin {
+            state.check_running()?;
+        }
         let ordinal = state.ordinals.entry(group.clone()).or_default();
         *ordinal += 1;
         group.name = format!("{}#{ordinal}", group.name);
@@ -81,7 +85,9 @@ impl Session {
         state.queues.insert(id, Queue::new(group.clone()));
         state.outbox.push(Request::Join(group));
         state.flush();
-        self.place_group(&mut state, id, Instant::now() + self.options.agent.timeout)?;
+        if !must_rejoin {
+            self.place_group(&mut state, id, Instant::now() + self.options.agent.timeout)?;
+        }
         Ok(id)
     }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use driftsum_handover::Span;
 use driftsum_protocol::health::Trouble;
@@ -11,7 +11,7 @@ use driftsum_protocol::{Fault, GroupId, Step};
 
 use super::place::Located;
 use super::{Locked, Phase, Session, State};
-use crate::call::{Answer, Call};
+use crate::call::{Answer, Call, Status};
 use crate::link::Inbox;
 use crate::{Error, ErrorKind, Report};
 
@@ -87,7 +87,13 @@ impl Session {
                 }
             }
             Notice::Done { group, step, outcome } => {
-                let answer = state.answer(group, step, outcome, inbox)?;
+                let answer = state.answer(
+                    group,
+                    step,
+                    outcome,
+                    inbox,
+                    Instant::now() + self.options.agent.timeout,
+                )?;
                 drop(state);
                 if let Some((call, answer)) = answer {
                     self.finish(&call, answer);
@@ -134,6 +140,7 @@ impl State {
         step: Step,
         outcome: Result<Completed<Span>, Fault>,
         inbox: &Inbox,
+        afresh: Instant,
     ) -> io::Result<Option<(Arc<Call>, crate::Result<Answer>)>> {
         let outcome = match outcome {
             Ok(completed) => Ok((inbox.borrow(completed.result)?, completed)),
@@ -157,6 +164,14 @@ impl State {
                 Answer { result, attempt, report }
             });
         let call = queue.calls.pop_front();
+        // The calls behind one that ran out of time were held up by it, and what the agent said of it is past.
+        if queue.inquiry.take().is_some() {
+            for later in &queue.calls {
+                if let Status::Waiting { deadline } = &mut later.progress.lock().status {
+                    *deadline = afresh.max(*deadline);
+                }
+            }
+        }
         if let (Err(error), Phase::Running) = (&answer, &self.phase)
             && error.kind() == ErrorKind::FellBehind
         {

@@ -267,13 +267,20 @@ impl Session {
                 if !call.progress.lock().watched || call.watched_until().is_none() {
                     self.catch_up(state);
                 }
-                match &call.progress.lock().status {
+                let is_done = |call: &Call| match &call.progress.lock().status {
                     Status::Waiting { .. } => false,
                     Status::Parked { reported, oldest, answer, .. } => {
                         (!reported && state.oldest(call) == *oldest) || answer.is_some()
                     }
                     Status::Finished(_) => true,
-                }
+                };
+                // A call that has timed out is not done before those that it is queued behind.
+                let queued = state.queues.get(&call.group).filter(|_| call.life == state.life);
+                let earlier = queued.into_iter().flat_map(|queue| &queue.calls);
+                is_done(call)
+                    && earlier
+                        .take_while(|other| other.step < call.step)
+                        .all(|other| is_done(other))
             })
     }
 
