@@ -18,7 +18,22 @@ it did for plain Gloo's slow NIC.
 
 In the other rows Driftsum is ahead of Gloo when healthy, and keeps 99% and 93% of its rate with the
 slow NIC. But at batch 384 the wire's time is 38% of compute plus wire. Batch 256 is nearer a half
-(46%), and its slow-NIC figure is still owed. All of this deserves longer runs on an idle machine.
+(46%), so we ran it again at commit `887092e`, with one thread a rank. Every run, in order, with the
+runnable tasks on 32 cores, ours included, sampled every 3 s:
+
+| batch 256 | iterations | runnable: median, most | healthy | slow NIC |
+|---|---|---|---|---|
+| compute alone | 10 | with the next row | 0.660 | |
+| Driftsum | 10 | 35, 112 | 1.343 | 1.516 |
+| Driftsum | 10 | 55, 162 | 1.417 | 1.279 |
+| Driftsum | 10 | 51, 97 | 1.478 | 1.295 |
+| Gloo, split over NICs | 4 | 33, 135 | 1.391 | 7.874 |
+| plain Gloo | 3 | with the row above | 1.574 | 7.689 |
+
+With the slow NIC, Driftsum's mean of 1.363 s is 5.6 times as fast as the better Gloo, and can't be
+told from its healthy 1.413. But healthy it is only level with the split Gloo, and with compute plus
+wire (1.40), so these runs show no gain from overlap. The compute was timed in a calmer moment than
+the rest, and we suspect the load, but did not show that. It still needs runs on an idle machine.
 
 ## A newcomer that could never catch up
 
