@@ -127,8 +127,11 @@ impl<V: Clone> Links<V> {
         let cut_off = |peer: &&Peer<V>| {
             rail < peer.dials.len() && peer.lanes.iter().all(|lane| lane.rail != rail)
         };
-        let closed = self.peers.values().filter(in_use).filter(cut_off).count();
-        let dead = lanes().filter(stalled).count() + closed > ((delays.len() + closed) / 2).max(1);
+        // An agent that the view has left out is probably dead itself, so its silence says nothing about this NIC.
+        let voters = || self.peers.values().filter(|peer| peer.host.is_some());
+        let closed = voters().filter(in_use).filter(cut_off).count();
+        let open = voters().flat_map(|peer| &peer.lanes).filter(|lane| lane.rail == rail);
+        let dead = open.filter(stalled).count() + closed > ((delays.len() + closed) / 2).max(1);
         if dead && peaks.is_empty() {
             nic.line = best_line;
         }

@@ -67,10 +67,19 @@ impl<M: Memory> Node<M> {
         if let Some((view, ledger)) = self.view.as_ref().zip(self.ledgers.get_mut(&group)) {
             ledger.forget_iteration(view, step);
         }
+        let mut moments = Vec::new();
         for seat in self.seats.values_mut().filter(|seat| seat.phase == Phase::Running) {
-            if seat.call_mut(group, step).is_some() {
+            if let Some(call) = seat.call_mut(group, step) {
+                moments.push(call.moment);
                 seat.phase = Phase::Behind;
             }
+        }
+        // With no member to follow, newcomers start at the world's last iteration, whichever group's result it lacks.
+        if let Some(view) = self.view.as_ref().filter(|it| it.members.iter().all(Option::is_none))
+            && let Some(world) = self.ledgers.get_mut(&GroupId::WORLD)
+            && let Some(moment) = moments.iter().find(|moment| moment.world == world.resume)
+        {
+            world.forget_iteration(view, moment.world);
         }
         self.answer(now, group);
     }

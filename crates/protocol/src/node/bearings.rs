@@ -47,6 +47,12 @@ impl<M: Memory> Node<M> {
         }
     }
 
+    /// A host that had nobody at work in a group may have a member there in a new view, so all are asked again.
+    pub(super) fn forget_bearings(&mut self) {
+        let calls = self.seats.values_mut().flat_map(|seat| seat.groups.values_mut());
+        calls.filter_map(|calls| calls.search.as_mut()).for_each(|search| search.unaware.clear());
+    }
+
     pub(super) fn tell_bearing(&mut self, now: Time, to: &Card, group: &Group, asked: Question) {
         let bearing = self.bearing(group, asked);
         self.history.reserve(now);
@@ -149,10 +155,19 @@ impl<M: Memory> Node<M> {
         }
         let is_at_work = |seat: &Seat<_>| seat.role == Role::Member || seat.upcoming(id).is_some();
         let is_behind = |seat: &Seat<_>| seat.unfinished().is_some_and(|it| it < moment);
-        match seats().any(|seat| is_at_work(seat) && is_behind(seat)) {
+        match seats().any(|seat| is_at_work(seat) && is_behind(seat)) || self.is_losing(group) {
             true => Bearing::Later,
             false => Bearing::Unaware { completed, passed },
         }
+    }
+
+    /// Whether a member of a group has gone from this host, and no view says so yet. Only that view settles where the
+    /// group has stopped.
+    fn is_losing(&self, group: &Group) -> bool {
+        let Some((view, host)) = self.view.as_ref().zip(self.host) else { return false };
+        let is_gone = |rank| self.seats.get(rank).is_none_or(|seat| seat.role != Role::Member);
+        let mut ranks = view.layout.hosts()[host as usize].iter();
+        ranks.any(|rank| view.has(*rank) && group.index_of(*rank).is_some() && is_gone(rank))
     }
 
     /// Where to start if no member of a group is in any iteration.

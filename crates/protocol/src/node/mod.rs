@@ -248,6 +248,7 @@ impl<M: Memory> Node<M> {
         self.fetches.retain(|item, _| matches!(item, Item::State(..)));
         self.links.install(now, view.clone());
         self.watch.forget_arrivals();
+        self.forget_bearings();
         for (&rank, seat) in &mut self.seats {
             seat.follow(now, view.members.get(rank as usize).copied().flatten());
             if first && seat.role == Role::Applicant {

@@ -189,3 +189,21 @@ fn the_only_host_of_a_group_is_replaced_while_the_job_waits() {
 fn the_only_host_of_a_group_is_replaced_while_the_job_goes_on() {
     visit(|case| replace_the_only_host_of_a_group(case, 1));
 }
+
+#[test]
+fn the_last_member_of_a_group_dies_while_a_newcomer_looks_for_its_place() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2], &[3]], 0);
+        case.program.groups.push(Group { ranks: [2, 3].into(), name: "pair".into() });
+        let mut pair = case.program.cycle[0].clone();
+        (pair.calls[0].group, pair.calls[0].signature.place) = (1, Place::Within(0));
+        pair.is_iteration = true;
+        case.program.cycle.splice(0..0, [pair.clone(), pair.clone(), pair.clone(), pair]);
+        let last = Strike {
+            delay: Duration::from_millis(150),
+            host: Some(3),
+            ..strike(Kind::KillRank, Trigger::PreviousBegins, ms(1))
+        };
+        case.strikes = vec![at_once(Kind::KillRank, 2, ms(140)), last];
+    });
+}
