@@ -11,14 +11,17 @@ from collections import Counter
 from pathlib import Path
 
 from .cluster import ISOLATE
+from .families import family_of
 from .faults import Job, draw_job
+from .overlap import ShapedJob, draw_shaped_job
 from .timing import observations
 from .verify import Checker, read
 
 
 def record(folder: Path, seed: int, seconds: float, max_ranks: int) -> None:
     folder.mkdir(parents=True)
-    (folder / "job.json").write_text(json.dumps(draw_job(seed, max_ranks)))
+    job = draw_shaped_job(seed) if family_of(seed) else draw_job(seed, max_ranks)
+    (folder / "job.json").write_text(json.dumps(job))
     command = [*ISOLATE, sys.executable, "-m", "checks", "inside", folder.resolve(), str(seconds)]
     with (folder / "output.txt").open("w") as output:
         root = Path(__file__).parent.parent
@@ -64,7 +67,7 @@ def main() -> int:
         if os.getpid() != 1:
             parser.error("this signals every process that it sees, so only `run` may start it")
         job = json.loads((options.folder / "job.json").read_text())
-        Job(options.folder, job).run(options.seconds)
+        (ShapedJob if family_of(job["seed"]) else Job)(options.folder, job).run(options.seconds)
     elif options.command == "verify":
         passed = [judge(folder) for folder in options.folders]
     else:

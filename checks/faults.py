@@ -19,7 +19,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from .cluster import Machine, address, make_switches, send
-from .workload import Workload
+from .families import workload
 
 PATIENCE, TIMEOUT = 2.0, 6.0
 RECOVERY_SECONDS = 60
@@ -54,7 +54,7 @@ class Job:
         self.folder, self.layout, self.rails = folder, job["layout"], job["rails"]
         self.rng = random.Random(f"faults {job['seed']}")
         self.world = sum(map(len, self.layout))
-        self.groups = Workload(job["seed"], self.world, 1).groups.values()
+        self.groups = workload(job["seed"], self.world, 1).groups.values()
         self._log = (folder / "faults.jsonl").open("w", buffering=1)
         self._numbers = itertools.count(len(self.layout))
         make_switches(self.rails)
@@ -117,7 +117,9 @@ class Job:
         else:
             faults = [self.rng.choice(FAULTS)(self, host) for host in self.victims()]
         # Later faults fall into the view change of the first, or into its repair.
-        delays = [0.0] + [self.moment() for _ in faults[1:]]
+        self.play(faults, [0.0] + [self.moment() for _ in faults[1:]])
+
+    def play(self, faults: list[Fault], delays: list[float]) -> None:
         queue = sorted((time.time() + delay, index) for index, delay in enumerate(delays))
         while queue:
             due, index = heapq.heappop(queue)

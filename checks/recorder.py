@@ -19,7 +19,8 @@ import numpy as np
 
 import driftsum
 
-from .workload import Call, Workload, digest, digest_of_values, period, repeat, storage
+from .families import workload
+from .workload import Call, digest, digest_of_values, period, repeat, storage
 
 STILL_BOUND = (driftsum.Timeout, driftsum.TooManyMissing, driftsum.NoQuorum)
 TICK_SECONDS = 0.25
@@ -78,12 +79,9 @@ class Pending:
 class Rank:
     def __init__(self, comm, log: Log, options: argparse.Namespace):
         self.comm, self.log, self.rng = comm, log, random.Random()
-        self.work = Workload(options.seed, comm.world_size, options.max_bytes)
-        self.groups = {
-            name: comm if name == "world" else comm.group(ranks, name=name)
-            for name, ranks in self.work.groups.items()
-            if comm.rank in ranks
-        }
+        self.work = workload(options.seed, comm.world_size, options.max_bytes)
+        self.groups = {"world": comm}
+        self.late_groups = self.work.late_groups and self.rng.random() < 0.5
         self.iteration, self.chain = 0, ""
         self.ballast = np.arange(options.state_bytes // 8, dtype=np.uint64)
         self.ballast_digest = digest(self.ballast)
@@ -91,15 +89,25 @@ class Rank:
         self.pending: list[Pending] = []
 
     def run(self, until: float) -> None:
-        self.log("groups", layouts={name: group.layout for name, group in self.groups.items()})
+        if not self.late_groups:
+            self.make_groups()
         self.rejoin()
         if self.work.snapshots:
             self.comm.share_state(self.save)
         while time.time() < until:
             try:
+                if self.late_groups:
+                    self.make_groups()
                 self.iterate()
+                self.late_groups = False
             except driftsum.Error:
                 self.rejoin()
+
+    def make_groups(self) -> None:
+        for name, ranks in self.work.groups.items():
+            if self.comm.rank in ranks and name not in self.groups:
+                self.groups[name] = self.comm.group(ranks, name=name)
+        self.log("groups", layouts={name: group.layout for name, group in self.groups.items()})
 
     def save(self) -> list:
         return [json.dumps([self.iteration, self.chain]).encode(), self.ballast]
@@ -126,9 +134,10 @@ class Rank:
         alone = len(self.work.calls(self.iteration)) == 1
         with contextlib.nullcontext() if alone else self.comm.iteration():
             lag = self.comm.lag
-            if lag == 0:
+            if lag == 0 and self.work.compute_seconds:
                 # Compute takes time, which is what lets a rank that skips it catch up.
-                time.sleep(self.rng.uniform(0, 0.02) + 0.1 * (self.rng.random() < 0.003))
+                seconds = self.rng.uniform(0, self.work.compute_seconds)
+                time.sleep(seconds + 0.1 * (self.rng.random() < 0.003))
             for slot, call in enumerate(calls):
                 pending = self.prepare(call, slot, lag)
                 if blocking:
@@ -165,7 +174,8 @@ class Rank:
         out = np.full(sizes.get(call.kind, 0), 7, storage(call.dtype))
         pending = Pending(call, salt, array, out, [])
         pending.before = pending.contents()
-        self.log("call", salt=salt, lag=lag, next_step=group.step, call=dataclasses.astuple(call))
+        place = {"next_step": group.step} | ({"late_groups": True} if self.late_groups else {})
+        self.log("call", salt=salt, lag=lag, call=dataclasses.astuple(call), **place)
         return pending
 
     def method(self, pending: Pending, suffix: str):

@@ -10,7 +10,7 @@ from .verify import Record
 
 AT_ONCE = {"kill_ranks", "kill_host", "kill_agent"}
 # These make steps slower for as long as they last, and no bound is promised.
-SLOWING = {"slow", "loss", "resets"}
+SLOWING = {"slow", "loss", "resets", "slow_host", "slow_path", "flapping"}
 
 
 def observations(record: Record, max_missing: int) -> Iterator[str]:
@@ -32,6 +32,9 @@ def observations(record: Record, max_missing: int) -> Iterator[str]:
         steps = [r for (group, _), r in first.items() if group == "world" and begin < r["at"] < end]
         if bystanders := {rank for step in steps for rank in step["missing"]} - harmed:
             yield f"promise 15: {name} cost the unharmed ranks {sorted(bystanders)}"
+        lacking = {rank for step in steps for rank in step["missing"]}
+        if any(e["kind"] == "slow_host" and set(e["ranks"]) - lacking for e in episode):
+            yield f"promise 28: {name} kept a slow host, despite max_slowdown"
         single = len({tuple(fault["hosts"]) for fault in episode}) == 1
         if single and len(harmed) <= max_missing and not kinds & SLOWING:
             times = [begin, *(at for at in ended if begin < at < end)]

@@ -12,7 +12,8 @@ from pathlib import Path
 import numpy as np
 
 from .arithmetic import expected
-from .workload import Call, Workload, digest_of_values
+from .families import workload
+from .workload import Call, digest_of_values
 
 STILL_BOUND = {"Timeout", "TooManyMissing", "NoQuorum"}
 # What a correct program may meet under faults that a run is promised to outlive.
@@ -65,7 +66,7 @@ class Checker:
         self.job = self.starts[0]
         if any(start["layout"] != self.job["layout"] for start in self.starts):
             yield 7, "processes were told different layouts"
-        self.groups = Workload(self.job["seed"], sum(map(len, self.job["layout"])), 1).groups
+        self.groups = workload(self.job["seed"], sum(map(len, self.job["layout"])), 1).groups
         for name, events in self.processes.items():
             for promise, text in self.check_process(name, events):
                 yield promise, f"{name}: {text}"
@@ -90,7 +91,8 @@ class Checker:
                 attempt = Attempt(name, position, call, event["salt"], event["lag"])
                 attempts[attempt.salt] = attempt
                 self.steps[call.group, event["next_step"]].append(attempt)
-                if event["next_step"] != call.step:
+                # A group made after `rejoin` may stand elsewhere, but then the call must fail.
+                if event["next_step"] != call.step and not event.get("late_groups"):
                     yield 4, f"at step {event['next_step']} of {call.group}, not {call.step}"
             elif kind == "result":
                 attempt = attempts[event["salt"]]

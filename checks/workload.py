@@ -31,6 +31,10 @@ class Call:
 
 
 class Workload:
+    compute_seconds = 0.02
+    # Whether some processes make their subgroups only after `rejoin`.
+    late_groups = False
+
     def __init__(self, seed: int, world: int, max_bytes: int):
         self.seed, self.max_bytes = seed, max_bytes
         self.groups = {"world": list(range(world))}
@@ -48,17 +52,20 @@ class Workload:
     def calls(self, iteration: int) -> list[Call]:
         while len(self._iterations) <= iteration:
             rng = random.Random(f"{self.seed} {len(self._iterations)}")
-            steps, calls = dict(self._starts[-1]), []
-            count = rng.choice([1, 1, 2, 3, 5, 8, 40])
-            others = rng.choices(["world", *self.groups], k=count - 1)
-            names = ["world", *others]
-            rng.shuffle(names)
-            for name in names:
-                calls.append(self._draw(rng, name, steps[name], self.max_bytes // count))
-                steps[name] += 1
-            self._iterations.append(calls)
+            steps = dict(self._starts[-1])
+            self._iterations.append(self._iteration(rng, steps))
             self._starts.append(steps)
         return self._iterations[iteration]
+
+    def _iteration(self, rng: random.Random, steps: dict[str, int]) -> list[Call]:
+        count, calls = rng.choice([1, 1, 2, 3, 5, 8, 40]), []
+        others = rng.choices(["world", *self.groups], k=count - 1)
+        names = ["world", *others]
+        rng.shuffle(names)
+        for name in names:
+            calls.append(self._draw(rng, name, steps[name], self.max_bytes // count))
+            steps[name] += 1
+        return calls
 
     def first_steps(self, iteration: int) -> dict[str, int]:
         self.calls(iteration)

@@ -1,0 +1,74 @@
+"""Workloads for what seeds below 1000 don't stress. A seed's hundreds name its family."""
+
+from __future__ import annotations
+
+import random
+
+from .workload import Call, Workload, storage
+
+FAMILIES = {10: "heavy", 11: "rows", 12: "tiny", 13: "slowdown", 14: "grid"}
+
+
+def family_of(seed: int) -> str | None:
+    return FAMILIES.get(seed // 100)
+
+
+def workload(seed: int, world: int, max_bytes: int) -> Workload:
+    kinds = {None: Workload, "tiny": Tiny, "grid": Grid}
+    return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
+
+
+class Buckets(Workload):
+    """A few large calls, so that faults strike while data is on its way."""
+
+    def _iteration(self, rng: random.Random, steps: dict[str, int]) -> list[Call]:
+        names = ["world", *rng.choices(["world", *self.groups], k=rng.choice([0, 0, 1, 3]))]
+        most = max(4 << 20, self.max_bytes // rng.choice([1, 2, 4, 8]) // len(names))
+        calls = []
+        for name in names:
+            while True:
+                call = self._draw(rng, name, steps[name], min(most, self.max_bytes))
+                size = call.size * (len(self.groups[name]) if call.kind == "all_gather" else 1)
+                if size * storage(call.dtype).itemsize >= min(4 << 20, self.max_bytes) - 8:
+                    break
+            calls.append(call)
+            steps[name] += 1
+        return calls
+
+
+class Tiny(Workload):
+    """Steps of a few bytes with no compute between them: a pause misses thousands."""
+
+    compute_seconds = 0.0
+
+    def _iteration(self, rng: random.Random, steps: dict[str, int]) -> list[Call]:
+        count = rng.choice([1] * 30 + [2, 300])
+        calls = []
+        for name in ["world", *rng.choices(["world", *self.groups], k=count - 1)]:
+            calls.append(self._draw(rng, name, steps[name], 256))
+            steps[name] += 1
+        return calls
+
+
+class Grid(Workload):
+    """Data by tensor parallelism. All calls look alike, so no `Mismatch` betrays a wrong step."""
+
+    late_groups = True
+
+    def __init__(self, seed: int, world: int, max_bytes: int):
+        super().__init__(seed, world, max_bytes)
+        ranks, width = self.groups["world"], 4
+        self.groups = {"world": ranks}
+        self.groups |= {f"tp{i // width}": ranks[i : i + width] for i in ranks[::width]}
+        self.groups |= {f"dp{i}": ranks[i::width] for i in ranks[:width]}
+        self.snapshots = True
+        self._starts = [dict.fromkeys(self.groups, 0)]
+
+    def _iteration(self, rng: random.Random, steps: dict[str, int]) -> list[Call]:
+        order = ["tp", "tp", "dp"]
+        order.insert(self.seed // 2 % 4, "world")
+        calls, size = [], self.max_bytes // 16
+        for name in (name for kind in order for name in self.groups if name.startswith(kind)):
+            calls.append(Call(name, steps[name], "all_reduce", "float32", "sum", size, 0, False))
+            steps[name] += 1
+        return calls
