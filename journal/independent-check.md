@@ -35,3 +35,42 @@ Unharmed ranks were dropped, or steps paused too long, only in seeds 4 and 29, w
 Both old tests in `tests/test_comeback.py` were wrong by the documents, and their replacements are as strict. A repeated
 call's array can't be in a sum that is already complete, so it must not be `included`. A group ends with its last host, not its
 last rank. Stricter forms of both passed too: poison in the repeated calls, and no view change before the group's host dies.
+
+# The second round
+
+Someone else, who had not read the implementation either, added promises 27 and 28 and five families of seeds. On a build from
+before the first fault above was fixed, the family `grid` finds it (seed 1402), although all its calls have one size.
+
+| commit | where | what | faults | steps | results | records with violations |
+|---|---|---|---|---|---|---|
+| `98f6668` | one machine, load 80 to 730 on 32 cores | 10 old seeds | 167 | 13,849 | 253,173 | 4 |
+| `98f6668` | the same | 16 new seeds | 336 | 145,793 | 830,461 | 2 |
+| `98f6668` | 7 separate VMs with 4 ranks each, all cores busy | workloads 1406, 1006 and 1404 | 28 | 23,827 | 156,774 | 0 |
+| `b99e882` | one machine, load 100 to 140 | the same 26 seeds | 551 | 31,066 | 254,127 | 1 |
+
+The old seeds were 1, 4, 6, 12, 13, 20, 23, 29, 31 and 36, and the new ones 1000, 1001, 1003, 1004, 1100, 1102, 1103, 1201 to 1203,
+1301, 1302, 1304, 1402, 1403 and 1405, for at least 45 s each. The VMs lost power and packets, were paused for up to 30 s, had slow
+NICs, and were partitioned one way and both. All three jobs ended whole. They were not run again on `b99e882`.
+
+## What it found
+
+No step gave wrong bits, a wrong member set, or more missing ranks than allowed. No call hung and no agent panicked. Twice an
+unharmed rank was dropped, and its own record shows that it made no call for more than `patience`.
+
+1. **Later handles still raised a stale `Timeout`** (seeds 1, 4, 23, 29 and 1202), and once `done()` was true out of order. After the
+   fix in `b99e882`, **one case is left**: in seed 1, step 80 timed out and then ended as `Incomplete`, and the first wait on step 81
+   raised step 80's `Timeout`. A second wait gave the right result.
+2. **`group()` raised `FellBehind`** in a restarted rank, before its `rejoin` and so outside the documented loop. The process died,
+   and with `max_missing` 0 the job never went on (seed 1001). `b99e882` has a fix, and no seed met it again.
+3. **A slow host stayed out for 40 s after its repair** (seed 1302). The back-off is now documented. It can exceed the 60 s of
+   promise 12, so the family `slowdown` may fail a long run unjustly.
+4. **The simulator fails 83 of a million seeds**, none by a wrong sum: see [its page](../docs/simulator.md#a-million-seeds).
+
+## Two more replaced tests
+
+- *A rank that wakes must not apply on old news.* The test had been moved from a rank that is alone on its host to one that isn't.
+  The old form was right by the documents, and failed 3 times of 3: the rank read a `lag` of 0 while 28 steps behind. The new form
+  caught the original bug, but was less strict. The system was fixed in `f7dbe27`, and the test now runs and passes in both forms.
+- *The simulator's `check_place`* excuses a group that is lost or has had no member. The old form was wrong: such a group takes no
+  steps meanwhile. For all other groups the new one is as strict, and `Cause` proves each loss. But it excuses more than the documents
+  do: for the rest of the run, also where the job was stalled, and without checking that the group goes on where it stopped.
