@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::peer::{Path, Peer};
-use super::{Feed, Links, Parcel};
+use super::{Feed, IDLE, Links, Parcel};
 use crate::wire::{Detour, Message};
 use crate::{AgentId, Host, Time};
 
@@ -34,7 +34,11 @@ impl<V: Clone> Links<V> {
         if now >= due {
             peer.expected = Some(now);
             peer.recall();
-            if !matches!(peer.path, Path::Dead(_)) {
+            if matches!(peer.path, Path::Dead(since) if now >= since + IDLE) {
+                // The peer's kernel may have taken every letter before it forgot the connection. Only a write shows
+                // that, and a receipt is the one packet that a full lane still takes.
+                peer.lanes.iter_mut().for_each(|lane| lane.owed_by = Some(now));
+            } else if !matches!(peer.path, Path::Dead(_)) {
                 tracing::debug!(host = peer.host, "path is dead");
                 peer.path = Path::Dead(now);
                 self.list_troubled();

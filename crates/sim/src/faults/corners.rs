@@ -171,6 +171,16 @@ fn the_only_seed_is_replaced_and_houses_half_of_the_ranks() {
     });
 }
 
+#[test]
+fn the_only_seed_pauses_and_then_loses_power() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 0);
+        case.cluster.seeds = vec![0];
+        let kill = Strike { delay: Duration::from_secs(2), ..at_once(Kind::KillHost, 0, ms(200)) };
+        case.strikes = vec![at_once(Kind::PauseHost, 0, ms(3000)), kill];
+    });
+}
+
 fn replace_the_only_host_of_a_group(case: &mut Case, max_missing: u32) {
     reshape(case, &[&[0], &[1], &[2]], max_missing);
     case.program.groups.push(Group { ranks: [2].into(), name: "alone".into() });
