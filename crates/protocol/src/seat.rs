@@ -157,10 +157,9 @@ impl<I> Seat<I> {
     pub fn is_waiting(&self) -> bool {
         match self.phase {
             Phase::Starting | Phase::Rejoining { .. } => true,
-            Phase::Running | Phase::Behind => self
-                .groups
-                .values()
-                .any(|calls| !calls.waiting.is_empty() || calls.search.is_some()),
+            Phase::Running | Phase::Behind => self.groups.values().any(|calls| {
+                !calls.waiting.is_empty() || calls.search.is_some() || calls.standing.is_none()
+            }),
             Phase::Closed => false,
         }
     }

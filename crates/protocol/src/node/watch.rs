@@ -36,6 +36,8 @@ pub(super) struct Watch {
     pace: Duration,
     waits: BTreeMap<GroupId, Wait>,
     arrivals: BTreeMap<(GroupId, Step), Arrivals>,
+    /// Since when a newcomer here has been waiting to hear where a group stands.
+    stranded: Option<Time>,
     /// What membership was last told.
     waiting: Waiting,
     given_up: Vec<Rank>,
@@ -50,6 +52,7 @@ impl Watch {
             pace: (config.settings.patience.min(config.timeout) / 20).clamp(LOOK, 5 * LOOK),
             waits: BTreeMap::new(),
             arrivals: BTreeMap::new(),
+            stranded: None,
             waiting: Waiting::No,
             given_up: Vec::new(),
             slowdown: Slowdown::default(),
@@ -90,6 +93,7 @@ impl<M: Memory> Node<M> {
         self.watch.looks += 1;
         if now > due + OVERSLEPT {
             self.watch.waits.clear();
+            self.watch.stranded = None;
         }
         let (mut waiting, mut given_up, mut busy) = (Waiting::No, Vec::new(), false);
         for group in Vec::from_iter(self.ledgers.keys().copied()) {
@@ -101,7 +105,9 @@ impl<M: Memory> Node<M> {
         }
         let is_joining =
             |seat: &Seat<_>| matches!(seat.phase, Phase::Starting | Phase::Rejoining { .. });
-        if let Some(since) = self.watch.waits.values().filter_map(|wait| wait.held_up).min() {
+        self.watch.stranded = self.has_stranded_rank().then(|| self.watch.stranded.unwrap_or(now));
+        let held_up = self.watch.waits.values().filter_map(|wait| wait.held_up);
+        if let Some(since) = held_up.chain(self.watch.stranded).min() {
             waiting = Waiting::HeldUp(since);
         } else if self.seats.values().any(is_joining) {
             waiting = Waiting::Early;
@@ -178,6 +184,14 @@ impl<M: Memory> Node<M> {
                 ledger.group.ranks.iter().enumerate().filter(late).map(|(_, &rank)| rank).collect();
             Fault::Timeout { step, absent, silent }
         }
+    }
+
+    /// Whether a rank can't start until other hosts say where. If those are silent, no member may be left to notice.
+    fn has_stranded_rank(&self) -> bool {
+        let waiting = self.seats.values().filter(|seat| seat.is_waiting());
+        waiting.flat_map(|seat| &seat.groups).any(|(group, calls)| {
+            calls.search.is_some() || self.ledgers.get(group).is_some_and(|ledger| ledger.adrift)
+        })
     }
 
     /// Follows a group's oldest step, and says whether it has been under way since the last look.
