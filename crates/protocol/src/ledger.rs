@@ -9,7 +9,7 @@ use crate::team::{self, Team};
 use crate::timeline::Timeline;
 use crate::view::View;
 use crate::wire::TeamMessage;
-use crate::{Card, Group, Host, Step};
+use crate::{Card, Group, GroupId, Host, Step};
 
 /// How many of a group's steps may be under way at once.
 pub(crate) const STEPS_IN_FLIGHT: Step = 64;
@@ -189,7 +189,9 @@ impl<B> Ledger<B> {
         let admitted = view.cuts.get(&self.group.id()).map(|cut| &cut.admitted);
         let is_new = |rank| admitted.and_then(|all| all.get(rank)) >= Some(&self.completed);
         let mut members = self.group.ranks.iter().filter(|&&rank| view.has(rank));
-        if step >= self.resume && members.all(is_new) {
+        // The world's iteration, which is where a newcomer starts, may span several of another group's.
+        let is_start = step >= self.resume || self.group.id() != GroupId::WORLD;
+        if is_start && members.all(is_new) {
             tracing::debug!(step, "nobody can finish an iteration");
             (self.resume, self.floor) = (self.completed, self.completed);
         }
