@@ -46,12 +46,12 @@ their logs and by which fix let them pass. A seed that passes may only have been
 | 35972, 70827, 116125, 118642, 132469, 174237, 177511, 181534, 195331, 362609, 428771, 436152, 505623, 520842, 587252, 654276, 734746, 775256, 803331, 887689, 906419 † | A group had lost its members, and newcomers were sent for ever to a result of its that nobody kept. The fix for 27622 covered only the group's last iteration, and the world's can span several. | Such a group begins anew, whichever of its results is gone. |
 | 66264, 66525, 123451, 196595, 313255, 633047, 711854, 772628, 788320, 790509, 815904, 880770, 909492 † | A peer's kernel took every letter, and then forgot the connection: the peer hung up behind a one-way cut, or paused and lost power. This host waited for receipts and wrote nothing more, so it never found out. | After 10 s, a dead path's lanes get an empty receipt at every look. |
 | 29071, 116736, 126897, 150508, 304412, 429268, 484538, 763743, 788484 † | Newcomers waited for a silent host to say where a group stands. No step was held up, so nobody evicted it. In 126897 a rank that was joining a group didn't count as on its way back. | That wait is a reason to evict, and that rank counts. |
+| 67363, 281386, 287870, 321174, 328208, 338174, 467923, 755158, 950338 † | With calls to several groups in flight, one group ran ahead of another that then needed a newcomer. The newcomer starts at the older call, but each group forgot its results by itself, even with a `history` of 1 GiB. | A group keeps its results back to the oldest call that a member waits on in another. |
 
 These are **still open**.
 
 | seeds | what happens |
 |---|---|
-| 67363, 281386, 287870, 321174, 328208, 338174, 467923, 755158, 950338 | With calls to several groups in flight, one group runs ahead of another that then needs a newcomer. The newcomer starts at the older call, but each group forgets its results by itself, so it gets `FellBehind` for ever. 321174 has a `history` of 1 GiB. |
 | 268702, 604681, 679448, 704847 | A member that was admitted far behind computes every step that it missed, for longer than the 90 s, while the others wait. It calls a lost group meanwhile. The guess that those errors renew its patience was tried, and the change cured nothing. |
 | 123666, 791473 | The last member closes on purpose, and only outsiders call the next step. Its host never hears that it is needed, so they time out where they should get `GroupLost`. |
 | 879425 | The world is lost, but ranks that wait for state are told so only when they time out, and an evicted host doesn't hear of it. |

@@ -36,6 +36,8 @@ type Key = (GroupId, Step);
 pub(crate) struct History<B> {
     records: BTreeMap<Key, (u64, Record<B>)>,
     by_age: BTreeMap<u64, Key>,
+    /// Each group's first step that a newcomer would need, if another group is stuck on an older call.
+    pins: BTreeMap<GroupId, Step>,
     added: u64,
     bytes: u64,
     limit_bytes: u64,
@@ -48,6 +50,7 @@ impl<B> History<B> {
         History {
             records: BTreeMap::new(),
             by_age: BTreeMap::new(),
+            pins: BTreeMap::new(),
             added: 0,
             bytes: 0,
             limit_bytes,
@@ -75,9 +78,18 @@ impl<B> History<B> {
     pub fn forget_served(&mut self, group: GroupId, served: Step) {
         let Some(record) = self.get(group, served) else { return };
         let keep_from = served.saturating_sub(record.verdict.place().offset());
+        let keep_from = self.pins.get(&group).map_or(keep_from, |&pin| pin.min(keep_from));
         while let Some((&key, _)) = self.records.range((group, 0)..(group, keep_from)).next() {
             self.remove(key);
         }
+    }
+
+    /// Keeps a group's results from this step on, in place of the last such step, as far as the reserve allows.
+    pub fn pin(&mut self, group: GroupId, step: Option<Step>) {
+        match step {
+            Some(step) => self.pins.insert(group, step),
+            None => self.pins.remove(&group),
+        };
     }
 
     /// Somebody is catching up, and will want the next steps too.
@@ -93,7 +105,9 @@ impl<B> History<B> {
             self.remove(oldest);
         }
         while self.bytes > self.limit_bytes && now >= self.reserved_until {
-            let spent = self.by_age.values().find(|&&key| !self.is_in_last_iteration(key));
+            let is_pinned = |(group, step)| self.pins.get(&group).is_some_and(|&pin| step >= pin);
+            let is_spent = |&&key: &&Key| !is_pinned(key) && !self.is_in_last_iteration(key);
+            let spent = self.by_age.values().find(is_spent);
             let Some(&oldest) = spent else { return };
             self.remove(oldest);
         }

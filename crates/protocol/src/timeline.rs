@@ -55,6 +55,12 @@ impl Timeline {
         found.map(|(&step, _)| step)
     }
 
+    /// The same for a moment that the group has passed, without a search through all that came before.
+    pub fn recent_step_at(&self, moment: Moment, completed: Step) -> Option<Step> {
+        let mut recent = self.0.range(..=completed).rev().take_while(|(_, it)| it.end > moment);
+        recent.find(|(_, it)| it.contains(&moment)).map(|(&step, _)| step)
+    }
+
     /// Whether the group was seen after `moment`.
     pub fn has_passed(&self, moment: Moment) -> bool {
         self.0.values().any(|moments| moments.start > moment)

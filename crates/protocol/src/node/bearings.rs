@@ -120,6 +120,18 @@ impl<M: Memory> Node<M> {
         self.watch.wake(now);
     }
 
+    /// Where a newcomer would start in a group that has run ahead of a call that members here have made to another.
+    pub(super) fn earliest_bearing(&self, group: GroupId) -> Option<Step> {
+        let members = self.seats.values().filter(|seat| seat.role == Role::Member);
+        let others = members.flat_map(|seat| &seat.groups).filter(|(of, _)| **of != group);
+        let moment = others.filter_map(|(_, calls)| Some(calls.waiting.front()?.moment)).min()?;
+        if group == GroupId::WORLD {
+            return Some(moment.world);
+        }
+        let ledger = self.ledgers.get(&group)?;
+        ledger.timeline.recent_step_at(moment, ledger.completed)
+    }
+
     /// What this host can say about a group.
     fn bearing(&mut self, group: &Group, Question { rank: asker, at }: Question) -> Bearing {
         let id = group.id();

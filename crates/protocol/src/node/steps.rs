@@ -120,6 +120,7 @@ impl<M: Memory> Node<M> {
             }
             self.answer(now, group);
             self.tell_followers(now, group);
+            self.history.pin(group, self.earliest_bearing(group));
             if let Some(served) = served {
                 self.history.forget_served(group, served.min(after - 1));
             }

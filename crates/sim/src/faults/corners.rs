@@ -181,6 +181,23 @@ fn the_only_seed_pauses_and_then_loses_power() {
     });
 }
 
+#[test]
+fn a_rank_is_replaced_while_the_world_is_ahead_of_a_group() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 0);
+        case.cluster.history_bytes = 0;
+        case.program.state_bytes = None;
+        case.program.groups.push(Group { ranks: [1, 2].into(), name: "pair".into() });
+        let round = &mut case.program.cycle[0];
+        let (mut long, short) = (round.calls[0].clone(), round.calls[0].clone());
+        (long.group, long.signature.count) = (1, 40_000);
+        case.cluster.wiring.nic_bytes_per_s.fill(5e6);
+        (round.calls, round.window) = (vec![long, short.clone(), short], 3);
+        let delay = Duration::from_millis(8);
+        case.strikes = vec![Strike { delay, ..at_once(Kind::KillRank, 2, ms(200)) }];
+    });
+}
+
 fn replace_the_only_host_of_a_group(case: &mut Case, max_missing: u32) {
     reshape(case, &[&[0], &[1], &[2]], max_missing);
     case.program.groups.push(Group { ranks: [2].into(), name: "alone".into() });
