@@ -47,10 +47,11 @@ before the first fault above was fixed, the family `grid` finds it (seed 1402), 
 | `98f6668` | the same | 16 new seeds | 336 | 145,793 | 830,461 | 2 |
 | `98f6668` | 7 separate VMs with 4 ranks each, all cores busy | workloads 1406, 1006 and 1404 | 28 | 23,827 | 156,774 | 0 |
 | `b99e882` | one machine, load 100 to 140 | the same 26 seeds | 551 | 31,066 | 254,127 | 1 |
+| `e7ff986` | one machine, load 85 to 130 | the same 26 seeds | 593 | 40,573 | 315,418 | 1 |
 
 The old seeds were 1, 4, 6, 12, 13, 20, 23, 29, 31 and 36, and the new ones 1000, 1001, 1003, 1004, 1100, 1102, 1103, 1201 to 1203,
 1301, 1302, 1304, 1402, 1403 and 1405, for at least 45 s each. The VMs lost power and packets, were paused for up to 30 s, had slow
-NICs, and were partitioned one way and both. All three jobs ended whole. They were not run again on `b99e882`.
+NICs, and were partitioned one way and both. All three jobs ended whole. They were not run again on the later commits.
 
 ## What it found
 
@@ -59,7 +60,7 @@ unharmed rank was dropped, and its own record shows that it made no call for mor
 
 1. **Later handles still raised a stale `Timeout`** (seeds 1, 4, 23, 29 and 1202), and once `done()` was true out of order. After the
    fix in `b99e882`, **one case is left**: in seed 1, step 80 timed out and then ended as `Incomplete`, and the first wait on step 81
-   raised step 80's `Timeout`. A second wait gave the right result.
+   raised step 80's `Timeout`. A second wait gave the right result. Seed 1102 met a stale `Timeout` at `e7ff986` too.
 2. **`group()` raised `FellBehind`** in a restarted rank, before its `rejoin` and so outside the documented loop. The process died,
    and with `max_missing` 0 the job never went on (seed 1001). `b99e882` has a fix, and no seed met it again.
 3. **A slow host stayed out for 40 s after its repair** (seed 1302). The back-off is now documented. It can exceed the 60 s of
