@@ -59,8 +59,9 @@ No step gave wrong bits, a wrong member set, or more missing ranks than allowed.
 unharmed rank was dropped, and its own record shows that it made no call for more than `patience`.
 
 1. **Later handles still raised a stale `Timeout`** (seeds 1, 4, 23, 29 and 1202), and once `done()` was true out of order. After the
-   fix in `b99e882`, **one case is left**: in seed 1, step 80 timed out and then ended as `Incomplete`, and the first wait on step 81
-   raised step 80's `Timeout`. A second wait gave the right result. Seed 1102 met a stale `Timeout` at `e7ff986` too.
+   fix in `b99e882`, **it is rarer, but not gone**: in seed 1, step 80 timed out and then ended as `Incomplete`, and the first wait on step 81
+   raised step 80's `Timeout`. A second wait gave the right result.
+   Seed 1102 met it at `e7ff986`, after a step that had returned normally.
 2. **`group()` raised `FellBehind`** in a restarted rank, before its `rejoin` and so outside the documented loop. The process died,
    and with `max_missing` 0 the job never went on (seed 1001). `b99e882` has a fix, and no seed met it again.
 3. **A slow host stayed out for 40 s after its repair** (seed 1302). The back-off is now documented. It can exceed the 60 s of
