@@ -77,11 +77,13 @@ impl Session {
                 match state.time_left(group, deadline) {
                     Ok(left) => self.pump(state, left.min(TICK.saturating_sub(checked.elapsed()))),
                     // This process may have been stopped itself, with the answer waiting to be read.
-                    Err(error) => {
+                    Err(_) => {
                         self.catch_up(state);
-                        return ready(state)?.ok_or_else(|| {
-                            state.time_left(group, deadline).err().unwrap_or(error)
-                        });
+                        if let Some(value) = ready(state)? {
+                            return Ok(value);
+                        }
+                        // What was read may have ended an earlier step, and with it the reason for the error.
+                        state.time_left(group, deadline)?;
                     }
                 }
             }
@@ -150,13 +152,17 @@ impl Session {
                 state.hand(call);
                 return outcome.clone();
             }
-            Status::Parked { error, reported, .. } => {
-                *reported |= !asking;
-                return Err(error.clone());
+            Status::Parked { error, reported, oldest, .. } => {
+                // The background thread may have given up just as the step in the way completed.
+                let is_stale = !*reported && *oldest < state.oldest(call).min(call.step);
+                if asking || !is_stale {
+                    *reported |= !asking;
+                    return Err(error.clone());
+                }
             }
             Status::Waiting { .. } => {}
         }
-        // Another thread has begun a new wait, so join it.
+        // Another thread has begun a new wait, so join it; or else begin one.
         drop(state);
         self.wait(call, timeout)
     }
