@@ -1,5 +1,26 @@
 # Baselines
 
+## The tag `baseline`
+
+It is `d9944b3`: the sum, late ranks, commit and recovery, but no measuring of speeds, shedding, hedging or detours round slow
+paths. On a quiet 32-core machine, with 6 to 20 steps a run; mean wait over floor, then ms. The peers' runs here were made
+between these, one each, and [speed.md](speed.md) has three more of the baseline's.
+
+| scenario | `baseline` | Gloo | Open MPI, ring | Open MPI, default |
+|---|---|---|---|---|
+| `healthy` | 1.153 (534), 1.143 (527), 1.135 (523) | 1.35 (622) | 1.25 (557) | 3.07 (1,082) |
+| `late-rank` | 1.263 (339), 1.227 (329), 1.216 (326) | 1.91 (512) | 2.12 (569) | 3.39 (910) |
+| `small`, mean ms | 1.29 | 8.26 | 0.36 | 0.11 |
+| `unshaped`, ms | 779 | 782 | 587 | 566 |
+| `slow-nic` | 1.51 (702) | below | | |
+| `moving-nics` | 1.77 (845) | below | | |
+| `moving` | 1.17 (497) | below | | |
+| `slow-host` | 2.00 (5,024) | below | | |
+| `slow-path` | 2.40 (960) | below | | |
+| `thousand`, 5 steps | 1.27 (6,312) | not run | | |
+
+The aims were 1.15 and 1.30, so one of its six runs of `healthy` missed by 0.003.
+
 ## The peers: Gloo and Open MPI
 
 Gloo from PyTorch 2.16, and Open MPI 4.1.4, set up as [docs/lab.md](../docs/lab.md) describes. Each cell is one run of
