@@ -8,7 +8,7 @@ from pathlib import Path
 
 DOCS = Path(__file__).parent.parent / "docs"
 COLOURS = {"Driftsum": "#0b7285", "Gloo": "#e8a33d", "Open MPI": "#9aa5b1"}
-WIDTH, LEFT, TOP, BAR, GAP = 760, 290, 62, 13, 13
+WIDTH, LEFT, TOP, BAR, GAP = 800, 330, 62, 13, 13
 
 
 def text(x: float, y: float, words: str, style: str = "") -> str:
