@@ -76,3 +76,10 @@ unharmed rank was dropped, and its own record shows that it made no call for mor
 - *The simulator's `check_place`* excuses a group that is lost or has had no member. The old form was wrong: such a group takes no
   steps meanwhile. For all other groups the new one is as strict, and `Cause` proves each loss. But it excuses more than the documents
   do: for the rest of the run, also where the job was stalled, and without checking that the group goes on where it stopped.
+
+## After the last fixes
+
+The stale `Timeout` had one more way out: a wait that read an earlier step's answer at its deadline still raised the error that it
+had made just before. That is fixed in `afe7aa9`. On that commit the same 26 seeds were run again, unchanged, on one loaded machine:
+605 faults, 108,069 steps and 804,196 results, with no violation. The runs on separate machines could not be repeated, since no VMs
+were to be had.
