@@ -21,7 +21,8 @@ with driftsum.init(max_missing=1) as comm:
     for _ in range(30):
         report = comm.all_reduce(numpy.ones(4))
         os.system("sleep 0.1")
-    print("went on without", report.missing)
+    # One write: `print` makes several, which launchers mix with those of the other ranks.
+    os.write(1, f"went on without {report.missing}\\n".encode())
 """
 SURVIVED = "went on without [1]"
 
