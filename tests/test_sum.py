@@ -122,6 +122,7 @@ def test_shared_arrays_and_their_views(launch):
             for row, handle in zip(whole, handles, strict=True):
                 check_sum(comm, row, handle.wait())
         assert comm.empty(0).shape == (0,)
+        assert comm.is_shared(whole[1]) and not comm.is_shared(whole.copy())
         # Nothing was copied, or there would be a second segment.
         maps = Path("/proc/self/maps").read_text().splitlines()
         assert sum("memfd:driftsum" in line and " rw-s " in line for line in maps) == 1

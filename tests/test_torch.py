@@ -50,7 +50,7 @@ def test_the_hook_averages_over_members_and_the_bare_backend_refuses(device):
 
 
 def test_streams(gpu):
-    check("cuda", "stream_order", "stream_goes_on")
+    check("cuda", "stream_order", "stream_goes_on", "temporaries", "completes_after_a_timeout")
 
 
 def test_the_package_needs_no_torch():

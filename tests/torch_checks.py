@@ -331,6 +331,33 @@ def stream_goes_on():
     same(tensor, stacked(1 << 20).sum(0))
 
 
+def temporaries():
+    """Many operations at once that each pack their tensor, in memory that the next may reuse."""
+    expected = stacked(1024, 1024).sum(0).t()
+    for _ in range(3):
+        tensors = [(data(RANK, 1024, 1024) * factor).t() for factor in range(24)]
+        for work in [dist.all_reduce(tensor, async_op=True) for tensor in tensors]:
+            work.wait()
+        for factor, tensor in enumerate(tensors):
+            same(tensor, expected * factor)
+
+
+def completes_after_a_timeout():
+    """The timeout moves the call's shared buffer to other pages than those that were pinned."""
+    side, channel = dist.new_group(), dist.new_group()._channel
+    if RANK == 0:
+        wait = channel.all_reduce(tensor := data(RANK, 1 << 16), "sum")
+        channel.timeout_s = 0.01
+        with pytest.raises(driftsum.Timeout):
+            wait()
+        channel.timeout_s = None
+    dist.barrier(side)
+    wait() if RANK == 0 else channel.all_reduce(tensor := data(RANK, 1 << 16), "sum")()
+    same(tensor, stacked(1 << 16).sum(0))
+    dist.all_reduce(tensor := data(RANK + 1, 1 << 16))
+    same(tensor, stacked(1 << 16, ranks=range(1, WORLD + 1)).sum(0))
+
+
 if __name__ == "__main__":
     torch.set_num_threads(1)
     if DEVICE == "cuda":

@@ -47,6 +47,14 @@ def at_address(address: int, size: int, owner: object = None) -> Array:
     return np.asarray(_Foreign(address, size, owner))
 
 
+def owner(array: Array) -> object:
+    """What `at_address` was given for the memory under `array`, or else None."""
+    base: object = array
+    while isinstance(base, np.ndarray):
+        base = base.base
+    return base.owner if isinstance(base, _Foreign) else None
+
+
 class _Foreign:
     def __init__(self, address: int, size: int, owner: object) -> None:
         self.owner = owner

@@ -133,6 +133,11 @@ class Group:
         memory = self._native.empty(size)
         return _arrays.at_address(memory.address, size, memory).view(kind).reshape(sides)
 
+    def is_shared(self, array: Array) -> bool:
+        """Whether `array` came from `empty`, and has not turned into an ordinary array since."""
+        memory = _arrays.owner(array)
+        return isinstance(memory, _native.SharedMemory) and memory.is_shared()
+
     def group(self, ranks: Iterable[int], name: str = "") -> "Group":
         """A group of some of this group's ranks. It numbers them from 0 in ascending order.
 

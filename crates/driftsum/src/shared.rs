@@ -20,6 +20,14 @@ pub struct SharedBuffer<T> {
     elements: PhantomData<T>,
 }
 
+impl<T> SharedBuffer<T> {
+    /// Whether it is still handed over without a copy. That ends for good, and other pages take its address, when a
+    /// call on it times out or two calls in flight overlap in it.
+    pub fn is_shared(&self) -> bool {
+        !self.block.uses.lock().private
+    }
+}
+
 impl<T: Element> Deref for SharedBuffer<T> {
     type Target = [T];
 
@@ -154,6 +162,8 @@ mod tests {
         assert!(lends(&claim(&buffer)));
         let halves = [claim(&buffer[..50]), claim(&buffer[50..])];
         assert!(halves.iter().all(lends));
+        assert!(buffer.is_shared());
         assert!(!lends(&claim(&buffer[40..60])));
+        assert!(!buffer.is_shared());
     }
 }

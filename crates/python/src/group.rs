@@ -72,7 +72,7 @@ impl Group {
 
     fn empty(&self, py: Python<'_>, bytes: usize) -> PyResult<SharedMemory> {
         let mut buffer = detached(py, || self.0.empty::<u8>(bytes))?;
-        Ok(SharedMemory { address: buffer.as_mut_ptr().expose_provenance(), _buffer: buffer })
+        Ok(SharedMemory { address: buffer.as_mut_ptr().expose_provenance(), buffer })
     }
 
     fn group(&self, py: Python<'_>, ranks: Vec<Rank>, name: &str) -> PyResult<Group> {
@@ -127,7 +127,14 @@ impl Iteration {
 pub struct SharedMemory {
     #[pyo3(get)]
     address: usize,
-    _buffer: SharedBuffer<u8>,
+    buffer: SharedBuffer<u8>,
+}
+
+#[pymethods]
+impl SharedMemory {
+    fn is_shared(&self) -> bool {
+        self.buffer.is_shared()
+    }
 }
 
 /// The bytes of a Python object.

@@ -99,21 +99,16 @@ class Channel:
 
         tensors = [target] if source is None or source is target else [target, source]
         buffers = [self._pool.take(tensor.nbytes) for tensor in tensors]
-        staged = [buffer[: tensor.nbytes] for buffer, tensor in zip(buffers, tensors, strict=True)]
+        staged = [buffer.tensor(it.nbytes) for buffer, it in zip(buffers, tensors, strict=True)]
         if source is not None:
             staged[-1].copy_(_raw(source), non_blocking=True)
             finish_copies()
         handle = call(staged[0].numpy(), staged[-1].numpy())
 
         def wait() -> driftsum.Report:
-            try:
-                report = handle.wait(self.timeout_s)
-            except driftsum.Error:
-                # The library may have left the pinned pages to the agent, and mapped a copy at
-                # their address. The GPU would go on using the old ones.
-                for buffer in buffers:
-                    self._pool.discard(buffer)
-                raise
+            report = handle.wait(self.timeout_s)
+            for buffer in buffers:
+                self._pool.check(buffer)
             _raw(target).copy_(staged[0], non_blocking=True)
             finish_copies()
             for buffer in buffers:

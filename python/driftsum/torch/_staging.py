@@ -1,12 +1,14 @@
-"""Takes CUDA tensors through pinned shared memory, on streams of their own.
+"""Takes CUDA tensors through pinned shared memory, on a stream of their own.
 
-The GPU copies straight into memory that the agent maps too. The caller's stream never waits for
-us: our streams wait for it, and an operation completes only after its last copy has.
+The GPU copies straight into memory that the agent maps too. No stream ever waits for another: a
+worker thread sleeps until the caller's stream has made the inputs, and an operation completes only
+after its last copy has.
 """
 
 import contextlib
 import functools
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
@@ -17,15 +19,10 @@ import driftsum
 from driftsum._group import MIN_SHARED_BYTES
 
 
-class Streams:
-    """Where the two halves of an operation run. For CPU tensors it does nothing."""
+class Placement:
+    """Where an operation runs, and what it must follow. For CPU tensors it does nothing."""
 
-    def __init__(self, device: torch.device | None) -> None:
-        self.device = device
-        self._inputs_ready = device and torch.cuda.current_stream(device).record_event()
-
-    @classmethod
-    def following(cls, tensors: Sequence[torch.Tensor]) -> "Streams":
+    def __init__(self, tensors: Sequence[torch.Tensor]) -> None:
         """For an operation on `tensors` that follows all work so far on the current stream."""
         devices = {tensor.device for tensor in tensors}
         if len(devices) > 1 or any(device.type not in ("cpu", "cuda") for device in devices):
@@ -33,23 +30,17 @@ class Streams:
                 "driftsum needs the tensors of one call to be all on the CPU, or all on one CUDA "
                 f"device, and got {sorted(map(str, devices))}"
             )
-        return cls(next((device for device in devices if device.type == "cuda"), None))
-
-    def outbound(self) -> contextlib.AbstractContextManager[None]:
-        """For packing the inputs and copying them to the host."""
-        return self._side_stream("outbound")
-
-    def inbound(self) -> contextlib.AbstractContextManager[None]:
-        """For copying the results back. It need not queue behind a later operation's inputs."""
-        return self._side_stream("inbound")
+        self.gpu = next((device for device in devices if device.type == "cuda"), None)
+        self._inputs_ready = self.gpu and _mark(torch.cuda.current_stream(self.gpu))
 
     @contextlib.contextmanager
-    def _side_stream(self, name: str) -> Iterator[None]:
+    def entered(self) -> Iterator[None]:
         if not self._inputs_ready:
             yield
             return
-        with torch.cuda.device(self.device), torch.cuda.stream(_stream(self.device, name)):
-            torch.cuda.current_stream().wait_event(self._inputs_ready)
+        with torch.cuda.device(self.gpu), torch.cuda.stream(_side_stream(self.gpu)):
+            # Were the stream to wait instead, earlier operations' results would queue behind it.
+            self._inputs_ready.synchronize()
             try:
                 yield
             finally:
@@ -58,27 +49,54 @@ class Streams:
 
 
 @functools.cache
-def _stream(device: torch.device, name: str) -> torch.cuda.Stream:
+def _side_stream(gpu: torch.device) -> torch.cuda.Stream:
+    """Only one: PyTorch reuses a freed temporary at once on the stream that allocated it."""
     # PyTorch hands streams out from a pool for each priority, and training uses the default one.
-    return torch.cuda.Stream(device, priority=-1)  # type: ignore[no-untyped-call]
+    return torch.cuda.Stream(gpu, priority=-1)  # type: ignore[no-untyped-call]
+
+
+def _mark(stream: torch.cuda.Stream) -> torch.cuda.Event:
+    """The stream's work so far. A thread that waits for it sleeps, and doesn't spin."""
+    event = torch.cuda.Event(blocking=True)  # type: ignore[no-untyped-call]
+    event.record(stream)
+    return event
 
 
 def finish_copies() -> None:
-    """Sleeps, without spinning, until the current stream has done all that it was given."""
-    event = torch.cuda.Event(blocking=True)  # type: ignore[no-untyped-call]
-    event.record()
-    event.synchronize()
+    """Waits until the current stream has done all that it was given."""
+    _mark(torch.cuda.current_stream()).synchronize()
+
+
+class Pinned:
+    """Shared memory that the current GPU can copy to and from."""
+
+    def __init__(self, comm: driftsum.Communicator, size_bytes: int) -> None:
+        self.array = comm.empty(size_bytes, np.uint8)
+        address, gpu = self.array.ctypes.data, torch.cuda.current_device()
+        cudart = torch.cuda.cudart()  # type: ignore[no-untyped-call]
+        torch.cuda.check_error(cudart.cudaHostRegister(address, size_bytes, 0))
+        # At the latest before it is unmapped, or CUDA would take the address's next user for it.
+        self.unpin = weakref.finalize(self, _unpin, self.array, gpu)
+        self.unpin.atexit = False
+
+    def tensor(self, size_bytes: int) -> torch.Tensor:
+        return torch.from_numpy(self.array[:size_bytes])
+
+
+def _unpin(array: np.ndarray, gpu: int) -> None:
+    with torch.cuda.device(gpu):
+        torch.cuda.cudart().cudaHostUnregister(array.ctypes.data)  # type: ignore[no-untyped-call]
 
 
 class PinnedPool:
-    """Shared memory that CUDA has pinned. Pinning is slow, so buffers are kept for reuse."""
+    """Pinning is slow, so buffers are kept for reuse."""
 
     def __init__(self, comm: driftsum.Communicator) -> None:
         self._comm = comm
         self._lock = threading.Lock()
-        self._free: dict[int, list[torch.Tensor]] = defaultdict(list)
+        self._free: dict[int, list[Pinned]] = defaultdict(list)
 
-    def take(self, size_bytes: int) -> torch.Tensor:
+    def take(self, size_bytes: int) -> Pinned:
         """A buffer of at least that many bytes."""
         # Eight sizes to each doubling waste little, and serve sizes that vary from call to call.
         grain = max(MIN_SHARED_BYTES, 1 << max(size_bytes.bit_length() - 4, 0))
@@ -86,21 +104,22 @@ class PinnedPool:
         with self._lock:
             if self._free[size_bytes]:
                 return self._free[size_bytes].pop()
-        with torch.inference_mode(False):
-            buffer = torch.from_numpy(self._comm.empty(size_bytes, np.uint8))
-        cudart = torch.cuda.cudart()  # type: ignore[no-untyped-call]
-        torch.cuda.check_error(cudart.cudaHostRegister(buffer.data_ptr(), size_bytes, 0))
-        return buffer
+        return Pinned(self._comm, size_bytes)
 
-    def give_back(self, buffer: torch.Tensor) -> None:
+    def check(self, buffer: Pinned) -> None:
+        """Must come between the end of a call and the GPU's next use of its buffer.
+
+        A call that times out, even one that completes after all, leaves the pinned pages to the
+        agent and gets others at their address. The GPU would go on using the old ones.
+        """
+        if not self._comm.is_shared(buffer.array):
+            buffer.unpin()
+
+    def give_back(self, buffer: Pinned) -> None:
         """Only once neither the library nor the GPU will touch it again."""
-        with self._lock:
-            self._free[buffer.numel()].append(buffer)
-
-    def discard(self, buffer: torch.Tensor) -> None:
-        torch.cuda.cudart().cudaHostUnregister(buffer.data_ptr())  # type: ignore[no-untyped-call]
+        if buffer.unpin.alive:
+            with self._lock:
+                self._free[buffer.array.nbytes].append(buffer)
 
     def close(self) -> None:
-        while self._free:
-            for buffer in self._free.popitem()[1]:
-                self.discard(buffer)
+        self._free.clear()

@@ -1,7 +1,6 @@
 """Runs operations off the caller's thread, in order, and hands their errors back."""
 
 import concurrent.futures
-import contextlib
 import functools
 import queue
 import threading
@@ -12,7 +11,7 @@ import torch
 import torch.distributed as dist
 
 import driftsum
-from driftsum.torch._staging import Streams
+from driftsum.torch._staging import Placement
 
 Operation = Generator[None, None, None]
 """Makes all its calls to the library, yields once, then waits for them and writes its outputs."""
@@ -117,8 +116,8 @@ class Line:
         inputs: Sequence[torch.Tensor] = (),
     ) -> Work:
         """Returns at once, also if the GPU has yet to compute the inputs."""
-        streams = Streams.following([*outputs, *inputs])
-        work = Work(outputs, streams.device)
+        placement = Placement([*outputs, *inputs])
+        work = Work(outputs, placement.gpu)
         inference = torch.is_inference_mode_enabled()
         called = threading.Event()
 
@@ -126,12 +125,10 @@ class Line:
             if previous:
                 previous.wait()
             try:
-                with torch.inference_mode(inference), torch.no_grad():
-                    with streams.outbound():
-                        next(operation)
+                with torch.inference_mode(inference), torch.no_grad(), placement.entered():
+                    next(operation)
                     called.set()
-                    with streams.inbound(), contextlib.suppress(StopIteration):
-                        next(operation)
+                    next(operation, None)
             except BaseException as error:
                 called.set()
                 work.outcome.set_exception(error)
