@@ -14,10 +14,16 @@ and hooks such as PowerSGD wait for another collective there. One completion thr
 Operations take turns only to *make* their calls, which keeps the order the same on all ranks. That
 also takes the copy into shared memory off the thread that runs backward.
 
-**Pinned memory is thrown away after an error.** When a wait fails, the client leaves a shared
+**Pinned memory is thrown away after a timeout.** When a wait fails, the client leaves a shared
 buffer's pages to the agent and maps a private copy at the same address. CUDA would go on copying
 to and from the old pages, and the next sum in that buffer would be silently wrong. The first draft
-reused such buffers; reading the client showed the fault before any GPU did.
+reused such buffers. The second dropped them after an error, and missed that a call can time out
+unseen and then complete. So we ask the client whether the pages are still the same.
+
+**One side stream.** We began with one for copies out and one for copies back. But PyTorch reuses a
+freed temporary at once on the stream that allocated it, while the other might still be reading it.
+Now the worker thread waits for the caller's stream, so nothing queues behind such a wait, and one
+stream is enough. Both faults were found by reading, not by a test.
 
 **`Replica` has its own buckets.** The plan was DDP, the hook and a small wrapper. Reading DDP's
 source ended that, before any of it was built:
@@ -35,5 +41,7 @@ Gloo alone. We import it as Gloo and then switch the backend, so the two run the
 Forking its ranks, where it would spawn them, runs all of it in 26 s on three workers.
 
 **Wrong guesses.** Reporting CPU and CUDA in `_device_types` seemed harmless, and broke every start:
-PyTorch takes a non-empty list to mean that C++ backends are registered. We also ignored a
+PyTorch takes a non-empty list to mean that C++ backends are registered. Leaving the list empty
+seemed harmless too, but `async_save`, `broadcast_from_rank0` and `monitored_barrier` all read it.
+So it is empty only until PyTorch has made the group. We also ignored a
 `new_group`'s own timeout until the suite waited 60 s for one of 1 s.

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from launching import ROOT, run_on_hosts, run_together
+from launching import LIMIT_S, ROOT, environment, run_on_hosts, run_together
 
 
 @pytest.fixture(scope="module")
@@ -43,3 +43,16 @@ def test_every_function(build, compiler):
     program = build("crates/capi/tests/calls.c", *compiler)
     output = run_together(["driftsum", "run", "-n3", "--restart", "--max-restarts=1", program])
     assert "rank 1: died of SIGKILL, then finished" in output
+
+
+def test_the_report_names_a_slow_nic(build, tmp_path):
+    (scenario := tmp_path / "slow.toml").write_text(
+        "hosts = 4\nrails = 4\nrail_mbit = 100\nsteps = 2\nbytes = 4\n"
+        'events = [{ step = 1, kind = "slow_rail", host = 1, rail = 3, factor = 0.1 }]'
+    )
+    command = ["driftsum", "lab", scenario, "--", build("crates/capi/tests/slow_nic.c", "cc")]
+    options = {"env": environment(), "capture_output": True, "text": True, "timeout": LIMIT_S}
+    done = subprocess.run(command, **options)
+    if "cannot make namespaces" in done.stderr:
+        pytest.skip(done.stderr)
+    assert done.returncode == 0, done.stdout + done.stderr

@@ -25,18 +25,13 @@ suite.BACKEND = os.environ.get("UPSTREAM_BACKEND", "driftsum")
 
 # What passes on Gloo and not on us. A test here that begins to pass fails the run.
 DIFFERENCES = {
-    "monitored_barrier is a method of Gloo's own class; our errors name absent ranks anyway": [
+    "it wants ranks but 0 to blame rank 0, which leads Gloo's barrier; ours name the absent rank": [
         "monitored_barrier_gloo",
-        "monitored_barrier_gloo_rank_0_timeout",
-        "monitored_barrier_gloo_subgroup",
     ],
     "a message is a step of a group of two, so recv must be told its source": [
         "send_recv_any_source",
         "send_recv_any_source_autograd_profiler",
         "send_recv_any_source_torch_profiler",
-    ],
-    "the call times out as it should, but the test expects Gloo's words in the error": [
-        "barrier_timeout_full_group",
     ],
 }
 

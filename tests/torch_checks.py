@@ -16,6 +16,7 @@ from torch import nn
 from torch.distributed import ReduceOp
 from torch.distributed import _functional_collectives as functional
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
+from torch.distributed.checkpoint.state_dict import StateDictOptions, set_model_state_dict
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.nn.parallel import DistributedDataParallel
@@ -273,8 +274,21 @@ def checkpoint():
         dcp.save(saved.state_dict(), checkpoint_id=folder[0])
         dcp.load(loaded, checkpoint_id=folder[0])
         dist.barrier()
+        # As with any backend, saving in the background needs a group to itself.
+        background = dist.new_group()
+        dcp.async_save(
+            loaded, checkpoint_id=f"{folder[0]}/again", process_group=background
+        ).result()
+        dist.barrier()
     for name, weight in saved.state_dict().items():
         same(loaded[name].full_tensor(), weight.full_tensor())
+
+    whole = network().state_dict()
+    options = StateDictOptions(full_state_dict=True, broadcast_from_rank0=True)
+    set_model_state_dict(saved, dict(whole) if RANK == 0 else {}, options=options)
+    same({name: weight.full_tensor() for name, weight in saved.state_dict().items()}, dict(whole))
+    with pytest.raises(NotImplementedError, match="whole model on every rank"):
+        driftsum.torch.Replica(saved, torch.optim.SGD(saved.parameters()))
 
 
 def starts_again():

@@ -66,7 +66,7 @@ typedef uint32_t driftsum_dtype;
 // How elements combine: one of DRIFTSUM_SUM to DRIFTSUM_MAX.
 typedef uint32_t driftsum_op;
 
-// Who is in a step's result.
+// Who is in a step's result, and what is slow. Its arrays last until this thread's next report.
 typedef struct driftsum_report {
   // The step's number in its group, from 0.
   uint64_t step;
@@ -74,10 +74,18 @@ typedef struct driftsum_report {
   uint32_t member_count;
   // How many are not.
   uint32_t missing_count;
-  // Those that are not, ascending. The array lasts until this thread's next report.
+  // Those that are not, ascending.
   const uint32_t *missing;
   // Whether this call's bytes are in the result.
   bool included;
+  // How many NICs of this rank's host are slow or dead.
+  uint32_t slow_nic_count;
+  // Their interface names.
+  const char *const *slow_nics;
+  // To how many hosts the path from this one is slow or dead.
+  uint32_t slow_path_count;
+  // Those hosts. The job's hosts are numbered from 0 by their lowest rank.
+  const uint32_t *slow_paths;
 } driftsum_report;
 
 // Points to the program's state as of the last iteration boundary, and returns whether it could.

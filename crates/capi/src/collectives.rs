@@ -1,7 +1,7 @@
 //! The collectives. Each is one step of its group.
 
 use std::cell::RefCell;
-use std::ffi::c_void;
+use std::ffi::{CString, c_char, c_void};
 use std::time::Duration;
 
 use driftsum::{Collective, DataType, Handle, RawCall, Region, Report, Result};
@@ -14,7 +14,7 @@ use crate::{given, invalid};
 /// A call that is under way.
 pub struct driftsum_request(Handle);
 
-/// Who is in a step's result.
+/// Who is in a step's result, and what is slow. Its arrays last until this thread's next report.
 #[repr(C)]
 pub struct driftsum_report {
     /// The step's number in its group, from 0.
@@ -23,14 +23,31 @@ pub struct driftsum_report {
     pub member_count: u32,
     /// How many are not.
     pub missing_count: u32,
-    /// Those that are not, ascending. The array lasts until this thread's next report.
+    /// Those that are not, ascending.
     pub missing: *const u32,
     /// Whether this call's bytes are in the result.
     pub included: bool,
+    /// How many NICs of this rank's host are slow or dead.
+    pub slow_nic_count: u32,
+    /// Their interface names.
+    pub slow_nics: *const *const c_char,
+    /// To how many hosts the path from this one is slow or dead.
+    pub slow_path_count: u32,
+    /// Those hosts. The job's hosts are numbered from 0 by their lowest rank.
+    pub slow_paths: *const u32,
+}
+
+/// What a report points to.
+#[derive(Default)]
+struct Arrays {
+    missing: Vec<u32>,
+    _names: Vec<CString>,
+    slow_nics: Vec<*const c_char>,
+    slow_paths: Vec<u32>,
 }
 
 thread_local! {
-    static MISSING: RefCell<Vec<u32>> = RefCell::default();
+    static ARRAYS: RefCell<Arrays> = RefCell::default();
 }
 
 /// Replaces `count` elements by their reduction over the step's members.
@@ -180,13 +197,24 @@ unsafe fn write(report: Report, out: *mut driftsum_report) {
     if out.is_null() {
         return;
     }
-    let Report { step, missing, included, world_size, .. } = report;
-    let missing_count = missing.len() as u32;
-    MISSING.set(missing);
-    let missing = MISSING.with_borrow(|missing| missing.as_ptr());
-    let member_count = world_size - missing_count;
+    let Report { step, missing, included, world_size, slow_nics, slow_paths, .. } = report;
+    let _names: Vec<_> = slow_nics.into_iter().filter_map(|name| CString::new(name).ok()).collect();
+    let slow_nics = _names.iter().map(|name| name.as_ptr()).collect();
+    ARRAYS.set(Arrays { missing, _names, slow_nics, slow_paths });
+    let report =
+        ARRAYS.with_borrow(|Arrays { missing, slow_nics, slow_paths, .. }| driftsum_report {
+            step,
+            member_count: world_size - missing.len() as u32,
+            missing_count: missing.len() as u32,
+            missing: missing.as_ptr(),
+            included,
+            slow_nic_count: slow_nics.len() as u32,
+            slow_nics: slow_nics.as_ptr(),
+            slow_path_count: slow_paths.len() as u32,
+            slow_paths: slow_paths.as_ptr(),
+        });
     // SAFETY: it isn't null, so it is writable.
-    unsafe { out.write(driftsum_report { step, member_count, missing_count, missing, included }) }
+    unsafe { out.write(report) }
 }
 
 fn in_place(

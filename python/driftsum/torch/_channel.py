@@ -84,7 +84,7 @@ class Channel:
 
     def barrier(self) -> Wait:
         handle = self._group.barrier_async()
-        return lambda: self._whole(handle.wait(self.timeout_s))
+        return lambda: self._whole(self._wait(handle))
 
     def _call(
         self,
@@ -95,7 +95,7 @@ class Channel:
         """Makes `call(target, source)` on the tensors' bytes, or on copies in pinned memory."""
         if not target.is_cuda:
             handle = call(_raw(target).numpy(), None if source is None else _raw(source).numpy())
-            return lambda: handle.wait(self.timeout_s)
+            return lambda: self._wait(handle)
 
         tensors = [target] if source is None or source is target else [target, source]
         buffers = [self._pool.take(tensor.nbytes) for tensor in tensors]
@@ -106,7 +106,7 @@ class Channel:
         handle = call(staged[0].numpy(), staged[-1].numpy())
 
         def wait() -> driftsum.Report:
-            report = handle.wait(self.timeout_s)
+            report = self._wait(handle)
             for buffer in buffers:
                 self._pool.check(buffer)
             _raw(target).copy_(staged[0], non_blocking=True)
@@ -116,6 +116,15 @@ class Channel:
             return report
 
         return wait
+
+    def _wait(self, handle: driftsum.Handle) -> driftsum.Report:
+        try:
+            return handle.wait(self.timeout_s)
+        except driftsum.Timeout as error:
+            if self.timeout_s is not None:
+                note = f"This process group's own timeout of {self.timeout_s:g} s replaces that"
+                error.args = (f"{error}. {note}",)
+            raise
 
     def _whole(self, report: driftsum.Report) -> driftsum.Report:
         if report.missing:

@@ -10,7 +10,9 @@ from typing import Any, NoReturn
 import torch
 import torch.distributed as dist
 from torch import Tensor
+from torch.distributed.distributed_c10d import _world
 
+import driftsum
 from driftsum.torch import _collectives as collectives
 from driftsum.torch._channel import Channel
 from driftsum.torch._session import Session
@@ -19,6 +21,10 @@ from driftsum.torch._work import Line, Work
 NAME = "driftsum"
 
 Tensors = Sequence[Tensor]
+
+
+class BarrierTimeout(driftsum.Timeout, RuntimeError):
+    """From `monitored_barrier`, which PyTorch documents to raise a `RuntimeError`."""
 
 
 class ProcessGroup(dist.ProcessGroup):
@@ -36,7 +42,7 @@ class ProcessGroup(dist.ProcessGroup):
         self._is_default = ranks is None
         self._name, self._description = name, "undefined"
         self._line = session.line()
-        self._pairs: dict[tuple[int, int, int], tuple[Channel, Line]] = {}
+        self._asides: dict[str, tuple[Channel, Line]] = {}
 
     def allreduce(self, tensors: Tensors | Tensor, opts: Any = None) -> Work:
         tensors = _listed(tensors)
@@ -128,6 +134,19 @@ class ProcessGroup(dist.ProcessGroup):
     def barrier(self, opts: Any = None) -> Work:
         return self._line.start(collectives.barrier(self._channel, self._line.fence()), [])
 
+    def monitored_barrier(self, timeout: timedelta, wait_all_ranks: bool = False) -> None:
+        """Every rank that came names all that didn't. A failure leaves the group's steps alone."""
+        channel, line = self._aside(self._channel.ranks, "monitored barrier")
+        channel.timeout_s = timeout.total_seconds()
+        try:
+            line.start(collectives.barrier(channel, lambda: None), []).wait()
+        except (driftsum.Timeout, driftsum.TooManyMissing, driftsum.NoQuorum) as error:
+            me = channel.ranks[channel.rank]
+            absent = error.ranks or [rank for rank in channel.ranks if rank != me]
+            names = f"Rank{'s' * (len(absent) > 1)} {', '.join(map(str, absent))}"
+            text = f"Rank {me} timed out in monitoredBarrier. {names} failed to pass "
+            raise BarrierTimeout(f"{text}monitoredBarrier in time", error.step, absent) from error
+
     def send(self, tensors: Tensors, destination: int, tag: int) -> Work:
         return self._pass(tensors, self.rank(), destination, tag)
 
@@ -141,14 +160,17 @@ class ProcessGroup(dist.ProcessGroup):
         """A message is a broadcast in a group of two. Each direction and tag has its own steps."""
         if source == destination:
             raise NotImplementedError("driftsum cannot send from a rank to itself")
-        key = (source, destination, tag)
-        if key not in self._pairs:
-            ranks = [self._channel.ranks[source], self._channel.ranks[destination]]
-            channel = self._session.channel(ranks, f"{self._name}: {source} to {destination} {tag}")
-            self._pairs[key] = channel, self._session.line()
-        channel, line = self._pairs[key]
+        ranks = [self._channel.ranks[source], self._channel.ranks[destination]]
+        channel, line = self._aside(ranks, f"{source} to {destination} {tag}")
         channel.timeout_s = self._channel.timeout_s
         return line.start(collectives.broadcast(channel, tensors, 0), tensors)
+
+    def _aside(self, ranks: Sequence[int], purpose: str) -> tuple[Channel, Line]:
+        """Steps that are apart from the group's own."""
+        if purpose not in self._asides:
+            channel = self._session.channel(ranks, f"{self._name}: {purpose}")
+            self._asides[purpose] = channel, self._session.line()
+        return self._asides[purpose]
 
     def set_timeout(self, timeout: timedelta) -> None:
         self._channel.timeout_s = timeout.total_seconds()
@@ -175,6 +197,11 @@ class ProcessGroup(dist.ProcessGroup):
 
     def setGroupDesc(self, description: str) -> None:
         self._description = description
+
+    @property
+    def _device_types(self) -> list[torch.device]:
+        # While PyTorch is still making a group, it takes devices to mean backends written in C++.
+        return [torch.device("cpu"), torch.device("cuda")] if self in _world.pg_map else []
 
     def _get_backend(self, device: torch.device) -> "ProcessGroup":
         return self

@@ -12,6 +12,7 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.distributed.tensor import DTensor
 
 import driftsum
 from driftsum.torch._backend import communicator, group_or_default
@@ -55,6 +56,11 @@ class Replica:
         state: Sequence[Stateful] = (),
         bucket_bytes: int = 25 << 20,
     ) -> None:
+        if any(isinstance(parameter, DTensor) for parameter in model.parameters()):
+            raise NotImplementedError(
+                "Replica needs the whole model on every rank: a rank that comes back would get "
+                "another's shard. Restart a sharded job from a checkpoint"
+            )
         self.iteration = 0
         """How many updates the model has had."""
         self._comm = communicator()
