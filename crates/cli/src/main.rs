@@ -7,7 +7,7 @@ mod status;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use driftsum_lab::{demo, lab};
+use driftsum_lab::{demo, lab, warn};
 use driftsum_sim::command as sim;
 
 /// All-reduce that keeps its speed when links or ranks fall behind.
@@ -48,7 +48,7 @@ fn main() -> ExitCode {
         Command::Sim(args) => sim::main(args).map_err(Into::into),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("driftsum: {error:#}");
+        warn(format_args!("driftsum: {error:#}"));
         ExitCode::FAILURE
     })
 }

@@ -10,7 +10,7 @@ use crate::python;
 use crate::record::Record;
 use crate::run::{Job, Library};
 use crate::scenario::{Direction, Scenario};
-use crate::show::{list, ms, text};
+use crate::show::{list, ms, say, text, warn};
 
 /// Slow enough links that two cores can fill them.
 const CLUSTER: &str = "hosts = 6\nranks_per_host = 2\nrails = 4\nrail_mbit = 100\nbytes = 8000000";
@@ -60,20 +60,22 @@ pub struct Args {
 /// Runs the command. The exit code says whether every promise held.
 pub fn run(args: Args) -> Result<ExitCode> {
     let python = args.python.unwrap_or_else(python::find);
-    println!("12 ranks on 6 hosts, all on this machine, sum 8 MB of gradients a step.");
-    println!("A step's wait runs from the last rank's call to the slowest rank's return.");
+    say("12 ranks on 6 hosts, all on this machine, sum 8 MB of gradients a step.")?;
+    say("A step's wait runs from the last rank's call to the slowest rank's return.")?;
     let (mut shaped, mut results) = (true, 0);
     for act in &ACTS {
         if act.needs_shaping && !shaped {
             continue;
         }
-        println!("\n{}", act.title);
+        say(format_args!("\n{}", act.title))?;
         let scenario = Scenario::parse(&format!("{CLUSTER}\n{}", act.keys))?;
         let job = Job::new(scenario, Library::Driftsum, python.clone());
         let record = match shaped.then(|| job.run()) {
             None => job.run_on_loopback(),
             Some(Err(why @ (Error::Namespaces(_) | Error::Network(_)))) => {
-                println!("\n{why}\nGoing on without shaped links, and so without a slow one.\n");
+                say(format_args!(
+                    "\n{why}\nGoing on without shaped links, and so without a slow one.\n"
+                ))?;
                 shaped = false;
                 job.run_on_loopback()
             }
@@ -81,27 +83,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }?;
         let summary = Summary::new(act.title, &job, &record);
         if !summary.passed {
-            eprintln!("{}{}", text::logs(&record), text::verdict(&summary));
+            warn(text::logs(&record) + &text::verdict(&summary));
             return Ok(ExitCode::FAILURE);
         }
         match job.scenario.events.iter().any(|event| event.fault.kills()) {
-            true => tell_members(&summary),
-            false => tell_waits(&job.scenario, &record, &summary, shaped),
+            true => tell_members(&summary)?,
+            false => tell_waits(&job.scenario, &record, &summary, shaped)?,
         }
         results += summary.results_checked;
     }
-    println!(
+    say(format_args!(
         "\nAll {results} results were checked: the exact sum, and the same bits on every rank."
-    );
-    println!("`driftsum lab` runs scenarios of your own, on Gloo and Open MPI too.");
+    ))?;
+    say("`driftsum lab` runs scenarios of your own, on Gloo and Open MPI too.")?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn tell_waits(scenario: &Scenario, record: &Record, summary: &Summary, shaped: bool) {
+fn tell_waits(scenario: &Scenario, record: &Record, summary: &Summary, shaped: bool) -> Result<()> {
     let (Some(wait), Some(floor), Some(step)) =
         (summary.wait_ms, summary.floor_ms, summary.steps.last())
     else {
-        return;
+        return Ok(());
     };
     let rows = [
         ("Driftsum, measured", wait.mean),
@@ -112,8 +114,9 @@ fn tell_waits(scenario: &Scenario, record: &Record, summary: &Summary, shaped: b
     let longest = rows.iter().map(|row| row.1).fold(0.0, f64::max);
     for (label, wait_ms) in rows {
         let bar = "█".repeat((wait_ms / longest * BAR_WIDTH).round() as usize);
-        println!("  {label} {:>8}  {bar}", ms(*wait_ms));
+        say(format_args!("  {label} {:>8}  {bar}", ms(*wait_ms)))?;
     }
+    Ok(())
 }
 
 /// The best that rings over the hosts could do, with one on each rail and an equal part of the
@@ -126,17 +129,18 @@ fn ring_s(scenario: &Scenario, record: &Record, step: &Step) -> f64 {
     bytes_a_nic / rates.fold(f64::INFINITY, f64::min)
 }
 
-fn tell_members(summary: &Summary) {
+fn tell_members(summary: &Summary) -> Result<()> {
     for steps in summary.steps.chunk_by(|a, b| a.missing == b.missing) {
         let numbers: Vec<_> = steps.iter().map(|step| step.step as usize).collect();
         let members = match steps[0].missing.as_slice() {
             [] => format!("all {} ranks", summary.ranks),
             missing => format!("all but rank {}, and every report says so", list(missing)),
         };
-        println!("  steps {:6} sum {members}", list(&numbers));
+        say(format_args!("  steps {:6} sum {members}", list(&numbers)))?;
     }
     if let Some(gap) = summary.gap_ms {
         let (usual, longest) = (ms(gap.median), ms(gap.worst));
-        println!("  Steps usually came {usual} apart, and never more than {longest}.");
+        say(format_args!("  Steps usually came {usual} apart, and never more than {longest}."))?;
     }
+    Ok(())
 }

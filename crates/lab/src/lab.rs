@@ -11,7 +11,7 @@ use crate::measure::Summary;
 use crate::python;
 use crate::run::{Job, Library};
 use crate::scenario::{Scenario, generate};
-use crate::show::{page, text, trace};
+use crate::show::{page, say, text, trace, warn};
 
 /// The options of `driftsum lab`.
 #[derive(Debug, clap::Args)]
@@ -65,30 +65,30 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let (name, scenario) = args.scenario()?;
     if args.print {
-        print!("{}", toml::to_string(&scenario).doing("printing the scenario")?);
+        say(toml::to_string(&scenario).doing("printing the scenario")?.trim_end())?;
         return Ok(ExitCode::SUCCESS);
     }
     let python = args.python.clone().unwrap_or_else(python::find);
     let job = Job { logs: args.logs.clone(), ..Job::new(scenario, args.library, python) };
     if !args.command.is_empty() {
         let crashes = Job { command: args.command, ..job }.run_command()?;
-        crashes.iter().for_each(|crash| eprintln!("{crash}"));
+        crashes.iter().for_each(warn);
         return Ok(if crashes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
     if !args.json {
-        println!("{name}: {}\n{}\n", job.scenario.about, text::cluster(&job));
+        say(format_args!("{name}: {}\n{}\n", job.scenario.about, text::cluster(&job)))?;
     }
     let record = job.run()?;
     let summary = Summary::new(&name, &job, &record);
     if !summary.passed {
-        eprint!("{}", text::logs(&record));
+        text::logs(&record).lines().for_each(warn);
     }
     if args.table {
-        println!("{}", text::steps(&summary));
+        say(text::steps(&summary))?;
     }
     match args.json {
-        true => println!("{}", serde_json::to_string(&summary).doing("writing JSON")?),
-        false => println!("{}", text::summary(&summary)),
+        true => say(serde_json::to_string(&summary).doing("writing JSON")?)?,
+        false => say(text::summary(&summary))?,
     }
     if let Some(path) = &args.report {
         fs::write(path, page::render(&job, &record, &summary)).doing(path.display())?;

@@ -22,3 +22,4 @@ mod show;
 pub use error::Error;
 pub use measure::floor::Capacity;
 pub use record::Spell;
+pub use show::warn;

@@ -1,7 +1,7 @@
 //! Starts this host's ranks, passes signals on to them, and sees each to its end.
 
 use std::ffi::OsString;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
@@ -202,7 +202,6 @@ fn describe(status: ExitStatus) -> String {
     }
 }
 
-/// Unlike `eprintln!`, survives a closed terminal, and makes one write: other launchers may share the stream.
 fn say(text: &str) {
-    let _ = io::stderr().write_all(format!("driftsum run: {text}\n").as_bytes());
+    driftsum_lab::warn(format_args!("driftsum run: {text}"));
 }

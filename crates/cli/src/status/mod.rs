@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use driftsum_handover::Token;
+use driftsum_lab::warn;
 use driftsum_protocol::health::Status;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -40,7 +41,7 @@ pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
             std::thread::sleep(WATCH_EVERY);
             match ask(args) {
                 Ok(status) => break status,
-                Err(error) => eprintln!("driftsum: {error:#}"),
+                Err(error) => warn(format_args!("driftsum: {error:#}")),
             }
         };
     }

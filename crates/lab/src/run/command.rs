@@ -16,6 +16,7 @@ use crate::error::{Doing, Error, Result};
 use crate::fabric::{self, Fabric};
 use crate::record::now;
 use crate::scenario::{Fault, Scenario};
+use crate::show::{say, warn};
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -36,7 +37,7 @@ pub fn conduct(job: &Job, folder: &Path, fabric: &Fabric) -> Result<Vec<String>>
         let spells = injector.join().expect("the injector doesn't panic")?;
         for spell in spells {
             let event = &scenario.events[spell.event];
-            eprintln!("injected at step {}: {}", event.step, event.fault);
+            warn(format_args!("injected at step {}: {}", event.step, event.fault));
         }
         crashes
     })
@@ -60,7 +61,7 @@ fn follow(scenario: &Scenario, ranks: &Ranks, steps: Sender<(u64, f64)>) -> Resu
                 match text.strip_prefix("step ").and_then(|step| step.trim().parse().ok()) {
                     // An injector that has given up says why when it is joined.
                     Some(step) => _ = steps.send((step, now())),
-                    None => print!("[{rank}] {text}"),
+                    None => say(format_args!("[{rank}] {}", text.trim_end_matches('\n')))?,
                 }
                 line.clear();
             }

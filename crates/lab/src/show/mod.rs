@@ -4,6 +4,24 @@ pub mod page;
 pub mod text;
 pub mod trace;
 
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
+
+use crate::error::{Doing, Result};
+
+/// Prints a line. If its reader has gone, as `head` does, the run goes on: it still has a verdict.
+pub fn say(line: impl Display) -> Result<()> {
+    match io::stdout().write_all(format!("{line}\n").as_bytes()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.doing("printing"),
+    }
+}
+
+/// Unlike `eprintln!`, survives a closed stream, and makes one write: others may share the stream.
+pub fn warn(line: impl Display) {
+    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+}
+
 /// Ranks or hosts, with runs shortened: `0-3, 8`.
 pub fn list(numbers: &[usize]) -> String {
     const MOST_RUNS: usize = 12;
