@@ -129,9 +129,10 @@ impl From<Fault> for Error {
         let message = fault.to_string();
         let (kind, step, mut ranks) = match fault {
             Fault::NeverCame { absent } => (Kind::Timeout, None, absent.0),
-            Fault::NoSeed { .. } | Fault::NotAdmitted | Fault::NoState { .. } => {
-                (Kind::Timeout, None, vec![])
-            }
+            Fault::NoAgent { .. }
+            | Fault::NoSeed { .. }
+            | Fault::NotAdmitted
+            | Fault::NoState { .. } => (Kind::Timeout, None, vec![]),
             Fault::Timeout { step, absent, silent } => {
                 (Kind::Timeout, Some(step), [absent.0, silent.0].concat())
             }

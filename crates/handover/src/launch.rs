@@ -56,6 +56,9 @@ pub fn connect(
             Err(error) if is_transient(&error) && caller.check_patience().is_ok() => {
                 std::thread::sleep(RETRY_AFTER);
             }
+            Err(error) if is_transient(&error) || error.kind() == io::ErrorKind::TimedOut => {
+                return Err(Fault::NoAgent { rank }.into());
+            }
             Err(error) => {
                 let text = format!("rank {rank} cannot reach its host's agent: {error}");
                 return Err(Fault::Config(text).into());
@@ -163,7 +166,7 @@ impl Caller<'_> {
         if self.began.elapsed() < self.options.timeout && (self.keep_waiting)() {
             return Ok(());
         }
-        Err(io::Error::other("it does not answer. Is it stopped, or DRIFTSUM_TIMEOUT too short?"))
+        Err(io::ErrorKind::TimedOut.into())
     }
 }
 

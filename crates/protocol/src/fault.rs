@@ -124,6 +124,13 @@ pub enum Fault {
     /// A peer does not hold the job's token.
     #[error("{0}")]
     Auth(String),
+
+    /// The rank finds this out by itself, when it calls on its agent.
+    #[error(
+        "rank {rank} got no answer from its host's agent in time. The agent may be stopped, or the \
+         machine overloaded: try again, or raise DRIFTSUM_TIMEOUT"
+    )]
+    NoAgent { rank: Rank },
 }
 
 fn waiting_for(absent: &Ranks, silent: &Ranks) -> String {
