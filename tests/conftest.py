@@ -8,6 +8,13 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Job  # noqa: E402
+from ports import release_ports  # noqa: E402
+
+
+@pytest.fixture(autouse=True)
+def ports() -> Iterator[None]:
+    yield
+    release_ports()
 
 
 @pytest.fixture

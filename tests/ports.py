@@ -1,21 +1,23 @@
-"""Ports for tests that run side by side."""
+"""Ports for tests that run side by side.
 
-import contextlib
-import itertools
-import os
-import secrets
+A port that was merely free a moment ago may be anybody's by the time that an agent wants it, or
+wants it again after a crash. But Linux lets a server listen on a port that is only bound, if both
+sockets allow reuse, and yet gives that port to nobody who asks for any. So a test's ports stay
+bound until it ends.
+"""
+
 import socket
 
-# Below the ephemeral ports, so that no outgoing connection takes one meanwhile. Each of pytest's
-# workers has its own share and goes round it, since a port is free until its agent has started.
-_WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-_SHARE = range(16_384 + _WORKER, 32_768, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")))
-_turns = itertools.count(secrets.randbelow(len(_SHARE)))
+_holders: list[socket.socket] = []
 
 
 def free_port() -> int:
-    while True:
-        port = _SHARE[next(_turns) % len(_SHARE)]
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("", port))
-            return port
+    _holders.append(holder := socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("", 0))
+    return int(holder.getsockname()[1])
+
+
+def release_ports() -> None:
+    while _holders:
+        _holders.pop().close()

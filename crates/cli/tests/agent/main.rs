@@ -5,13 +5,14 @@ mod seeds;
 mod start_up;
 mod strangers;
 
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use driftsum::{Communicator, Op, Options};
 use driftsum_handover::Token;
 use driftsum_protocol::Settings;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 
 const DRIFTSUM: &str = env!("CARGO_BIN_EXE_driftsum");
 const LONG: Duration = Duration::from_secs(60);
@@ -81,8 +82,16 @@ fn close(ranks: Vec<Communicator>) {
     wait_until("the agents have gone", || !agents.iter().copied().any(is_running));
 }
 
+/// Linux lets an agent listen on a port that is only bound, if both sockets allow reuse, and yet
+/// gives that port to nobody who asks for any. So this one stays bound for as long as the tests run.
 fn free_port() -> u16 {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+    let (family, kind) = (AddressFamily::INET, SocketType::STREAM);
+    let holder = net::socket_with(family, kind, SocketFlags::CLOEXEC, None).unwrap();
+    net::sockopt::set_socket_reuseaddr(&holder, true).unwrap();
+    net::bind(&holder, &SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0)).unwrap();
+    let port = SocketAddrV4::try_from(net::getsockname(&holder).unwrap()).unwrap().port();
+    std::mem::forget(holder);
+    port
 }
 
 /// Whoever adopts an agent may be slow to reap it, but a zombie holds nothing.

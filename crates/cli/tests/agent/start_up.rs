@@ -1,3 +1,5 @@
+use std::net::TcpListener;
+
 use driftsum::ErrorKind;
 
 use super::*;
@@ -75,6 +77,14 @@ fn a_port_in_use_is_named() {
 fn a_command_that_is_no_agent_is_named() {
     every_rank_fails(|rank| rank.agent_command(["false"]), ErrorKind::Config, "false");
     every_rank_fails(|rank| rank.agent_command(["/no/such"]), ErrorKind::Config, "/no/such");
+}
+
+#[test]
+fn an_agent_that_is_slow_to_start_is_a_timeout_and_no_mistake() {
+    let mute = ["sh", "-c", "exec sleep 30 2>&-"];
+    let rank = Job::new(1).rank(0, 0).agent_command(mute).timeout(Duration::from_millis(200));
+    let error = rank.init().err().unwrap();
+    assert!(error.kind() == ErrorKind::Timeout && error.to_string().contains("agent"), "{error}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use driftsum_handover::greeting::{Answer, Challenge, Hello};
 use driftsum_handover::{Connection, Segment, SegmentId, Sender, ToAgent, ToRank, socket_address};
 use driftsum_protocol::local::{Notice, Request};
 use driftsum_protocol::{Fault, Incarnation};
-use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
+use rustix::net::SendFlags;
 use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
 
 use super::*;
