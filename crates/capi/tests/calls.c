@@ -2,6 +2,7 @@
 
 #include <assert.h>
 #include <driftsum.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -81,7 +82,30 @@ static bool load(void *state, const void *data, size_t bytes) {
     return bytes == sizeof(int32_t);
 }
 
-int main(void) {
+/* An agent keeps the results of this many steps, however small they are. */
+enum { HISTORY_STEPS = 4096 };
+
+/* Members compute for `compute_ms` before each step. If that is 0, they can outrun a newcomer by the
+ * whole history, and nothing less is a reason to rejoin again. Otherwise one rejoin must be enough. */
+static void step_until_whole(driftsum_comm *comm, int32_t *state, int compute_ms) {
+    for (bool whole = false; !whole;) {
+        if (compute_ms > 0 && driftsum_lag(comm) == 0) poll(NULL, 0, compute_ms);
+        driftsum_report report;
+        uint64_t step = driftsum_step(comm);
+        driftsum_status status = driftsum_barrier(comm, &report);
+        whole = status == DRIFTSUM_OK && report.missing_count == 0;
+        if (status == DRIFTSUM_FELL_BEHIND && driftsum_rank(comm) == 1 && compute_ms == 0) {
+            *state = 0;
+            status = driftsum_rejoin(comm, load, state);
+            assert(status != DRIFTSUM_OK || driftsum_step(comm) >= step + HISTORY_STEPS);
+        }
+        OK(status);
+        assert(*state == 42);
+    }
+}
+
+int main(int argc, char **argv) {
+    assert(argc == 2);
     const driftsum_setting bad = {"patience", "soon"}, good = {"max_missing", "1"};
     driftsum_comm *comm;
     assert(driftsum_init(&bad, 1, &comm) == DRIFTSUM_CONFIG && comm == NULL);
@@ -102,17 +126,7 @@ int main(void) {
         OK(driftsum_share_state(comm, save, &state));
     }
     assert(state == 42);
-    for (bool whole = false; !whole;) {
-        /* The others compute nothing between steps, so they can outrun rank 1 and the history. */
-        driftsum_status status = driftsum_barrier(comm, &report);
-        whole = status == DRIFTSUM_OK && report.missing_count == 0;
-        if (status == DRIFTSUM_FELL_BEHIND && rank == 1) {
-            state = 0;
-            status = driftsum_rejoin(comm, load, &state);
-        }
-        OK(status);
-        assert(state == 42);
-    }
+    step_until_whole(comm, &state, atoi(argv[1]));
     driftsum_close(comm);
     return 0;
 }
