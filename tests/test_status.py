@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from harness import Job, pause, step, until
 from lab_support import COMMAND, assert_passed, run_lab
@@ -175,28 +176,52 @@ def test_it_names_a_dead_path(tmp_path: Path) -> None:
     assert all(path["dead"] for path in seen.all("slow_paths"))
 
 
+def plainly_late(trace: list[dict[str, Any]]) -> set[int]:
+    """The ranks that stood out from the scatter in three steps running, by the ranks' own clocks.
+
+    The margin is the documented one, doubled since agents time a step a little later than ranks do.
+    """
+    names = {it["tid"]: it["args"]["name"] for it in trace if it["name"] == "thread_name"}
+    calls = [it for it in trace if re.fullmatch(r"step \d+", it["name"])]
+    shape = len({it["name"] for it in calls}), len({it["tid"] for it in calls})
+    called, returned = np.empty(shape), np.empty(shape)
+    for it in calls:
+        cell = int(it["name"].split()[1]), int(names[it["tid"]].split()[1])
+        called[cell], returned[cell] = it["ts"] / 1e3, (it["ts"] + it["dur"]) / 1e3
+    middle = np.median(called, axis=1)
+    scatter = np.quantile(called, 0.9, axis=1) - np.quantile(called, 0.25, axis=1)
+    scatter = np.maximum(scatter, np.median(scatter))
+    margin = np.maximum(np.maximum(5 * scatter, (np.median(returned, axis=1) - middle) / 10), 50)
+    late = called > (middle + 2 * margin)[:, None]
+    return set(np.flatnonzero((late[:-2] & late[1:-1] & late[2:]).any(axis=0)).tolist())
+
+
 @pytest.mark.parametrize("alone", [False, pytest.param(True, marks=pytest.mark.alone)])
 def test_it_follows_moving_stragglers(tmp_path: Path, alone: bool) -> None:
     # Two more steps, so that the last faults too are followed by an answer.
-    nics, paths, ranks = watch(tmp_path, "moving", "--steps", 32).names()
+    trace = tmp_path / "trace.json"
+    nics, paths, ranks = watch(tmp_path, "moving", "--steps", 32, "--trace", trace).names()
     events = pytest.importorskip("tomllib").loads((SCENARIOS / "moving.toml").read_text())["events"]
     late = [event for event in events if event["kind"] == "late"]
     assert nics == {(it["host"], it["rail"]) for it in events if it["kind"] == "slow_rail"}
     assert paths == set()
     assert ranks <= {rank for event in late for rank in event["ranks"]}
-    # By design a delay must stand out from the scatter, and other tests can make that any size.
+    assert ranks >= plainly_late(json.loads(trace.read_text()))
+    # Other tests can make the scatter any size. Without them it must hide no long delay.
     very_late = {rank for event in late if event["delay_ms"] > 300 for rank in event["ranks"]}
     assert ranks >= very_late or not alone
 
 
 def test_a_step_reports_its_hosts_slow_nic() -> None:
     program = """
-import driftsum, numpy
+import os, driftsum, numpy
+def say(line):  # In one write, since the agent's log goes to the same file.
+    os.write(1, f"{line}\\n".encode())
 with driftsum.init() as comm:
     for _ in range(8):
-        print("step", comm.step)
+        say(f"step {comm.step}")
         report = comm.all_reduce(numpy.zeros(8 << 20, "f4"))
-    print("slow", len(report.slow_nics), len(report.slow_paths))
+    say(f"slow {len(report.slow_nics)} {len(report.slow_paths)}")
 """
     command = [COMMAND, "lab", SCENARIOS / "slow-nic.toml", "--", sys.executable, "-c", program]
     done = subprocess.run(command, capture_output=True, text=True, timeout=600)
