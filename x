@@ -34,6 +34,7 @@ task_dev() {
 task_fmt() {
     install_tools
     cargo fmt --all
+    cargo fmt --manifest-path fuzz/Cargo.toml
     ruff check --select I --fix --quiet
     ruff format
 }
@@ -43,12 +44,15 @@ task_header() {
     DRIFTSUM_WRITE_HEADER=1 cargo test --package driftsum-capi --test header
 }
 
-## lint           rustfmt, clippy, rustdoc, cargo-deny, ruff and mypy
+## lint           rustfmt, clippy, rustdoc, cargo-deny, ruff and mypy; the fuzzers and mutations still fit
 task_lint() {
     install_tools
     step cargo fmt --all --check
     step cargo clippy --locked --workspace --all-targets -- -D warnings
     RUSTDOCFLAGS="-D warnings" step cargo doc --locked --workspace --no-deps
+    step cargo fmt --manifest-path fuzz/Cargo.toml --check
+    step cargo clippy --manifest-path fuzz/Cargo.toml --target-dir target --no-default-features -- -D warnings
+    step mutations/run --check
     if command -v cargo-deny >/dev/null; then
         step cargo deny --locked check bans licenses sources
     else
