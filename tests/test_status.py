@@ -176,6 +176,23 @@ def test_it_names_a_dead_path(tmp_path: Path) -> None:
     assert all(path["dead"] for path in seen.all("slow_paths"))
 
 
+def test_a_stopped_host_is_blamed_on_no_path_and_no_nic(tmp_path: Path) -> None:
+    scenario = tmp_path / "stopped.toml"
+    scenario.write_text("""
+        hosts = 8
+        rails = 2
+        rail_mbit = 1000
+        steps = 200
+        bytes = [4096]
+        compute_ms = 20
+        patience_s = 60.0
+        events = [{ step = 3, kind = "pause_host", host = 5, for_s = 7.0 }]
+    """)
+    logs = tmp_path / "logs"
+    assert_passed(run_lab(scenario, "--logs", logs))
+    assert "".join(log.read_text() for log in logs.iterdir()) == ""
+
+
 def plainly_late(trace: list[dict[str, Any]]) -> set[int]:
     """The ranks that stood out from the scatter in three steps running, by the ranks' own clocks.
 

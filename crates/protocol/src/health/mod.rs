@@ -41,12 +41,12 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    pub fn new(now: Time, rails: usize) -> Health {
+    pub fn new(now: Time, rails: usize, patience: Duration) -> Health {
         let nics = (0..rails).map(|rail| format!("rail{rail}")).collect();
         Health {
             names: Names { host: String::new(), nics },
             nics: Nics::new(rails),
-            paths: Paths::default(),
+            paths: Paths::new(patience),
             waits: Waits::default(),
             sampled: now,
         }
@@ -70,7 +70,8 @@ impl Health {
         if let Some(usual) = self.nics.sample(now, took, who, links.nic_readings(), &lanes) {
             self.paths.sample(now, who, usual, &lanes);
         }
-        self.paths.check_dead(now, who, links.dead_paths().collect(), silent);
+        let troubles_most = |host| links.troubles_most(host);
+        self.paths.check_dead(now, who, links.dead_paths().collect(), troubles_most, silent);
     }
 
     /// What a step's report says about this host's links.

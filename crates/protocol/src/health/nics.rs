@@ -56,6 +56,8 @@ struct Nic {
     busy: Work,
     /// The latter, over the bad windows of the present spell.
     slow: Work,
+    /// Most of its lanes were down at some time in this window.
+    cut_off: bool,
     expected: f32,
     verdict: Verdict,
     spells: u64,
@@ -116,6 +118,7 @@ impl Nics {
                 nic.busy.add(fresh[rail]);
             }
             let queued = queued[rail].unwrap_or_default();
+            nic.cut_off |= queued == Duration::MAX;
             let there = median(on(rail).filter_map(|lane| lane.usual_there));
             let by_siblings = nic.by_siblings.add(now, stands_out(queued, quickest));
             let by_neighbours =
@@ -159,7 +162,9 @@ impl Nic {
         let rate = work.rate();
         let by_siblings = siblings.is_mostly_suspect() && 2.0 * rate < best;
         let by_neighbours = neighbours.is_mostly_suspect() && 3.0 * best < self.line;
-        let is_bad = by_siblings || by_neighbours;
+        // Small steps need only one NIC. The others keep their last round trip, however unlucky it was.
+        let was_tried = std::mem::take(&mut self.cut_off) || !busy.time.is_zero();
+        let is_bad = was_tried && (by_siblings || by_neighbours);
         if !self.verdict.is_suspect() {
             (self.slow, self.expected) = Default::default();
         }
@@ -183,4 +188,32 @@ impl Nic {
 /// Whether frames queue so much longer than is `usual` that scheduling doesn't explain it.
 fn stands_out(queued: Duration, usual: Duration) -> bool {
     queued > usual.saturating_mul(3).saturating_add(Duration::from_millis(2))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::health::Names;
+
+    /// The verdict after ten seconds in which only rail 0 moves anything.
+    fn slow_with(queued: Duration, rate: Option<f32>) -> Vec<Rail> {
+        let (mut nics, names, took) = (Nics::new(2), Names::default(), Duration::from_millis(10));
+        let well = LaneReading { host: 1, rail: 0, queued: took, usual_there: None, rate: None };
+        let lanes = [well, LaneReading { rail: 1, queued, rate, ..well }];
+        for sample in 1..=1000 {
+            let moved = [4096 * u64::from(sample), 0];
+            let readings = moved.map(|bytes| NicReading { moved: [bytes; 2], line: 0.0 });
+            let who = Who { me: 0, names: &names };
+            nics.sample(Time::ZERO + took * sample, took, who, readings.into_iter(), &lanes);
+        }
+        nics.slow().collect()
+    }
+
+    #[test]
+    fn a_nic_is_blamed_if_it_is_stuck_or_cut_off_but_not_if_it_is_only_unused() {
+        let long = Duration::from_secs(3);
+        assert_eq!(slow_with(long, Some(1.0)), [1]);
+        assert_eq!(slow_with(Duration::MAX, None), [1]);
+        assert_eq!(slow_with(long, None), [0; 0]);
+    }
 }

@@ -18,7 +18,7 @@ use crate::{Host, Time};
 const WINDOWS: u32 = 6;
 /// A rate is smoothed over about this many samples.
 const SMOOTHING: f32 = 16.0;
-/// By now, a host that is itself stopped or cut off is known to be silent, and its paths are not blamed.
+/// By now, the other neighbours of a host that is itself stopped or cut off have trouble with it too.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 /// What was measured of a path.
@@ -39,14 +39,20 @@ struct Path {
     rates: (f32, f32),
 }
 
-#[derive(Default)]
 pub(crate) struct Paths {
+    /// By then a roll call has shown whether such a host is silent, and its paths are not to blame.
+    silent_after: Duration,
     paths: BTreeMap<Host, Path>,
     dead: BTreeMap<Host, Time>,
     past: Past<Finding>,
 }
 
 impl Paths {
+    pub fn new(patience: Duration) -> Paths {
+        let (paths, dead, past) = Default::default();
+        Paths { silent_after: DEAD_AFTER + patience / 4, paths, dead, past }
+    }
+
     /// The far ends of the paths that are slow or dead, ascending.
     pub fn slow(&self) -> impl Iterator<Item = Host> {
         let peers = self.present().map(|(finding, _)| finding.peer);
@@ -112,6 +118,7 @@ impl Paths {
         now: Time,
         who: Who,
         mut unanswered: BTreeMap<Host, Time>,
+        troubles_most: impl Fn(Host) -> bool,
         silent: impl FnOnce() -> Vec<Host>,
     ) {
         let back = self.dead.extract_if(.., |peer, _| !unanswered.contains_key(peer));
@@ -119,8 +126,11 @@ impl Paths {
             let change = Change::Recovered { began, ended: now };
             self.announce(who, Finding { peer, rates: None }, change);
         }
-        unanswered
-            .retain(|peer, since| now >= *since + DEAD_AFTER && !self.dead.contains_key(peer));
+        unanswered.retain(|&peer, &mut since| {
+            now >= since + DEAD_AFTER
+                && !self.dead.contains_key(&peer)
+                && (now >= since + self.silent_after || !troubles_most(peer))
+        });
         if unanswered.is_empty() {
             return;
         }

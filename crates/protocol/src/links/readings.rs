@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Links;
-use super::peer::Path;
+use super::peer::{Path, Peer};
 use crate::{Host, Rail, Time};
 
 /// One of this host's NICs.
@@ -56,6 +56,15 @@ impl<V> Links<V> {
                 })
             })
         })
+    }
+
+    /// Whether most of a host's other neighbours that this one hears from have trouble with it too.
+    pub fn troubles_most(&self, host: Host) -> bool {
+        let is_witness = |peer: &&Peer<V>| {
+            peer.path == Path::Good && peer.host.is_some_and(|at| self.grid.are_in_line(at, host))
+        };
+        let witnesses = || self.peers.values().filter(is_witness);
+        2 * witnesses().filter(|peer| peer.troubled.contains(&host)).count() > witnesses().count()
     }
 
     /// The neighbours that owe an answer on every rail, and since when.

@@ -98,7 +98,7 @@ impl<M: Memory> Node<M> {
             fetches: BTreeMap::new(),
             snapshots: Snapshots::new(),
             watch: Watch::new(&config),
-            health: Health::new(now, config.me.rails.len()),
+            health: Health::new(now, config.me.rails.len(), config.settings.patience),
             inquiries: Inquiries::default(),
             early: Default::default(),
             loopback: VecDeque::new(),
