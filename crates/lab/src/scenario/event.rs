@@ -241,8 +241,8 @@ impl fmt::Display for Fault {
             Self::Loss { host: Some(host), percent } => write!(f, "{percent}% loss at host {host}"),
             Self::ResetTcp { host } => write!(f, "host {host}'s connections reset"),
             Self::Late { ranks, delay_ms } => match ranks.as_slice() {
-                [rank] => write!(f, "rank {rank} {delay_ms} ms late"),
-                _ => write!(f, "{} ranks {delay_ms} ms late", ranks.len()),
+                [rank] => write!(f, "rank {rank} late by {delay_ms} ms"),
+                _ => write!(f, "{} ranks late by {delay_ms} ms", ranks.len()),
             },
             Self::PauseRank { rank } => write!(f, "rank {rank} paused"),
             Self::PauseHost { host } => write!(f, "host {host} paused"),

@@ -143,7 +143,8 @@ fn peak(counts: &[Agents]) -> String {
     let most = |of: fn(&Agents) -> usize| counts.iter().map(of).max().unwrap_or(0);
     let megabytes = most(|count| count.rss_bytes as usize) / 1_000_000;
     let (descriptors, threads) = (most(|count| count.descriptors), most(|count| count.threads));
-    format!("{megabytes} MB, {descriptors} descriptors, {threads} threads")
+    let plural = if threads == 1 { "" } else { "s" };
+    format!("{megabytes} MB, {descriptors} descriptors, {threads} thread{plural}")
 }
 
 fn counts(counts: &BTreeMap<String, usize>) -> Option<String> {

@@ -23,8 +23,10 @@ pub fn render(scenario: &Scenario, record: &Record) -> String {
         |event: usize| (FAULTS, process(scenario.hosts) + scenario.world_size() + event);
 
     let mut events = vec![name("process", (FAULTS, 0), "faults".into())];
-    events
-        .extend((0..scenario.hosts).map(|h| name("process", (process(h), 0), format!("host {h}"))));
+    // Perfetto sorts processes by name.
+    let width = (scenario.hosts - 1).to_string().len();
+    let host = |host| name("process", (process(host), 0), format!("host {host:0width$}"));
+    events.extend((0..scenario.hosts).map(host));
     events
         .extend((0..scenario.world_size()).map(|r| name("thread", track(r), format!("rank {r}"))));
     for spell in &record.spells {
@@ -63,6 +65,8 @@ pub fn render(scenario: &Scenario, record: &Record) -> String {
     Value::Array(events).to_string()
 }
 
+/// Perfetto shows a track's number right after its name, where it would read as part of ours.
 fn name(kind: &str, (pid, tid): (usize, usize), name: String) -> Value {
+    let name = name + " | track";
     json!({ "ph": "M", "pid": pid, "tid": tid, "name": format!("{kind}_name"), "args": { "name": name } })
 }
