@@ -1,9 +1,9 @@
-"""DDP iterations an hour in the lab's network, on Driftsum and on Gloo.
+"""Training iterations an hour in the lab's network, on Driftsum and on Gloo.
 
-    python benchmarks/overlap.py
+    python benchmarks/overlap.py [--fsdp]
 
 Eight hosts with four NICs each train a model of 105 MB, healthy and then with one NIC at a tenth.
-Each host takes a core, so use an idle machine with at least 16.
+Each host needs up to two cores, so use an idle machine with at least 16.
 """
 
 import argparse
@@ -13,49 +13,81 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
 
-CLUSTER = "hosts = 8\nranks_per_host = 1\nrails = 4\nrail_mbit = 500\nsteps = 2\nbytes = 4\n"
-NETWORKS = {
-    "healthy": "",
-    "slow NIC": 'events = [{ step = 1, kind = "slow_rail", host = 5, rail = 2, factor = 0.1 }]',
-}
+HOSTS, RAILS, RAIL_MBIT = 8, 4, 500
+LAYERS, WIDTH = 25, 1024
+SCENARIO = f"""
+hosts = {HOSTS}
+rails = {RAILS}
+rail_mbit = {RAIL_MBIT}
+steps = 2
+bytes = 4
+events = [{{ step = 1, kind = "slow_rail", host = 5, rail = 2, factor = 0.1 }}]
+"""
 BACKENDS = {
-    "none": "no communication: the time of the compute alone",
+    "none": "the compute alone",
     "driftsum": "Driftsum",
-    "gloo": "Gloo, given all NICs in GLOO_SOCKET_IFNAME",
-    "gloo-rails": "Gloo, with a comm hook that splits each bucket over a group for each NIC",
+    "gloo": "Gloo, given all NICs",
+    "gloo-rails": "Gloo, a hook splits buckets",
 }
 WARMUPS = 3
+# With the slow NIC an iteration takes Gloo many seconds.
+SLOW_GLOO_ITERATIONS = 3
 
 
-def rank_main(backend: str, iterations: int, batch: int) -> None:
+def rank_main(backend: str, args: argparse.Namespace) -> None:
     os.environ["GLOO_SOCKET_IFNAME"] = os.environ["DRIFTSUM_NICS"]
+    torch.set_num_threads(1)
     dist.init_process_group("gloo" if backend.startswith("gloo") else "driftsum")
-    layers = (module for _ in range(25) for module in (nn.Linear(1024, 1024), nn.LayerNorm(1024)))
-    model: nn.Module = nn.Sequential(*layers)
+    iterate = training(backend, args)
+
+    def measure(phase: str, iterations: int) -> None:
+        began = time.perf_counter()
+        idle = sum(iterate() for _ in range(iterations))
+        print(f"took {phase} {(time.perf_counter() - began) / iterations} {idle / iterations}")
+
+    measure("warm", WARMUPS)
+    measure("healthy", args.iterations)
     if backend != "none":
-        model = nn.parallel.DistributedDataParallel(model, gradient_as_bucket_view=True)
+        # The lab slows the NIC now, so the time to notice that counts too.
+        print("step 1", flush=True)
+        measure("slow", SLOW_GLOO_ITERATIONS if backend.startswith("gloo") else args.iterations)
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def training(backend: str, args: argparse.Namespace) -> Callable[[], float]:
+    """One iteration, which returns how long its thread spent off the processor."""
+    blocks = [nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.LayerNorm(WIDTH)) for _ in range(LAYERS)]
+    model: nn.Module = nn.Sequential(*blocks)
+    if backend != "none" and args.fsdp:
+        mesh = init_device_mesh("cpu", (HOSTS,))
+        for module in (*blocks, model):
+            fully_shard(module, mesh=mesh)
+    elif backend != "none":
+        options = {"gradient_as_bucket_view": True, "bucket_cap_mb": args.bucket_mb}
+        model = nn.parallel.DistributedDataParallel(model, **options)
     if backend == "gloo-rails":
         model.register_comm_hook(rail_groups(), split_over_rails)
     optimizer = torch.optim.SGD(model.parameters(), lr=1e-3)
-    inputs, targets = torch.randn(2, batch, 1024)
+    inputs, targets = torch.randn(2, args.batch, WIDTH)
 
-    for iteration in range(-WARMUPS, iterations):
-        if iteration == 0:
-            # The lab slows the NIC now, so the time to notice that counts too.
-            print("step 1")
-            began = time.perf_counter()
+    def iterate() -> float:
+        began = time.perf_counter() - time.thread_time()
         optimizer.zero_grad()
         nn.functional.mse_loss(model(inputs), targets).backward()
         optimizer.step()
-    print(f"seconds {(time.perf_counter() - began) / iterations}")
-    dist.barrier()
-    dist.destroy_process_group()
+        return time.perf_counter() - time.thread_time() - began
+
+    return iterate
 
 
 def rail_groups() -> list[dist.ProcessGroup]:
@@ -75,32 +107,46 @@ def split_over_rails(
     return torch.futures.collect_all([work.get_future() for work in works]).then(lambda _: whole)
 
 
-def measure(backend: str, network: str) -> float:
-    """The slowest rank's seconds an iteration."""
+def run_in_lab(backend: str) -> str:
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario:
-        print(CLUSTER + NETWORKS[network], file=scenario, flush=True)
+        print(SCENARIO, file=scenario, flush=True)
         lab = [str(Path(sys.executable).with_name("driftsum")), "lab", scenario.name]
         rank = [sys.executable, *sys.argv, f"--as-rank={backend}"]
         done = subprocess.run([*lab, "--", *rank], capture_output=True, text=True)
     if done.returncode:
         sys.exit(done.stdout + done.stderr)
-    return max(map(float, re.findall(r"seconds (\S+)", done.stdout)))
+    return done.stdout
+
+
+def figures(output: str, phase: str) -> str:
+    """The slowest rank's time an iteration, and the least that any rank's thread waited in it."""
+    ranks = [tuple(map(float, it)) for it in re.findall(rf"took {phase} (\S+) (\S+)", output)]
+    if not ranks:
+        return ""
+    seconds, idle = max(rank[0] for rank in ranks), min(rank[1] for rank in ranks)
+    return f"{3600 / seconds:5.0f} an hour, {seconds:.3f} s, waits {idle:.3f} s"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--backends", nargs="+", choices=BACKENDS, default=list(BACKENDS))
-    parser.add_argument("--iterations", type=int, default=10)
-    parser.add_argument("--batch", type=int, default=384, help="sets the time of the compute")
+    parser.add_argument("--iterations", type=int, default=15)
+    parser.add_argument("--batch", type=int, default=256, help="sets the time of the compute")
+    parser.add_argument("--bucket-mb", type=float, help="DDP's bucket_cap_mb")
+    parser.add_argument("--fsdp", action="store_true", help="FSDP2 in place of DDP")
     parser.add_argument("--as-rank", help=argparse.SUPPRESS)
     args = parser.parse_args()
     if args.as_rank:
-        return rank_main(args.as_rank, args.iterations, args.batch)
+        return rank_main(args.as_rank, args)
+    megabytes = LAYERS * WIDTH * (WIDTH + 3) * 4 / 1e6
+    wire_s = 2 * megabytes * 8 * (HOSTS - 1) / HOSTS / (RAILS * RAIL_MBIT)
+    print(f"{megabytes:.0f} MB of gradients; their all-reduce needs {wire_s:.3f} s on the wire")
+    print(f"{'':29}{'healthy':40}one NIC at a tenth")
     for backend in args.backends:
-        print(BACKENDS[backend])
-        for network in ["healthy"] if backend == "none" else NETWORKS:
-            seconds = measure(backend, network)
-            print(f"  {network:10} {seconds:6.3f} s, {3600 / seconds:5.0f} an hour", flush=True)
+        if not (args.fsdp and backend == "gloo-rails"):
+            output = run_in_lab(backend)
+            healthy, slow = figures(output, "healthy"), figures(output, "slow")
+            print(f"{BACKENDS[backend]:28}{healthy:40}{slow}", flush=True)
 
 
 if __name__ == "__main__":
