@@ -40,6 +40,10 @@ scripts whose survivors only need to go on.
 Gloo alone. We import it as Gloo and then switch the backend, so the two run the very same 90.
 Forking its ranks, where it would spawn them, runs all of it in 26 s on three workers.
 
+**What the suite missed.** A script of two dozen everyday uses (uneven inputs, ZeRO, tensor and
+pipeline parallelism, and so on) found one failure: `torch.compile` around DDP tried to compile our
+Python methods, and raised. They are now hidden from it, which costs importing the compiler.
+
 **Wrong guesses.** Reporting CPU and CUDA in `_device_types` seemed harmless, and broke every start:
 PyTorch takes a non-empty list to mean that C++ backends are registered. Leaving the list empty
 seemed harmless too, but `async_save`, `broadcast_from_rank0` and `monitored_barrier` all read it.

@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import re
 import secrets
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
+import pytest
 from ports import free_port
 
 ROOT = Path(__file__).parents[1]
@@ -48,6 +50,16 @@ def run_together(*commands, **settings):
         output = log.read()
     assert codes == [0] * len(commands), output
     return output
+
+
+def run_in_lab(scenario, *command):
+    """Runs the command as the ranks of a scenario, and returns their output."""
+    try:
+        return run_together(["driftsum", "lab", scenario, "--", *command])
+    except AssertionError as failure:
+        if re.search("cannot make namespaces|cannot shape the network", str(failure)):
+            pytest.skip(str(failure))
+        raise
 
 
 def run_on_hosts(ranks_by_host, *command, options=(), **settings):

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from launching import LIMIT_S, ROOT, environment, run_on_hosts, run_together
+from launching import ROOT, run_in_lab, run_on_hosts, run_together
 
 
 @pytest.fixture(scope="module")
@@ -53,9 +53,4 @@ def test_the_report_names_a_slow_nic(build, tmp_path):
         "hosts = 4\nrails = 4\nrail_mbit = 100\nsteps = 2\nbytes = 4\n"
         'events = [{ step = 1, kind = "slow_rail", host = 1, rail = 3, factor = 0.1 }]'
     )
-    command = ["driftsum", "lab", scenario, "--", build("crates/capi/tests/slow_nic.c", "cc")]
-    options = {"env": environment(), "capture_output": True, "text": True, "timeout": LIMIT_S}
-    done = subprocess.run(command, **options)
-    if "cannot make namespaces" in done.stderr:
-        pytest.skip(done.stderr)
-    assert done.returncode == 0, done.stdout + done.stderr
+    run_in_lab(scenario, build("crates/capi/tests/slow_nic.c", "cc"))

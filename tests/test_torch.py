@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from launching import run_on_hosts
+from launching import run_in_lab, run_on_hosts
 
 if not importlib.util.find_spec("torch"):
     pytest.skip("PyTorch is not installed", allow_module_level=True)
@@ -42,7 +42,7 @@ def test_errors_reach_the_caller(device):
 
 
 def test_training_equals_that_of_one_process(device):
-    check(device, "ddp", "fsdp", "checkpoint", "replica")
+    check(device, "ddp", "compiled_ddp", "fsdp", "checkpoint", "replica")
 
 
 def test_the_hook_averages_over_members_and_the_bare_backend_refuses(device):
@@ -51,6 +51,21 @@ def test_the_hook_averages_over_members_and_the_bare_backend_refuses(device):
 
 def test_streams(gpu):
     check("cuda", "stream_order", "stream_goes_on", "temporaries", "completes_after_a_timeout")
+
+
+def test_an_init_method_names_the_seed(tmp_path):
+    program = """if True:
+        import os, torch, torch.distributed as dist, driftsum.torch
+        del os.environ["DRIFTSUM_SEEDS"]
+        url = f"tcp://{os.environ.pop('MASTER_ADDR')}:29500"
+        dist.init_process_group("driftsum", url, rank=int(os.environ["RANK"]), world_size=2)
+        dist.all_reduce(total := torch.ones(1))
+        assert total == 2
+    """
+    (scenario := tmp_path / "two.toml").write_text(
+        "hosts = 2\nrail_mbit = 1000\nsteps = 2\nbytes = 4"
+    )
+    run_in_lab(scenario, "python", "-c", program)
 
 
 def test_the_package_needs_no_torch():

@@ -234,6 +234,11 @@ def ddp():
         assert_close(trained(model, [RANK]), trained(network(), EVERYONE))
 
 
+def compiled_ddp():
+    model = torch.compile(DistributedDataParallel(network()), backend="aot_eager")
+    assert_close(trained(model, [RANK]), trained(network(), EVERYONE))
+
+
 def replica():
     model = network()
     nn.init.constant_(model[0].bias, RANK)

@@ -1,10 +1,11 @@
 """Registers the backend with `torch.distributed`, and starts the library for it."""
 
+import os
 from datetime import timedelta
 from typing import Any
 
 import torch.distributed as dist
-from torch._C._distributed_c10d import HashStore
+from torch._C._distributed_c10d import HashStore, PrefixStore, TCPStore
 from torch.distributed.constants import default_pg_timeout
 
 import driftsum
@@ -75,4 +76,12 @@ def _open_for(options: Any, timeout: timedelta | None) -> Session:
                 "Driftsum starts with every rank of the job. Make it the default backend, or "
                 'call dist.new_group(backend="driftsum") for all ranks first'
             )
-    return _open(rank=rank, world_size=world_size, timeout=timeout)
+    return _open(rank=rank, world_size=world_size, timeout=timeout, seeds=_seed(options.store))
+
+
+def _seed(store: object) -> str | None:
+    """With `init_method="tcp://..."`, only the store knows where a host of the job is."""
+    while isinstance(store, PrefixStore):
+        store = store.underlying_store
+    named = os.environ.get("DRIFTSUM_SEEDS") or os.environ.get("MASTER_ADDR")
+    return store.host if isinstance(store, TCPStore) and not named else None

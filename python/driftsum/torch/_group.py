@@ -16,7 +16,7 @@ import driftsum
 from driftsum.torch import _collectives as collectives
 from driftsum.torch._channel import Channel
 from driftsum.torch._session import Session
-from driftsum.torch._work import Line, Work
+from driftsum.torch._work import Line, Work, uncompiled
 
 NAME = "driftsum"
 
@@ -27,6 +27,7 @@ class BarrierTimeout(driftsum.Timeout, RuntimeError):
     """From `monitored_barrier`, which PyTorch documents to raise a `RuntimeError`."""
 
 
+@uncompiled
 class ProcessGroup(dist.ProcessGroup):
     """A group of ranks, with its own steps, on the agent that the whole job shares."""
 

@@ -2,10 +2,12 @@
 
 import concurrent.futures
 import functools
+import inspect
 import queue
 import threading
 from collections.abc import Callable, Generator, Sequence
 from datetime import timedelta
+from typing import TypeVar
 
 import torch
 import torch.distributed as dist
@@ -17,6 +19,18 @@ Operation = Generator[None, None, None]
 """Makes all its calls to the library, yields once, then waits for them and writes its outputs."""
 
 
+_Class = TypeVar("_Class", bound=type)
+
+
+def uncompiled(cls: _Class) -> _Class:
+    """Hides a class's methods from `torch.compile`, as those of a backend in C++ are hidden."""
+    for name, member in list(vars(cls).items()):
+        if inspect.isfunction(member) and name != "__init__":
+            setattr(cls, name, torch.compiler.disable(member))  # type: ignore[no-untyped-call]
+    return cls
+
+
+@uncompiled
 class Work(dist.Work):
     """An operation under way. PyTorch's ready-made wrapper of a future would swallow its error."""
 
