@@ -12,6 +12,9 @@ use crate::{AgentId, Host, Time};
 /// How often a claim is repeated.
 const CLAIM_GAP: Duration = Duration::from_millis(150);
 
+/// After this many sponsors in a row that don't answer, the guest's view may be of no more use.
+const SILENT_SPONSORS: u32 = 4;
+
 pub(super) struct Guest {
     /// Where the search for a sponsor stands, counted from the guest's own position.
     turn: u32,
@@ -21,17 +24,34 @@ pub(super) struct Guest {
     term: Duration,
     answered_at: Time,
     claim_at: Time,
+    /// How many sponsors it has turned to since one last answered.
+    unanswered: u32,
 }
 
 impl Guest {
     pub fn new(now: Time, patience: Duration) -> Guest {
-        let term = 2 * patience + Duration::from_secs(2);
-        Guest { turn: 0, sponsor: None, sponsor_until: now, term, answered_at: now, claim_at: now }
+        Guest {
+            turn: 0,
+            sponsor: None,
+            sponsor_until: now,
+            term: 2 * patience + Duration::from_secs(2),
+            answered_at: now,
+            claim_at: now,
+            unanswered: 0,
+        }
+    }
+
+    pub fn has_claimed(&self) -> bool {
+        self.sponsor.is_some()
+    }
+
+    pub fn is_ignored(&self) -> bool {
+        self.unanswered > SILENT_SPONSORS
     }
 
     pub fn heard(&mut self, now: Time, agent: AgentId) {
         if self.sponsor == Some(agent) {
-            self.answered_at = now;
+            (self.answered_at, self.unanswered) = (now, 0);
         }
     }
 
@@ -46,6 +66,7 @@ impl Guest {
             let mut turns = (1..=hosts).map(|step| (self.turn + step) % hosts);
             self.turn =
                 turns.find(|&turn| turn != 0 && view.agent(at(turn)).is_some()).unwrap_or(0);
+            self.unanswered = self.unanswered.saturating_add(1);
             self.sponsor = view.agent(at(self.turn)).map(|card| card.id);
             (self.sponsor_until, self.answered_at) = (now + self.term, now - now.min(CLAIM_GAP));
         }

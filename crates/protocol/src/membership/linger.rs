@@ -2,11 +2,13 @@
 //!
 //! Its vote may still be needed, so it stays while any agent that it can reach has a rank. Every message says how
 //! long ago its sender knew of one, and when that news dries up everywhere, all agents end at about the same time.
+//! Silence is no such news: an agent that most others don't answer can't tell whether the job has ended, and waits.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::message::{Body, Outbox};
-use crate::{Card, Time};
+use crate::{AgentId, Card, Time};
 
 /// How often an agent without ranks asks for news of any.
 const ASK_GAP: Duration = Duration::from_millis(200);
@@ -17,6 +19,9 @@ const STALE: Duration = Duration::from_millis(700);
 /// With news older than this it ends.
 const GONE: Duration = Duration::from_millis(1400);
 
+/// How long it waits instead if it can't tell. The next job on this host may be waiting for it to go.
+const LONGEST_DOUBT: Duration = Duration::from_secs(60);
+
 /// News ages by this much at each hop, so that its time on the way can't keep it going round for ever.
 const HOP: Duration = Duration::from_millis(60);
 
@@ -26,6 +31,16 @@ const FIRST_RANK: Duration = Duration::from_secs(5);
 /// How long a rank that closed waits before it may come back, so that the others have time to close too.
 pub(super) const BETWEEN_JOBS: Duration = Duration::from_secs(2);
 
+/// The agents that could say whether the job still has ranks.
+#[derive(Default)]
+pub(super) struct Circle {
+    /// Those that aren't known to be dead.
+    pub living: Vec<Card>,
+    pub dead: usize,
+    /// This agent may be in a view that it doesn't know, so it has nobody to ask.
+    pub unknown: bool,
+}
+
 pub(super) struct Linger {
     timeout: Duration,
     /// Since when this agent has had no ranks.
@@ -33,20 +48,30 @@ pub(super) struct Linger {
     /// When a rank was last known to be alive, and who said so.
     seen_at: Time,
     witness: Option<Card>,
+    /// The agents that have said that they have no ranks either.
+    idle: BTreeSet<AgentId>,
     not_before: Time,
     ask_at: Time,
 }
 
 impl Linger {
     pub fn new(now: Time, timeout: Duration) -> Linger {
-        let (empty_since, not_before) = (Some(now), now + FIRST_RANK);
-        Linger { timeout, empty_since, seen_at: now, witness: None, not_before, ask_at: now }
+        Linger {
+            timeout,
+            empty_since: Some(now),
+            seen_at: now,
+            witness: None,
+            idle: BTreeSet::new(),
+            not_before: now + FIRST_RANK,
+            ask_at: now,
+        }
     }
 
     pub fn set_empty(&mut self, now: Time, empty: bool) {
         if empty != self.empty_since.is_some() {
             (self.empty_since, self.witness) = (empty.then_some(now), None);
             (self.seen_at, self.not_before, self.ask_at) = (now, now, now);
+            self.idle.clear();
         }
     }
 
@@ -58,7 +83,14 @@ impl Linger {
 
     pub fn hear(&mut self, now: Time, from: &Card, rank_seen_ms: u32) {
         let seen_at = now.saturating_sub(Duration::from_millis(rank_seen_ms.into()) + HOP);
-        if self.empty_since.is_some() && seen_at > self.seen_at {
+        if self.empty_since.is_none() {
+            return;
+        }
+        match rank_seen_ms {
+            0 => self.idle.remove(&from.id),
+            _ => self.idle.insert(from.id),
+        };
+        if seen_at > self.seen_at {
             (self.seen_at, self.witness) = (seen_at, Some(from.clone()));
         }
     }
@@ -74,12 +106,7 @@ impl Linger {
     }
 
     /// Asks for news if that is due, and says whether the agent should end.
-    pub fn poll<'a>(
-        &mut self,
-        now: Time,
-        neighbours: impl Iterator<Item = &'a Card>,
-        out: &mut Outbox,
-    ) -> bool {
+    pub fn poll(&mut self, now: Time, circle: impl FnOnce() -> Circle, out: &mut Outbox) -> bool {
         let Some(empty_since) = self.empty_since.filter(|_| self.ask_at <= now) else {
             return false;
         };
@@ -88,12 +115,17 @@ impl Linger {
             self.not_before = self.not_before.max(now + STALE);
         }
         self.ask_at = now + ASK_GAP;
+        let Circle { living, dead, unknown } = circle();
         match self.witness.as_ref().filter(|_| self.job_lives(now)) {
             Some(witness) => out.send(witness, Body::Ping),
-            None => neighbours.for_each(|card| out.send(card, Body::Ping)),
+            None => living.iter().for_each(|card| out.send(card, Body::Ping)),
         }
+        self.idle.retain(|&agent| living.iter().any(|card| card.id == agent));
+        let silent = living.len() - self.idle.len();
+        let in_doubt = unknown || 2 * silent > living.len() + dead;
+        let wait = if in_doubt { LONGEST_DOUBT } else { GONE };
         let expired = empty_since.saturating_add(self.timeout) <= now;
-        expired || self.not_before.max(self.seen_at + GONE) <= now
+        expired || self.not_before.max(self.seen_at + wait) <= now
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -34,10 +34,10 @@ pub use self::agreement::{Agreement, Round};
 pub use self::bits::Bits;
 pub use self::change::{Change, Wishes};
 pub use self::electorate::Electorate;
-use self::linger::Linger;
+use self::linger::{Circle, Linger};
 use self::locals::Locals;
 pub use self::message::Message;
-use self::message::{Kind, Outbox};
+use self::message::{Body, Kind, Outbox};
 use self::run::Run;
 use self::seeds::{Seeds, Urge};
 use self::start::{Outcome, Start};
@@ -123,10 +123,16 @@ impl Membership {
 
     /// A knock, ours or theirs, found this agent. It may be this agent itself.
     pub fn met(&mut self, _now: Time, card: Card) {
-        if let Stage::Starting(start) = &mut self.stage
-            && card.fits()
-        {
-            start.met(&card, &mut self.out);
+        match &mut self.stage {
+            _ if !card.fits() => {}
+            Stage::Starting(start) => start.met(&card, &mut self.out),
+            // One of the two may have missed views, and know of no other agent that is still there.
+            Stage::Running(run)
+                if card.id != self.local.me.id && run.view().host_of(card.id).is_none() =>
+            {
+                self.out.send(&card, Body::Ping);
+            }
+            Stage::Running(_) | Stage::Doomed(_) => {}
         }
     }
 
@@ -335,9 +341,13 @@ impl Membership {
             Stage::Running(run) => {
                 // The only host of a job has nobody to stay for.
                 let is_alone = run.view().agents.len() == 1 && local.linger.is_empty();
-                local.linger.poll(now, run.neighbours(), out) || is_alone
+                local.linger.poll(now, || run.circle(), out) || is_alone
             }
-            Stage::Starting(_) | Stage::Doomed(_) => local.linger.poll(now, [].into_iter(), out),
+            Stage::Starting(start) => {
+                let circle = || Circle { unknown: start.has_consented, ..Circle::default() };
+                local.linger.poll(now, circle, out)
+            }
+            Stage::Doomed(_) => local.linger.poll(now, Circle::default, out),
         };
         if ends && !std::mem::replace(leaving, true) {
             out.push(Action::Exit);

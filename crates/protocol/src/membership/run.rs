@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::guest::Guest;
+use super::linger::Circle;
 use super::message::{Body, Outbox, Stamp};
 use super::start::SILENCE;
 use super::voter::Voter;
@@ -17,6 +18,9 @@ const FETCH_GAP: Duration = Duration::from_millis(100);
 
 /// While a host is absent, this many voters knock at the seeds: it may be restarted with only itself for a seed.
 const SCOUTS: usize = 3;
+
+/// How many voters a guest without ranks asks whether the job still has any.
+const SPONSORS: usize = 8;
 
 enum Role {
     Voter(Box<Voter>),
@@ -75,8 +79,23 @@ impl Run {
         }
     }
 
-    /// The agents to ask whether the job still has ranks.
-    pub fn neighbours(&self) -> impl Iterator<Item = &Card> {
+    /// The agents to ask whether the job still has ranks. A guest has none, unless its claim may yet be granted.
+    pub fn circle(&self) -> Circle {
+        let hosts = match (&self.role, self.host) {
+            (Role::Voter(voter), _) => Vec::from_iter(voter.neighbours.all()),
+            (Role::Guest(guest), Some(host)) if guest.has_claimed() => {
+                let all = self.electorate.hosts();
+                let others = (1..all).map(|step| (host + step) % all);
+                others.filter(|&it| self.electorate.voters.contains(it)).take(SPONSORS).collect()
+            }
+            (Role::Guest(_), _) => Vec::new(),
+        };
+        let agents = hosts.into_iter().filter_map(|host| self.view().agent(host).cloned());
+        let (dead, living): (Vec<_>, _) = agents.partition(|card| self.dead.contains(&card.id));
+        Circle { living, dead: dead.len(), unknown: false }
+    }
+
+    fn neighbours(&self) -> impl Iterator<Item = &Card> {
         let voter = if let Role::Voter(voter) = &self.role { Some(voter) } else { None };
         let hosts = voter.into_iter().flat_map(|voter| voter.neighbours.all());
         hosts
@@ -90,9 +109,14 @@ impl Run {
     }
 
     /// Whether to knock at the seeds. A view change may have no quorum until a dead host's replacement is found.
+    /// And an agent that reaches too few of its view may have missed the views in which they were all replaced.
     pub fn scouts(&self) -> bool {
-        let stuck = matches!(&self.role, Role::Voter(voter) if voter.is_stuck());
-        self.scouts || stuck && !self.dead.is_empty()
+        match &self.role {
+            Role::Voter(voter) => {
+                self.scouts || voter.is_cut_off() || voter.is_stuck() && !self.dead.is_empty()
+            }
+            Role::Guest(guest) => guest.is_ignored(),
+        }
     }
 
     pub fn ranks_changed(&mut self) {

@@ -38,6 +38,7 @@ pub(super) struct Voter {
     /// When this host will wedge, or did.
     wedge_at: Option<Time>,
     stuck: bool,
+    cut_off: bool,
     /// When this host stops waiting for the proposer, and how many it has seen passed over.
     pass_over_at: Option<Time>,
     ballots_seen: u32,
@@ -60,6 +61,7 @@ impl Voter {
             installed_at: now,
             wedge_at: None,
             stuck: false,
+            cut_off: false,
             pass_over_at: None,
             ballots_seen: 0,
             claimed_until: now,
@@ -83,6 +85,11 @@ impl Voter {
     /// Whether a view change has been under way for much longer than one takes.
     pub fn is_stuck(&self) -> bool {
         self.stuck
+    }
+
+    /// Whether it waits, and hears from too few hosts for a quorum.
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off
     }
 
     /// An agent wants to be another host's. It may, unless that host's agent is alive.
@@ -127,7 +134,10 @@ impl Voter {
     pub fn poll(&mut self, now: Time, waiting: Waiting, out: &mut Outbox) -> Option<Arc<Change>> {
         let wedged = self.agreement.is_wedged();
         let alert = wedged || waiting != Waiting::No || now < self.claimed_until;
+        self.cut_off &= alert;
         if self.watch.poll(now, alert, out) {
+            let heard = self.electorate.voters.minus(&self.unheard(now));
+            self.cut_off = !self.electorate.is_quorum(&heard);
             self.accuse(now, waiting);
         }
         if wedged {
@@ -135,6 +145,10 @@ impl Voter {
             self.agree(now, out);
             return self.agreement.chosen().cloned();
         }
+        // With half of the voters dead no view can follow this one, but the members that are left may still do steps.
+        let Electorate { voters, .. } = &*self.electorate;
+        let dead = &self.agreement.wishes().dead;
+        self.wedge_at.take_if(|_| !self.electorate.is_majority(&voters.minus(dead)));
         if self.agreement.has_begun() || self.wedge_at.is_some_and(|at| at <= now) {
             out.push(Action::Wedge);
         }

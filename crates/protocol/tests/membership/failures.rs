@@ -172,3 +172,30 @@ fn an_outsider_that_waits_for_the_job_does_not_keep_a_silent_host_in() {
     world.tell(0, |membership, now| membership.set_blocked(now, vec![1]));
     world.run_until(ms(500), |world| world.lacks([1, 8, 9]));
 }
+
+#[test]
+fn no_change_is_begun_once_half_of_the_voters_are_dead() {
+    let mut world = World::started(2, 1, 1);
+    world.end_rank(1, 1, false);
+    world.run_until(ms(400), |world| world.lacks([1]));
+    let wedges = world.agents[0].wedges;
+    world.kill(1);
+    world.run(ms(5000));
+    world.launch(1, [1]);
+    world.run(ms(5000));
+    assert_eq!(world.agents[0].wedges, wedges);
+}
+
+#[test]
+fn a_host_comes_back_after_every_agent_that_it_knew_was_replaced() {
+    let mut world = World::started(5, 1, 4);
+    world.island = [4].into();
+    world.run_until(PATIENCE + ms(500), |world| world.lacks([4]));
+    for host in 0..4 {
+        world.launch(host as usize, [host]);
+        world.run(ms(4000));
+    }
+    assert!(world.lacks([4]));
+    world.island.clear();
+    world.run_until(ms(2000), World::is_whole);
+}

@@ -1,5 +1,7 @@
 //! Starting a job, starting it wrongly, and ending it.
 
+use std::time::Duration;
+
 use driftsum_protocol::Fault;
 
 use crate::world::{State, World, ms};
@@ -151,4 +153,79 @@ fn an_idle_job_is_almost_silent() {
     world.agents.iter_mut().for_each(|agent| agent.messages = 0);
     world.run(ms(60_000));
     assert!(world.agents.iter().map(|agent| agent.messages).sum::<u64>() <= 40 * 60 * 2);
+}
+
+#[test]
+fn a_restarted_rank_is_no_duplicate_while_dead_parents_keep_its_old_entry() {
+    for seed in 0..200 {
+        let mut world = World::new(seed, 6, 0, (0..5).collect());
+        (0..5).for_each(|host| _ = world.launch(host as usize, [host]));
+        world.run(ms(500));
+        world.agents[0].state = State::Off;
+        world.launch(9, [0]);
+        world.run(ms(2000));
+        world.agents[1].state = State::Off;
+        world.run(ms(8000));
+        assert_eq!(refusals(&world), [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn an_agent_whose_last_rank_crashes_waits_for_a_silent_partner() {
+    let mut world = World::started(2, 1, 0);
+    world.agents[0].state = State::Paused;
+    world.end_rank(1, 1, false);
+    world.run(ms(30_000));
+    assert_eq!(world.agents[1].state, State::Running);
+    world.wake(0);
+    world.start_rank(1, 1);
+    world.run_until(ms(1000), World::is_whole);
+}
+
+#[test]
+fn a_silent_minority_does_not_keep_agents_from_ending() {
+    let mut world = World::started(3, 1, 0);
+    world.agents[0].state = State::Off;
+    (1..3).for_each(|host| world.end_rank(host as usize, host, false));
+    world.run_until(ms(2000), |world| world.running().count() == 0);
+}
+
+#[test]
+fn an_agent_that_may_be_about_to_get_a_vote_outlives_its_rank() {
+    let mut world = World::started(5, 1, 0);
+    world.kill(1);
+    world.run_until(ms(400), |world| world.lacks([1]));
+    // This holds up the view that would admit the new agent.
+    world.agents[4].state = State::Paused;
+    let guest = world.launch(1, [1]);
+    world.run(ms(1000));
+    world.end_rank(guest, 1, false);
+    world.run(ms(5000));
+    world.wake(4);
+    world.run(ms(1000));
+    assert_eq!(world.agents[guest].state, State::Running);
+    assert_eq!(world.newest().host_of(world.agents[guest].card.id), Some(1));
+}
+
+#[test]
+fn an_agent_that_is_in_the_first_view_without_knowing_it_outlives_its_rank() {
+    let mut unaware = 0;
+    for micros in (0..80_000).step_by(250) {
+        let mut world = World::new(1, 3, 0, vec![0]);
+        (0..3).for_each(|host| _ = world.launch(host as usize, [host]));
+        let last = (0..3).max_by_key(|&at| world.agents[at].card.id).unwrap();
+        world.run(Duration::from_micros(micros));
+        world.island = [last].into();
+        world.run(ms(100));
+        if world.views.is_empty() || world.agents[last].view.is_some() {
+            continue;
+        }
+        unaware += 1;
+        world.end_rank(last, last as u32, false);
+        world.run(ms(5000));
+        world.island.clear();
+        world.run_until(ms(3000), |world| world.lacks([last as u32]));
+        assert_eq!(world.running().count(), 3);
+    }
+    assert!(unaware > 0);
 }

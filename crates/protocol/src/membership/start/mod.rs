@@ -8,7 +8,7 @@
 
 mod roster;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +35,7 @@ const SLOW_BEAT: Duration = Duration::from_millis(750);
 pub(super) const SILENCE: Duration = Duration::from_secs(3);
 
 /// A rank must be claimed twice for this many beats, well beyond [`SILENCE`], or it may just have been restarted.
+/// Every parent that dies keeps old entries alive for longer, so both claimants must then answer in person.
 const CLASH_BEATS: u32 = 18;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +89,14 @@ struct Proposal {
     received_at: Time,
 }
 
+/// A rank that the root's roster has twice.
+struct Dispute {
+    clash: Clash,
+    beats: u32,
+    /// The claimants that have been heard from since they were first asked.
+    confirmed: BTreeSet<AgentId>,
+}
+
 /// How start-up ends.
 pub(super) enum Outcome {
     /// The job runs, with this view. This agent need not be in it.
@@ -107,8 +116,10 @@ pub(super) struct Start {
     met_anyone: bool,
     roster: Roster,
     came: Arc<Bits>,
-    clash: Option<(Clash, u32)>,
+    dispute: Option<Dispute>,
     proposal: Option<Proposal>,
+    /// It has consented to some proposal, which may have become the first view without its hearing so.
+    pub has_consented: bool,
     sequence: u64,
     settled_at: Option<Time>,
     beat_at: Time,
@@ -126,8 +137,9 @@ impl Start {
             met_anyone: false,
             roster: Roster::default(),
             came: Arc::default(),
-            clash: None,
+            dispute: None,
             proposal: None,
+            has_consented: false,
             sequence: 0,
             settled_at: None,
             beat_at: now + BEAT,
@@ -172,6 +184,12 @@ impl Start {
         let world_size = self.settings.world_size;
         let parent = self.parent.as_mut().filter(|parent| parent.card.id == from.id);
         let from_parent = parent.map(|parent| parent.heard_at = now).is_some();
+        if let Some(Dispute { clash, beats, confirmed }) = &mut self.dispute
+            && *beats >= CLASH_BEATS
+            && clash.claimants().contains(from)
+        {
+            confirmed.insert(from.id);
+        }
         match message {
             Message::Hello { settings, root, answer } => {
                 if let Some(fault) = settings_differ((self.me(), &self.settings), (from, &settings))
@@ -299,7 +317,7 @@ impl Start {
         if card.id < self.me().id && card.fits() {
             self.root = self.root.clone().min(card.clone());
             self.parent = Some(Parent { card, heard_at: now });
-            (self.clash, self.settled_at) = (None, Some(now));
+            (self.dispute, self.settled_at) = (None, Some(now));
         }
     }
 
@@ -369,7 +387,8 @@ impl Start {
             child.answer_at = now + BEAT - SETTLE;
             out.send_start(&child.card, Message::Propose(view.clone()));
         }
-        let own = self.own.host_in(&view).into_iter().collect();
+        let own: Bits = self.own.host_in(&view).into_iter().collect();
+        self.has_consented |= !own.is_empty();
         self.proposal = Some(Proposal { view, consents: Bits::default(), received_at: now });
         self.beat_at = self.beat_at.min(now + BEAT);
         self.consent(now, &own);
@@ -400,20 +419,31 @@ impl Start {
             if let Some(fault) = self.roster.excess().filter(|_| whole) {
                 return Some(self.doom(Box::new(fault), out));
             }
-            let same = self.clash.take().filter(|(old, _)| Some(old) == clash.as_ref());
-            (self.came, self.clash) = (Arc::new(came), same.or(clash.map(|clash| (clash, 0))));
+            let same = self.dispute.take().filter(|old| Some(&old.clash) == clash.as_ref());
+            let new = clash.map(|clash| Dispute { clash, beats: 0, confirmed: BTreeSet::new() });
+            (self.came, self.dispute) = (Arc::new(came), same.or(new));
             match whole.then(|| self.roster.view()).flatten() {
                 Some(view) => self.propose(now, Arc::new(view), out),
                 None => self.proposal = None,
             }
         }
-        if let Some((clash, beats)) = &mut self.clash {
-            *beats += u32::from(beat);
-            let fault = (*beats > CLASH_BEATS).then(|| clash.fault())?;
-            return Some(self.doom(Box::new(fault), out));
+        if self.dispute.is_some() {
+            return beat.then(|| self.hear_dispute(out)).flatten();
         }
         let Proposal { view, consents, .. } = self.proposal.as_ref()?;
         if consents.len() as usize == view.agents.len() { self.go(out) } else { None }
+    }
+
+    fn hear_dispute(&mut self, out: &mut Outbox) -> Option<Outcome> {
+        self.dispute.as_mut()?.beats += 1;
+        let Dispute { clash, confirmed, .. } =
+            self.dispute.as_ref().filter(|it| it.beats >= CLASH_BEATS)?;
+        let is_there = |card: &Card| card == self.me() || confirmed.contains(&card.id);
+        if clash.claimants().iter().all(is_there) {
+            return Some(self.doom(Box::new(clash.fault()), out));
+        }
+        clash.claimants().iter().for_each(|card| self.greet(card, true, out));
+        None
     }
 
     fn go(&self, out: &mut Outbox) -> Option<Outcome> {

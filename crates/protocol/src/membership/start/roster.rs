@@ -99,6 +99,10 @@ impl Roster {
 }
 
 impl Clash {
+    pub fn claimants(&self) -> &[Card] {
+        &self.1
+    }
+
     pub fn fault(&self) -> Fault {
         let Clash(rank, [one, other]) = self;
         Fault::Config(format!(
