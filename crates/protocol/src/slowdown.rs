@@ -12,8 +12,17 @@ const RELAPSE: Duration = Duration::from_secs(60);
 const FIRST_PENALTY: Duration = Duration::from_secs(10);
 const MAX_PENALTY: Duration = Duration::from_secs(600);
 
+/// A host none of whose letters has got through for this long is cut off, not slow, and `patience` is for that.
+const OUTAGE: Duration = Duration::from_millis(200);
+/// How long an outage goes on making a host look slow.
+const AFTERMATH: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(crate) struct Slowdown {
+    /// Since when letters have been waiting, with none acknowledged.
+    unanswered: Option<Time>,
+    /// Until then a low speed is put down to an outage.
+    excused_until: Time,
     /// Set while the host is out: the earliest time that it may come back.
     out_until: Option<Time>,
     /// Since when the evidence has spoken for a change.
@@ -33,12 +42,24 @@ impl Slowdown {
         (self.out_until, self.changing) = (None, None);
     }
 
+    /// Some peer has acknowledged a letter.
+    pub fn answered(&mut self) {
+        self.unanswered = None;
+    }
+
+    /// Letters are waiting to be acknowledged.
+    pub fn unanswered(&mut self, now: Time) {
+        if now >= *self.unanswered.get_or_insert(now) + OUTAGE {
+            self.excused_until = now + AFTERMATH;
+        }
+    }
+
     /// This host, one of `hosts`, runs at `speed` of the others' rate, and may make steps `limit` times slower.
     pub fn observe(&mut self, now: Time, speed: f32, hosts: usize, limit: f64) {
         // A healthy host moves 2 (H - 1) / H buffers each way. One that owns nothing moves one.
         let slowdown = hosts as f64 / (2.0 * (hosts.max(2) - 1) as f64 * f64::from(speed));
         let change = match self.out_until {
-            None => slowdown > limit,
+            None => now >= self.excused_until && slowdown > limit,
             Some(until) => now >= until && slowdown <= (1.0 + limit) / 2.0,
         };
         self.changing = change.then(|| self.changing.unwrap_or(now));

@@ -41,7 +41,7 @@ pub(super) struct Watch {
     /// What membership was last told.
     waiting: Waiting,
     given_up: Vec<Rank>,
-    slowdown: Slowdown,
+    pub slowdown: Slowdown,
 }
 
 impl Watch {
@@ -272,6 +272,9 @@ impl<M: Memory> Node<M> {
         let affordable = missing + ranks.len() <= settings.max_missing as usize
             && self.ledgers.values().all(survives);
         let slowdown = &mut self.watch.slowdown;
+        if !self.links.drained() {
+            slowdown.unanswered(now);
+        }
         match affordable {
             true => slowdown.observe(now, self.links.speed(), view.agents.len(), limit),
             false => slowdown.needed(),
