@@ -186,7 +186,8 @@ pub(crate) enum Part {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PastMessage {
     /// How far has this group come? A `newcomer` will start there, and want every step from then on.
-    HowFar { group: GroupId, newcomer: bool },
+    /// An outsider waits for the step `awaited`, which may be the only sign that a member that has closed is needed.
+    HowFar { group: GroupId, newcomer: bool, awaited: Option<Step> },
     /// This far.
     Head { group: GroupId, completed: Step, resume: Step },
     /// Where does this group go on?

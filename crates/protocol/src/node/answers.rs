@@ -138,7 +138,8 @@ fn tell_standing<M: Memory>(
         role,
         completed: ledger.completed,
         resume: ledger.resume,
-        stalled: ledger.stalled,
+        // Nobody waits for a group that is lost, so it is no reason to withdraw, or to compute while behind.
+        stalled: ledger.stalled && !ledger.lost,
     };
     let news = match calls.standing {
         // The first standing says where the rank starts, so it has to be right.

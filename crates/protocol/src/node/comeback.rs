@@ -3,6 +3,7 @@
 use super::Node;
 use crate::fetch::{Fetch, piece_of};
 use crate::history::Record;
+use crate::membership::Bits;
 use crate::seat::{Phase, Seat};
 use crate::wire::{About, Content, Item, Message, PastMessage};
 use crate::{Card, GroupId, Memory, Step, Time};
@@ -19,7 +20,10 @@ impl<M: Memory> Node<M> {
         value: Option<M::Value>,
     ) {
         match message {
-            PastMessage::HowFar { group, newcomer } => {
+            PastMessage::HowFar { group, newcomer, awaited } => {
+                if let Some(step) = awaited {
+                    self.hear_arrivals(now, group, step, &Bits::default());
+                }
                 if newcomer {
                     self.history.reserve(now);
                 }
@@ -86,7 +90,11 @@ impl<M: Memory> Node<M> {
         let turn = self.watch.looks();
         let Some((donor, true)) = self.donors(group, turn).into_iter().next() else { return false };
         let newcomer = self.seats.values().any(Seat::is_newcomer);
-        self.tell_past(now, &donor, PastMessage::HowFar { group, newcomer }, None);
+        let running = self.seats.values().filter(|seat| seat.phase == Phase::Running);
+        let awaited =
+            running.filter_map(|seat| Some(seat.groups.get(&group)?.waiting.front()?.step));
+        let awaited = awaited.max();
+        self.tell_past(now, &donor, PastMessage::HowFar { group, newcomer, awaited }, None);
         self.watch.wake(now);
         true
     }
