@@ -128,7 +128,10 @@ impl<V: Clone> Links<V> {
             rail < peer.dials.len() && peer.lanes.iter().all(|lane| lane.rail != rail)
         };
         // An agent that the view has left out is probably dead itself, so its silence says nothing about this NIC.
-        let voters = || self.peers.values().filter(|peer| peer.host.is_some());
+        // Nor does that of one whose path is dead on every rail.
+        let is_witness =
+            |peer: &&Peer<V>| peer.host.is_some() && !matches!(peer.path, Path::Dead(_));
+        let voters = || self.peers.values().filter(is_witness);
         let closed = voters().filter(in_use).filter(cut_off).count();
         let open = voters().flat_map(|peer| &peer.lanes).filter(|lane| lane.rail == rail);
         let dead = open.filter(stalled).count() + closed > ((delays.len() + closed) / 2).max(1);

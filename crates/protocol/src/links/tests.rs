@@ -47,8 +47,13 @@ impl Bench {
 
     fn connect(&mut self, host: Host) {
         self.links.lane_up(self.now, LaneId(host.into()), card(host), 0);
-        let received = self.wait(0).len() as u32;
-        let beacon = Beacon::default();
+        self.acknowledge(host);
+    }
+
+    /// Sends what is due, and has the host acknowledge its share.
+    fn acknowledge(&mut self, host: Host) {
+        let received = self.wait(0).iter().filter(|&&lane| lane == host.into()).count() as u32;
+        let beacon = Beacon { peak_kb_s: 100_000, ..Beacon::default() };
         let receipt = Packet {
             beacon,
             received,
@@ -108,4 +113,32 @@ fn an_idle_relay_is_not_forgotten_while_it_owes_a_receipt() {
     bench.post_frame(1);
     assert_eq!(bench.wait(0), [1]);
     assert_eq!(bench.wait(500), [9]);
+}
+
+/// This host's speed, once frames for three of four peers are overdue by `millis`, and `meanwhile` has happened.
+fn speed_after_stalls(millis: u64, meanwhile: impl Fn(&mut Bench)) -> f32 {
+    let mut bench = Bench::new();
+    for host in 1..=4 {
+        bench.connect(host);
+        bench.post_frame(host);
+        bench.acknowledge(host);
+    }
+    (1..=3).for_each(|host| bench.post_frame(host));
+    bench.wait(0);
+    meanwhile(&mut bench);
+    bench.wait(millis);
+    bench.links.survey(bench.now);
+    bench.links.speed()
+}
+
+#[test]
+fn stalled_lanes_make_a_host_slow_only_if_their_peers_are_in_the_view_and_alive() {
+    let evict = |bench: &mut Bench| {
+        let mut view = View::clone(bench.links.view.as_ref().unwrap());
+        view.agents[1..=3].fill(None);
+        bench.links.install(bench.now, view.into());
+    };
+    assert!(speed_after_stalls(100, |_| {}) < 1.0);
+    assert_eq!(speed_after_stalls(100, evict), 1.0);
+    assert_eq!(speed_after_stalls(1000, |_| {}), 1.0, "their paths are dead");
 }
