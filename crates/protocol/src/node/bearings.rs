@@ -68,10 +68,14 @@ impl<M: Memory> Node<M> {
     ) {
         let hosts = self.hosts_of(group);
         let floor = self.ledgers.get(&group).map_or(0, |ledger| ledger.floor);
+        let world = self.ledgers.get(&GroupId::WORLD);
+        let is_given_up = at.zip(world).is_some_and(|(at, world)| at.world < world.floor);
         let Some(search) = self.open_search(rank, group).filter(|search| search.at == at) else {
             return;
         };
         let found = match bearing {
+            // The newcomer learned its moment just before that iteration was found to be beyond repair.
+            _ if is_given_up => None,
             Bearing::At(moment, step) if at.is_some() => Some((moment, step.max(floor))),
             Bearing::At(_, step) if group == GroupId::WORLD && step < floor => {
                 self.last_known(group)
