@@ -32,8 +32,8 @@ type Copied = BTreeMap<u64, Rc<Buffer>>;
 pub struct Promises {
     /// By group and step, with the rank that was told first.
     outcomes: BTreeMap<(usize, Step), (Rank, Outcome)>,
-    /// Every call made for each group and step.
-    calls: BTreeMap<(usize, Step), Vec<Call>>,
+    /// What has been asked of each group and step, and by whom.
+    calls: BTreeMap<(usize, Step), Vec<(Rank, Signature)>>,
     /// The lives that were told that a step included them, or that it was skipped.
     included: BTreeMap<(usize, Step), Vec<Incarnation>>,
     copied: BTreeMap<(Incarnation, usize, Step), Copied>,
@@ -43,7 +43,11 @@ pub struct Promises {
 
 impl Promises {
     pub fn called(&mut self, call: Call) {
-        self.calls.entry((call.group, call.step)).or_default().push(call);
+        let calls = self.calls.entry((call.group, call.step)).or_default();
+        // Ranks that rejoin without end would make the list, and each check of it, ever longer.
+        if !calls.contains(&(call.rank, call.signature)) {
+            calls.push((call.rank, call.signature));
+        }
     }
 
     /// How many steps have completed or been skipped.
@@ -121,10 +125,7 @@ impl Promises {
     }
 
     fn justifies(&self, call: Call, fault: &Fault) -> bool {
-        let was_called = |(rank, signature): &(Rank, Signature)| {
-            let calls = &self.calls[&(call.group, call.step)];
-            calls.iter().any(|call| call.rank == *rank && call.signature == *signature)
-        };
+        let was_called = |asked| self.calls[&(call.group, call.step)].contains(asked);
         match fault {
             Fault::Mismatch { one, other, .. } => {
                 one.1 != other.1 && (was_called(one) || was_called(other))
@@ -197,8 +198,8 @@ impl Promises {
     fn check_members(&self, call: Call, members: &[Rank], included: bool) -> Verdict {
         let calls = &self.calls[&(call.group, call.step)];
         let mut called: Vec<Rank> = (calls.iter())
-            .filter(|other| other.signature == call.signature)
-            .map(|other| other.rank)
+            .filter(|(_, signature)| *signature == call.signature)
+            .map(|&(rank, _)| rank)
             .collect();
         called.sort_unstable();
         let absent = members.iter().find(|rank| called.binary_search(rank).is_err());

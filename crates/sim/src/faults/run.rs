@@ -143,6 +143,8 @@ impl Director {
         self.set_alarm(TICK, Alarm::Tick);
         loop {
             let observation = self.world.observe().expect("there is always a next tick");
+            let is_bounded = self.world.events() < MOST_EVENTS;
+            require(is_bounded, Rule::Progress, || "events without end".into())?;
             if let Some(ending) = self.observe(observation)? {
                 return Ok(ending);
             }
@@ -274,7 +276,6 @@ impl Director {
     fn tick(&mut self) -> Verdict<Option<Ending>> {
         let now = self.world.now();
         self.set_alarm(TICK, Alarm::Tick);
-        require(self.world.events() < MOST_EVENTS, Rule::Progress, || "events without end".into())?;
         let rank = self.dice.below(self.world.cluster.settings.world_size as usize);
         self.world.explain(rank);
         match self.weather {
