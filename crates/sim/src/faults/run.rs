@@ -290,11 +290,10 @@ impl Director {
             Weather::Calm { since, .. } | Weather::Closing { since } if now > since + GRACE => {
                 return Err(self.stuck());
             }
-            Weather::Calm { .. } => self.help_out(),
             Weather::Closing { .. } if self.is_everyone_gone() => {
                 return Ok(Some(Ending::Finished));
             }
-            Weather::Closing { .. } => {}
+            Weather::Calm { .. } | Weather::Closing { .. } => self.help_out(),
         }
         Ok(None)
     }
@@ -348,7 +347,7 @@ impl Director {
             && !is_gone(&&cluster.hosts[cluster.seeds[0] as usize])
     }
 
-    /// Where nobody is left who has the state, newcomers start afresh.
+    /// Where nobody is left who has the state, newcomers start afresh, as they would after `NoState`.
     fn help_out(&mut self) {
         let ranks = 0..self.world.cluster.settings.world_size;
         let processes = || ranks.clone().filter_map(|rank| Some((rank, self.world.process(rank)?)));
