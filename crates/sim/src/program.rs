@@ -34,6 +34,19 @@ pub struct Lateness {
     pub delay: Duration,
 }
 
+/// A view has shown a group without any member.
+#[derive(Clone, Debug)]
+pub struct Halt {
+    /// An index into [`Program::groups`].
+    pub group: usize,
+    /// The step at which it stopped.
+    pub step: Step,
+    /// The first step since then to which a member has contributed in its proper round.
+    pub made_up: Option<Step>,
+    /// It has ended for good, so every call from `step` on fails.
+    pub lost: bool,
+}
+
 /// What every rank runs.
 #[derive(Clone, Debug)]
 pub struct Program {
@@ -41,8 +54,8 @@ pub struct Program {
     pub groups: Vec<Group>,
     /// The groups that ranks no longer call.
     pub abandoned: BTreeSet<usize>,
-    /// The groups that are lost or have been without any member, and so may have missed rounds.
-    pub orphaned: BTreeSet<usize>,
+    /// Where groups have stood still for lack of any member, and so may have missed rounds.
+    pub halts: Vec<Halt>,
     /// Repeated until `rounds` have been run.
     pub cycle: Vec<Round>,
     pub rounds: u64,
@@ -94,6 +107,15 @@ impl Program {
         let before = moment.world.checked_sub(1).and_then(|step| self.locate(0, step));
         let mut rounds = before.map_or(0, |(round, _)| round)..self.rounds;
         rounds.find(|round| self.moment(round + 1) > moment).unwrap_or(self.rounds)
+    }
+
+    pub fn halts_of(&self, group: usize) -> impl Iterator<Item = &Halt> {
+        self.halts.iter().filter(move |halt| halt.group == group)
+    }
+
+    /// Whether a call to this step can only fail, whichever iteration it is made in.
+    pub fn is_lost(&self, group: usize, step: Step) -> bool {
+        self.halts_of(group).any(|halt| halt.lost && step >= halt.step)
     }
 
     pub fn extra_delay(&self, rank: Rank, round: u64) -> Duration {

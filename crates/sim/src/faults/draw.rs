@@ -166,7 +166,7 @@ fn program(dice: &mut Dice, cluster: &Cluster) -> Program {
         compute_jitter: if dice.chance(50) { dice.micros(1, 50_000) } else { Duration::ZERO },
         lateness: BTreeMap::new(),
         abandoned: BTreeSet::new(),
-        orphaned: BTreeSet::new(),
+        halts: Vec::new(),
         copy_bytes_per_s: if dice.chance(50) {
             dice.spread(1 << 24, 1 << 33) as f64
         } else {

@@ -16,7 +16,7 @@ use super::{Rule, Verdict, Violation, require};
 use crate::dice::Dice;
 use crate::memory::Call;
 use crate::memory::symbolic::Symbolic;
-use crate::program::Program;
+use crate::program::{Halt, Program};
 use crate::rank::Phase;
 use crate::trace::{self, Marks};
 use crate::world::{Observation, Trouble, World};
@@ -192,6 +192,7 @@ impl Director {
             }
             Observation::View(view) => {
                 self.causes.new_view(&self.world, view.clone())?;
+                self.note_halts(&view);
                 self.abandon_groups(&view);
             }
             Observation::Exited(agent) => self.causes.exited(&self.world, agent)?,
@@ -360,6 +361,12 @@ impl Director {
     }
 
     fn included(&mut self, call: Call) {
+        if self.world.process(call.rank).is_some_and(|process| !process.is_making_up()) {
+            let halts = self.world.program.halts.iter_mut();
+            for halt in halts.filter(|halt| halt.group == call.group && halt.step <= call.step) {
+                halt.made_up.get_or_insert(call.step);
+            }
+        }
         let Weather::Calm { round, .. } = self.weather else { return };
         if call.group != 0 || call.step < self.world.program.first_step(0, round) {
             return;
@@ -376,14 +383,20 @@ impl Director {
         }
     }
 
+    fn note_halts(&mut self, view: &View) {
+        let Program { groups, halts, .. } = &mut self.world.program;
+        for (at, group) in groups.iter().enumerate() {
+            let lost = view.cuts.get(&group.id()).is_some_and(|cut| cut.lost);
+            if lost || !group.ranks.iter().any(|&rank| view.has(rank)) {
+                halts.push(Halt { group: at, step: view.cut(group.id()), made_up: None, lost });
+            }
+        }
+    }
+
     /// When the world goes on while a group has no member, the group's steps fall out of line with the world's. A real
     /// application leaves such calls out while it catches up. The program here is tied to its steps, so it drops the
     /// group for good, and the ranks that may be blocked in it start afresh.
     fn abandon_groups(&mut self, view: &View) {
-        let Program { groups, orphaned, .. } = &mut self.world.program;
-        let is_empty = |&at: &usize| !groups[at].ranks.iter().any(|&rank| view.has(rank));
-        let is_lost = |&at: &usize| view.cuts.get(&groups[at].id()).is_some_and(|cut| cut.lost);
-        orphaned.extend((0..groups.len()).filter(|at| is_empty(at) || is_lost(at)));
         let absent = view.members.iter().filter(|member| member.is_none()).count();
         if absent > self.world.cluster.settings.max_missing as usize {
             return;

@@ -270,7 +270,7 @@ impl<M: Simulated> Process<M> {
         if round.is_iteration {
             self.comeback.open_block();
         }
-        if self.decide_on_junk() {
+        if self.decide_on_junk() || self.is_making_up_in_vain(program) {
             self.enter();
         } else {
             let compute = program.compute + self.dice.up_to(program.compute_jitter);
@@ -327,7 +327,7 @@ impl<M: Simulated> Process<M> {
         let Seat { group, id, index, .. } = self.seats[seat];
         let (step, place) = self.comeback.call(id);
         self.boundary.call(id, step, place);
-        if place != planned.signature.place {
+        if place != planned.signature.place && !program.is_lost(group, step) {
             return self.observe(Observation::Misplaced { rank: self.rank, group, step });
         }
         let deviation = planned.deviant.filter(|(rank, _)| *rank == self.rank);

@@ -1,11 +1,12 @@
 //! How a rank finds its place in the program.
 
 use driftsum_protocol::local::{Bookmark, Boundary, Request};
-use driftsum_protocol::{GroupId, Moment, Step};
+use driftsum_protocol::{GroupId, Moment, Place, Step};
 
-use super::{Phase, Process, Seat};
+use super::{Phase, Process};
 use crate::memory::Simulated;
-use crate::program::Program;
+use crate::program::{Halt, Program};
+use crate::world::Observation;
 
 impl<M: Simulated> Process<M> {
     /// Starts from `origin`, or else from where its guide's members are.
@@ -66,28 +67,47 @@ impl<M: Simulated> Process<M> {
     }
 
     /// An application has one loop, so at the start of an iteration all its groups must be at that very iteration.
-    /// Only a group that has had no member can be elsewhere. This program then makes up the rounds that it missed.
+    /// Only a group that has had no member can be elsewhere: where it stopped, or on its way from there through the
+    /// rounds that it missed, which this program makes up.
     pub(super) fn check_place(&mut self, program: &Program) {
         let (round, moment) = (self.round, self.boundary.moment());
-        let is_astray = |seat: &&Seat<M>| {
-            let (next, due) = (self.comeback.next(seat.id), program.first_step(seat.group, round));
-            let is_excused =
-                [&program.abandoned, &program.orphaned].iter().any(|it| it.contains(&seat.group));
-            let calls = program.first_step(seat.group, round + 1) > due;
-            !is_excused && if self.is_making_up() { calls && next <= due } else { next != due }
+        // If the world has had no member either, no iteration is gone through again with a group that is past it.
+        let is_repeat = program.halts_of(0).any(|it| self.comeback.next(GroupId::WORLD) < it.step);
+        let is_astray = |&(group, next): &(usize, Step)| {
+            let due = program.first_step(group, round);
+            let calls = program.first_step(group, round + 1) > due;
+            let explains = |halt: &Halt| {
+                let missed = halt.step..=halt.made_up.unwrap_or(Step::MAX);
+                next == halt.step && (next <= due || halt.lost || !is_repeat)
+                    || self.is_making_up() && missed.contains(&next)
+            };
+            !program.abandoned.contains(&group)
+                && !program.halts_of(group).any(explains)
+                && if self.is_making_up() { calls && next <= due } else { next != due }
         };
-        if let Some(group) = self.seats.iter().find(is_astray).map(|seat| seat.group) {
-            self.confused(format!("in round {round}, but elsewhere in group {group}"));
-        } else if !self.is_making_up()
-            && moment != program.moment(round)
-            && !program.orphaned.contains(&0)
-        {
+        let mut places = self.seats.iter().map(|seat| (seat.group, self.comeback.next(seat.id)));
+        if let Some((group, step)) = places.find(is_astray) {
+            let place = program.locate(group, step).map(|(_, call)| call.signature.place);
+            match place {
+                Some(Place::Within(1..)) => {
+                    self.observe(Observation::Misplaced { rank: self.rank, group, step });
+                }
+                _ => self.confused(format!("in round {round}, but elsewhere in group {group}")),
+            }
+        } else if !self.is_making_up() && !is_on_time(program, moment, round) {
             self.confused(format!("in round {round}, but at {moment:?}"));
         }
     }
 
-    fn is_making_up(&self) -> bool {
+    pub fn is_making_up(&self) -> bool {
         self.round < self.first_round
+    }
+
+    /// Whether all the calls of a round that it makes up are to lost groups. They only bring this program's count of
+    /// steps into line, and no application would compute for them.
+    pub(super) fn is_making_up_in_vain(&self, program: &Program) -> bool {
+        let mut seats = self.to_call.iter().map(|&(at, _)| &self.seats[at]);
+        self.is_making_up() && seats.all(|it| program.is_lost(it.group, self.comeback.next(it.id)))
     }
 
     pub(super) fn close_block(&mut self) {
@@ -108,4 +128,10 @@ impl<M: Simulated> Process<M> {
         }
         self.round += 1;
     }
+}
+
+/// The count of blocks since the world was last called is lost with the world's last member.
+fn is_on_time(program: &Program, moment: Moment, round: u64) -> bool {
+    let due = program.moment(round);
+    moment == due || moment.world == due.world && program.halts_of(0).next().is_some()
 }

@@ -77,7 +77,7 @@ pub fn program(scenario: &Scenario, machines: &Machines) -> Program {
         compute_jitter: Duration::ZERO,
         lateness: BTreeMap::new(),
         abandoned: BTreeSet::new(),
-        orphaned: BTreeSet::new(),
+        halts: Vec::new(),
         copy_bytes_per_s: if scenario.shared_buffers {
             f64::INFINITY
         } else {
