@@ -3,6 +3,7 @@
 //! A seed that once failed makes a poor regression test: any change to a timer sends it elsewhere. These tests keep
 //! the circumstances, and leave the timing to chance. `mutations/` has a patch that undoes each fix.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftsum_protocol::{Collective, DataType, Group, Op, Place, Signature};
@@ -14,21 +15,25 @@ use crate::program::{Planned, Round};
 
 const SEEDS: u64 = 150;
 
-/// Every run must finish.
-fn visit(bend: impl Fn(&mut Case)) {
-    visit_allowing(&[], bend);
+/// Every run must finish. Returns the protocol's log statements that ran, one a line.
+fn visit(bend: impl Fn(&mut Case)) -> String {
+    visit_allowing(&[], bend)
 }
 
 /// Every run must finish, or end in one of these ways.
-fn visit_allowing(excuses: &[Ending], bend: impl Fn(&mut Case)) {
+fn visit_allowing(excuses: &[Ending], bend: impl Fn(&mut Case)) -> String {
+    let mut marks = BTreeSet::new();
     for seed in 0..SEEDS {
-        let violation = match run_bent(seed, None, &bend).outcome {
+        let run = run_bent(seed, None, &bend);
+        marks.extend(run.marks.into_keys());
+        let violation = match run.outcome {
             Ok(ending) if ending == Ending::Finished || excuses.contains(&ending) => continue,
             Ok(ending) => Rule::Progress.broken(format!("it ended as {ending:?}")),
             Err(violation) => violation,
         };
         panic!("\nbroken: {:?} in a corner\nseed {seed}: {violation}", violation.rule);
     }
+    Vec::from_iter(marks).join("\n")
 }
 
 fn strike(kind: Kind, trigger: Trigger, length: Option<Duration>) -> Strike {
@@ -232,5 +237,106 @@ fn the_last_member_of_a_group_dies_while_a_newcomer_looks_for_its_place() {
             ..strike(Kind::KillRank, Trigger::PreviousBegins, ms(1))
         };
         case.strikes = vec![at_once(Kind::KillRank, 2, ms(140)), last];
+    });
+}
+
+/// A time below `limit_ms` that differs from seed to seed.
+fn some_time(case: &Case, limit_ms: u64) -> Duration {
+    Duration::from_micros(case.cluster.settings.patience.as_micros() as u64 % (1000 * limit_ms))
+}
+
+#[test]
+fn the_last_member_closes_while_only_outsiders_call() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 2);
+        lengthen_iterations(case);
+        let delay = Duration::from_millis(250) + some_time(case, 300);
+        let close = Strike { delay, ..at_once(Kind::CloseRank, 1, None) };
+        case.strikes = [0, 2].map(|host| at_once(Kind::KillRank, host, ms(1))).into();
+        case.strikes.push(close);
+    });
+}
+
+#[test]
+fn a_rank_comes_back_to_a_group_that_was_lost_long_ago() {
+    let marks = visit(|case| {
+        replace_the_only_host_of_a_group(case, 1);
+        let alone = case.program.cycle[0].clone();
+        case.program.cycle.splice(0..0, vec![alone; 5]);
+        case.cluster.settings.patience = Duration::from_secs(4);
+        case.strikes = vec![at_once(Kind::KillHost, 2, ms(20_000))];
+    });
+    assert!(!marks.contains("withdraws"), "nobody waits for a lost group:\n{marks}");
+}
+
+#[test]
+fn the_last_rank_of_one_of_two_hosts_crashes_while_the_other_is_paused() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1]], 0);
+        let crash =
+            Strike { host: Some(1), ..strike(Kind::KillRank, Trigger::PreviousBegins, ms(500)) };
+        case.strikes = vec![at_once(Kind::PauseHost, 0, ms(25_000)), crash];
+    });
+}
+
+#[test]
+fn a_host_that_was_cut_off_for_a_moment_is_not_slow() {
+    visit(|case| {
+        let (delay, length) = (some_time(case, 3), Some(some_time(case, 1000)));
+        reshape(case, &[&[0], &[1], &[2], &[3]], 1);
+        case.cluster.wiring.nic_bytes_per_s.fill(1e10);
+        case.program.cycle[0].calls[0].signature.count = 60_000;
+        case.cluster.settings.max_slowdown = Some(3.0);
+        case.cluster.settings.patience = Duration::from_secs(5);
+        case.strikes = vec![Strike { delay, ..at_once(Kind::Isolation, 0, length) }];
+    });
+}
+
+#[test]
+fn every_rank_is_replaced_in_an_iteration_one_of_whose_results_is_gone() {
+    visit(|case| {
+        reshape(case, &[&[0, 1]], 0);
+        case.cluster.history_bytes = 0;
+        (case.program.state_bytes, case.program.compute) = (None, Duration::from_millis(100));
+        case.program.groups.push(Group { ranks: [0, 1].into(), name: "both".into() });
+        let (world, pair) = (case.program.cycle[0].clone(), round_of(case, 1, Place::Alone));
+        let mut block = round_of(case, 0, Place::Within(0));
+        block.calls.extend(round_of(case, 1, Place::Within(0)).calls);
+        // The lone calls push the block's result out of the group's history, while the world stays in that block.
+        case.program.cycle = vec![block, pair.clone(), pair.clone(), pair, world];
+        let rejoin = |host| Strike {
+            delay: Duration::from_millis(50),
+            ..at_once(Kind::Rejoin, host, ms(1))
+        };
+        case.strikes = vec![rejoin(0); 6];
+    });
+}
+
+/// A round of one sum in this group.
+fn round_of(case: &Case, group: usize, place: Place) -> Round {
+    let signature = Signature { place, ..case.program.cycle[0].calls[0].signature };
+    let calls = vec![Planned { group, signature, deviant: None }];
+    Round { calls, is_iteration: place != Place::Alone, window: 1 }
+}
+
+#[test]
+fn a_group_gains_a_member_while_a_newcomer_looks_for_its_place() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2], &[3]], 1);
+        (case.program.state_bytes, case.program.compute) = (None, Duration::from_millis(300));
+        case.program.groups.push(Group { ranks: [0, 1, 2].into(), name: "three".into() });
+        case.program.cycle.push(round_of(case, 1, Place::Within(0)));
+        // Rank 3 goes past the block, which the others leave uncalled. The first newcomer gives up on following it,
+        // and starts where rank 0 closed, while the second still asks.
+        let between = |kind, host, length| Strike {
+            trigger: Trigger::Round(0),
+            delay: Duration::from_millis(150),
+            ..at_once(kind, host, length)
+        };
+        case.strikes = vec![
+            between(Kind::CloseRank, 0, None),
+            between(Kind::KillRank, 1, ms(1000)),
+            between(Kind::KillRank, 2, ms(2000)),
+        ];
     });
 }
