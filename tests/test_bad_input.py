@@ -62,6 +62,7 @@ def test_bad_arguments_use_no_step(launch):
             ("own ranks", lambda: comm.group([])),
             ("0 to 1", lambda: comm.group([0, 1, 2])),
             ("-1", lambda: comm.empty(-1)),
+            ("no dtype", lambda: comm.empty(1, "float17")),
         ]:
             with pytest.raises(InvalidArgument, match=cause):
                 call()

@@ -123,7 +123,11 @@ class Group:
 
     def empty(self, shape: int | Sequence[int], dtype: npt.DTypeLike = np.float32) -> Array:
         """An array in shared memory. It, or a contiguous view, is handed over without a copy."""
-        kind = np.dtype(dtype)
+        try:
+            kind = np.dtype(dtype)
+        except TypeError:
+            remedy = 'For bfloat16 take "uint16", and pass dtype="bfloat16" to the call'
+            raise InvalidArgument(f"empty: NumPy has no dtype {dtype!r}. {remedy}") from None
         sides = [operator.index(side) for side in np.atleast_1d(shape)]
         size = math.prod(sides) * kind.itemsize
         if kind.hasobject or min(sides, default=0) < 0 or size >= 1 << 63:
