@@ -40,6 +40,11 @@ scripts whose survivors only need to go on.
 Gloo alone. We import it as Gloo and then switch the backend, so the two run the very same 90.
 Forking its ranks, where it would spawn them, runs all of it in 26 s on three workers.
 
+**A restarted rank must rejoin first.** FSDP2 makes no call when it is constructed. So a rank that
+died between iterations, and was restarted by `driftsum run --restart`, would make just the calls
+that the others were waiting for, with an untrained shard. We saw that by reading, and the backend
+now refuses such a rank's collectives until it has called `rejoin`.
+
 **What the suite missed.** A script of two dozen everyday uses (uneven inputs, ZeRO, tensor and
 pipeline parallelism, and so on) found one failure: `torch.compile` around DDP tried to compile our
 Python methods, and raised. They are now hidden from it, which costs importing the compiler.

@@ -49,6 +49,10 @@ def test_the_hook_averages_over_members_and_the_bare_backend_refuses(device):
     check(device, "a_rank_dies", max_missing=1)
 
 
+def test_a_restarted_rank_must_rejoin_first():
+    check("cpu", "a_rank_restarts", options=["--restart", "--max-restarts=1"])
+
+
 def test_streams(gpu):
     check("cuda", "stream_order", "stream_goes_on", "temporaries", "completes_after_a_timeout")
 

@@ -320,6 +320,20 @@ def a_rank_dies():
         dist.all_reduce(data(RANK, 4))
 
 
+def a_rank_restarts():
+    """Needs `driftsum run --restart`."""
+    if os.environ["DRIFTSUM_RESTARTS"] == "0":
+        dist.barrier()
+        if RANK == 1:
+            os._exit(1)
+    else:
+        with pytest.raises(driftsum.ConfigError, match="has none of its state"):
+            dist.all_reduce(data(RANK + 1, 4))
+        driftsum.torch.communicator().rejoin()
+    dist.all_reduce(tensor := data(RANK, 4))
+    same(tensor, stacked(4).sum(0))
+
+
 def stream_order():
     """The input comes from a kernel that has yet to run, on a stream that is not the default."""
     expected = stacked(1 << 22).sum(0)

@@ -4,10 +4,11 @@ import atexit
 import os
 import sys
 import sysconfig
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import timedelta
 from pathlib import Path
 from types import TracebackType
+from typing import Any
 
 from driftsum import _native
 from driftsum._group import Group
@@ -23,6 +24,17 @@ class Communicator(Group):
 
     Leaving a `with` block, or the interpreter, closes it. If an exception is the reason, it aborts.
     """
+
+    _has_rejoined = False
+
+    @property
+    def needs_state(self) -> bool:
+        """Whether this process replaces one in a running job, and has yet to call `rejoin`."""
+        return not (self._has_rejoined or self.founder)
+
+    def rejoin(self, load: Callable[[Any], object] | None = None) -> None:
+        super().rejoin(load)
+        self._has_rejoined = True
 
     def close(self) -> None:
         """Leaves on purpose. Peers still get the results of the steps that this rank called.

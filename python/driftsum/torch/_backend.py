@@ -51,7 +51,7 @@ def group_or_default(group: dist.ProcessGroup | None) -> ProcessGroup:
 
 def _open(**settings: Any) -> Session:
     global _session
-    _session = Session(driftsum.init(**settings))
+    _session = Session(driftsum.init(**settings), is_first=_session is None)
     return _session
 
 

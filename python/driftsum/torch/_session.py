@@ -14,8 +14,10 @@ from driftsum.torch._work import Line, Workers
 class Session:
     """A communicator, with the threads and the pinned memory that serve it."""
 
-    def __init__(self, comm: driftsum.Communicator) -> None:
+    def __init__(self, comm: driftsum.Communicator, is_first: bool) -> None:
+        """A later session of a process may find the job still running, but has lost no state."""
         self.comm = comm
+        self._is_first = is_first
         self.closed = False
         self._workers = Workers()
         self._pool = PinnedPool(comm)
@@ -29,7 +31,7 @@ class Session:
         return Channel(self.comm.group(sorted(ranks), name=f"torch {name}"), ranks, self._pool)
 
     def line(self) -> Line:
-        self._lines.append(line := Line(self._workers))
+        self._lines.append(line := Line(self._workers, self._check_state))
         return line
 
     def close(self) -> None:
@@ -45,6 +47,15 @@ class Session:
         """Leaves as a crash would. Operations that are under way fail."""
         self.comm.abort()
         self._release()
+
+    def _check_state(self) -> None:
+        # Its calls could well match the others', and FSDP would then train on an untrained shard.
+        if self._is_first and self.comm.needs_state:
+            raise driftsum.ConfigError(
+                f"rank {self.comm.rank} was started into a running job, and has none of its "
+                "state. Train with driftsum.torch.Replica, or call communicator().rejoin(load) "
+                "first. If it is meant for a new job, give that another DRIFTSUM_TOKEN"
+            )
 
     def _at_exit(self) -> None:
         # The package's own handler runs after this one, too late to wake our threads.

@@ -117,7 +117,9 @@ class Workers:
 class Line:
     """Operations that must make their calls in the order in which they were started."""
 
-    def __init__(self, workers: Workers) -> None:
+    def __init__(self, workers: Workers, check: Callable[[], None]) -> None:
+        """`check` raises if no operation may start."""
+        self._check = check
         self._workers = workers
         self._lock = threading.Lock()
         self._last: threading.Event | None = None
@@ -130,6 +132,7 @@ class Line:
         inputs: Sequence[torch.Tensor] = (),
     ) -> Work:
         """Returns at once, also if the GPU has yet to compute the inputs."""
+        self._check()
         placement = Placement([*outputs, *inputs])
         work = Work(outputs, placement.gpu)
         inference = torch.is_inference_mode_enabled()
