@@ -68,6 +68,8 @@ pub(super) struct Duties {
     pub rows: Set,
     /// The blocks that take part. Each has a sum of its own, though the last two may share a row.
     pub blocks: Set,
+    /// Those of other rows.
+    pub far_blocks: Set,
     /// The rows in which this host's contact is very slow or hard to reach.
     pub awkward_rows: Set,
     /// This host's speed. Like all speeds here, it is relative to the best of its row.
@@ -89,11 +91,13 @@ impl Duties {
         let mates = grid.rows()[grid.row_of(team.me) as usize].iter().filter(|&&at| at != team.me);
         let rows = (0..).zip(grid.rows()).filter(|(_, present)| !present.is_empty());
         let rows: Set = rows.map(|(row, _)| row).collect();
-        let unknown = Standing { load: Load::default(), speed: 1.0 };
+        let far_rows = rows.without(grid.row_of(team.me));
+ let unknown = Standing { load: Load::default(), speed: 1.0 };
         Duties {
             mates: mates.map(|&at| grid.column_of(at)).collect(),
             rows,
             blocks: rows.iter().flat_map(|row| grid.blocks(row)).collect(),
+            far_blocks: far_rows.iter().flat_map(|row| grid.blocks(row)).collect(),
             awkward_rows: Set::EMPTY,
             speed: 1.0,
             troubled: Set::EMPTY,

@@ -36,10 +36,6 @@ impl<V> Gather<V> {
     pub fn leaves_to_come(&self) -> u32 {
         self.leaves.lacking.len()
     }
-
-    fn lacking(&self) -> u32 {
-        self.leaves.lacking.len() + self.rows.lacking.len()
-    }
 }
 
 impl<M: Memory> Transfer<M> {
@@ -47,22 +43,30 @@ impl<M: Memory> Transfer<M> {
         let rows = self.rows_into(slice);
         let everyone = self.duties.mates.with(self.column(self.team.me));
         let gather = Gather { leaves: Slots::new(everyone), rows: Slots::new(rows) };
-        self.awaited += gather.lacking();
+        self.awaited += self.frames_to_come(&gather);
+        self.finishing += u32::from(self.is_top(slice));
         self.gathers.insert(slice, gather);
     }
 
     /// Gives a slice up. Returns the rows' sums that had come, since unlike leaves they aren't sent again.
     pub(super) fn stop_gathering(&mut self, slice: u32) -> Vec<(u32, Option<M::Value>)> {
         let Some(gather) = self.gathers.remove(&slice) else { return Vec::new() };
-        self.awaited -= gather.lacking();
+        self.awaited -= self.frames_to_come(&gather);
+        self.finishing -= u32::from(self.is_top(slice));
         let Slots { lacking, values } = gather.rows;
         let value = |row| values.iter().find(|&&(at, _)| at == row).map(|(_, value)| value.clone());
         self.rows_into(slice).and(!lacking.0).iter().map(|row| (row, value(row))).collect()
     }
 
-    /// How many frames a slice's owner takes in.
+    /// How many more frames a host takes in if it owns a slice. In the top row it is spared the result.
     pub(super) fn inputs(&self, slice: u32) -> u32 {
-        self.duties.mates.len() + 1 + self.rows_into(slice).len()
+        let rows = self.rows_into(slice).and(self.duties.far_blocks.0);
+        (self.duties.mates.len() + rows.len()).saturating_sub(self.is_top(slice).into())
+    }
+
+    /// What a gather lacks, less the parts that this host makes itself.
+    fn frames_to_come(&self, Gather { leaves, rows }: &Gather<M::Value>) -> u32 {
+        leaves.lacking.and(self.duties.mates.0).len() + rows.lacking.and(self.duties.far_blocks.0).len()
     }
 
     /// The sum over this host's ranks.
@@ -96,7 +100,7 @@ impl<M: Memory> Transfer<M> {
         if !leaves.fill(column, value) {
             return;
         }
-        self.awaited -= 1;
+        self.awaited -= u32::from(self.duties.mates.contains(column));
         if !leaves.lacking.is_empty() {
             return;
         }
@@ -133,12 +137,13 @@ impl<M: Memory> Transfer<M> {
         if !rows.fill(row, value) {
             return;
         }
-        self.awaited -= 1;
+        self.awaited -= u32::from(self.duties.far_blocks.contains(row));
         if !rows.lacking.is_empty() {
             return;
         }
         let parts = std::mem::take(&mut rows.values);
         self.gathers.remove(&slice);
+        self.finishing -= 1;
         let members = (self.team.group.ranks.len() - self.missing.0.len()) as u32;
         let how = self.plan.reduction(&self.plan.slice(slice));
         let result =

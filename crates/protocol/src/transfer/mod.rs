@@ -64,8 +64,9 @@ pub(crate) struct Transfer<M: Memory> {
     owners: BTreeMap<u32, Owner>,
     /// The slices that this host owns and has not finished.
     gathers: BTreeMap<u32, Gather<M::Value>>,
-    /// How many frames those still lack.
+    /// How many frames are still to come for those, and of how many this host will work out the result itself.
     awaited: u32,
+    finishing: u32,
     outbox: Outbox<M::Value>,
     duties: Duties,
     /// The links' survey at which shedding was last considered.
@@ -97,6 +98,7 @@ impl<M: Memory> Transfer<M> {
             rebalanced: None,
             gathers: BTreeMap::new(),
             awaited: 0,
+ finishing: 0,
             outbox: Outbox::new(heading.grain.allowance_bytes(&team.grid, rates)),
             disputed: false,
             duties: Duties::new(&team, step, plan.slices),
@@ -168,7 +170,7 @@ impl<M: Memory> Transfer<M> {
             _ => 0,
         };
         Load {
-            inward: self.result.lacking() + self.awaited,
+            inward: (self.result.lacking() + self.awaited).saturating_sub(self.finishing),
             outward: self.outbox.len() + unoffered,
         }
     }
