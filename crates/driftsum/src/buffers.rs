@@ -4,7 +4,9 @@
 
 use std::any::Any;
 use std::ops::Range;
+use std::time::Instant;
 
+use crate::pace::Pace;
 use crate::shared::Claim;
 use crate::staging::Exported;
 use crate::{RawCall, Region};
@@ -47,6 +49,8 @@ pub(crate) struct Buffers {
     source: Region,
     /// How much of the input the agent may read.
     pub filled: usize,
+    /// Without one, the rest is due at once.
+    pub pace: Option<Pace>,
     /// `None` once the caller has taken its buffer back.
     output: Option<Region>,
     /// Results may be copied early only over an input of which there is a copy to put back.
@@ -64,13 +68,21 @@ impl Buffers {
         let streams = matches!(input, Input::Staged(_)) && call.input == call.output;
         let filled = if let Input::Lent(bytes) = &input { bytes.len } else { 0 };
         let (source, output, _owner) = (call.input, Some(call.output), call.owner);
-        Buffers { input, source, filled, output, streams, early: None, claims, _owner }
+        Buffers { input, source, filled, pace: None, output, streams, early: None, claims, _owner }
+    }
+
+    /// When the next chunk of the input must be copied, if any is left and there is a pace to keep.
+    pub fn due(&self) -> Option<Instant> {
+        let pace = self.pace.filter(|_| self.filled < self.source.len())?;
+        let early = self.early.iter().flat_map(|early| &early.ranges);
+        Some(pace.due(self.filled, early.map(Range::len).sum()))
     }
 
     /// Copies the next chunk of the input, if any is left.
     pub fn fill(&mut self) -> bool {
         let Input::Staged(copy) = &self.input else { return false };
-        let chunk = self.filled.clamp(FIRST_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        let most = self.pace.map_or(usize::MAX, |pace| pace.chunk_bytes).min(MAX_CHUNK_BYTES);
+        let chunk = self.filled.max(FIRST_CHUNK_BYTES).min(most);
         let bytes = self.filled..copy.len.min(self.filled + chunk);
         // SAFETY: `new`'s caller vouched for the source, and the agent reads none of the copy beyond `filled`.
         unsafe { copy.region().copy_from(self.source, bytes.clone()) };
@@ -84,7 +96,10 @@ impl Buffers {
     /// `result` must be readable.
     pub unsafe fn stream(&mut self, attempt: u64, result: Region, bytes: Range<usize>) {
         let Some(output) = self.output.filter(|_| self.streams) else { return };
-        if result.len() != output.len() || output.get(bytes.clone()).is_none() {
+        if result.len() != output.len()
+            || output.get(bytes.clone()).is_none()
+            || bytes.end > self.filled
+        {
             return;
         }
         let early = self.early.get_or_insert_default();
@@ -122,12 +137,14 @@ impl Buffers {
             (self.early.take(), self.output, &self.input)
         {
             // SAFETY: `new`'s caller vouched for the output, and the copy is ours.
-            unsafe { output.copy_from(copy.region(), 0..copy.len) };
+            unsafe { output.copy_from(copy.region(), 0..self.filled) };
         }
     }
 
     /// Gives the caller its buffers back as they were, although the agent may still be reading the input.
+    /// Whatever of it has not been copied by now never will be.
     pub fn withdraw(&mut self) {
+        self.pace = None;
         self.rewind();
         if let (Input::Lent(_), [Some(claim), _]) = (&self.input, &self.claims) {
             claim.take_back();
@@ -193,6 +210,23 @@ mod tests {
             deliver(buffers, 2, 4);
         });
         assert_eq!(bytes, [4; 6]);
+    }
+
+    #[test]
+    fn input_that_is_still_to_be_copied_is_never_written_over() {
+        let mut bytes = vec![1u8; 2 * FIRST_CHUNK_BYTES];
+        let (region, result) = (Region::of_mut(&mut bytes), vec![2u8; 2 * FIRST_CHUNK_BYTES]);
+        let call = RawCall::new(Collective::AllReduce(Op::Sum), DataType::U8, region, region);
+        let input = Input::Staged(Staging::default().take(region.len()).unwrap());
+        // SAFETY: `bytes` and `result` outlive the buffers.
+        unsafe {
+            let mut buffers = Buffers::new(call, input, [None, None]);
+            buffers.fill();
+            buffers.stream(1, Region::of(&result), 0..FIRST_CHUNK_BYTES);
+            buffers.stream(1, Region::of(&result), FIRST_CHUNK_BYTES..result.len());
+            buffers.rewind();
+        }
+        assert!(bytes.iter().all(|&byte| byte == 1));
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use driftsum_protocol::{Collective, DataType, Op, Rank};
 use parking_lot::Mutex;
 
+use crate::session::Caller;
 use crate::{Communicator, Element, Handle, Pending, RawCall, Region, Report, Result};
 
 impl Communicator {
@@ -60,7 +61,7 @@ impl Communicator {
     pub unsafe fn call(&self, call: RawCall) -> Result<Report> {
         let owned = call.owner.is_some();
         // SAFETY: our caller vouches for the regions for as long as the wait below can reach them.
-        let call = unsafe { self.session().submit(&self.seat, call)? };
+        let call = unsafe { self.session().submit(&self.seat, call, Caller::Waits)? };
         let handle = Handle::new(self.session().clone(), call);
         if owned { handle.wait() } else { handle.wait_borrowing() }
     }
@@ -74,7 +75,7 @@ impl Communicator {
         let session = self.session();
         session.start_background()?;
         // SAFETY: our caller's promise is the same.
-        let call = unsafe { session.submit(&self.seat, call)? };
+        let call = unsafe { session.submit(&self.seat, call, Caller::GoesOn)? };
         session.watch(&call);
         Ok(Handle::new(session.clone(), call))
     }

@@ -31,6 +31,7 @@ mod handle;
 mod link;
 mod nodelist;
 mod options;
+mod pace;
 mod raw;
 mod report;
 mod session;

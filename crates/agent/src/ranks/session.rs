@@ -61,10 +61,18 @@ impl Session {
                 Notice::Partial { group, step, attempt, result: self.show(&result), bytes }
             }
             Notice::Done { group, step, outcome } => {
-                let outcome =
-                    outcome.map(|Completed { result, attempt, missing, included, trouble }| {
-                        Completed { result: self.lend(result), attempt, missing, included, trouble }
-                    });
+                let outcome = outcome.map(
+                    |Completed { result, attempt, missing, included, trouble, host_rate }| {
+                        Completed {
+                            result: self.lend(result),
+                            attempt,
+                            missing,
+                            included,
+                            trouble,
+                            host_rate,
+                        }
+                    },
+                );
                 Notice::Done { group, step, outcome }
             }
             Notice::Located { group, at, found } => Notice::Located { group, at, found },

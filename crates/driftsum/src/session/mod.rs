@@ -18,6 +18,7 @@ use driftsum_protocol::local::{Bookmark, Boundary, Comeback, Request};
 use driftsum_protocol::{Fault, Group, GroupId, Rank, Step};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+pub(crate) use self::submit::Caller;
 use crate::call::Call;
 use crate::fork::Process;
 use crate::link::{Inbox, Loan, Outbox};
@@ -70,6 +71,8 @@ struct Queue {
     /// When the agent was last asked what they wait for, and what it said.
     inquiry: Option<(Instant, Option<Fault>)>,
     located: Option<place::Located>,
+    /// As in the last answer. It sets the [`Pace`](crate::pace::Pace) of the next call.
+    host_rate: f32,
 }
 
 struct State {
@@ -104,7 +107,7 @@ struct State {
 
 impl Queue {
     fn new(group: Group) -> Queue {
-        Queue { group, calls: VecDeque::new(), inquiry: None, located: None }
+        Queue { group, calls: VecDeque::new(), inquiry: None, located: None, host_rate: 0.0 }
     }
 }
 

@@ -12,14 +12,27 @@ use super::{Locked, Session};
 use crate::buffers::{Buffers, Input};
 use crate::call::{Call, Progress, Status};
 use crate::communicator::Seat;
+use crate::pace::Pace;
 use crate::{RawCall, Region, Result};
 
+/// A rank has arrived only once its input is all there, so pacing may use up only this part of `patience` and `timeout`.
+const PACING_SHARE: u32 = 8;
+
+/// What the caller does once its call is bound.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Caller {
+    /// It waits for the call, and copies the rest of the input meanwhile.
+    Waits,
+    /// It has other work, so the agent gets all of the input first.
+    GoesOn,
+}
+
 impl Session {
-    /// Returns once the agent has all of the input. An error means that no step was used.
+    /// An error means that no step was used.
     ///
     /// # Safety
     /// As for [`crate::Communicator::submit`].
-    pub unsafe fn submit(&self, seat: &Seat, raw: RawCall) -> Result<Arc<Call>> {
+    pub unsafe fn submit(&self, seat: &Seat, raw: RawCall, caller: Caller) -> Result<Arc<Call>> {
         self.check_process()?;
         let signature = raw.signature(seat.ranks.len())?;
         let start = match signature.collective {
@@ -46,11 +59,18 @@ impl Session {
         state.outbox.push(Request::Call { group, step, signature, input, filled });
         state.flush();
 
+        if let (Caller::Waits, Input::Staged(copy)) = (caller, &buffers.input) {
+            let agent = &self.options.agent;
+            let within = agent.timeout.min(agent.settings.patience) / PACING_SHARE;
+            buffers.pace =
+                Pace::new(Instant::now(), copy.len, state.queue(group).host_rate, within);
+        }
+        let is_paced = buffers.pace.is_some();
         let status = Status::Waiting { deadline };
         let progress = Progress { status, watched: false, unwanted: false, callbacks: Vec::new() };
         let (buffers, progress) = (Mutex::new(Some(buffers)), Mutex::new(progress));
-        let call = Arc::new(Call { group, step, life, part, buffers, progress });
-        // Locked before any other thread can find it, so that no result lands on input that is still to be copied.
+        let call = Arc::new(Call { group, step, life, part, is_paced, buffers, progress });
+        // Locked before any other thread can find it, so that an input without a pace is whole by then.
         let mut buffers = call.buffers.lock();
         state.queue(group).calls.push_back(call.clone());
         drop(state);
@@ -94,15 +114,29 @@ impl Session {
         Ok(unsafe { Buffers::new(raw, input, claims) })
     }
 
-    fn fill(&self, call: &Call, buffers: &mut Buffers) {
-        while buffers.fill() {
+    /// Hands over as much of the input as is due. Returns when more will be, if any is left.
+    fn fill(&self, call: &Call, buffers: &mut Buffers) -> Option<Instant> {
+        while buffers.due().is_none_or(|due| due <= Instant::now()) && buffers.fill() {
             let mut state = self.state.lock();
             if state.life != call.life {
-                return;
+                return None;
             }
             let (group, step, filled) = (call.group, call.step, buffers.filled as u64);
             state.outbox.push(Request::Filled { group, step, filled });
             state.flush();
         }
+        buffers.due()
+    }
+
+    /// The wait is about to end, or to be busy with something else.
+    pub(super) fn fill_the_rest(&self, call: &Call, buffers: &mut Buffers) {
+        if buffers.pace.take().is_some() {
+            self.fill(call, buffers);
+        }
+    }
+
+    /// Fills a call that is being waited for. Once its wait has ended, the caller's buffer must not be read.
+    pub(super) fn keep_pace(&self, call: &Call) -> Option<Instant> {
+        self.fill(call, call.buffers.lock().as_mut().filter(|buffers| buffers.pace.is_some())?)
     }
 }

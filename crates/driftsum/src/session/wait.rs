@@ -66,7 +66,10 @@ impl Session {
         mut ready: impl FnMut(&mut State) -> Result<Option<T>>,
     ) -> Result<T> {
         let mut checked = Instant::now();
+        let mut filling = call.filter(|call| call.is_paced);
         loop {
+            let due = filling.and_then(|call| Locked::unlocked(state, || self.keep_pace(call)));
+            filling = filling.filter(|_| due.is_some());
             if let Some(value) = ready(state)? {
                 return Ok(value);
             }
@@ -75,7 +78,10 @@ impl Session {
                 checked = Instant::now();
             } else if !self.serve_state(state, call)? {
                 match state.time_left(group, deadline) {
-                    Ok(left) => self.pump(state, left.min(TICK.saturating_sub(checked.elapsed()))),
+                    Ok(left) => {
+                        let until = due.into_iter().fold(checked + TICK, Instant::min);
+                        self.pump(state, left.min(until.saturating_duration_since(Instant::now())));
+                    }
                     // This process may have been stopped itself, with the answer waiting to be read.
                     Err(_) => {
                         self.catch_up(state);
@@ -108,8 +114,11 @@ impl Session {
         let life = state.life;
         let packed = Locked::unlocked(state, || {
             // The buffer may be part of the state, which must not show a result that isn't final.
-            if let Some(call) = call {
-                call.buffers.lock().iter_mut().for_each(Buffers::rewind);
+            if let Some(call) = call
+                && let Some(buffers) = &mut *call.buffers.lock()
+            {
+                self.fill_the_rest(call, buffers);
+                buffers.rewind();
             }
             snapshot::pack(&save().map_err(Error::interrupted)?)
         })?;
@@ -208,7 +217,10 @@ impl Session {
     pub fn park(&self, call: &Arc<Call>, error: Error, reported: bool) {
         let mut buffers = call.buffers.lock();
         if matches!(call.progress.lock().status, Status::Waiting { .. }) {
-            buffers.iter_mut().for_each(Buffers::withdraw);
+            if let Some(buffers) = &mut *buffers {
+                self.fill_the_rest(call, buffers);
+                buffers.withdraw();
+            }
             let oldest = self.state.lock().oldest(call);
             let oldest = error.step().map_or(oldest, |step| step.min(oldest));
             self.announce(call, Status::Parked { error, oldest, reported, answer: None });

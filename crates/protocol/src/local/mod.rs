@@ -97,6 +97,8 @@ pub struct Completed<B> {
     pub included: bool,
     /// What is wrong with this host's links.
     pub trouble: Trouble,
+    /// The bytes a second that a healthy host can send. 0 if that isn't known, or the group needs no network.
+    pub host_rate: f32,
 }
 
 /// Where a rank stands in a group.

@@ -14,6 +14,8 @@ impl<M: Memory> Node<M> {
     pub(super) fn answer(&mut self, now: Time, group: GroupId) {
         let Some(ledger) = self.ledgers.get(&group) else { return };
         let cut = self.view.as_ref().map_or(0, |view| view.cut(group));
+        let uses_links = ledger.working_team().is_some_and(|team| team.hosts.len() > 1);
+        let host_rate = if uses_links { self.links.rates().host } else { 0.0 };
         let mut wanted = Vec::new();
         for (&rank, seat) in &mut self.seats {
             tell_standing(&mut self.outputs, rank, seat, group, ledger);
@@ -26,9 +28,14 @@ impl<M: Memory> Node<M> {
                     {
                         Err(Fault::FellBehind { step })
                     }
-                    Some(record) => {
-                        outcome(rank, call, record, ledger.group.ranks.len(), &self.health)
-                    }
+                    Some(record) => outcome(
+                        rank,
+                        call,
+                        record,
+                        ledger.group.ranks.len(),
+                        &self.health,
+                        host_rate,
+                    ),
                     None if ledger.lost => {
                         Err(Fault::GroupLost { step, ranks: Ranks(ledger.group.ranks.to_vec()) })
                     }
@@ -159,6 +166,7 @@ fn outcome<I, B: Clone>(
     record: &Record<B>,
     ranks: usize,
     health: &Health,
+    host_rate: f32,
 ) -> Result<Completed<B>, Fault> {
     let step = call.step;
     match (&record.verdict, &record.result) {
@@ -176,6 +184,7 @@ fn outcome<I, B: Clone>(
                 missing: missing.clone(),
                 included,
                 trouble: health.trouble(),
+                host_rate,
             })
         }
         (Verdict::Summed { .. }, _) => Err(Fault::FellBehind { step }),

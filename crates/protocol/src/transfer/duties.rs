@@ -92,7 +92,7 @@ impl Duties {
         let rows = (0..).zip(grid.rows()).filter(|(_, present)| !present.is_empty());
         let rows: Set = rows.map(|(row, _)| row).collect();
         let far_rows = rows.without(grid.row_of(team.me));
- let unknown = Standing { load: Load::default(), speed: 1.0 };
+        let unknown = Standing { load: Load::default(), speed: 1.0 };
         Duties {
             mates: mates.map(|&at| grid.column_of(at)).collect(),
             rows,

@@ -66,7 +66,8 @@ impl<M: Memory> Transfer<M> {
 
     /// What a gather lacks, less the parts that this host makes itself.
     fn frames_to_come(&self, Gather { leaves, rows }: &Gather<M::Value>) -> u32 {
-        leaves.lacking.and(self.duties.mates.0).len() + rows.lacking.and(self.duties.far_blocks.0).len()
+        leaves.lacking.and(self.duties.mates.0).len()
+            + rows.lacking.and(self.duties.far_blocks.0).len()
     }
 
     /// The sum over this host's ranks.

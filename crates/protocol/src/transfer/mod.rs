@@ -98,7 +98,7 @@ impl<M: Memory> Transfer<M> {
             rebalanced: None,
             gathers: BTreeMap::new(),
             awaited: 0,
- finishing: 0,
+            finishing: 0,
             outbox: Outbox::new(heading.grain.allowance_bytes(&team.grid, rates)),
             disputed: false,
             duties: Duties::new(&team, step, plan.slices),

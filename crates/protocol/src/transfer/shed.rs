@@ -20,7 +20,8 @@ impl<M: Memory> Transfer<M> {
         self.duties.refresh(&self.team, cx.links);
         let row = self.duties.mates.len() + 1;
         let barely_begun = (row as f32 * BARELY_BEGUN) as u32;
-        let worth = if self.duties.speed < 1.0 { WORTH_MOVING.min(barely_begun) } else { barely_begun };
+        let worth =
+            if self.duties.speed < 1.0 { WORTH_MOVING.min(barely_begun) } else { barely_begun };
         let mut moves = Vec::new();
         while let Some(heir) = self.heir(cx, self.duties.mates, Way::In) {
             let gathers =

@@ -1,0 +1,66 @@
+//! How soon a blocking call copies its input.
+//!
+//! The network needs the input no faster than it can carry it. If every rank copied all of its own at once, they would
+//! take the processors just when the agent must get going, and before the host's last rank has even called.
+
+use std::time::{Duration, Instant};
+
+/// This fraction of the input is copied at once. An input for which that is too little is not worth pacing.
+const HEAD_START_SHARE: usize = 16;
+const LEAST_HEAD_START_BYTES: usize = 256 << 10;
+/// The rest is copied this many times as fast as the host can send.
+const LEAD_OVER_NICS: f64 = 1.5;
+/// That rate is only an estimate, so the copy also stays this many times as far as the result has come.
+const LEAD_OVER_RESULT: usize = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pace {
+    began: Instant,
+    bytes_per_second: f64,
+    /// The head start, and how much is copied at a time.
+    pub chunk_bytes: usize,
+}
+
+impl Pace {
+    /// For an input of `bytes` that must all be there `within` a time. `host_rate` is in bytes a second, 0 if unknown.
+    pub fn new(began: Instant, bytes: usize, host_rate: f32, within: Duration) -> Option<Pace> {
+        let chunk_bytes = bytes / HEAD_START_SHARE;
+        let least = bytes as f64 / within.as_secs_f64();
+        let bytes_per_second = (LEAD_OVER_NICS * f64::from(host_rate)).max(least);
+        let is_worthwhile = host_rate > 0.0 && chunk_bytes >= LEAST_HEAD_START_BYTES;
+        is_worthwhile.then_some(Pace { began, bytes_per_second, chunk_bytes })
+    }
+
+    /// When the next chunk must be copied, if `filled` bytes have been, and `heard` bytes of the result have come.
+    pub fn due(&self, filled: usize, heard: usize) -> Instant {
+        let ahead = filled.saturating_sub(self.chunk_bytes);
+        let ahead = if ahead > heard.saturating_mul(LEAD_OVER_RESULT) { ahead } else { 0 };
+        self.began + Duration::from_secs_f64(ahead as f64 / self.bytes_per_second)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: usize = 1_000_000;
+
+    fn due_ms(host_rate: f32, filled: usize, heard: usize) -> Option<u128> {
+        let began = Instant::now();
+        let pace = Pace::new(began, 160 * MB, host_rate, Duration::from_secs(2))?;
+        Some((pace.due(filled, heard) - began).as_millis())
+    }
+
+    #[test]
+    fn the_copy_keeps_ahead_of_the_nics() {
+        assert_eq!(due_ms(1e8, 10 * MB, 0), Some(0));
+        assert_eq!(due_ms(1e8, 85 * MB, 0), Some(500));
+        assert_eq!(due_ms(0.0, 85 * MB, 0), None);
+    }
+
+    #[test]
+    fn an_estimate_that_is_too_low_holds_nothing_up_for_long() {
+        assert_eq!(due_ms(1.0, 90 * MB, 0), Some(1000));
+        assert_eq!(due_ms(1.0, 90 * MB, 30 * MB), Some(0));
+    }
+}
