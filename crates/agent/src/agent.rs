@@ -22,6 +22,9 @@ use crate::status::{Desk, metrics};
 /// Memory is kept for at least this long after its last use, since steps may be far apart.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
+/// The node forgets round trips after 20 s, so the kernel's are passed on more often, though no turn is taken for it.
+const TIME_LANES_EVERY: Duration = Duration::from_secs(10);
+
 /// How often the node is asked about a rank that it keeps waiting.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
@@ -50,6 +53,7 @@ struct Agent {
     shown: Vec<(Buffer, Range<u64>)>,
     must_settle: bool,
     next_sweep: Time,
+    next_timing: Time,
     end: Option<End>,
 }
 
@@ -94,6 +98,7 @@ pub fn serve(
         shown: Vec::new(),
         must_settle: false,
         next_sweep: poller.now() + SWEEP_EVERY,
+        next_timing: Time::ZERO,
         end: None,
         poller,
     };
@@ -143,6 +148,10 @@ impl Agent {
         let received_bytes = self.network.lanes.collect(&mut self.network.events);
         let now = self.poller.now();
         self.network.expire(&self.poller, now);
+        if now >= self.next_timing {
+            self.next_timing = now + TIME_LANES_EVERY;
+            self.network.lanes.time(&mut self.network.events);
+        }
         self.node.memory().put_off = self.crew.is_hired();
         self.inform(now);
         self.obey(now);
@@ -187,6 +196,7 @@ impl Agent {
                 net::Event::Asked(scope, asker) => self.desk.take(now, node, scope, asker),
                 net::Event::Met(card) => node.met(now, card),
                 net::Event::LaneUp(lane, peer, rail) => node.lane_up(now, lane, peer, rail),
+                net::Event::Timed(lane, least_rtt) => node.lane_timed(now, lane, least_rtt),
                 net::Event::LaneDown(lane) => node.lane_down(now, lane),
                 net::Event::DialFailed { peer, rail, refused } => {
                     node.dial_failed(now, peer, rail, refused);

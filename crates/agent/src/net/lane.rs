@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::{Shutdown, SocketAddr};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use driftsum_protocol::LaneId;
 use driftsum_protocol::wire::Packet;
@@ -57,6 +58,10 @@ impl Lane {
 
     pub fn interest(&self) -> Interest {
         *lock(&self.interest)
+    }
+
+    pub fn least_rtt(&self) -> Option<Duration> {
+        super::socket::least_rtt(&self.socket)
     }
 
     /// Turns the poller's reports of readiness to read off, or on again.

@@ -62,6 +62,14 @@ impl Lanes {
         self.open.insert(id, Entry { shared, due_bytes: None, is_heavy: false });
     }
 
+    /// Reports what the kernel has measured on each lane.
+    pub fn time(&self, events: &mut Vec<Event>) {
+        let timed = |(&id, entry): (_, &Entry)| {
+            Some(Event::Timed(LaneId(id), entry.shared.lane.least_rtt()?))
+        };
+        events.extend(self.open.iter().filter_map(timed));
+    }
+
     /// Closes a lane. What was queued still goes, if it fits.
     pub fn hang_up(&mut self, LaneId(id): LaneId) {
         self.open.remove(&id).into_iter().for_each(|entry| entry.shared.lane.write());

@@ -16,6 +16,7 @@ mod tests;
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use door::{Door, Errand, Outcome, Trouble};
 use driftsum_handover::Token;
@@ -40,6 +41,7 @@ pub(crate) enum Event {
     Met(Card),
     LaneUp(LaneId, Card, Rail),
     LaneDown(LaneId),
+    Timed(LaneId, Duration),
     DialFailed { peer: AgentId, rail: Rail, refused: bool },
     Frame(LaneId, Packet, Option<Value>),
     Asked(Scope, Asker),
@@ -147,11 +149,13 @@ impl Network {
         };
         match poller.registry.change(&socket, Source::Lane(id), Interest::READ) {
             Ok(()) => {
+                let least_rtt = socket::least_rtt(&socket);
                 self.lanes.open(
                     id,
                     Lane::new(id, socket, peer.rails[rail], keys, poller.registry.clone()),
                 );
                 self.events.push(Event::LaneUp(LaneId(id), peer, rail));
+                self.events.extend(least_rtt.map(|rtt| Event::Timed(LaneId(id), rtt)));
             }
             Err(_) => {
                 errand.into_iter().for_each(|errand| self.failed(errand, Trouble::Unreachable))

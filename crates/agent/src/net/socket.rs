@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use driftsum_handover::{DEFAULT_PORT, FALLBACK_PORTS};
@@ -45,6 +46,21 @@ pub fn connect(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
         _ => Ok(socket),
     }
+}
+
+/// The least round trip that the kernel has seen in the last five minutes. No process had to be woken for it.
+pub fn least_rtt(socket: &Socket) -> Option<Duration> {
+    let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure is all integers, and the call writes at most `len` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (fd, room) = (socket.as_raw_fd(), (&raw mut info).cast());
+        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, room, &raw mut len);
+        info
+    };
+    // It is still 0 if the call failed or the kernel has no such figure, and all ones before the first sample.
+    let micros = Some(info.tcpi_min_rtt).filter(|micros| (1..u32::MAX).contains(micros))?;
+    Some(Duration::from_micros(micros.into()))
 }
 
 /// Accepted sockets inherit the listener's options.

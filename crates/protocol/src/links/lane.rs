@@ -49,7 +49,7 @@ impl BareRtt {
         self.least[0].min(self.least[1])
     }
 
-    fn observe(&mut self, now: Time, rtt: Duration) {
+    pub fn observe(&mut self, now: Time, rtt: Duration) {
         if now > self.since + Self::PERIOD {
             (self.least, self.since) = ([rtt, self.least[0]], now);
         }

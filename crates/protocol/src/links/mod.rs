@@ -198,6 +198,12 @@ impl<V: Clone> Links<V> {
         }
     }
 
+    pub fn lane_timed(&mut self, now: Time, id: LaneId, least_rtt: Duration) {
+        if let Some(peer) = self.lanes.get(&id).and_then(|agent| self.peers.get_mut(agent)) {
+            peer.bare_rtt.observe(now, least_rtt);
+        }
+    }
+
     pub fn lane_down(&mut self, now: Time, id: LaneId) {
         let Some(agent) = self.lanes.remove(&id) else { return };
         let Some(peer) = self.peers.get_mut(&agent) else { return };

@@ -129,6 +129,12 @@ impl<M: Memory> Node<M> {
         self.links.lane_up(now, lane, peer, rail);
     }
 
+    /// The transport has seen this round trip on a lane. The node's own include the time that both ends waited for
+    /// a processor, and on a busy machine they may never show the bare path.
+    pub fn lane_timed(&mut self, now: Time, lane: LaneId, least_rtt: Duration) {
+        self.links.lane_timed(now, lane, least_rtt);
+    }
+
     /// A lane broke, or delivered something damaged. What was in flight on it is sent again.
     pub fn lane_down(&mut self, now: Time, lane: LaneId) {
         self.links.lane_down(now, lane);
