@@ -3,8 +3,14 @@
 /// Up to this many hosts form a single row. More lanes than that would overflow a switch port's buffer.
 const FLAT_HOSTS: u32 = 32;
 
-/// The widest row, and the most rows: a set of either fits in one word.
+/// The widest block, and the most rows.
 const MAX_WIDTH: u32 = 128;
+
+/// A last block is folded if it has at most one in so many of its columns.
+const SHORT: u32 = 4;
+
+/// The widest row, with a block folded in.
+pub(crate) const MAX_COLUMNS: u32 = MAX_WIDTH + MAX_WIDTH / SHORT;
 
 /// Positions `0..hosts` in blocks of a power of two, so that each block is a subtree of the sum. Some may be absent.
 ///
@@ -23,7 +29,7 @@ impl Grid {
         let across = if hosts <= FLAT_HOSTS { hosts } else { (hosts - 1).isqrt() + 1 };
         let width = across.next_power_of_two();
         let rest = hosts % width;
-        let folds = hosts > width && rest <= width / 4 && width + rest <= MAX_WIDTH;
+        let folds = hosts > width && rest <= width / SHORT;
         let count = if folds { hosts / width } else { hosts.div_ceil(width) };
         let end = |row| if row + 1 == count { hosts } else { (row + 1) * width };
         let row = |row| (row * width..end(row)).filter(|&at| present(at)).collect();
@@ -146,7 +152,7 @@ mod tests {
 
     #[test]
     fn no_host_of_a_short_last_block_is_a_funnel() {
-        for hosts in (33..300).chain([1000, 1025, 1041, 4033]) {
+        for hosts in (33..300).chain([1000, 1025, 1041, 4033, 4097, 4128, 4129, 8193, 16_257]) {
             let grid = Grid::new(hosts, |_| true);
             let most = (0..hosts).map(|at| grid.callers(at).count()).max().unwrap();
             assert!(most <= 4 * grid.rows().len(), "{most} callers among {hosts} hosts");
@@ -154,8 +160,13 @@ mod tests {
     }
 
     #[test]
-    fn the_largest_job_has_rows_that_fit_a_word() {
+    fn the_largest_job_has_rows_that_fit_a_set() {
         let grid = Grid::new(crate::MAX_HOSTS, |_| true);
         assert_eq!((grid.width(), grid.rows().len() as u32), (MAX_WIDTH, MAX_WIDTH));
+        let columns = |hosts| Grid::new(hosts, |_| true).widest() as u32;
+        assert_eq!(
+            (crate::MAX_HOSTS - MAX_WIDTH..crate::MAX_HOSTS).map(columns).max(),
+            Some(MAX_COLUMNS)
+        );
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::Ack;
 use crate::health::inquiry;
 use crate::local::Bookmark;
-use crate::transfer::Grain;
+use crate::transfer::{Grain, Set};
 use crate::{
     Epoch, Fault, Group, GroupId, Host, Moment, Place, Rank, Ranks, Signature, Step, membership,
 };
@@ -179,7 +179,7 @@ pub(crate) enum Part {
     /// The sum over a row's hosts. Extra columns have a sum of their own, with the next number.
     Row { row: u8 },
     /// The result, with the duty to get it to these columns of the receiver's row, and to all of these rows.
-    Result { columns: u128, rows: u128 },
+    Result { columns: Set, rows: Set },
 }
 
 /// Between a host whose rank is catching up and one that may have what it missed.

@@ -163,7 +163,7 @@ impl Duties {
 
     /// A mate out of `among` that is fit for duties, and less busy than most.
     pub fn idlest(&mut self, among: Set, way: Way) -> Option<u32> {
-        let (mut among, margin) = (among.and(self.fit.0), self.margin(way));
+        let (mut among, margin) = (among.and(self.fit), self.margin(way));
         let candidates = (0..CANDIDATES).map_while(|_| {
             let column = among.iter().nth(self.draw().checked_rem(among.len())? as usize)?;
             among.remove(column);
@@ -181,7 +181,7 @@ impl Duties {
         let usual = if rows.is_empty() { 0.0 } else { usual() };
         let swamped = |&row: &u32| self.by_row[row as usize].finish(Way::Out, 0) > 2.0 * usual;
         let far_rows = rows.iter().filter(|row| self.awkward_rows.contains(*row) || swamped(row));
-        (columns.and(self.troubled.0), far_rows.collect())
+        (columns.and(self.troubled), far_rows.collect())
     }
 
     fn margin(&self, way: Way) -> u32 {

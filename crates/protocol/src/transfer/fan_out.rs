@@ -9,7 +9,7 @@ use crate::wire::Part;
 impl<M: Memory> Transfer<M> {
     /// This host is the first to hold a result, and must see that everyone gets it.
     pub(super) fn publish(&mut self, cx: &mut Context<M>, slice: u32, value: Option<M::Value>) {
-        self.fan_out(cx, slice, value, u128::MAX, u128::MAX);
+        self.fan_out(cx, slice, value, Set::ALL, Set::ALL);
     }
 
     /// Stores a result, and discharges the duty that came with it: to get it to `columns` of this row, and to all of
@@ -19,15 +19,15 @@ impl<M: Memory> Transfer<M> {
         cx: &mut Context<M>,
         slice: u32,
         value: Option<M::Value>,
-        columns: u128,
-        rows: u128,
+        columns: Set,
+        rows: Set,
     ) {
         if !self.result.fill(cx.memory, slice, self.plan.slice(slice).offset, value.as_ref()) {
             return;
         }
         let columns = self.duties.mates.and(columns);
         let rows = self.duties.rows.and(rows).without(self.row);
-        let copy = |columns: Set, rows: Set| Part::Result { columns: columns.0, rows: rows.0 };
+        let copy = |columns: Set, rows: Set| Part::Result { columns, rows };
 
         // One copy to a mate who has time passes on the whole duty, and costs no more bytes in all.
         if let Some(heir) = self.heir(cx, columns, Way::Out) {
@@ -43,7 +43,7 @@ impl<M: Memory> Transfer<M> {
         {
             self.duties.charge(helper, Way::Out, far_columns.len() + far_rows.len());
             self.send(cx, self.mate(helper), slice, copy(far_columns, far_rows), value.clone());
-            (columns, rows) = (columns.without(helper).and(!far_columns.0), rows.and(!far_rows.0));
+            (columns, rows) = (columns.without(helper).and(!far_columns), rows.and(!far_rows));
         }
         for row in rows.iter() {
             if let Some(contact) = self.team.grid.contact(self.team.me, row) {

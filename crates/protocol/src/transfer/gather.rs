@@ -55,7 +55,7 @@ impl<M: Memory> Transfer<M> {
         self.finishing -= u32::from(self.is_top(slice));
         let Slots { lacking, values } = gather.rows;
         let value = |row| values.iter().find(|&&(at, _)| at == row).map(|(_, value)| value.clone());
-        self.rows_into(slice).and(!lacking.0).iter().map(|row| (row, value(row))).collect()
+        self.rows_into(slice).and(!lacking).iter().map(|row| (row, value(row))).collect()
     }
 
     /// How many more frames a host takes in if it owns a slice. In the top row it is spared the result.

@@ -20,6 +20,7 @@ mod shed;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub(crate) use self::bits::Set;
 use self::duties::Duties;
 use self::gather::Gather;
 pub(crate) use self::grain::Grain;

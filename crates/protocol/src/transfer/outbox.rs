@@ -32,7 +32,7 @@ impl Turn {
         let (can_wait, kind) = match part {
             Part::Leaf { .. } => (true, Kind::Leaf),
             Part::Row { row } => (false, Kind::Row(row)),
-            Part::Result { columns, rows } => (columns | rows == 0, Kind::Result),
+            Part::Result { columns, rows } => (columns.is_empty() && rows.is_empty(), Kind::Result),
         };
         Turn { can_wait, slice, kind }
     }
