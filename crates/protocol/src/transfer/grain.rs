@@ -18,6 +18,8 @@ const ROUNDS_PER_HOP: u64 = 64;
 const FEWEST_ROUNDS_PER_HOP: u64 = 8;
 /// A host should not have to send frames more often than this.
 const FRAME_INTERVAL: Duration = Duration::from_micros(100);
+/// Below this size, what a frame costs a processor outweighs a shorter round.
+const CHEAP_FRAME_BYTES: u64 = 64 << 10;
 /// A frame should cross a NIC in this long, or be no larger than this.
 const FRAME_TIME: Duration = Duration::from_micros(500);
 const ANY_NIC_FRAME_BYTES: u64 = 64 << 10;
@@ -39,7 +41,10 @@ impl Grain {
     pub fn choose(grid: &Grid, bytes: u64, rates: Rates) -> Grain {
         let hops = if grid.rows().len() == 1 { 2 } else { 4 };
         let per_hop = bytes / (hops * grid.widest() as u64);
-        let cheap_enough = during(FRAME_INTERVAL, rates.host).min(per_hop / FEWEST_ROUNDS_PER_HOP);
+        // Every lane carries at least one frame, so a round takes as many for each mate as there are rails.
+        let per_mate = per_hop / FEWEST_ROUNDS_PER_HOP;
+        let per_lane = (per_mate / rails(rates)).max(CHEAP_FRAME_BYTES).min(per_mate);
+        let cheap_enough = during(FRAME_INTERVAL, rates.host).min(per_lane);
         // Every mate has at least one frame on its way, half of them in each direction's queue.
         let fits_queue = 4 * queue_bytes(rates) / mates(grid);
         let largest = during(FRAME_TIME, rates.nic).max(ANY_NIC_FRAME_BYTES).min(fits_queue);
@@ -66,6 +71,10 @@ fn queue_bytes(rates: Rates) -> u64 {
     during(QUEUE_TIME, rates.nic).max(ANY_QUEUE_BYTES)
 }
 
+fn rails(rates: Rates) -> u64 {
+    ((rates.host / rates.nic).round() as u64).max(1)
+}
+
 fn mates(grid: &Grid) -> u64 {
     grid.widest().max(2) as u64 - 1
 }
@@ -90,6 +99,12 @@ mod tests {
         assert_eq!(frame_kib(4, 280_000_000, 1.0, 10_000.0), 512);
         assert_eq!(frame_kib(16, 32 << 20, 4.0, 250.0), 16);
         assert_eq!(frame_kib(16, 32 << 20, 4.0, 2_500.0), 64);
+    }
+
+    #[test]
+    fn many_lanes_get_smaller_frames() {
+        assert_eq!(frame_kib(512, 280_000_000, 1.0, 200_000.0), 256);
+        assert_eq!(frame_kib(512, 280_000_000, 8.0, 25_000.0), 64);
     }
 
     #[test]
