@@ -11,6 +11,8 @@ use crate::{AgentId, Time};
 /// A NIC's peak is the best rate that it has kept up for two blocks in a row, so that a burst doesn't count.
 const BLOCK_BYTES: u64 = 1 << 20;
 const BLOCK_TIME: Duration = Duration::from_millis(10);
+/// No burst is this large, so such a block needs no time. A very fast NIC is never busy for as long as 10 ms.
+const FULL_BLOCK_BYTES: u64 = 8 << 20;
 /// Peaks are forgotten after about this many blocks. They age by work done, so that they outlive idle time.
 const PEAK_BLOCKS: u32 = 512;
 /// A speed is smoothed over the time that this many frames take through all of a host's NICs. With fewer, a
@@ -68,6 +70,11 @@ impl Nic {
     /// The best rate that it has reached, in bytes a second.
     pub fn peak(&self) -> f32 {
         self.peak.best[0].max(self.peak.best[1])
+    }
+
+    /// Whether it should be weighed however soon it is, or else a very fast NIC's rate would be known too late.
+    pub fn has_moved_much(&self) -> bool {
+        self.moved[0].max(self.moved[1]) >= FULL_BLOCK_BYTES / 2
     }
 
     /// The busier direction counts, since a queue in either slows both: acknowledgements wait in it.
@@ -140,7 +147,7 @@ impl Peak {
         self.bytes = [self.bytes[0] + moved[0], self.bytes[1] + moved[1]];
         self.took += took;
         let (bytes, took) = (self.bytes[0].max(self.bytes[1]), self.took);
-        if bytes < BLOCK_BYTES || took < BLOCK_TIME {
+        if bytes < BLOCK_BYTES || took < BLOCK_TIME && bytes < FULL_BLOCK_BYTES {
             return;
         }
         (self.bytes, self.took, self.blocks) =

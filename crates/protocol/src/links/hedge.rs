@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::lane::{Flight, JITTER, Lane};
+use super::lane::{Flight, Lane};
 use super::peer::Path;
 use super::{Feed, Links, Parcel};
 use crate::{AgentId, Time};
@@ -60,7 +60,8 @@ impl<V: Clone> Links<V> {
             let displaces = busy && parcel.bytes > 0;
             let free = |other: &Lane<V>| displaces || parcel.bytes == 0 || !other.has_frames();
             let spare = peer.quickest(now, |other| other.id != lane.id && free(other))?;
-            let round_trip = peer.lanes[spare].delay(now).max(self.survey.usual).max(JITTER);
+            let round_trip =
+                peer.lanes[spare].delay(now).max(self.survey.usual).max(self.survey.jitter);
             let due = *sent + round_trip * if displaces { OVERDUE_WHEN_BUSY } else { OVERDUE };
             Some((due, stuck, index, spare))
         });

@@ -7,9 +7,6 @@ use super::Parcel;
 use crate::wire::Stamp;
 use crate::{LaneId, Rail, Step, Time};
 
-/// Queueing that a lane always allows itself, to ride out the scheduling of both ends' processes.
-pub(super) const JITTER: Duration = Duration::from_millis(1);
-
 /// How long the receipt for an unhurried letter may wait.
 pub(super) const RECEIPT_DELAY: Duration = Duration::from_millis(3);
 
@@ -74,6 +71,8 @@ pub(super) struct Lane<V> {
     pub flight_bytes: u64,
     /// The smoothed round trip, queues included.
     pub rtt: Duration,
+    /// How far a frame's round trip usually is from that.
+    pub scatter: Duration,
     /// How many bytes are on the path itself, as opposed to waiting in its queues.
     path_bytes: u64,
     /// How much of a frame, in 256ths, must fit the window. It varies, so that a window of 1.4 frames is that on
@@ -97,6 +96,7 @@ impl<V> Lane<V> {
             flights: VecDeque::new(),
             flight_bytes: 0,
             rtt: Duration::ZERO,
+            scatter: Duration::ZERO,
             path_bytes: 0,
             rounding: id.0 as u8,
             used: now,
@@ -164,7 +164,12 @@ impl<V> Lane<V> {
     }
 
     /// The oldest letter in flight has been acknowledged. Also corrects the peer's round trip with empty queues.
-    pub fn land(&mut self, now: Time, bare_rtt: &mut BareRtt) -> Option<Flight<V>> {
+    pub fn land(
+        &mut self,
+        now: Time,
+        bare_rtt: &mut BareRtt,
+        jitter: Duration,
+    ) -> Option<Flight<V>> {
         let flight = self.flights.pop_front()?;
         let rtt = now.saturating_sub(flight.sent);
         self.flight_bytes -= flight.parcel.bytes;
@@ -173,9 +178,12 @@ impl<V> Lane<V> {
         }
         if flight.parcel.bytes > 0 {
             self.used = now;
+            if !self.rtt.is_zero() {
+                self.scatter = (3 * self.scatter + rtt.abs_diff(self.rtt)) / 4;
+            }
             self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
             // Little's law. The quarter more lets the window grow until a queue does form.
-            let on_path = (bare_rtt.get().mul_f32(1.25) + JITTER).div_duration_f32(rtt).min(2.0);
+            let on_path = (bare_rtt.get().mul_f32(1.25) + jitter).div_duration_f32(rtt).min(2.0);
             self.path_bytes = (flight.with_bytes as f32 * on_path) as u64;
         }
         Some(flight)

@@ -7,6 +7,7 @@ mod caution;
 mod detour;
 mod gauge;
 mod hedge;
+mod jitter;
 mod lane;
 mod peer;
 mod pump;
@@ -232,7 +233,8 @@ impl<V: Clone> Links<V> {
         self.stirred.insert(from);
 
         let (nic, beacon, mut landed_step) = (&mut self.nics[lane.rail], packet.beacon, None);
-        for flight in (0..packet.received).map_while(|_| lane.land(now, &mut peer.bare_rtt)) {
+        let (bare_rtt, jitter) = (&mut peer.bare_rtt, self.survey.jitter);
+        for flight in (0..packet.received).map_while(|_| lane.land(now, bare_rtt, jitter)) {
             if flight.parcel.bytes > 0 {
                 nic.delivered(flight.parcel.bytes);
                 self.survey.outdated = true;

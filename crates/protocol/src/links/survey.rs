@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use super::Links;
 use super::gauge::Nic;
-use super::lane::{JITTER, Lane};
+use super::lane::Lane;
 use super::peer::{Path, Peer};
+use super::{Links, jitter};
 use crate::{Host, Rail, Time};
 
 /// A path is slow if it takes this many times as long as both its ends' lanes usually do, until it takes half that.
@@ -19,7 +19,6 @@ const PATH_MEMORY: Duration = Duration::from_secs(1);
 pub(crate) const AS_GOOD_AS_ANY: f32 = 0.9;
 /// A lane has stalled once a letter has taken this many of the usual round trips.
 const STALLED: u32 = 4;
-const MIN_GAP: Duration = Duration::from_micros(500);
 const MAX_GAP: Duration = Duration::from_millis(20);
 
 /// How a peer is doing, as far as it matters for giving it work.
@@ -44,6 +43,8 @@ pub(super) struct Survey {
     pub speed: f32,
     /// The usual round trip on the quickest of them.
     pub usual: Duration,
+    /// The delay that means nothing: see [`jitter`].
+    pub jitter: Duration,
     /// A frame has come or gone since.
     pub outdated: bool,
     at: Time,
@@ -52,7 +53,8 @@ pub(super) struct Survey {
 
 impl Survey {
     pub fn new(now: Time) -> Survey {
-        Survey { speed: 1.0, usual: Duration::ZERO, outdated: false, at: now, count: 0 }
+        let (usual, jitter) = (Duration::ZERO, jitter::MOST);
+        Survey { speed: 1.0, usual, jitter, outdated: false, at: now, count: 0 }
     }
 }
 
@@ -80,10 +82,10 @@ impl<V: Clone> Links<V> {
 
     /// Looks at all lanes, a few times a round trip while frames are moving.
     pub fn survey(&mut self, now: Time) {
-        let gap = (self.survey.usual / 4).clamp(MIN_GAP, MAX_GAP);
+        let gap = (self.survey.usual / 4).clamp(self.survey.jitter / 2, MAX_GAP);
         let has_news =
             self.survey.outdated || self.survey.speed < 1.0 && now >= self.survey.at + MAX_GAP;
-        if !has_news || now < self.survey.at + gap {
+        if !has_news || now < self.survey.at + gap && !self.nics.iter().any(Nic::has_moved_much) {
             return;
         }
         // Idle time says nothing about a NIC, so it is as slow when the next step starts as it was before.
@@ -94,11 +96,13 @@ impl<V: Clone> Links<V> {
         let able: f32 = self.nics.iter().map(|nic| nic.line * nic.speed()).sum();
         let usual = quickest(self.nics.iter().map(|nic| nic.usual)).unwrap_or_default();
         let speed = if able < AS_GOOD_AS_ANY * line { able / line } else { 1.0 };
-        self.survey =
-            Survey { speed, usual, outdated: false, at: now, count: self.survey.count + 1 };
+        let lanes = self.peers.values().flat_map(|peer| &peer.lanes);
+        let jitter = jitter::estimate(line, lanes.map(|lane| lane.scatter));
+        let count = self.survey.count + 1;
+        self.survey = Survey { speed, usual, jitter, outdated: false, at: now, count };
 
         let factor = if self.peers.len() < FEW_PEERS { SLOW_PATH_AMONG_FEW } else { SLOW_PATH };
-        let slack = JITTER + self.caution.extra(now);
+        let slack = jitter + self.caution.extra(now);
         let judge =
             |changed, peer: &mut Peer<V>| peer.judge_path(now, usual, factor, slack) | changed;
         if self.peers.values_mut().fold(false, judge) {
@@ -121,8 +125,9 @@ impl<V: Clone> Links<V> {
         nic.line = peaks.get(peaks.len() / 2).copied().unwrap_or_default();
 
         // A dead NIC brings no frames to judge by. Its lanes stall, and in the end they close.
-        let stalled =
-            |lane: &&Lane<V>| lane.oldest_age(now) > STALLED * self.survey.usual.max(JITTER);
+        let stalled = |lane: &&Lane<V>| {
+            lane.oldest_age(now) > STALLED * self.survey.usual.max(self.survey.jitter)
+        };
         let in_use = |peer: &&Peer<V>| peer.lanes.iter().any(Lane::is_measured);
         let cut_off = |peer: &&Peer<V>| {
             rail < peer.dials.len() && peer.lanes.iter().all(|lane| lane.rail != rail)
