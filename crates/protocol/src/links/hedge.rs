@@ -14,6 +14,7 @@ const OVERDUE_WHEN_BUSY: u32 = 16;
 /// Repeats are limited to this share of letters, and so many a second, so that a stall can't cause a storm.
 const SHARE: f32 = 0.05;
 const PER_SECOND: f32 = 20.0;
+/// So many can be saved up, or one for each lane: the more lanes there are, the more frames a slow NIC catches.
 const MOST_AT_ONCE: f32 = 64.0;
 
 /// How many letters may be repeated now.
@@ -32,9 +33,10 @@ impl Budget {
         self.letters += SHARE;
     }
 
-    fn spend(&mut self, now: Time) -> bool {
+    fn spend(&mut self, now: Time, lanes: usize) -> bool {
         let waited = now - std::mem::replace(&mut self.at, now);
-        self.letters = (self.letters + PER_SECOND * waited.as_secs_f32()).min(MOST_AT_ONCE);
+        let most = MOST_AT_ONCE.max(lanes as f32);
+        self.letters = (self.letters + PER_SECOND * waited.as_secs_f32()).min(most);
         let affordable = self.letters >= 1.0;
         self.letters -= f32::from(affordable);
         affordable
@@ -66,7 +68,7 @@ impl<V: Clone> Links<V> {
             Some((due, stuck, index, spare))
         });
         let (due, stuck, index, spare) = overdue.min()?;
-        if due <= now && self.budget.spend(now) {
+        if due <= now && self.budget.spend(now, self.lanes.len()) {
             tracing::trace!(host = peer.host, "hedging");
             return Some((spare, peer.lanes[stuck].flights[index].parcel.hand_over()));
         }
