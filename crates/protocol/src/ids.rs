@@ -32,6 +32,9 @@ pub const MAX_RANKS: u32 = 1 << 20;
 /// The most hosts that a job may have: 128 rows of 128, so that a set of rows or of columns fits in one word.
 pub const MAX_HOSTS: u32 = 128 * 128;
 
+/// No group gets this far, so a cut beyond it is refused, and counting on from a cut can't overflow.
+pub const MAX_STEPS: Step = 1 << 62;
+
 /// One life of a rank, drawn at random when its process starts or calls `rejoin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);

@@ -80,7 +80,7 @@ impl<B> Ledger<B> {
         let cut = view.cut(id);
         // After a view that this host missed, the same step numbers may have been computed again without it.
         let consecutive =
-            before.as_ref().is_some_and(|term| term.team.stamp.epoch + 1 == view.epoch);
+            before.as_ref().is_some_and(|term| term.team.stamp.epoch.wrapping_add(1) == view.epoch);
         let released = if consecutive { self.release(cut) } else { Vec::new() };
         match (self.held.len(), consecutive) {
             (0, _) => {}

@@ -7,7 +7,8 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    AgentId, Card, Epoch, Group, GroupId, Host, Incarnation, MAX_HOSTS, Rank, Step, digest,
+    AgentId, Card, Epoch, Group, GroupId, Host, Incarnation, MAX_HOSTS, MAX_STEPS, Rank, Step,
+    digest,
 };
 
 /// The ranks of each host, ascending, with hosts ordered by their lowest rank. Fixed by the first view.
@@ -114,6 +115,7 @@ impl View {
         let sound_cut = |(&id, cut): (&GroupId, &Cut)| {
             cut.group.fits(world_size)
                 && cut.group.id() == id
+                && cut.steps <= MAX_STEPS
                 && cut.admitted.keys().all(|&rank| rank < world_size)
         };
         self.layout.homes.len() == world_size as usize
@@ -144,5 +146,19 @@ impl View {
     /// How many of a group's steps were committed before this view.
     pub fn cut(&self, group: GroupId) -> Step {
         self.cuts.get(&group).map_or(0, |cut| cut.steps)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_from_which_counting_would_overflow_is_refused() {
+        let card = Card { id: AgentId(1), rails: ["127.0.0.1:1".parse().unwrap()].into() };
+        let mut view = View::first(&[(&card, &[(0, Incarnation(1))])]).unwrap();
+        assert!(view.fits(1));
+        view.cuts.values_mut().for_each(|cut| cut.steps = Step::MAX);
+        assert!(!view.fits(1));
     }
 }

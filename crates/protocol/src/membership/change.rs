@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Bits, Electorate};
 use crate::view::{Cut, View};
-use crate::{Card, Group, GroupId, Host, Incarnation, Rank, Step};
+use crate::{Card, Group, GroupId, Host, Incarnation, MAX_STEPS, Rank, Step};
 
 /// The most bytes of groups that one view change may gather. It bounds what peers can make a host hold.
 const MAX_REPORT_BYTES: usize = 64 << 20;
@@ -137,6 +137,7 @@ impl Reports {
         };
         other.hosts.fits(electorate.hosts())
             && other.groups.values().all(|report| report.hosts.fits(electorate.hosts()))
+            && other.groups.values().all(|report| report.steps <= MAX_STEPS)
             && new().all(|(&id, report)| names_group(electorate, id, report.unlisted.as_ref()))
             && new().chain(&self.groups).map(bytes).sum::<usize>() <= MAX_REPORT_BYTES
     }
@@ -257,6 +258,7 @@ impl Change {
             && self.joins.iter().all(|(&host, card)| self.leave.contains(host) && card.fits())
             && self.drops.iter().chain(self.admits.keys()).all(|&r| r < electorate.world_size())
             && self.cuts.iter().all(|(&id, cut)| names_group(electorate, id, cut.unlisted.as_ref()))
+            && self.cuts.values().all(|cut| cut.steps <= MAX_STEPS)
     }
 
     /// The view that follows `old`, which must be the view that this change was drafted for.
