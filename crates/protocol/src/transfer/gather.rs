@@ -60,14 +60,13 @@ impl<M: Memory> Transfer<M> {
 
     /// How many more frames a host takes in if it owns a slice. In the top row it is spared the result.
     pub(super) fn inputs(&self, slice: u32) -> u32 {
-        let rows = self.rows_into(slice).and(self.duties.far_blocks.0);
+        let rows = self.rows_into(slice).and(self.duties.far_blocks);
         (self.duties.mates.len() + rows.len()).saturating_sub(self.is_top(slice).into())
     }
 
     /// What a gather lacks, less the parts that this host makes itself.
     fn frames_to_come(&self, Gather { leaves, rows }: &Gather<M::Value>) -> u32 {
-        leaves.lacking.and(self.duties.mates.0).len()
-            + rows.lacking.and(self.duties.far_blocks.0).len()
+        leaves.lacking.and(self.duties.mates).len() + rows.lacking.and(self.duties.far_blocks).len()
     }
 
     /// The sum over this host's ranks.
