@@ -135,7 +135,12 @@ impl<I> Seat<I> {
 
     /// Whether it has handed over all of its input to a step.
     pub fn has_arrived(&self, group: GroupId, step: Step) -> bool {
-        self.call(group, step).is_some_and(|call| call.unfilled == 0)
+        self.has_filled(group, step, u64::MAX)
+    }
+
+    /// Whether it has handed over whatever input it has in the first so many bytes, so that they may be written over.
+    pub fn has_filled(&self, group: GroupId, step: Step, bytes: u64) -> bool {
+        self.call(group, step).is_some_and(|call| call.unfilled == 0 || call.filled >= bytes)
     }
 
     /// Whether it has done its part in some step, and waits for others.

@@ -258,7 +258,7 @@ impl<M: Memory> Node<M> {
         let attempt = result.attempt;
         for bytes in result.take_fresh() {
             let waiting = self.seats.iter().filter(|(_, seat)| seat.phase == Phase::Running);
-            for (&rank, _) in waiting.filter(|(_, seat)| seat.has_arrived(group, step)) {
+            for (&rank, _) in waiting.filter(|(_, seat)| seat.has_filled(group, step, bytes.end)) {
                 let (result, bytes) = (result.buffer.clone(), bytes.clone());
                 self.outputs.push_back(Output::Notify(
                     rank,
