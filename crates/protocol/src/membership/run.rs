@@ -143,9 +143,12 @@ impl Run {
         out: &mut Outbox,
     ) {
         self.heard(now, from.id);
-        (self.contact, self.contact_at) = (Some(from.clone()), now);
         let view = self.view().clone();
         let ahead = i64::from(stamp.epoch) - i64::from(view.epoch);
+        // Guests that hear only each other have no sign that the job still runs.
+        if self.admitted || ahead > 0 || view.host_of(from.id).is_some() {
+            (self.contact, self.contact_at) = (Some(from.clone()), now);
+        }
         match body {
             Body::Chosen(change) if ahead == 1 && change.fits(&self.electorate) => {
                 self.install(now, change.apply(&view), Some(change), local, out);

@@ -229,3 +229,16 @@ fn an_agent_that_is_in_the_first_view_without_knowing_it_outlives_its_rank() {
     }
     assert!(unaware > 0);
 }
+
+#[test]
+fn guests_of_a_job_that_has_died_begin_another() {
+    let mut world = World::started(3, 1, 0);
+    world.seeds = vec![0, 1, 2];
+    world.kill(0);
+    world.kill(1);
+    (0..2).for_each(|host| _ = world.launch(host as usize, [host]));
+    world.run(ms(5000));
+    world.views.clear();
+    world.launch(2, [2]);
+    world.run_until(ms(5000), World::is_whole);
+}
