@@ -178,6 +178,11 @@ impl<B> Ledger<B> {
             self.adrift = false;
         }
         // A host that was admitted at a cut has not seen the steps before it either.
+        self.hear_of_boundary(resume);
+    }
+
+    /// Another host knows this step to be an iteration boundary.
+    pub fn hear_of_boundary(&mut self, resume: Step) {
         if resume <= self.completed {
             self.resume = self.resume.max(resume);
         }

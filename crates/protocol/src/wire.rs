@@ -218,7 +218,7 @@ pub(crate) enum Bearing {
     /// It can't: its members are held up in an earlier iteration, where they may need the newcomer.
     Stuck,
     /// This host can't tell. If `passed`, it has seen the group at a later moment.
-    Unaware { completed: Step, passed: bool },
+    Unaware { completed: Step, resume: Step, passed: bool },
 }
 
 /// Something that can be fetched.

@@ -68,6 +68,14 @@ impl<M: Memory> Node<M> {
     ) {
         let hosts = self.hosts_of(group);
         let floor = self.ledgers.get(&group).map_or(0, |ledger| ledger.floor);
+        let mut ranks = self.ledgers.get(&group).into_iter().flat_map(|it| it.group.ranks.iter());
+        let has_member = ranks.any(|&rank| self.view.as_ref().is_some_and(|view| view.has(rank)));
+        // A host that has replaced another knows of no recent boundary by itself.
+        if let (Bearing::Unaware { resume, .. }, Some(ledger)) =
+            (bearing, self.ledgers.get_mut(&group))
+        {
+            ledger.hear_of_boundary(resume);
+        }
         let world = self.ledgers.get(&GroupId::WORLD);
         let is_given_up = at.zip(world).is_some_and(|(at, world)| at.world < world.floor);
         let Some(search) = self.open_search(rank, group).filter(|search| search.at == at) else {
@@ -76,6 +84,8 @@ impl<M: Memory> Node<M> {
         let found = match bearing {
             // The newcomer learned its moment just before that iteration was found to be beyond repair.
             _ if is_given_up => None,
+            // Its members were admitted behind that step too. Where the group goes on is known once they have given up.
+            Bearing::At(_, step) if at.is_some() && step < floor && has_member => return,
             Bearing::At(moment, step) if at.is_some() => Some((moment, step.max(floor))),
             Bearing::At(_, step) if group == GroupId::WORLD && step < floor => {
                 self.last_known(group)
@@ -83,7 +93,7 @@ impl<M: Memory> Node<M> {
             Bearing::At(moment, step) => Some((moment, step)),
             Bearing::Later => return,
             Bearing::Stuck => None,
-            Bearing::Unaware { completed, passed } => {
+            Bearing::Unaware { completed, passed, .. } => {
                 search.unaware.insert(from, completed);
                 search.passed |= passed;
                 if !hosts.iter().all(|host| search.unaware.contains_key(&host.id)) {
@@ -142,11 +152,12 @@ impl<M: Memory> Node<M> {
         let in_group = |&(&rank, _): &(&Rank, &Seat<_>)| group.index_of(rank).is_some();
         let seats = || self.seats.iter().filter(in_group).map(|(_, seat)| seat);
         let members = || seats().filter(|seat| seat.role == Role::Member);
-        let completed = self.ledgers.get(&id).map_or(0, |ledger| ledger.completed);
+        let (completed, resume) =
+            self.ledgers.get(&id).map_or((0, 0), |it| (it.completed, it.resume));
         let Some(moment) = at else {
             return match members().filter_map(Seat::unfinished).min() {
                 Some(moment) => Bearing::At(moment, moment.world),
-                None => Bearing::Unaware { completed, passed: false },
+                None => Bearing::Unaware { completed, resume, passed: false },
             };
         };
 
@@ -173,7 +184,7 @@ impl<M: Memory> Node<M> {
         let is_behind = |seat: &Seat<_>| seat.unfinished().is_some_and(|it| it < moment);
         match seats().any(|seat| is_at_work(seat) && is_behind(seat)) || self.is_losing(group) {
             true => Bearing::Later,
-            false => Bearing::Unaware { completed, passed },
+            false => Bearing::Unaware { completed, resume, passed },
         }
     }
 

@@ -340,3 +340,45 @@ fn a_group_gains_a_member_while_a_newcomer_looks_for_its_place() {
         ];
     });
 }
+
+#[test]
+fn a_groups_only_member_is_admitted_behind_results_that_then_die() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2], &[3]], 1);
+        (case.program.state_bytes, case.program.compute) = (None, Duration::from_millis(20));
+        case.cluster.settings.patience = Duration::from_secs(5);
+        case.program.groups.push(Group { ranks: [0, 1].into(), name: "pair".into() });
+        let mut block = round_of(case, 0, Place::Within(0));
+        block.calls.extend(round_of(case, 1, Place::Within(0)).calls);
+        case.program.cycle = vec![block];
+        // Rank 1 stops after it has applied, and before it is admitted.
+        let faults =
+            [(Kind::Rejoin, 1, 0, 1), (Kind::PauseRank, 1, 60, 3000), (Kind::KillHost, 0, 300, 1)];
+        case.strikes = faults
+            .map(|(kind, host, delay, length)| Strike {
+                delay: Duration::from_millis(delay),
+                ..at_once(kind, host, ms(length))
+            })
+            .into();
+    });
+}
+
+#[test]
+fn the_first_rank_to_come_back_to_an_empty_job_is_on_a_new_host() {
+    visit(|case| {
+        let delay = some_time(case, 60);
+        reshape(case, &[&[0], &[1], &[2]], 0);
+        lengthen_iterations(case);
+        (case.program.state_bytes, case.cluster.history_bytes) = (None, 0);
+        let faults = [
+            (Kind::Rejoin, 0, 1),
+            (Kind::Rejoin, 1, 1),
+            (Kind::KillHost, 2, 1),
+            (Kind::PauseRank, 0, 3000),
+            (Kind::PauseRank, 1, 3000),
+        ];
+        case.strikes = faults
+            .map(|(kind, host, length)| Strike { delay, ..at_once(kind, host, ms(length)) })
+            .into();
+    });
+}
