@@ -68,7 +68,7 @@ impl<M: Simulated> Process<M> {
 
     /// An application has one loop, so at the start of an iteration all its groups must be at that very iteration.
     /// Only a group that has had no member can be elsewhere: where it stopped, or on its way from there through the
-    /// rounds that it missed, which this program makes up.
+    /// rounds that it missed, which this program makes up. In a group that is lost, the step makes no difference.
     pub(super) fn check_place(&mut self, program: &Program) {
         let (round, moment) = (self.round, self.boundary.moment());
         // If the world has had no member either, no iteration is gone through again with a group that is past it.
@@ -78,24 +78,25 @@ impl<M: Simulated> Process<M> {
             let calls = program.first_step(group, round + 1) > due;
             let explains = |halt: &Halt| {
                 let missed = halt.step..=halt.made_up.unwrap_or(Step::MAX);
-                next == halt.step && (next <= due || halt.lost || !is_repeat)
+                next == halt.step && (next <= due || !is_repeat)
                     || self.is_making_up() && missed.contains(&next)
             };
             !program.abandoned.contains(&group)
+                && !program.is_lost(group, next)
                 && !program.halts_of(group).any(explains)
                 && if self.is_making_up() { calls && next <= due } else { next != due }
         };
         let mut places = self.seats.iter().map(|seat| (seat.group, self.comeback.next(seat.id)));
-        if let Some((group, step)) = places.find(is_astray) {
-            let place = program.locate(group, step).map(|(_, call)| call.signature.place);
-            match place {
-                Some(Place::Within(1..)) => {
-                    self.observe(Observation::Misplaced { rank: self.rank, group, step });
-                }
-                _ => self.confused(format!("in round {round}, but elsewhere in group {group}")),
+        let is_off = !self.is_making_up() && !is_on_time(program, moment, round);
+        let world = is_off.then(|| (0, self.comeback.next(GroupId::WORLD)));
+        let Some((group, step)) = places.find(is_astray).or(world) else { return };
+        match program.locate(group, step).map(|(_, call)| call.signature.place) {
+            Some(Place::Within(1..)) => {
+                self.observe(Observation::Misplaced { rank: self.rank, group, step });
             }
-        } else if !self.is_making_up() && !is_on_time(program, moment, round) {
-            self.confused(format!("in round {round}, but at {moment:?}"));
+            _ => self.confused(format!(
+                "in round {round} at {moment:?}, but elsewhere in group {group}"
+            )),
         }
     }
 
