@@ -276,7 +276,10 @@ impl<M: Memory> Node<M> {
         for cut in view.cuts.values() {
             self.learn_group(cut.group.clone());
         }
-        for group in Vec::from_iter(self.ledgers.keys().copied()) {
+        let groups = Vec::from_iter(self.ledgers.keys().copied());
+        // The cuts, like any commit, may have put one group ahead of another.
+        groups.iter().for_each(|&group| self.history.pin(group, self.earliest_bearing(group)));
+        for group in groups {
             self.restart_steps(now, group);
             self.answer(now, group);
             self.ask_how_far(now, group);

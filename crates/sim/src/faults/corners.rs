@@ -382,3 +382,25 @@ fn the_first_rank_to_come_back_to_an_empty_job_is_on_a_new_host() {
             .into();
     });
 }
+
+#[test]
+fn a_cut_puts_a_group_ahead_of_the_world() {
+    visit(|case| {
+        let delay = some_time(case, 40);
+        reshape(case, &[&[0], &[1], &[2]], 0);
+        (case.program.state_bytes, case.cluster.history_bytes) = (None, 0);
+        case.program.groups.push(Group { ranks: [0, 1, 2].into(), name: "all".into() });
+        (case.program.compute, case.program.compute_jitter) = Default::default();
+        let short = round_of(case, 1, Place::Alone).calls;
+        let round = &mut case.program.cycle[0];
+        (round.calls[0].signature.count, round.window) = (40_000, 2);
+        round.calls.extend(short);
+        case.cluster.wiring.nic_bytes_per_s.fill(5e6);
+        case.cluster.wiring.delay = Duration::from_millis(3);
+        case.strikes = vec![Strike {
+            trigger: Trigger::Round(0),
+            delay,
+            ..at_once(Kind::KillHost, 2, ms(200))
+        }];
+    });
+}
