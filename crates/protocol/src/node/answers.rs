@@ -81,10 +81,10 @@ impl<M: Memory> Node<M> {
                 seat.phase = Phase::Behind;
             }
         }
-        // With no member to follow, newcomers start at the world's last iteration, whichever group's result it lacks.
+        // With no member to follow, newcomers start at the world's last iteration, and need every result since.
         if let Some(view) = self.view.as_ref().filter(|it| it.members.iter().all(Option::is_none))
             && let Some(world) = self.ledgers.get_mut(&GroupId::WORLD)
-            && let Some(moment) = moments.iter().find(|moment| moment.world == world.resume)
+            && let Some(moment) = moments.iter().find(|moment| moment.world >= world.resume)
         {
             world.forget_iteration(view, moment.world);
         }

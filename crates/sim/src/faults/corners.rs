@@ -301,8 +301,10 @@ fn every_rank_is_replaced_in_an_iteration_one_of_whose_results_is_gone() {
         case.program.groups.push(Group { ranks: [0, 1].into(), name: "both".into() });
         let (world, pair) = (case.program.cycle[0].clone(), round_of(case, 1, Place::Alone));
         let mut block = round_of(case, 0, Place::Within(0));
-        block.calls.extend(round_of(case, 1, Place::Within(0)).calls);
-        // The lone calls push the block's result out of the group's history, while the world stays in that block.
+        if case.cluster.wiring.rails > 1 {
+            block.calls.extend(round_of(case, 1, Place::Within(0)).calls);
+        }
+        // The lone calls push earlier results out of the group's history, while the world stays in that block.
         case.program.cycle = vec![block, pair.clone(), pair.clone(), pair, world];
         let rejoin = |host| Strike {
             delay: Duration::from_millis(50),
