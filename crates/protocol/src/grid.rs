@@ -3,6 +3,9 @@
 /// Up to this many hosts form a single row. More lanes than that would overflow a switch port's buffer.
 const FLAT_HOSTS: u32 = 32;
 
+/// The rest of a row takes over the duties of a late or slow host. With fewer than this to share them, they fall behind.
+const LEAST_WIDTH: u32 = 16;
+
 /// The widest block, and the most rows.
 const MAX_WIDTH: u32 = 128;
 
@@ -26,7 +29,8 @@ pub struct Grid {
 impl Grid {
     /// The grid of `hosts` positions, of which those that pass `present` are there.
     pub fn new(hosts: u32, present: impl Fn(u32) -> bool) -> Grid {
-        let across = if hosts <= FLAT_HOSTS { hosts } else { (hosts - 1).isqrt() + 1 };
+        let across =
+            if hosts <= FLAT_HOSTS { hosts } else { ((hosts - 1).isqrt() + 1).max(LEAST_WIDTH) };
         let width = across.next_power_of_two();
         let rest = hosts % width;
         let folds = hosts > width && rest <= width / SHORT;

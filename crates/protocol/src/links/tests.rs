@@ -24,7 +24,7 @@ impl Feed<()> for NoSteps {
     }
 }
 
-/// Host 0 of 64, whose neighbours are its row of 8 and its column. Each peer's one lane has the peer's number.
+/// Host 0 of 64, whose neighbours are its row of 16 and its column. Each peer's one lane has the peer's number.
 struct Bench {
     links: Links<()>,
     now: Time,
@@ -89,8 +89,8 @@ impl Bench {
 fn lanes_to_a_host_that_is_no_neighbour_are_closed_once_idle() {
     let mut bench = Bench::new();
     bench.connect(1);
-    bench.connect(9);
-    assert_eq!(bench.wait(30_000), [-9]);
+    bench.connect(17);
+    assert_eq!(bench.wait(30_000), [-17]);
 }
 
 #[test]
@@ -108,11 +108,11 @@ fn what_is_stuck_on_a_dead_path_goes_through_a_third_host() {
 fn an_idle_relay_is_not_forgotten_while_it_owes_a_receipt() {
     let mut bench = Bench::new();
     bench.connect(1);
-    bench.connect(9);
+    bench.connect(17);
     bench.wait(9_700);
     bench.post_frame(1);
     assert_eq!(bench.wait(0), [1]);
-    assert_eq!(bench.wait(500), [9]);
+    assert_eq!(bench.wait(500), [17]);
 }
 
 /// This host's speed, once frames for three of four peers are overdue by `millis`, and `meanwhile` has happened.
