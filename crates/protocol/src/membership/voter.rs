@@ -211,7 +211,9 @@ impl Voter {
             }
             let done =
                 |&h: &Host| self.agreement.answered().contains(h) || self.agreement.is_gone(h);
-            self.spread.cross(phase, || self.neighbours.row.iter().all(done));
+            // Among few rows, a majority may be known before this row is done, and then there is no later chance.
+            let is_last_word = self.agreement.chosen().is_some();
+            self.spread.cross(phase, || is_last_word || self.neighbours.row.iter().all(done));
         }
         let Some(to) = self.spread.poll(now, true) else { return };
         let (view, round) = (&self.electorate.view, Arc::new(self.agreement.round().clone()));
