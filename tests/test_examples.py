@@ -4,7 +4,7 @@ import json
 import re
 import subprocess
 
-from launching import ROOT, run_on_hosts
+from launching import PROGRAMS, ROOT, run_on_hosts
 
 
 def test_a_crashed_rank_ends_with_the_same_weights():
@@ -18,4 +18,6 @@ def test_the_rust_example():
     build = ["cargo", "build", "--package=driftsum", "--example=descent", "--message-format=json"]
     messages = subprocess.run(build, cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
     (program,) = filter(None, (json.loads(it).get("executable") for it in messages.splitlines()))
-    assert run_on_hosts([2, 1, 1], program).count("the weight is 1.500") == 4
+    # Left to itself it would take the agent beside it, which may be from an older build.
+    output = run_on_hosts([2, 1, 1], program, agent=PROGRAMS / "driftsum")
+    assert output.count("the weight is 1.500") == 4
