@@ -3,6 +3,8 @@
 //! Only a slice's owner moves it, and raises its version, so the highest version is right. Everyone then sends their
 //! leaf to the new owner, again if need be. News of a move may come late, twice, or after the data that follows it.
 
+use std::collections::BinaryHeap;
+
 use super::duties::Way;
 use super::{Context, Transfer};
 use crate::Memory;
@@ -22,11 +24,13 @@ impl<M: Memory> Transfer<M> {
         let barely_begun = (row as f32 * BARELY_BEGUN) as u32;
         let worth =
             if self.duties.speed < 1.0 { WORTH_MOVING.min(barely_begun) } else { barely_begun };
-        let mut moves = Vec::new();
+        // Ranked once, and only if there is an heir: a large step has many thousands of slices to give away.
+        let (mut moves, mut ranked) = (Vec::new(), None);
         while let Some(heir) = self.heir(cx, self.duties.mates, Way::In) {
             let gathers =
                 self.gathers.iter().map(|(&slice, gather)| (gather.leaves_to_come(), slice));
-            let Some((_, slice)) = gathers.max().filter(|&(to_come, _)| to_come >= worth) else {
+            let ranked = ranked.get_or_insert_with(|| BinaryHeap::from_iter(gathers));
+            let Some((_, slice)) = ranked.pop().filter(|&(to_come, _)| to_come >= worth) else {
                 break;
             };
             let Some(version) = self.title(slice).version.checked_add(1) else { break };
