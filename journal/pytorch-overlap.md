@@ -33,7 +33,50 @@ runnable tasks on 32 cores, ours included, sampled every 3 s:
 With the slow NIC, Driftsum's mean of 1.363 s is 5.6 times as fast as the better Gloo, and can't be
 told from its healthy 1.413. But healthy it is only level with the split Gloo, and with compute plus
 wire (1.40), so these runs show no gain from overlap. The compute was timed in a calmer moment than
-the rest, and we suspect the load, but did not show that. It still needs runs on an idle machine.
+the rest. We suspected the copies into shared memory, the GIL, or the load.
+
+### Where the time goes
+
+It was the load. This is one rank's iteration on 16 idle cores, in ms from its start, at commit
+`9becdbc`. The forward pass ends at 200, backward's compute at 635, and the iteration at 1,157.
+
+| bucket | handed over at | which took | summed at | after the one before | least on the wire |
+|---|---|---|---|---|---|
+| 4 MiB | 231 | 2 | 325 | | 29 |
+| 28 MiB | 358 | 2 | 625 | 300 | 206 |
+| 28 MiB | 482 | 2 | 835 | 210 | 206 |
+| 28 MiB | 592 | 2 | 1,056 | 221 | 206 |
+| 12 MiB | 638 | 1 | 1,138 | 82 | 88 |
+
+Handing a bucket over takes 2 ms, off the thread that runs backward, and all other threads of the
+rank use 55 ms an iteration. Once the slowest rank has made its first large bucket, the wire is the
+limit. So the backend had nothing to gain, and we changed nothing in it. What is left is the idle
+wire before that bucket, which smaller buckets shorten. Every run on those cores, in seconds:
+
+| | iterations | healthy | slow NIC |
+|---|---|---|---|
+| compute alone | 15 | 0.679 | |
+| Driftsum | 15 | 1.137 | 1.185 |
+| plain Gloo | 15, slow 3 | 1.545 | 8.875 |
+| Gloo, split over NICs | 15, slow 3 | 1.229 | 7.730 |
+| Driftsum, buckets of 4 MB | 10 | 1.048 | 1.076 |
+| Gloo, split over NICs, buckets of 4 MB | 10, slow 3 | 1.131 | 7.837 |
+| Driftsum, FSDP2 | 4 | 2.995 | 3.001 |
+| Gloo, FSDP2 | 4, slow 3 | cut off | cut off |
+
+With no core to spare (a load of 50 to 96), the same benchmark gave Driftsum 3.218 s, plain Gloo
+3.356 and the split Gloo 2.629, and with the slow NIC 3.004, 8.741 and 9.185. FSDP2 took 10.6 s on
+Driftsum and 8.4 s on Gloo, and with the slow NIC 10.0 and 20.4.
+
+## `reduce_scatter` stays an `all_reduce`
+
+For 4.2 MB on 8 hosts of 100 Mbit/s, the medians of 7 calls were 623 ms for `all_reduce`, 619 for
+`reduce_scatter`, 301 for `all_gather` and 369 for `broadcast`. The last two are within 10% of the
+wire's time, and `reduce_scatter` could take half as long.
+
+But then a committed result would exist only in parts, one on each host. The commit rule, a view's
+cut and the history all rest on every survivor holding every committed result, so the saving needs
+a second safety argument. It would spare FSDP2 a quarter of its bytes. We did not build it.
 
 ## A newcomer that could never catch up
 
