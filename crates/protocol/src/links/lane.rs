@@ -32,6 +32,8 @@ pub(super) struct BareRtt {
     /// In this period, and in the one before.
     least: [Duration; 2],
     since: Time,
+    /// What a small letter usually takes on an idle lane, or zero if none has been timed.
+    pub idle: Duration,
 }
 
 impl BareRtt {
@@ -39,7 +41,7 @@ impl BareRtt {
     const PERIOD: Duration = Duration::from_secs(20);
 
     pub fn new(now: Time) -> BareRtt {
-        BareRtt { least: [Duration::MAX; 2], since: now }
+        BareRtt { least: [Duration::MAX; 2], since: now, idle: Duration::ZERO }
     }
 
     pub fn get(&self) -> Duration {
@@ -51,6 +53,10 @@ impl BareRtt {
             (self.least, self.since) = ([rtt, self.least[0]], now);
         }
         self.least[0] = self.least[0].min(rtt);
+    }
+
+    fn observe_idle(&mut self, rtt: Duration) {
+        self.idle = if self.idle.is_zero() { rtt } else { (3 * self.idle + rtt) / 4 };
     }
 }
 
@@ -175,6 +181,9 @@ impl<V> Lane<V> {
         self.flight_bytes -= flight.parcel.bytes;
         if !flight.unhurried {
             bare_rtt.observe(now, rtt);
+            if flight.with_bytes == 0 && self.used <= flight.sent {
+                bare_rtt.observe_idle(rtt);
+            }
         }
         if flight.parcel.bytes > 0 {
             self.used = now;

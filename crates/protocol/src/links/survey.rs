@@ -97,7 +97,8 @@ impl<V: Clone> Links<V> {
         let usual = quickest(self.nics.iter().map(|nic| nic.usual)).unwrap_or_default();
         let speed = if able < AS_GOOD_AS_ANY * line { able / line } else { 1.0 };
         let lanes = self.peers.values().flat_map(|peer| &peer.lanes);
-        let jitter = jitter::estimate(line, lanes.map(|lane| lane.scatter));
+        let idle_rtts = self.peers.values().map(|peer| peer.bare_rtt.idle);
+        let jitter = jitter::estimate(line, idle_rtts, lanes.map(|lane| lane.scatter));
         let count = self.survey.count + 1;
         self.survey = Survey { speed, usual, jitter, outdated: false, at: now, count };
 
