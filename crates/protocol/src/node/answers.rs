@@ -16,6 +16,7 @@ impl<M: Memory> Node<M> {
         let cut = self.view.as_ref().map_or(0, |view| view.cut(group));
         let uses_links = ledger.working_team().is_some_and(|team| team.hosts.len() > 1);
         let host_rate = if uses_links { self.links.rates().host } else { 0.0 };
+        let admitted = self.view.as_ref().and_then(|view| Some(&view.cuts.get(&group)?.admitted));
         let mut wanted = Vec::new();
         for (&rank, seat) in &mut self.seats {
             tell_standing(&mut self.outputs, rank, seat, group, ledger);
@@ -55,7 +56,10 @@ impl<M: Memory> Node<M> {
                 }
                 calls.waiting.pop_front();
                 // A member that was admitted far behind computes every step that it missed, while the others wait.
-                let is_missed = step < cut && outcome.as_ref().is_ok_and(|it| !it.included);
+                let is_missed = match &outcome {
+                    Ok(completed) => step < cut && !completed.included,
+                    Err(_) => admitted.and_then(|at| at.get(&rank)).is_some_and(|&at| step < at),
+                };
                 if !is_missed {
                     seat.free_since = now;
                 }

@@ -406,3 +406,21 @@ fn a_cut_puts_a_group_ahead_of_the_world() {
         }];
     });
 }
+
+#[test]
+fn a_rank_is_admitted_far_behind_steps_that_were_skipped_for_lack_of_it() {
+    let marks = visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 1);
+        (case.program.state_bytes, case.cluster.history_bytes) = (None, 1 << 30);
+        (case.program.compute, case.program.compute_jitter) = Default::default();
+        case.cluster.settings.patience = Duration::from_secs(5);
+        let mut gather = round_of(case, 0, Place::Alone).calls;
+        gather[0].signature.collective = Collective::AllGather;
+        case.program.cycle[0].calls.extend(gather);
+        // It has applied by then, so it computes in earnest once it is back.
+        let delay = Duration::from_millis(120);
+        let cut = Strike { delay, ..at_once(Kind::Isolation, 2, ms(29_000)) };
+        case.strikes = vec![at_once(Kind::Rejoin, 2, ms(1)), cut];
+    });
+    assert!(marks.contains("out of patience"), "the others waited for it to compute:\n{marks}");
+}
