@@ -2,9 +2,9 @@
 
 Seeds 0 to 999,999 of the [simulator](../docs/simulator.md) ran on commit 98f6668: 82 failed, and one never ended. None
 broke one of the five promises, or let a buffer without a gradient into a sum. 62 stopped making progress. This page is
-about the other 21. They replay on that commit with `driftsum sim --seed N --log debug`. The checker was not changed.
+about the other 21, and then about all that was left of the 83. They replay on that commit with `driftsum sim --seed N --log debug`.
 
-## Fixed
+## The first four fixes
 
 All 15 of these seeds pass now. A change of timing can send a seed elsewhere, so that alone is weak evidence.
 
@@ -16,19 +16,69 @@ All 15 of these seeds pass now. A change of timing can send a seed elsewhere, so
 | 163629, 672576 | Under `max_slowdown`, a healthy host stepped out of the sum. Stalled lanes to dead agents that had already been replaced counted as evidence that its own NIC was dead. | Only lanes to agents in the view count. |
 
 The first guess for the second row was that the checker's excuse for a group without members came too late. But waiting
-for the view is simple, and the checker stays as strict as it was. A corner test fails without this fix; the other three
-have none. 351129 and 988440 passed before it was made, with only the first and third, so their row is a guess from
+for the view is simple, and the checker stays as strict as it was. Each of the four has a test that fails without it.
+351129 and 988440 passed before it was made, with only the first and third, so their row is a guess from
 their logs. The fourth cause was inferred from the code, and both of its seeds passed once that was changed.
 
-## Not fixed
+## The twelve that were left
 
-| Seed | Cause | What it costs |
+These still failed at `d4e6349`, and replay there. Those marked * replay at `98f6668`: they had come to pass by a change of
+timing alone. Each fix has a test, in `faults/corners.rs`, `tests/membership` or `links/tests.rs`, that was seen to fail
+with the fix switched off.
+
+| Seeds | Cause | Fix |
 |---|---|---|
-| 877380 | The only host with a step's result lost power, so the iteration could not be finished, and a newcomer began after it, in the middle of the program's round. The checker allows that as `IterationLost`, but here its check of the rank's place seems to come first. | As for any lost iteration. |
-| 55664 | A newcomer to a group that is already lost is told the group's last step, which was in the middle of an iteration. | Every call from that step on fails with `GroupLost`, so no result is paired wrongly. The checker is probably too strict here. |
-| 79319 | Under `max_slowdown`, a host whose packets were all lost for 0.67 s, and which TCP kept silent for 1.4 s, found itself too slow and stepped out. | This is what the setting asks for, but the checker excuses only slow links, not dead ones. |
-| 123332 | A restarted agent had asked for its vote back, and the view change was held up for 3 s. Its only rank closed. Without a vote it has no neighbours to ask about the job, so it decided to end at the moment when it was let in. | One vote, until the host is restarted. |
-| 678765 | The host that announced the first view lost power before the news had spread. An agent that was in that view without knowing it lost its only rank, and ended. | The same. |
-| 691625 | During start-up, a host was restarted at another address, and then a second host lost power. Probably that one was passing on the old entry, which so outlived the time for which a rank may be claimed twice. | The job refuses to start, and wrongly says that two processes claim a rank. |
+| 687924, 953417 | One of two agents had no ranks, heard nothing for 1.4 s, and ended. The other could have done every step alone, but wedged for a view change that could never have a majority. | Silence is not news: an agent that most neighbours don't answer waits, for up to a minute. And no change is begun once half of the voters are dead. |
+| 123332 | A restarted agent had asked for its vote, and lost its rank. It had nobody to ask about the job, and ended as it was let in. | A guest that has made a claim asks some voters. |
+| 678765 | An agent was in the first view without having heard so, lost its rank, and ended. | One that has consented waits as if its neighbours were silent. |
+| 691625 | A dead parent in the start-up tree kept a restarted host's old entry alive, which passed for two processes with one rank. | Both claimants must answer the root in person. |
+| 879425 | Every agent that an evicted host knew had been replaced, so it never heard of another view. | A host that reaches no quorum knocks at the seeds, and agents that meet tell each other their epochs. |
+| 123666, 791473 | The last member had closed, and only outsiders called the next step, so nothing showed that it was needed. | A following host says which step it waits for. |
+| 79319 | Under `max_slowdown`, a host that had been cut off for 1.4 s stepped out just as its link came back. | For 5 s after an outage a host doesn't count itself slow. |
+| 344618* | A host stepped out in the last round, probably since most of its lanes were on paths that were still dead from an earlier cut. | Such lanes are no evidence against a NIC. |
+| 268702, 604681*, 704847* | A newcomer to a lost group was told that the group was stalled, so it withdrew, and then computed every round that the group had missed. | Nobody waits for a lost group. But see below. |
+| 679448* | The forgotten connection of the other page. That fix alone, put on `98f6668`, lets it pass. | |
 
-For 123332, giving an agent more time when it first learns of a view was tried. It changed nothing, and was taken out.
+**Where the simulator was wrong.**
+
+- 55664: a step of a lost group was held to its place in an iteration, though every call to it fails.
+- 877380: a lost iteration was noticed by a check that didn't know of that ending. Both checks now ask for the same proof.
+- 268702 again: the simulated program makes up a lost group's rounds only to line up its own count, and computed for each.
+  No application would, and nobody knows where a lost group should be. Dropping such a rank after `patience` was tried for
+  the second time, and made it worse: it began again from the same step, and 2 of the first 5,400 seeds stalled.
+- 344618 again: a rank that falls behind in the last round has nobody left to give it state, and gets `NoState` after `timeout`.
+  The simulator stood in for that timeout only before the job began to close.
+
+It was also too lax: a group that had once been without a member could be at any step for the rest of the run. It must now be
+where it stopped, or on its way from there.
+
+## What fresh seeds then found
+
+The machine was busy, so most of these runs skipped the seeds with more than six hosts, large buffers or few crashes, which
+left one in five. The seeds replay only on the commits of that hour.
+
+| Cause | Fix |
+|---|---|
+| A newcomer learned its iteration just before that was given up, and its group's step just after. A new corner found it. | It asks again. |
+| A group's only member had been admitted behind results that then died. A newcomer was put after those results, but in their iteration. | It waits until that member has given up. |
+| With no member left, the world gave up its last iteration only for a result of that very iteration, and not for a later one. | Any later one counts. |
+| A replaced host knew of no boundary but step 0, failed there, and began in the middle of an iteration that others could have finished. | Hosts that can't place a newcomer still say the last boundary that they know. |
+| A cut put one group ahead of another, and its result was forgotten. A replacement then fell behind for ever, in 900 views. | A cut keeps results as a commit does. |
+| A rank that was admitted far behind computed what it had missed while the job waited. Each step that had been skipped for lack of it renewed its patience. | Those don't either. |
+| Two guests of a dead job kept each other from starting over, and sent newcomers to and fro between them without end. The fix for 879425 had brought this in. | Only a voter, or a newer epoch, shows that the job runs. |
+
+The first three could have paired one iteration's call with another's, without an error.
+
+**Still open.** One member is stuck in an iteration, and needs a newcomer. Another of the newcomer's groups has finished that
+iteration, and all of that group's hosts have been replaced since, one after the other, so its result is gone. No place is
+right, and `rejoin` goes to and fro between the two groups until `timeout`, and raises `FellBehind`. It would help if every
+newcomer began at the oldest unfinished iteration of the whole job, but that means asking every host. Also, a rank that waits
+for state when the world is lost hears `GroupLost` only at its `timeout`.
+
+## Batching admissions, tried and dropped
+
+Six hosts that came back over 8 s took 13 view changes. The simulator gave the same 13, for 36 hosts of which six are restarted
+1.3 s apart. A rest of 1 s between changes, in place of 0.1 s, made that 8, but the step in flight took 18.0 s and not 17.3 s
+(7.6 s is usual). Every change starts the step again, so only the time of the last one counts, and waiting for company delays it.
+Holding admissions back until the step has ended would save that time, but keep each returning host out for up to two more steps.
+Hosts that return at the same moment already go together: two changes for all six.

@@ -49,6 +49,7 @@ brief, and any fault excuse a `Mismatch`. Neither does now.
 
 - An agent without ranks ends 1.4 s after its last news of any, and a replacement that it keeps waiting is not such news.
   In a job of two hosts, a crash of one host's last rank while the other is silent for that long ends the run.
+  (Since changed: it now [waits for up to a minute](rare-seeds.md#the-twelve-that-were-left).)
 - A frame that was unacknowledged when its lane broke is sent again even if its step has ended, from an input that the rank
   may be changing. The receiver ignores it; at worst its checksum fails, and the lane is dialled again.
 - When a call of several buckets fails, the lab checks only the last bucket's buffer.

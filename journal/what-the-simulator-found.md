@@ -48,12 +48,4 @@ their logs and by which fix let them pass. A seed that passes may only have been
 | 29071, 116736, 126897, 150508, 304412, 429268, 484538, 763743, 788484 † | Newcomers waited for a silent host to say where a group stands. No step was held up, so nobody evicted it. In 126897 a rank that was joining a group didn't count as on its way back. | That wait is a reason to evict, and that rank counts. |
 | 67363, 281386, 287870, 321174, 328208, 338174, 467923, 755158, 950338 † | With calls to several groups in flight, one group ran ahead of another that then needed a newcomer. The newcomer starts at the older call, but each group forgot its results by itself, even with a `history` of 1 GiB. | A group keeps its results back to the oldest call that a member waits on in another. |
 
-These are **still open**. Of their seeds, 344618, 604681, 679448 and 704847 now pass, though nothing was done for them.
-
-| seeds | what happens |
-|---|---|
-| 268702, 604681, 679448, 704847 | A member that was admitted far behind computes every step that it missed, for longer than the 90 s, while the others wait. It calls a lost group meanwhile. The guess that those errors renew its patience was tried, and the change cured nothing. |
-| 123666, 791473 | The last member closes on purpose, and only outsiders call the next step. Its host never hears that it is needed, so they time out where they should get `GroupLost`. |
-| 879425 | The world is lost, but ranks that wait for state are told so only when they time out, and an evicted host doesn't hear of it. |
-| 344618 | A rank waits for state after all the others have finished. |
-| 687924, 953417 | While the job closes, one of two agents is gone and the other has no quorum. Not looked into. |
+The other nine, and what became of them, are on [the next page](rare-seeds.md#the-twelve-that-were-left).
