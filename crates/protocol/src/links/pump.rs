@@ -70,24 +70,14 @@ impl<V: Clone> Links<V> {
         while let Some((lane, parcel)) = self.next_hedge(now, agent, feed) {
             self.transmit(now, agent, lane, Some(parcel), feed);
         }
-        // One side holds a receipt back for its own next frame. From then on, each frame carries the last one's receipt.
-        let has_more = |peer: &Peer<V>| peer.queue(feed).is_some();
-        let is_patient = self.me.id < agent && self.peers.get(&agent).is_some_and(has_more);
-        let longest = self.survey.usual.mul_f32(1.5);
-        let due = |lane: &Lane<V>| {
-            let holds =
-                is_patient && lane.owed == 1 && lane.owed_step.is_some() && lane.has_frames();
-            let held = lane.flights.front().filter(|_| holds).map(|flight| flight.sent + longest);
-            lane.owed_by.map(|due| due.max(held.unwrap_or(due)))
-        };
-        let is_due = |lane: &Lane<V>| due(lane).is_some_and(|due| due <= now);
+        let is_due = |lane: &Lane<V>| lane.owed_by.is_some_and(|due| due <= now);
         while let Some(lane) =
             self.peers.get(&agent).and_then(|peer| peer.lanes.iter().position(is_due))
         {
             self.transmit(now, agent, lane, None, feed);
         }
         let lanes = self.peers.get(&agent).into_iter().flat_map(|peer| &peer.lanes);
-        if let Some(due) = lanes.filter_map(due).min() {
+        if let Some(due) = lanes.filter_map(|lane| lane.owed_by).min() {
             self.set_alarm(due);
         }
     }
