@@ -14,14 +14,6 @@ use crate::{Memory, Step};
 const CANDIDATES: u32 = 3;
 /// A host this slow needs all of its time just to send its input and receive the result.
 const TOO_SLOW_FOR_DUTIES: f32 = 0.65;
-/// Shedding wastes the leaves that had come, so between equally fast hosts it takes this much more of a backlog.
-const SHEDDING_RELUCTANCE: f32 = 1.1;
-
-/// In slices, on the way in and on the way out.
-const SHEDDING_MARGIN: u32 = 4;
-const HANDING_MARGIN: u32 = 2;
-/// In a small step, the margin is at most this fraction of its slices.
-const MARGIN_SHARE: u32 = 16;
 
 /// A direction through a host's NICs. Gathering loads the way in, and fanning out the way out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,14 +27,6 @@ impl Way {
         match self {
             Way::In => &mut load.inward,
             Way::Out => &mut load.outward,
-        }
-    }
-
-    /// An heir must still finish first with this many more slices, so that noise moves nothing.
-    fn margin_slices(self) -> u32 {
-        match self {
-            Way::In => SHEDDING_MARGIN,
-            Way::Out => HANDING_MARGIN,
         }
     }
 }
@@ -81,12 +65,11 @@ pub(super) struct Duties {
     by_row: Vec<Standing>,
     /// Which of the links' surveys the speeds come from.
     survey: Option<u64>,
-    slices: u32,
     random: u64,
 }
 
 impl Duties {
-    pub fn new(team: &Team, step: Step, slices: u32) -> Duties {
+    pub fn new(team: &Team, step: Step) -> Duties {
         let grid = &team.grid;
         let mates = grid.rows()[grid.row_of(team.me) as usize].iter().filter(|&&at| at != team.me);
         let rows = (0..).zip(grid.rows()).filter(|(_, present)| !present.is_empty());
@@ -105,7 +88,6 @@ impl Duties {
             by_column: vec![unknown; grid.columns(grid.row_of(team.me)) as usize],
             by_row: vec![unknown; grid.rows().len()],
             survey: None,
-            slices,
             random: step << 20 ^ u64::from(team.me),
         }
     }
@@ -163,7 +145,7 @@ impl Duties {
 
     /// A mate out of `among` that is fit for duties, and less busy than most.
     pub fn idlest(&mut self, among: Set, way: Way) -> Option<u32> {
-        let (mut among, margin) = (among.and(self.fit), self.margin(way));
+        let (mut among, margin) = (among.and(self.fit), self.margin());
         let candidates = (0..CANDIDATES).map_while(|_| {
             let column = among.iter().nth(self.draw().checked_rem(among.len())? as usize)?;
             among.remove(column);
@@ -175,7 +157,7 @@ impl Duties {
     /// Of these columns and rows, the ones to which a mate had better take a result: the path from here is bad, or
     /// the contact has too much to send to pass it on.
     pub fn better_served_by_others(&self, columns: Set, rows: Set) -> (Set, Set) {
-        let margin = self.margin(Way::Out);
+        let margin = self.margin();
         let finish = |column: u32| self.by_column[column as usize].finish(Way::Out, margin);
         let usual = || self.mates.iter().map(finish).sum::<f32>() / self.mates.len() as f32;
         let usual = if rows.is_empty() { 0.0 } else { usual() };
@@ -184,9 +166,10 @@ impl Duties {
         (columns.and(self.troubled), far_rows.collect())
     }
 
-    fn margin(&self, way: Way) -> u32 {
-        (way.margin_slices() * (self.mates.len() + 1))
-            .min((self.slices / MARGIN_SHARE).max(self.mates.len() + 1))
+    /// An heir must still finish first with the frames of one more slice. Its word is a round trip old, which makes
+    /// it seem busier than it is, so no wider margin is needed against noise.
+    fn margin(&self) -> u32 {
+        self.mates.len() + 1
     }
 
     /// Knuth's linear congruential generator: choices need only differ between hosts, and replay in the simulator.
@@ -203,13 +186,8 @@ impl<M: Memory> Transfer<M> {
         self.duties.refresh(&self.team, cx.links);
         let me = Standing { load: self.load(), speed: self.duties.speed };
         let column = self.duties.idlest(among, way)?;
-        let mate = self.duties.by_column[column as usize];
-        let mut theirs = mate.finish(way, self.duties.margin(way));
-        match way {
-            Way::In if me.speed >= mate.speed => theirs *= SHEDDING_RELUCTANCE,
-            Way::Out if me.speed < TOO_SLOW_FOR_DUTIES => return Some(column),
-            _ => {}
-        }
-        (theirs < me.finish(way, 0)).then_some(column)
+        let theirs = self.duties.by_column[column as usize].finish(way, self.duties.margin());
+        let is_spared = way == Way::Out && me.speed < TOO_SLOW_FOR_DUTIES;
+        (is_spared || theirs < me.finish(way, 0)).then_some(column)
     }
 }

@@ -102,7 +102,7 @@ impl<M: Memory> Transfer<M> {
             finishing: 0,
             outbox: Outbox::new(heading.grain.allowance_bytes(&team.grid, rates)),
             disputed: false,
-            duties: Duties::new(&team, step, plan.slices),
+            duties: Duties::new(&team, step),
             plan,
             team,
         };
