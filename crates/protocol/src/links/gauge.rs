@@ -22,6 +22,19 @@ const SMOOTHING_FRAMES: f32 = 256.0;
 const MEMORY: Duration = Duration::from_secs(5);
 /// A lane is held up by whatever it takes beyond this many times its NIC's usual round trip.
 const HELD_UP: f32 = 1.5;
+/// A lane waits at this end if it takes this many times its far end's usual round trip, and the time of so many frames more.
+const WAITING: f32 = 1.2;
+const WAITING_FRAMES: f32 = 3.0;
+
+/// What a NIC's own lanes, taken together, show of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lanes {
+    Flowing,
+    /// Most of them wait at this end. This is the first sign when all of a host's NICs slow at once.
+    Waiting,
+    /// Most of them are long overdue, or closed.
+    Stalled,
+}
 
 /// One of this host's NICs. Pairs are (in, out).
 #[derive(Clone)]
@@ -87,6 +100,15 @@ impl Nic {
         lane.delay(now).saturating_sub(self.usual.mul_f32(HELD_UP))
     }
 
+    /// Whether a lane's frames are waiting at this NIC, since its far end has no such queue.
+    pub fn keeps_waiting<V>(&self, now: Time, lane: &Lane<V>, bare_rtt: Duration) -> bool {
+        let theirs = lane.hearsay.usual;
+        let here = lane.delay(now).saturating_sub(bare_rtt).saturating_sub(theirs.mul_f32(WAITING));
+        lane.has_frames()
+            && !theirs.is_zero()
+            && here.as_secs_f32() * self.line > WAITING_FRAMES * self.frame_bytes as f32
+    }
+
     /// A frame has come, from a sender who finds that this lane takes `excess` longer than its others.
     /// If every frame says so, from more than one peer, then they are waiting here.
     pub fn received(&mut self, now: Time, peer: AgentId, bytes: u64, excess: Duration) {
@@ -102,14 +124,15 @@ impl Nic {
         self.count(1, bytes);
     }
 
-    /// Takes in what was moved in the last `took`. If `stalled`, frames for most peers are long overdue.
-    pub fn weigh(&mut self, now: Time, took: Duration, rails: usize, stalled: bool) {
+    /// Takes in what was moved in the last `took`.
+    pub fn weigh(&mut self, now: Time, took: Duration, rails: usize, lanes: Lanes) {
         let (moved, calm) = (std::mem::take(&mut self.moved), std::mem::take(&mut self.calm));
         let elapsed = now - std::mem::replace(&mut self.weighed, now);
         // A pause between steps counts a little, or else a run of bursts would pass for a very fast NIC.
         self.peak.add(elapsed.min(took.max(BLOCK_TIME)), moved);
         self.total = [self.total[0] + moved[0], self.total[1] + moved[1]];
-        let full = !calm && (stalled || self.held_up[1].is_some_and(|(_, until)| now < until));
+        let is_held_up = self.held_up[1].is_some_and(|(_, until)| now < until);
+        let full = lanes == Lanes::Waiting || !calm && (lanes == Lanes::Stalled || is_held_up);
         let capacity = self.line * took.as_secs_f32();
         if capacity <= 0.0 {
             return;

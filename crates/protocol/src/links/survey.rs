@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::gauge::Nic;
+use super::gauge::{Lanes, Nic};
 use super::lane::Lane;
 use super::peer::{Path, Peer};
 use super::{Links, jitter};
@@ -139,12 +139,24 @@ impl<V: Clone> Links<V> {
             |peer: &&Peer<V>| peer.host.is_some() && !matches!(peer.path, Path::Dead(_));
         let voters = || self.peers.values().filter(is_witness);
         let closed = voters().filter(in_use).filter(cut_off).count();
-        let open = voters().flat_map(|peer| &peer.lanes).filter(|lane| lane.rail == rail);
-        let dead = open.filter(stalled).count() + closed > ((delays.len() + closed) / 2).max(1);
+        let open = || {
+            voters()
+                .flat_map(|peer| peer.lanes.iter().map(move |lane| (peer, lane)))
+                .filter(|(_, lane)| lane.rail == rail)
+        };
+        let dead = open().map(|(_, lane)| lane).filter(stalled).count() + closed
+            > ((delays.len() + closed) / 2).max(1);
         if dead && peaks.is_empty() {
             nic.line = best_line;
         }
-        nic.weigh(now, took, self.me.rails.len(), dead);
+        let waiting =
+            open().filter(|(peer, lane)| nic.keeps_waiting(now, lane, peer.bare_rtt.get()));
+        let lanes = match waiting.count() > (delays.len() / 2).max(1) {
+            true => Lanes::Waiting,
+            false if dead => Lanes::Stalled,
+            false => Lanes::Flowing,
+        };
+        nic.weigh(now, took, self.me.rails.len(), lanes);
     }
 }
 
