@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use driftsum_protocol::wire::{MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, Packet};
-use driftsum_protocol::{AgentId, Card, Host, LaneId, Rail};
+use driftsum_protocol::{AgentId, Card, Host, LaneId, Node, Rail};
 
 use super::agent::Stimulus;
 use super::{Event, Traffic, World};
@@ -170,7 +170,12 @@ impl<M: Simulated> World<M> {
     pub(super) fn deliver(&mut self, host: Host, end: End, message: Message<M>) {
         let (now, lane, rail) = (self.now(), LaneId(end.0.into()), self.network.rail(end));
         let state = self.ends[end.0 as usize];
+        let bare_rtt = 2 * self.cluster.wiring.delay;
         let agent = self.agent_mut(host);
+        let open = |node: &mut Node<M>, card| {
+            node.lane_up(now, lane, card, rail);
+            node.lane_timed(now, lane, bare_rtt);
+        };
         match (state, message) {
             (LaneEnd::Open, Message::Packet(packet, payload)) => {
                 agent.node.receive(now, lane, packet, payload);
@@ -181,14 +186,14 @@ impl<M: Simulated> World<M> {
             (LaneEnd::Listening, Message::Hello(card, wanted)) => {
                 let welcome = Message::Welcome(agent.card.clone());
                 match wanted {
-                    Some(_) => agent.node.lane_up(now, lane, card, rail),
+                    Some(_) => open(&mut agent.node, card),
                     None => agent.node.met(now, card),
                 }
                 self.network.write(end, welcome, HANDSHAKE_BYTES, &mut self.agenda);
                 self.ends[end.0 as usize] = wanted.map_or(LaneEnd::Closed, |_| LaneEnd::Open);
             }
             (LaneEnd::Dialling(_), Message::Welcome(card)) => {
-                agent.node.lane_up(now, lane, card, rail);
+                open(&mut agent.node, card);
                 self.ends[end.0 as usize] = LaneEnd::Open;
             }
             (LaneEnd::Knocking, Message::Welcome(card)) => {
