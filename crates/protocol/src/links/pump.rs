@@ -204,10 +204,10 @@ impl<V> Peer<V> {
         self.quickest(now, |lane| {
             let delay = lane.delay(now);
             let untried = lane.flights.is_empty() && now > lane.used + MAX_PROBE_GAP.min(2 * delay);
-            // A lane's share of a NIC goes by its window, so the peer that would finish last gets a second helping.
+            // A lane's share of a NIC goes by its window, so the peer that would finish last gets one more frame.
             let helped = queue.behind
                 && delay.as_secs_f32() <= HELPED_WITHIN * best.max(usual).as_secs_f32();
-            let helping = if helped { queue.allowance_bytes.max(queue.frame_bytes) } else { 0 };
+            let helping = if helped { queue.frame_bytes } else { 0 };
             let cushion = lane.cushion_bytes(now, self.bare_rtt.get(), queue.allowance_bytes);
             lane.has_room(queue.frame_bytes, queue.allowance_bytes + helping + cushion)
                 && self.may_load(lane)
