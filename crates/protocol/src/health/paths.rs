@@ -88,7 +88,8 @@ impl Paths {
             let there = lanes.iter().filter_map(|lane| lane.usual_there).min();
             let queued = lanes.iter().map(|lane| lane.queued).min();
             let Some((there, queued)) = there.zip(queued) else { continue };
-            let (peer, lingers) = (lanes[0].host, queued / 3 > usual_here.max(there) / 2);
+            // Only a quarter longer, since waiting for a processor adds as much to the others' queues as to this one.
+            let (peer, lingers) = (lanes[0].host, queued / 5 > usual_here.max(there) / 4);
             let path = self.paths.entry(peer).or_default();
             // Not their sum, since lanes that happen to be idle would make the path look slow.
             let Some(best) = lanes.iter().filter_map(|lane| lane.rate).reduce(f32::max) else {
