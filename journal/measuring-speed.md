@@ -38,6 +38,47 @@ Two smaller lessons. The best single block of a NIC read 6% above its line rate,
 that a healthy, full NIC read as 0.89; the peak is now the best of two blocks in a row. And a slice is moved only if four
 or more leaves are still to come: with two, `moving` sent 1.042 times the ideal bytes, with four 1.023, at the same wait.
 
+## A fourth kind of evidence, for a host that slows as a whole
+
+Its peers' word comes on frames, which wait in the very queue that they tell of. With all NICs at a tenth, a simulated host
+among 8 noticed after 135 ms, and had gathered for that long. Now it also counts as full when most of its own lanes take longer
+than their far ends' usual, which it sees after 35 ms. This is the first estimator again, but only over lanes with frames in flight.
+Over 120 simulated cases the mean went from 1.131 to 1.124. On real processes, `moving-nics` went from 1.070 to 1.063, a slow NIC among
+3 hosts from 1.198 to 1.181, and `healthy` stayed. This evidence alone did as well in the simulator (1.125), but a host that only
+receives has none.
+
+## The backlog was counted wrongly, and margins hid it
+
+I ran 20 kinds of fault on 10 simulated clusters of 3 to 24 hosts, and traced the worst. With a NIC of two at a tenth, the slow
+host kept a sixth of its slices, though it had no time for any.
+
+| | mean of the 200 | a slow NIC among 3 hosts |
+|---|---|---|
+| before | 1.154 | 1.41 |
+| a slice may move though fewer than four leaves are to come, in a row that has no more | | 1.26 |
+| and a backlog counts only frames that cross the network | 1.125 | 1.18 |
+
+It had also counted each slice's own row sum and result, which made a host with a full share seem 15% busier than it was.
+
+Shedding had needed a lead of 10% and four slices, from the days of noisy speeds. But when every NIC must be busy for the whole
+step, a host that loses 10 ms to the scheduler never catches up, unless it sheds. With a lead of 2% and one slice, `healthy` on real
+processes went from 528.9 and 527.2 ms to 520.2 and 520.0, with no more bytes. The simulator, which has no scheduler, showed
+nothing. The 2% then went too.
+
+## How wide a row is
+
+The mates of a late host take over its fan-out, and in a grid they also send row sums, so in rows of 8 they have 1.18 buffers to
+send where the floor allows 1. Simulated, on 33, 40, 50 and 64 hosts:
+
+| least width | healthy | slow NIC | host at half speed | late host | mean of six kinds |
+|---|---|---|---|---|---|
+| 8, the square root | 1.076 | 1.108 | 1.211 | 1.208 | 1.156 |
+| **16** | 1.074 | 1.099 | 1.126 | 1.159 | 1.122 |
+| 32 | 1.111 | 1.153 | 1.188 | 1.206 | 1.183 |
+
+This made a membership test fail, and the fault was membership's: among two or three rows, a host could learn the outcome of a vote
+before its own row had finished, and leave without telling the others. Those waited 70 ms for the flood.
+
 ## `max_slowdown`
 
 The slow host judges itself, from the same speed, and asks to be dropped after 300 ms over the limit. While it follows

@@ -31,6 +31,13 @@ when a NIC slows, the round trip grows and the window collapses within one.
 worked out 1.6 and stayed at two. Varying the rounding from frame to frame took `unequal-nics` from 1.15 to 1.11 and
 `late-all-but-one` from 1.10 to 1.06.
 
+**And a wait for a processor was taken for the path.** On real processes, one host of 16 was often 300 frames behind by
+mid-step, and the simulator never showed it. A log of every packet had bare round trips from 0.1 to over 10 ms, where the
+kernel's own figure was 0.012. Each of our samples includes waking two processes, and the only ones with empty queues were
+taken during start-up. So windows differed between a path's two directions, and the smaller one starved. Pinging peers
+between steps would have had the same fault, so the agent now passes on the kernel's least round trip. That took about
+7 ms off `healthy`. The kernel keeps its figure for five minutes, so a path that gets longer is noticed that late.
+
 ## The starved direction: three attempts
 
 Receipts wait in the opposite direction's queue, so a full way out throttles the way in of the very host that is the
@@ -53,7 +60,19 @@ The second helping is given only on a peer's good lanes. Given on a slow NIC too
 size) 1.32 against 1.18 without any. Given only where a lane is as quick as the sender's usual one, it never reached a
 slow host: `slow-host` 1.10 against 1.08, and `slow-path` 1.39 against 1.14.
 
+The second helping was first a whole allowance, which among 3 or 4 hosts is several frames a lane, and overflowed queues. Over 81
+simulated cases with 3 to 6 hosts the mean was 1.210, with half an allowance 1.158, and with **one frame** 1.154. `slow-path` is
+the same with all three.
+
 Frames a NIC: 30 gave `healthy` 1.08 and 7% more bytes in repeats, 12 gave 1.03 to 1.06, and 8 and 4 gave 1.03. It is 8.
+
+## Receipts that ride on frames: a gain only in the simulator
+
+The simulator sent a receipt of its own for every frame. If one side holds a single receipt back until its own next frame
+leaves, the two directions fall into step, and from then on each frame carries the last one's receipt (0dcc389). Simulated,
+93% of receipts vanished, and `healthy` sent 1.013 times the ideal bytes for 1.019. On real processes nothing changed: 521.6 ms
+against 520.2. An agent handles about four frames a turn, so five receipts in six were riding on frames already. I should
+have counted the packets first.
 
 ## What remains
 
