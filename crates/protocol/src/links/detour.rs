@@ -88,11 +88,7 @@ impl<V: Clone> Links<V> {
             // A slow path carries what it can. Only the frames that fall behind the others take two hops.
             let lags = || via.queue(feed).is_none_or(|own| queue.frames > own.frames + 1);
             let worthwhile = peer.path != Path::Slow || lags();
-            Some((
-                to,
-                peer.card.id,
-                via.lane_for(now, self.survey.usual, queue).filter(|_| worthwhile)?,
-            ))
+            Some((to, peer.card.id, via.lane_for(now, &self.survey, queue).filter(|_| worthwhile)?))
         })?;
         Some((lane, self.peers.get_mut(&id)?.take(feed)?.detoured(to)))
     }

@@ -10,7 +10,10 @@ use crate::{LaneId, Rail, Step, Time};
 /// How long the receipt for an unhurried letter may wait.
 pub(super) const RECEIPT_DELAY: Duration = Duration::from_millis(3);
 
-/// A lane's cushion is one more allowance for each so much of its bare round trip, up to so many.
+/// A window has room for this many times what its path holds, so that it grows until a queue does form.
+const GROWTH: f32 = 1.25;
+
+/// A lane's cushion is one more unit for each so much of its bare round trip, up to so many.
 const CUSHION_RTT: Duration = Duration::from_micros(500);
 const MOST_CUSHIONS: f32 = 3.0;
 /// It shrinks to nothing as the lane's queues grow to this, so that a slow NIC isn't buried.
@@ -133,13 +136,14 @@ impl<V> Lane<V> {
     }
 
     /// More room for a path of a millisecond or so. Such a path runs through software, which forwards in batches, so
-    /// under load it takes several times its bare round trip even while the NIC idles. A path that holds much
-    /// already gets none: its window would no longer fit a switch's buffer.
-    pub fn cushion_bytes(&self, now: Time, bare_rtt: Duration, allowance_bytes: u64) -> u64 {
+    /// under load it takes several times its bare round trip even while the NIC idles. What a long path's window
+    /// has to spare counts towards it, or else the two together would not fit a switch's buffer.
+    pub fn cushion_bytes(&self, now: Time, bare_rtt: Duration, unit_bytes: f32) -> u64 {
         let cushions = bare_rtt.div_duration_f32(CUSHION_RTT).floor().min(MOST_CUSHIONS);
         let queued = self.delay(now).saturating_sub(bare_rtt);
         let left = CUSHION_GONE.saturating_sub(queued).div_duration_f32(CUSHION_GONE);
-        ((allowance_bytes as f32 * cushions * left) as u64).saturating_sub(self.path_bytes)
+        let spare = self.path_bytes as f32 * (1.0 - 1.0 / GROWTH);
+        (unit_bytes * cushions * left - spare) as u64
     }
 
     /// Whether another frame fits, if the lane is to fill its path and keep `queue_bytes` waiting.
@@ -191,8 +195,8 @@ impl<V> Lane<V> {
                 self.scatter = (3 * self.scatter + rtt.abs_diff(self.rtt)) / 4;
             }
             self.rtt = if rtt < self.rtt / 4 { rtt } else { (self.rtt + rtt) / 2 };
-            // Little's law. The quarter more lets the window grow until a queue does form.
-            let on_path = (bare_rtt.get().mul_f32(1.25) + jitter).div_duration_f32(rtt).min(2.0);
+            // Little's law.
+            let on_path = (bare_rtt.get().mul_f32(GROWTH) + jitter).div_duration_f32(rtt).min(2.0);
             self.path_bytes = (flight.with_bytes as f32 * on_path) as u64;
         }
         Some(flight)

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::detour::DEAD_AFTER;
 use super::lane::{Lane, RECEIPT_DELAY};
 use super::peer::{Dial, Path, Peer};
+use super::survey::Survey;
 use super::{Command, IDLE, Links, Parcel};
 use crate::wire::{Beacon, Load, Packet, Stamp};
 use crate::{AgentId, Host, Step, Time};
@@ -39,6 +40,8 @@ pub(crate) struct Queue {
     pub frame_bytes: u64,
     /// How many bytes each lane may keep waiting in the network's queues.
     pub allowance_bytes: u64,
+    /// The unit of what it may add to that: see [`Lane::cushion_bytes`].
+    pub cushion_bytes: u64,
     /// Much more is waiting for this host than for others.
     pub behind: bool,
 }
@@ -98,7 +101,7 @@ impl<V: Clone> Links<V> {
             return Some(next);
         }
         let peer = self.peers.get_mut(&agent)?;
-        let lane = peer.lane_for(now, self.survey.usual, peer.queue(feed)?)?;
+        let lane = peer.lane_for(now, &self.survey, peer.queue(feed)?)?;
         Some((lane, peer.take(feed)?))
     }
 
@@ -189,6 +192,7 @@ impl<V> Peer<V> {
             frame_bytes: first.bytes,
             behind: fresh.is_some_and(|queue| queue.behind),
             allowance_bytes: fresh.map_or(first.bytes, |queue| queue.allowance_bytes),
+            cushion_bytes: fresh.map_or(first.bytes, |queue| queue.cushion_bytes),
         })
     }
 
@@ -197,7 +201,10 @@ impl<V> Peer<V> {
     }
 
     /// The lane that should carry the first frame of `queue` now, if any should.
-    pub(super) fn lane_for(&self, now: Time, usual: Duration, queue: Queue) -> Option<usize> {
+    pub(super) fn lane_for(&self, now: Time, survey: &Survey, queue: Queue) -> Option<usize> {
+        let usual = survey.usual;
+        // A slow host is short of rate, not of room, and all of its peers' cushions would meet in its one queue.
+        let unit = queue.cushion_bytes as f32 * self.speed.min(survey.speed);
         let best = self.lanes.iter().map(|lane| lane.delay(now)).min()?;
         // A slow lane helps only if the quick ones will be busy for as long as it takes.
         let tolerable = best.max(usual).saturating_mul(3 + queue.frames as u32);
@@ -208,7 +215,7 @@ impl<V> Peer<V> {
             let helped = queue.behind
                 && delay.as_secs_f32() <= HELPED_WITHIN * best.max(usual).as_secs_f32();
             let helping = if helped { queue.frame_bytes } else { 0 };
-            let cushion = lane.cushion_bytes(now, self.bare_rtt.get(), queue.allowance_bytes);
+            let cushion = lane.cushion_bytes(now, self.bare_rtt.get(), unit);
             lane.has_room(queue.frame_bytes, queue.allowance_bytes + helping + cushion)
                 && self.may_load(lane)
                 && (delay <= tolerable || untried)

@@ -65,6 +65,12 @@ impl Grain {
         };
         per_nic / mates(grid)
     }
+
+    /// The unit in which each lane adds to that on a path through software. What such a path needs doesn't shrink
+    /// with the frames.
+    pub fn cushion_bytes(self, grid: &Grid, rates: Rates) -> u64 {
+        self.allowance_bytes(grid, rates).max(ANY_QUEUE_BYTES / mates(grid))
+    }
 }
 
 fn queue_bytes(rates: Rates) -> u64 {

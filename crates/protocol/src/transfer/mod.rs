@@ -100,7 +100,10 @@ impl<M: Memory> Transfer<M> {
             gathers: BTreeMap::new(),
             awaited: 0,
             finishing: 0,
-            outbox: Outbox::new(heading.grain.allowance_bytes(&team.grid, rates)),
+            outbox: Outbox::new(
+                heading.grain.allowance_bytes(&team.grid, rates),
+                heading.grain.cushion_bytes(&team.grid, rates),
+            ),
             disputed: false,
             duties: Duties::new(&team, step),
             plan,

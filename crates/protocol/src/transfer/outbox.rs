@@ -43,11 +43,12 @@ pub(super) struct Outbox<V> {
     queues: BTreeMap<u32, BTreeMap<Turn, (Part, Option<V>)>>,
     len: u32,
     allowance_bytes: u64,
+    cushion_bytes: u64,
 }
 
 impl<V> Outbox<V> {
-    pub fn new(allowance_bytes: u64) -> Self {
-        Outbox { queues: BTreeMap::new(), len: 0, allowance_bytes }
+    pub fn new(allowance_bytes: u64, cushion_bytes: u64) -> Self {
+        Outbox { queues: BTreeMap::new(), len: 0, allowance_bytes, cushion_bytes }
     }
 
     pub fn len(&self) -> u32 {
@@ -83,6 +84,7 @@ impl<M: Memory> Transfer<M> {
             frames: queue.len(),
             frame_bytes: self.plan.frame_bytes.min(self.plan.result_bytes),
             allowance_bytes: self.outbox.allowance_bytes,
+            cushion_bytes: self.outbox.cushion_bytes,
             behind: queue.len() as f32 > BEHIND_FACTOR * mean + BEHIND_FRAMES,
         })
     }
