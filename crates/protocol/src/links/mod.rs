@@ -9,6 +9,7 @@ mod gauge;
 mod hedge;
 mod jitter;
 mod lane;
+mod nudge;
 mod peer;
 mod pump;
 mod readings;

@@ -73,6 +73,9 @@ impl<V: Clone> Links<V> {
         while let Some((lane, parcel)) = self.next_hedge(now, agent, feed) {
             self.transmit(now, agent, lane, Some(parcel), feed);
         }
+        while let Some((lane, parcel)) = self.next_nudge(now, agent) {
+            self.transmit(now, agent, lane, Some(parcel), feed);
+        }
         let is_due = |lane: &Lane<V>| lane.owed_by.is_some_and(|due| due <= now);
         while let Some(lane) =
             self.peers.get(&agent).and_then(|peer| peer.lanes.iter().position(is_due))

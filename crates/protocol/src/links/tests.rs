@@ -142,3 +142,15 @@ fn stalled_lanes_make_a_host_slow_only_if_their_peers_are_in_the_view_and_alive(
     assert_eq!(speed_after_stalls(100, evict), 1.0);
     assert_eq!(speed_after_stalls(1000, |_| {}), 1.0, "their paths are dead");
 }
+
+#[test]
+fn a_lane_that_goes_quiet_is_nudged_until_tcp_would_time_out() {
+    let mut bench = Bench::new();
+    bench.connect(1);
+    bench.post_frame(1);
+    assert_eq!(bench.wait(0), [1]);
+    assert_eq!(bench.wait(5), []);
+    assert_eq!(bench.wait(10), [1]);
+    assert_eq!(bench.wait(0), []);
+    assert_eq!(bench.wait(200), []);
+}

@@ -1,0 +1,44 @@
+//! Showing TCP that it has lost something.
+//!
+//! TCP notices a loss when a later segment arrives. But a lane keeps so little in flight that there often is none, and
+//! then it waits for a timer of 200 ms. So a lane that has gone quiet with letters in flight gets a ping. That follows
+//! a lost letter, and its receipt follows a lost receipt.
+
+use std::time::Duration;
+
+use super::lane::Lane;
+use super::{Links, Parcel};
+use crate::wire::Message;
+use crate::{AgentId, Time};
+
+/// A lane is quiet once its last letter has taken this many of its round trips, and at least this long.
+const QUIET_RTTS: f32 = 1.5;
+const LEAST_QUIET: Duration = Duration::from_millis(10);
+/// Linux's least retransmission timeout. From then on, TCP needs no help.
+const TCP_TIMEOUT: Duration = Duration::from_millis(200);
+
+impl<V: Clone> Links<V> {
+    /// A ping that one of `agent`'s lanes needs now, and that lane. Sets the alarm for the next.
+    pub(super) fn next_nudge(&mut self, now: Time, agent: AgentId) -> Option<(usize, Parcel<V>)> {
+        let peer = self.peers.get(&agent)?;
+        let due = |(index, lane)| Some((Lane::nudge_due(lane, now, peer.bare_rtt.get())?, index));
+        let (due, lane) = peer.lanes.iter().enumerate().filter_map(due).min()?;
+        if due > now {
+            self.set_alarm(due);
+            return None;
+        }
+        tracing::trace!(host = peer.host, "nudging");
+        // It is of no use on any other lane.
+        Some((lane, Parcel { settled: true, ..Parcel::control(Message::Ping) }))
+    }
+}
+
+impl<V> Lane<V> {
+    /// When it will have been quiet for too long, unless TCP's timer comes first.
+    fn nudge_due(&self, now: Time, bare_rtt: Duration) -> Option<Time> {
+        let (first, last) = (self.flights.front()?.sent, self.flights.back()?.sent);
+        let rtt = self.rtt.max(bare_rtt).min(TCP_TIMEOUT);
+        let due = last + rtt.mul_f32(QUIET_RTTS).max(LEAST_QUIET);
+        (due.max(now) < first + TCP_TIMEOUT).then_some(due)
+    }
+}
