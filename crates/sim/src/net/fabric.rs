@@ -63,7 +63,7 @@ impl Impairment {
 }
 
 /// What passes through a queue in one piece.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment {
     pub from: Host,
     pub to: Host,

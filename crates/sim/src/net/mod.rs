@@ -43,6 +43,8 @@ pub enum Hop {
     /// The segment was dropped: by a live link with this much backlog, or else by a dead one.
     Lost(Segment, Option<Duration>),
     Resend(Segment),
+    /// The timer of a segment that is among its socket's gaps, unless a later one has shown it meanwhile.
+    Expired(Segment),
 }
 
 /// What a hop means for a host.
@@ -63,6 +65,8 @@ struct Socket<T> {
     inbound: VecDeque<(T, u32)>,
     /// The number of the first of them.
     head: u32,
+    /// Segments that were lost on their way to this end with nothing behind them.
+    gaps: Vec<Segment>,
 }
 
 /// Connections that carry messages of type `T`.
@@ -83,7 +87,7 @@ impl<T> Network<T> {
         let end = End(self.sockets.len() as u32);
         self.sockets.extend([from, to].map(|(host, machine)| {
             let (rail, inbound) = (rail as u8, VecDeque::new());
-            Socket { host, machine, rail, closed: false, inbound, head: 0 }
+            Socket { host, machine, rail, closed: false, inbound, head: 0, gaps: Vec::new() }
         }));
         end
     }
@@ -130,6 +134,9 @@ impl<T> Network<T> {
             Hop::Arrive(segment) if self.has_power(End(segment.end)) => {
                 let socket = &mut self.sockets[segment.end as usize];
                 socket.inbound[(segment.message - socket.head) as usize].1 -= 1;
+                for gap in socket.gaps.extract_if(.., |gap| gap.message < segment.message) {
+                    agenda.after(self.fabric.wiring().delay, Hop::Resend(gap));
+                }
                 return Some(Signal::Readable(End(segment.end)));
             }
             Hop::Arrive(segment) => return self.lost(segment, None, agenda),
@@ -138,6 +145,11 @@ impl<T> Network<T> {
                 self.fabric.send(segment, agenda);
             }
             Hop::Resend(_) => {}
+            Hop::Expired(segment) => {
+                let gaps = &mut self.sockets[segment.end as usize].gaps;
+                gaps.remove(gaps.iter().position(|gap| *gap == segment)?);
+                return self.hop(Hop::Resend(segment), agenda);
+            }
         }
         None
     }
@@ -156,14 +168,18 @@ impl<T> Network<T> {
         // A later segment that gets through the queue shows the gap. Otherwise only a timeout does.
         let followed = (segment.message - there.head) as usize + 1 < there.inbound.len();
         let timeout = (LEAST_TIMEOUT * (1 << segment.losses)).min(GREATEST_TIMEOUT);
-        let delay = match backlog {
-            Some(backlog) if followed && segment.losses == 0 => {
-                backlog + 2 * self.fabric.wiring().delay
-            }
-            _ => timeout + backlog.unwrap_or_default(),
-        };
         segment.losses += 1;
-        agenda.after(delay, Hop::Resend(segment));
+        let (delay, hop) = match backlog.filter(|_| segment.losses == 1) {
+            Some(backlog) if followed => {
+                (backlog + 2 * self.fabric.wiring().delay, Hop::Resend(segment))
+            }
+            Some(backlog) => {
+                self.sockets[segment.end as usize].gaps.push(segment);
+                (timeout + backlog, Hop::Expired(segment))
+            }
+            None => (timeout + backlog.unwrap_or_default(), Hop::Resend(segment)),
+        };
+        agenda.after(delay, hop);
         None
     }
 
