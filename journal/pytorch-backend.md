@@ -23,7 +23,8 @@ unseen and then complete. So we ask the client whether the pages are still the s
 **One side stream.** We began with one for copies out and one for copies back. But PyTorch reuses a
 freed temporary at once on the stream that allocated it, while the other might still be reading it.
 Now the worker thread waits for the caller's stream, so nothing queues behind such a wait, and one
-stream is enough. Both faults were found by reading, not by a test.
+stream is enough. Both faults were found by reading: we have had no GPU. The staging code has run
+only on CPU tensors, with stand-ins for CUDA's calls, which says nothing of streams or pinning.
 
 **`Replica` has its own buckets.** The plan was DDP, the hook and a small wrapper. Reading DDP's
 source ended that, before any of it was built:
