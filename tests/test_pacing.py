@@ -1,11 +1,8 @@
 """On a slow network, a blocking call is still copying its input long after it began."""
 
-import subprocess
+from launching import run_in_lab
 
-import pytest
-from launching import LIMIT_S, environment
-
-# Rank 0 is interrupted early in its third call, which can't complete before rank 1 has heard of that.
+# Rank 0 is interrupted early in its third call, which can't complete until rank 1 hears of it.
 PROGRAM = """
 import pathlib, signal, sys, time, numpy, driftsum
 
@@ -43,9 +40,4 @@ with driftsum.init() as comm:
 def test_an_interrupted_call_hands_over_the_rest_before_the_caller_has_its_buffer_back(tmp_path):
     scenario = tmp_path / "slow.toml"
     scenario.write_text("hosts = 2\nrail_mbit = 100\nsteps = 3\nbytes = 4")
-    command = ["driftsum", "lab", scenario, "--", "python", "-c", PROGRAM, tmp_path / "interrupted"]
-    options = {"env": environment(), "capture_output": True, "text": True, "timeout": LIMIT_S}
-    done = subprocess.run(command, **options)
-    if "cannot make namespaces" in done.stderr:
-        pytest.skip(done.stderr)
-    assert done.returncode == 0, done.stdout + done.stderr
+    run_in_lab(scenario, "python", "-c", PROGRAM, tmp_path / "interrupted")
