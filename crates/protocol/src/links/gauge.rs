@@ -41,7 +41,6 @@ pub(super) enum Lanes {
 pub(super) struct Nic {
     /// The median round trip over peers. Not over samples: in a stall, those all come from whoever is slow.
     pub usual: Duration,
-    pub probe: super::probe::Probe,
     /// The median peak of this rail's NICs, in bytes a second, or 0 if it isn't known yet.
     pub line: f32,
     /// The fraction of that which this NIC seems able to move.
@@ -49,7 +48,7 @@ pub(super) struct Nic {
     /// The largest frame of late.
     frame_bytes: u64,
     /// Since the last survey: the bytes moved, and whether any frame came without being held up.
-    pub moved: [u64; 2],
+    moved: [u64; 2],
     calm: bool,
     /// The last two peers in the present run of frames that were held up, and until when each is evidence.
     held_up: [Option<(AgentId, Time)>; 2],
@@ -63,7 +62,6 @@ impl Nic {
     pub fn new(now: Time) -> Nic {
         Nic {
             usual: Duration::ZERO,
-            probe: Default::default(),
             line: 0.0,
             level: [1.0; 2],
             frame_bytes: 1,

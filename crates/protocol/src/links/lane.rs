@@ -13,7 +13,10 @@ pub(super) const RECEIPT_DELAY: Duration = Duration::from_millis(3);
 /// A window has room for this many times what its path holds, so that it grows until a queue does form.
 const GROWTH: f32 = 1.25;
 
-/// A lane's cushion shrinks to nothing as the lane's queues grow to this, so that a slow NIC isn't buried.
+/// A lane's cushion is one more unit for each so much of its bare round trip, up to so many.
+const CUSHION_RTT: Duration = Duration::from_micros(500);
+const MOST_CUSHIONS: f32 = 3.0;
+/// It shrinks to nothing as the lane's queues grow to this, so that a slow NIC isn't buried.
 const CUSHION_GONE: Duration = Duration::from_millis(100);
 
 /// 256 over the golden ratio: adding it again and again visits all bytes evenly.
@@ -81,8 +84,6 @@ pub(super) struct Lane<V> {
     pub scatter: Duration,
     /// How many bytes are on the path itself, as opposed to waiting in its queues.
     path_bytes: u64,
-    /// What its NIC's probe says.
-    pub cushions: u8,
     /// How much of a frame, in 256ths, must fit the window. It varies, so that a window of 1.4 frames is that on
     /// average: rounded the same way each time, like lanes settle at one frame or at two, and stay there.
     rounding: u8,
@@ -106,7 +107,6 @@ impl<V> Lane<V> {
             rtt: Duration::ZERO,
             scatter: Duration::ZERO,
             path_bytes: 0,
-            cushions: 0,
             rounding: id.0 as u8,
             used: now,
             hearsay: Hearsay::default(),
@@ -139,7 +139,7 @@ impl<V> Lane<V> {
     /// under load it takes several times its bare round trip even while the NIC idles. What a long path's window
     /// has to spare counts towards it, or else the two together would not fit a switch's buffer.
     pub fn cushion_bytes(&self, now: Time, bare_rtt: Duration, unit_bytes: f32) -> u64 {
-        let cushions = f32::from(self.cushions);
+        let cushions = bare_rtt.div_duration_f32(CUSHION_RTT).floor().min(MOST_CUSHIONS);
         let queued = self.delay(now).saturating_sub(bare_rtt);
         let left = CUSHION_GONE.saturating_sub(queued).div_duration_f32(CUSHION_GONE);
         let spare = self.path_bytes as f32 * (1.0 - 1.0 / GROWTH);

@@ -11,7 +11,6 @@ mod jitter;
 mod lane;
 mod nudge;
 mod peer;
-mod probe;
 mod pump;
 mod readings;
 mod survey;
@@ -235,7 +234,6 @@ impl<V: Clone> Links<V> {
         self.stirred.insert(from);
 
         let (nic, beacon, mut landed_step) = (&mut self.nics[lane.rail], packet.beacon, None);
-        lane.cushions = nic.probe.cushions();
         let (bare_rtt, jitter) = (&mut peer.bare_rtt, self.survey.jitter);
         for flight in (0..packet.received).map_while(|_| lane.land(now, bare_rtt, jitter)) {
             if flight.parcel.bytes > 0 {

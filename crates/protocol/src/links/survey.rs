@@ -120,9 +120,6 @@ impl<V: Clone> Links<V> {
             Vec::from_iter(lanes().filter(|lane| lane.is_measured()).map(|lane| lane.delay(now)));
         delays.sort_unstable();
         nic.usual = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        if 2 * lanes().filter(|lane| lane.has_frames()).count() > delays.len() {
-            nic.probe.observe(took, nic.moved[1], nic.usual);
-        }
         let mut peaks = Vec::from_iter(lanes().map(|lane| lane.hearsay.peak).chain([nic.peak()]));
         peaks.retain(|&peak| peak > 0.0);
         peaks.sort_unstable_by(f32::total_cmp);
