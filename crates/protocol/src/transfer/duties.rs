@@ -13,7 +13,11 @@ use crate::{Memory, Step};
 /// If everyone picked the very idlest mate, they would swamp it. The best of a few at random is nearly as good.
 const CANDIDATES: u32 = 3;
 /// A host this slow needs all of its time just to send its input and receive the result.
-const TOO_SLOW_FOR_DUTIES: f32 = 0.65;
+pub(super) const TOO_SLOW_FOR_DUTIES: f32 = 0.65;
+/// Among this many mates some are always a little ahead, and a move wastes many leaves. So between equally fast hosts,
+/// shedding then takes this much more of a backlog.
+const MANY_MATES: u32 = 16;
+const SHEDDING_RELUCTANCE: f32 = 1.1;
 
 /// A direction through a host's NICs. Gathering loads the way in, and fanning out the way out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -186,7 +190,11 @@ impl<M: Memory> Transfer<M> {
         self.duties.refresh(&self.team, cx.links);
         let me = Standing { load: self.load(), speed: self.duties.speed };
         let column = self.duties.idlest(among, way)?;
-        let theirs = self.duties.by_column[column as usize].finish(way, self.duties.margin());
+        let mate = self.duties.by_column[column as usize];
+        let mut theirs = mate.finish(way, self.duties.margin());
+        if way == Way::In && me.speed >= mate.speed && self.duties.mates.len() >= MANY_MATES {
+            theirs *= SHEDDING_RELUCTANCE;
+        }
         let is_spared = way == Way::Out && me.speed < TOO_SLOW_FOR_DUTIES;
         (is_spared || theirs < me.finish(way, 0)).then_some(column)
     }

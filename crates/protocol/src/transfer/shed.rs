@@ -5,7 +5,7 @@
 
 use std::collections::BinaryHeap;
 
-use super::duties::Way;
+use super::duties::{TOO_SLOW_FOR_DUTIES, Way};
 use super::{Context, Transfer};
 use crate::Memory;
 use crate::links::Parcel;
@@ -15,15 +15,25 @@ use crate::wire::{Message, Owner, TeamMessage};
 const WORTH_MOVING: u32 = 4;
 /// A host that is not slow only moves slices of which at least this share is still to come.
 const BARELY_BEGUN: f32 = 0.75;
+/// A host that is only somewhat slow wastes no more than this many leaves on a move. In a wide row, a slice that lacks
+/// only the late hosts' leaves still lacks several, but far more have come.
+const MOST_WASTED: u32 = 12;
+
+/// How many of a row's leaves must be still to come, for a host of this speed to give their slice away.
+fn worth_moving(row: u32, speed: f32) -> u32 {
+    let barely_begun = (row as f32 * BARELY_BEGUN) as u32;
+    match speed {
+        ..TOO_SLOW_FOR_DUTIES => WORTH_MOVING.min(barely_begun),
+        ..1.0 => WORTH_MOVING.max(row.saturating_sub(MOST_WASTED)).min(barely_begun),
+        _ => barely_begun,
+    }
+}
 
 impl<M: Memory> Transfer<M> {
     /// While this host is behind on its way in, gives away the slices that have the most still to come.
     pub(super) fn shed(&mut self, cx: &mut Context<M>) {
         self.duties.refresh(&self.team, cx.links);
-        let row = self.duties.mates.len() + 1;
-        let barely_begun = (row as f32 * BARELY_BEGUN) as u32;
-        let worth =
-            if self.duties.speed < 1.0 { WORTH_MOVING.min(barely_begun) } else { barely_begun };
+        let worth = worth_moving(self.duties.mates.len() + 1, self.duties.speed);
         // Ranked once, and only if there is an heir: a large step has many thousands of slices to give away.
         let (mut moves, mut ranked) = (Vec::new(), None);
         while let Some(heir) = self.heir(cx, self.duties.mates, Way::In) {
