@@ -8,7 +8,8 @@ Found by counting messages: the 8 hosts of the last row were the contacts of all
 quarter of the width now joins the row before it, as extra columns. That row's owners send two sums, one for each aligned
 block, so the bits are the same. The busiest host's messages in a view change fell from 702 to 318 at 1,000 hosts, and
 are 337 at 1,025. Simulated `moving` on 33, 35 and 66 hosts was 1.11, 1.09 and 1.10, and is 1.09, 1.09 and 1.10.
-Rows of 128 fill their sets already, so above 4,096 hosts nothing is folded.
+Rows of 128 filled their sets already, so at first nothing was folded above 4,096 hosts. Sets now have 192 bits, and a view
+change costs the busiest of 4,097 hosts 677 messages, against 591 at 4,096.
 
 ## 2. A storm of re-sends
 
@@ -47,4 +48,17 @@ view, which I first took for an eviction. It now searches once, though on a full
 - **Floods in a view change.** One takes 100 ms in the simulator, and about 3 s on 1,000 real hosts that are short of
   processors. Proposers are passed over, and dead verdicts rise meanwhile. The likely cause is floods on fixed timers.
 - **Hosts come back one view at a time.** Six took 13 view changes, because agents and ranks are admitted as they turn up.
-- **Memory.** Two runs were stopped for lack of it: a rank holds its buffer twice, unless that is shared.
+
+## 6. Memory
+
+Two runs were stopped for lack of it, and I blamed the copy of each rank's buffer. A run of `thousand-hosts` with 100 hosts
+showed otherwise. A host needs 82 MiB until ranks go missing, and then 15 MiB more with every step: any result might be
+wanted by a missing rank, so all are kept, up to `history`. Its default of 2 GiB is meant for a host that has a machine to
+itself. With `history` at one result, the same run stayed at 82 MiB.
+
+Dropping the history when memory is short was considered and not built: whether a paused rank can catch up would then depend
+on what else runs on its machine.
+
+## 7. Very fast networks
+
+[That has a page of its own](very-fast-networks.md).

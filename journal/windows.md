@@ -13,7 +13,8 @@ processes that wait for a processor now and then.
 
 `window = allowance + in_flight x (1.25 x bare round trip + 1 ms) / round trip`. By Little's law the second term is what
 is on the path itself, so each lane keeps just its allowance waiting in queues. It needs no estimate of the rate, and
-when a NIC slows, the round trip grows and the window collapses within one.
+when a NIC slows, the round trip grows and the window collapses within one. A very fast host
+[measures its jitter](very-fast-networks.md) in place of the 1 ms.
 
 ## What went wrong with it
 
