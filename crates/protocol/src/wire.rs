@@ -98,7 +98,7 @@ pub(crate) struct Detour {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Only its acknowledgement matters: it times a new lane before there is any queue.
+    /// Only its acknowledgement matters: it times a new lane before there is any queue, or shows TCP a loss.
     Ping,
     /// Best effort: membership repeats itself.
     Membership(Box<membership::Message>),

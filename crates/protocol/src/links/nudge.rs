@@ -28,14 +28,26 @@ impl<V: Clone> Links<V> {
             return None;
         }
         tracing::trace!(host = peer.host, "nudging");
-        // It is of no use on any other lane.
-        Some((lane, Parcel { settled: true, ..Parcel::control(Message::Ping) }))
+        Some((lane, Parcel::nudge()))
+    }
+}
+
+impl<V> Parcel<V> {
+    /// It is settled from the start, since it is of no use on any other lane.
+    fn nudge() -> Self {
+        Parcel { settled: true, ..Parcel::control(Message::Ping) }
+    }
+
+    fn is_nudge(&self) -> bool {
+        self.settled && matches!(self.letter.message, Message::Ping)
     }
 }
 
 impl<V> Lane<V> {
     /// When it will have been quiet for too long, unless TCP's timer comes first.
     fn nudge_due(&self, now: Time, bare_rtt: Duration) -> Option<Time> {
+        // Were nudges nudged in turn, a lane whose answers have become slow would never fall silent.
+        self.flights.iter().find(|flight| !flight.parcel.is_nudge())?;
         let (first, last) = (self.flights.front()?.sent, self.flights.back()?.sent);
         let rtt = self.rtt.max(bare_rtt).min(TCP_TIMEOUT);
         let due = last + rtt.mul_f32(QUIET_RTTS).max(LEAST_QUIET);

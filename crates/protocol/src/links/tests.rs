@@ -53,6 +53,10 @@ impl Bench {
     /// Sends what is due, and has the host acknowledge its share.
     fn acknowledge(&mut self, host: Host) {
         let received = self.wait(0).iter().filter(|&&lane| lane == host.into()).count() as u32;
+        self.receipt(host, received);
+    }
+
+    fn receipt(&mut self, host: Host, received: u32) {
         let beacon = Beacon { peak_kb_s: 100_000, ..Beacon::default() };
         let receipt = Packet {
             beacon,
@@ -153,4 +157,15 @@ fn a_lane_that_goes_quiet_is_nudged_until_tcp_would_time_out() {
     assert_eq!(bench.wait(10), [1]);
     assert_eq!(bench.wait(0), []);
     assert_eq!(bench.wait(200), []);
+}
+
+#[test]
+fn nudges_end_with_the_letter_that_they_followed() {
+    let mut bench = Bench::new();
+    bench.connect(1);
+    bench.post_frame(1);
+    assert_eq!(bench.wait(0), [1]);
+    assert_eq!(bench.wait(15), [1]);
+    bench.receipt(1, 1);
+    assert_eq!(bench.wait(100), []);
 }
