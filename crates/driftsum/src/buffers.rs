@@ -51,6 +51,8 @@ pub(crate) struct Buffers {
     pub filled: usize,
     /// Without one, the rest is due at once.
     pub pace: Option<Pace>,
+    /// How much of the result has come, whether or not it could be copied early.
+    heard: usize,
     /// `None` once the caller has taken its buffer back.
     output: Option<Region>,
     /// Results may be copied early only over an input of which there is a copy to put back.
@@ -68,14 +70,14 @@ impl Buffers {
         let streams = matches!(input, Input::Staged(_)) && call.input == call.output;
         let filled = if let Input::Lent(bytes) = &input { bytes.len } else { 0 };
         let (source, output, _owner) = (call.input, Some(call.output), call.owner);
-        Buffers { input, source, filled, pace: None, output, streams, early: None, claims, _owner }
+        let (pace, heard, early) = (None, 0, None);
+        Buffers { input, source, filled, pace, heard, output, streams, early, claims, _owner }
     }
 
     /// When the next chunk of the input must be copied, if any is left and there is a pace to keep.
     pub fn due(&self) -> Option<Instant> {
         let pace = self.pace.filter(|_| self.filled < self.source.len())?;
-        let early = self.early.iter().flat_map(|early| &early.ranges);
-        Some(pace.due(self.filled, early.map(Range::len).sum()))
+        Some(pace.due(self.filled, self.heard))
     }
 
     /// Copies the next chunk of the input, if any is left.
@@ -95,6 +97,7 @@ impl Buffers {
     /// # Safety
     /// `result` must be readable.
     pub unsafe fn stream(&mut self, attempt: u64, result: Region, bytes: Range<usize>) {
+        self.heard = self.heard.saturating_add(bytes.len());
         let Some(output) = self.output.filter(|_| self.streams) else { return };
         if result.len() != output.len()
             || output.get(bytes.clone()).is_none()
@@ -168,6 +171,8 @@ impl Buffers {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use driftsum_protocol::{Collective, DataType, Op};
 
     use super::*;
@@ -227,6 +232,22 @@ mod tests {
             buffers.rewind();
         }
         assert!(bytes.iter().all(|&byte| byte == 1));
+    }
+
+    #[test]
+    fn the_result_hurries_the_copy_also_if_it_goes_to_another_buffer() {
+        let (input, mut output) = (vec![1u8; 16 * FIRST_CHUNK_BYTES], [0; 4]);
+        let (input, output) = (Region::of(&input), Region::of_mut(&mut output));
+        let call = RawCall::new(Collective::ReduceScatter(Op::Sum), DataType::U8, input, output);
+        let copy = Input::Staged(Staging::default().take(input.len()).unwrap());
+        let began = Instant::now();
+        // SAFETY: the vector and the array outlive the buffers.
+        let mut buffers = unsafe { Buffers::new(call, copy, [None, None]) };
+        buffers.pace = Pace::new(began, input.len(), 1.0, Duration::from_secs(1));
+        assert!(buffers.fill() && buffers.fill() && buffers.due() > Some(began));
+        // SAFETY: the vector is readable.
+        unsafe { buffers.stream(1, input, 0..FIRST_CHUNK_BYTES) };
+        assert_eq!(buffers.due(), Some(began));
     }
 
     #[test]
