@@ -2,26 +2,29 @@
 
 from launching import run_in_lab
 
-# Rank 0 is interrupted early in its third call, which can't complete until rank 1 hears of it.
+# Rank 0 gets a signal early in its third call, which can't complete until rank 1 hears of it.
 PROGRAM = """
 import pathlib, signal, sys, time, numpy, driftsum
 
 def fresh():
     return numpy.arange(2_000_000, dtype=numpy.float32) * (comm.rank + 1)
 
-interrupted = pathlib.Path(sys.argv[1])
+def handle(*_):
+    if comm.step > 2:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        if not interrupted.exists():
+            interrupted.touch()
+            if reaction == "raise":
+                raise KeyboardInterrupt
+            comm.close()
+
+interrupted, reaction = pathlib.Path(sys.argv[1]), sys.argv[2]
 with driftsum.init() as comm:
     for _ in range(2):
         comm.all_reduce(fresh())
     array = fresh()
     if comm.rank == 0:
-        def interrupt(*_):
-            if comm.step > 2:
-                signal.setitimer(signal.ITIMER_REAL, 0)
-                if not interrupted.exists():
-                    interrupted.touch()
-                    raise KeyboardInterrupt
-        signal.signal(signal.SIGALRM, interrupt)
+        signal.signal(signal.SIGALRM, handle)
         signal.setitimer(signal.ITIMER_REAL, 0.02, 0.02)
         try:
             comm.all_reduce(array)
@@ -37,7 +40,15 @@ with driftsum.init() as comm:
 """
 
 
+def interrupt(folder, reaction, settings=""):
+    scenario = folder / "slow.toml"
+    scenario.write_text(f"hosts = 2\nrail_mbit = 100\nsteps = 3\nbytes = 4\n{settings}")
+    run_in_lab(scenario, "python", "-c", PROGRAM, folder / "interrupted", reaction)
+
+
 def test_an_interrupted_call_hands_over_the_rest_before_the_caller_has_its_buffer_back(tmp_path):
-    scenario = tmp_path / "slow.toml"
-    scenario.write_text("hosts = 2\nrail_mbit = 100\nsteps = 3\nbytes = 4")
-    run_in_lab(scenario, "python", "-c", PROGRAM, tmp_path / "interrupted")
+    interrupt(tmp_path, "raise")
+
+
+def test_a_signal_handler_that_closes_lets_the_interrupted_call_complete(tmp_path):
+    interrupt(tmp_path, "close", "patience_s = 60.0")

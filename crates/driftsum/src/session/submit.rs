@@ -139,4 +139,10 @@ impl Session {
     pub(super) fn keep_pace(&self, call: &Call) -> Option<Instant> {
         self.fill(call, call.buffers.lock().as_mut().filter(|buffers| buffers.pace.is_some())?)
     }
+
+    /// A signal handler that waits, as `close` does, keeps the wait that it has interrupted from filling its own call.
+    pub(super) fn keep_every_pace(&self, state: &mut Locked<'_>) {
+        let paced = Vec::from_iter(state.calls().filter(|call| call.is_paced).cloned());
+        Locked::unlocked(state, || paced.into_iter().for_each(|call| _ = self.keep_pace(&call)));
+    }
 }

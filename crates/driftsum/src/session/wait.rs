@@ -74,6 +74,7 @@ impl Session {
                 return Ok(value);
             }
             if checked.elapsed() >= TICK {
+                self.keep_every_pace(state);
                 Locked::unlocked(state, || self.check_interrupt())?;
                 checked = Instant::now();
             } else if !self.serve_state(state, call)? {
