@@ -29,7 +29,7 @@ pub const MAX_RAILS: usize = 32;
 /// The most ranks that a job may have. It bounds what a message can make a node allocate.
 pub const MAX_RANKS: u32 = 1 << 20;
 
-/// The most hosts that a job may have: 128 rows of 128, so that a set of rows or of columns fits in one word.
+/// The most hosts that a job may have: 128 rows of 128, so that a set of rows or of columns fits in a few words.
 pub const MAX_HOSTS: u32 = 128 * 128;
 
 /// No group gets this far, so a cut beyond it is refused, and counting on from a cut can't overflow.
