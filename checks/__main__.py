@@ -11,16 +11,20 @@ from collections import Counter
 from pathlib import Path
 
 from .cluster import ISOLATE
-from .families import family_of
+from .families import STORMY, family_of
 from .faults import Job, draw_job
 from .overlap import ShapedJob, draw_shaped_job
+from .storms import StormyJob, draw_stormy_job
 from .timing import observations
 from .verify import Checker, read
 
 
 def record(folder: Path, seed: int, seconds: float, max_ranks: int) -> None:
     folder.mkdir(parents=True)
-    job = draw_shaped_job(seed) if family_of(seed) else draw_job(seed, max_ranks)
+    if seed // 100 in STORMY:
+        job = draw_stormy_job(seed)
+    else:
+        job = draw_shaped_job(seed) if family_of(seed) else draw_job(seed, max_ranks)
     (folder / "job.json").write_text(json.dumps(job))
     command = [*ISOLATE, sys.executable, "-m", "checks", "inside", folder.resolve(), str(seconds)]
     with (folder / "output.txt").open("w") as output:
@@ -67,7 +71,8 @@ def main() -> int:
         if os.getpid() != 1:
             parser.error("this signals every process that it sees, so only `run` may start it")
         job = json.loads((options.folder / "job.json").read_text())
-        (ShapedJob if family_of(job["seed"]) else Job)(options.folder, job).run(options.seconds)
+        shaped = StormyJob if job["seed"] // 100 in STORMY else ShapedJob
+        (shaped if family_of(job["seed"]) else Job)(options.folder, job).run(options.seconds)
     elif options.command == "verify":
         passed = [judge(folder) for folder in options.folders]
     else:

@@ -7,14 +7,17 @@ import random
 from .workload import Call, Workload, storage
 
 FAMILIES = {10: "heavy", 11: "rows", 12: "tiny", 13: "slowdown", 14: "grid"}
+# These run the rank program of unruly.py, under the faults of storms.py.
+STORMY = {15: "copying", 16: "few", 17: "crowd", 18: "emptied", 19: "leaving"}
 
 
 def family_of(seed: int) -> str | None:
-    return FAMILIES.get(seed // 100)
+    return (FAMILIES | STORMY).get(seed // 100)
 
 
 def workload(seed: int, world: int, max_bytes: int) -> Workload:
-    kinds = {None: Workload, "tiny": Tiny, "grid": Grid}
+    kinds = {None: Workload, "tiny": Tiny, "grid": Grid, "copying": Copying, "emptied": Pairs}
+    kinds |= dict.fromkeys(["few", "crowd", "leaving"], Workload)
     return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
 
 
@@ -34,6 +37,13 @@ class Buckets(Workload):
             calls.append(call)
             steps[name] += 1
         return calls
+
+
+class Copying(Buckets):
+    """Blocking calls on ordinary arrays, which are still being copied while the network works."""
+
+    compute_seconds = 0.3
+    blocking_chance, shared_chance = 0.95, 0.0
 
 
 class Tiny(Workload):
@@ -72,3 +82,17 @@ class Grid(Workload):
             calls.append(Call(name, steps[name], "all_reduce", "float32", "sum", size, 0, False))
             steps[name] += 1
         return calls
+
+
+class Pairs(Grid):
+    """Groups of two, within a host and across hosts. Every third rank is in none of them."""
+
+    own_steps = True
+
+    def __init__(self, seed: int, world: int, max_bytes: int):
+        super().__init__(seed, world, max_bytes)
+        self.groups = {"world": list(range(world))}
+        for first in range(0, world, 3):
+            self.groups[f"tp{first}"] = [first, first + 1]
+            self.groups[f"dp{first}"] = sorted([first + 1, (first + 3) % world])
+        self._starts = [dict.fromkeys(self.groups, 0)]

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from .arithmetic import expected
-from .verify import Attempt, Checker, Record
+from .verify import GIVING_UP, Attempt, Checker, Record
 from .workload import digest_of_values
 
 
@@ -57,8 +57,16 @@ class Forger:
         where = {"salt": self.attempts[0].salt, "error_step": self.call.step, "ranks": [0]}
         self.add("error", error=error, text="planted", kept=kept, **where)
 
-    def skip_compute(self) -> None:
-        next(e for e in self.events if e.get("salt") == self.attempts[0].salt)["lag"] = 1
+    def rewrite_call(self, **fields) -> None:
+        next(e for e in self.events if e.get("salt") == self.attempts[0].salt).update(fields)
+
+    def abandon(self) -> None:
+        """Leaves a member with a timeout for a step that its peers completed before they closed."""
+        end = self.events.index(self.results[0])
+        self.events[:] = [e for e in self.events[:end] if e.get("error") not in GIVING_UP]
+        self.fail("Timeout")
+        stayed = {"event": "stayed", "at": 0, "processes": [self.attempts[0].process]}
+        self.record["faults"].append(stayed)
 
 
 PLANTED: dict[str, tuple[int, Callable[[Forger], None]]] = {
@@ -78,5 +86,9 @@ PLANTED: dict[str, tuple[int, Callable[[Forger], None]]] = {
     "a groundless Mismatch": (10, lambda f: f.fail("Mismatch")),
     "a call hangs": (11, lambda f: f.add("waiting", what="a call", seconds=600)),
     "a snapshot of another time": (13, lambda f: f.add("loaded", iteration=1, chain="0")),
-    "skipped compute is summed": (14, Forger.skip_compute),
+    "skipped compute is summed": (14, lambda f: f.rewrite_call(lag=1)),
+    "an array changes after its error": (9, lambda f: f.add("touched", what="a call")),
+    "two iterations are added together": (27, lambda f: f.rewrite_call(iteration=-1)),
+    "a group skips steps": (29, lambda f: f.rewrite_call(next_step=10**9)),
+    "peers take a result away with them": (30, Forger.abandon),
 }

@@ -130,7 +130,7 @@ class Rank:
 
     def iterate(self) -> None:
         calls = [call for call in self.work.calls(self.iteration) if call.group in self.groups]
-        blocking, results = self.rng.random() < 0.4, []
+        blocking, results = self.rng.random() < self.work.blocking_chance, []
         alone = len(self.work.calls(self.iteration)) == 1
         with contextlib.nullcontext() if alone else self.comm.iteration():
             lag = self.comm.lag
@@ -161,7 +161,7 @@ class Rank:
     def prepare(self, call: Call, slot: int, lag: int) -> Pending:
         group, salt = self.groups[call.group], self.rng.getrandbits(48)
         array = repeat(period(call, salt), call.size)
-        if slot < 8 and self.rng.random() < 0.5:
+        if slot < 8 and self.rng.random() < self.work.shared_chance:
             if slot not in self.shared:
                 self.shared[slot] = self.comm.empty(self.work.max_bytes + (1 << 16), np.uint8)
             view = self.shared[slot][: array.nbytes].view(array.dtype)
@@ -175,6 +175,7 @@ class Rank:
         pending = Pending(call, salt, array, out, [])
         pending.before = pending.contents()
         place = {"next_step": group.step} | ({"late_groups": True} if self.late_groups else {})
+        place["iteration"] = self.iteration
         self.log("call", salt=salt, lag=lag, call=dataclasses.astuple(call), **place)
         return pending
 
@@ -258,7 +259,7 @@ def persist(log: Log, what: str, function):
             time.sleep(0.5)
 
 
-def main() -> None:
+def main(program: type[Rank] = Rank) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, required=True)
@@ -274,7 +275,7 @@ def main() -> None:
         comm = persist(log, "init", lambda: driftsum.init(**limits))
         layout = [list(host) for host in comm.layout]
         log("start", layout=layout, seed=options.seed, **limits)
-        Rank(comm, log, options).run(until)
+        program(comm, log, options).run(until)
         comm.abort()
     except Exception as error:
         log("crash", text=repr(error))

@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Iterator
 
 from .faults import PATIENCE
-from .verify import Record
+from .verify import GIVING_UP, Record
 
 AT_ONCE = {"kill_ranks", "kill_host", "kill_agent"}
 # These make steps slower for as long as they last, and no bound is promised.
@@ -22,11 +22,18 @@ def observations(record: Record, max_missing: int) -> Iterator[str]:
     # An `Incomplete` is a step that ended too.
     errors = [e for events in record.values() for e in events if e.get("error") == "Incomplete"]
     ended = sorted(event["at"] for event in [*first.values(), *errors])
+    quitters = [
+        (int(name.split("-")[1]), event["at"])
+        for name, events in record.items()
+        for event in events
+        if event["event"] in GIVING_UP
+    ]
     wholes = [event for event in faults if event["event"] == "whole"]
     for before, after in itertools.pairwise(wholes):
         begin, end = before["at"], after["at"]
         episode = [e for e in faults if e["event"] == "fault" and begin < e["at"] < end]
         harmed = {rank for fault in episode for rank in fault["ranks"]}
+        harmed |= {rank for rank, at in quitters if begin - PATIENCE < at < end}
         kinds = {fault["kind"] for fault in episode}
         name = f"{[(e['kind'], e['hosts']) for e in episode]} at {begin:.1f}"
         steps = [r for (group, _), r in first.items() if group == "world" and begin < r["at"] < end]

@@ -17,7 +17,9 @@ from .workload import Call, digest_of_values
 
 STILL_BOUND = {"Timeout", "TooManyMissing", "NoQuorum"}
 # What a correct program may meet under faults that a run is promised to outlive.
-EXPECTED = STILL_BOUND | {"Incomplete", "FellBehind", "AgentLost", "Closed"}
+EXPECTED = STILL_BOUND | {"Incomplete", "FellBehind", "AgentLost", "Closed", "KeyboardInterrupt"}
+# After these the recorder rejoins, and is owed none of the calls that it has made.
+GIVING_UP = {"gave up", "interrupted outside a wait", "FellBehind", "AgentLost"}
 SLACK_SECONDS = 5
 Record = dict[str, list[dict]]
 Violation = tuple[int, str]
@@ -40,6 +42,8 @@ class Attempt:
     call: Call
     salt: int
     lag: int
+    iteration: int | None
+    number: int
     result: dict | None = None
     errors: list[str] = field(default_factory=list)
 
@@ -51,6 +55,7 @@ class Checker:
         self.starts = [e for es in self.processes.values() for e in es if e["event"] == "start"]
         self.steps: dict[tuple[str, int], list[Attempt]] = defaultdict(list)
         self.layouts: dict[str, list[list[int]]] = {}
+        self.gave_up: dict[str, int] = {}
         self.chains: dict[int, str] = {}
         self.counts: Counter[str] = Counter()
 
@@ -64,6 +69,8 @@ class Checker:
             yield 12, "the job never started"
             return
         self.job = self.starts[0]
+        # One rank may have a shorter one, but it uses the others' for its later waits.
+        self.timeout = max(start["timeout"] for start in self.starts)
         if any(start["layout"] != self.job["layout"] for start in self.starts):
             yield 7, "processes were told different layouts"
         self.groups = workload(self.job["seed"], sum(map(len, self.job["layout"])), 1).groups
@@ -73,6 +80,8 @@ class Checker:
         for (group, step), attempts in sorted(self.steps.items()):
             for promise, text in self.check_step(attempts):
                 yield promise, f"{group} step {step}: {text}"
+        yield from self.check_gaps()
+        yield from self.check_stayers()
         world = [it for (group, _), it in sorted(self.steps.items()) if group == "world"]
         reports = [[it.result for it in attempts if it.result] for attempts in world]
         last = [results[0] for results in reports if results][-20:]
@@ -80,15 +89,36 @@ class Checker:
         if not self.counts["steps"]:
             yield 12, "no step completed"
 
+    def check_gaps(self) -> Iterator[Violation]:
+        for (group, step), attempts in self.steps.items():
+            if step and any(it.result for it in attempts) and (group, step - 1) not in self.steps:
+                yield 29, f"{group} completed step {step}, but nobody called the one before"
+
+    def check_stayers(self) -> Iterator[Violation]:
+        """A member that outlives its peers' `close` is owed the steps that they completed."""
+        stayers = {name for e in self.faults if e["event"] == "stayed" for name in e["processes"]}
+        for (group, step), attempts in self.steps.items():
+            members = next((it.result["members"] for it in attempts if it.result), [])
+            for it in attempts:
+                owed = it.process in stayers and it.number >= self.gave_up.get(it.process, 0)
+                # It has no error if the process is still waiting for a call of another group.
+                if owed and it.rank in members and it.errors and not it.result:
+                    yield 30, f"{it.process} never got {group} step {step}: {it.errors}"
+
     def check_process(self, name: str, events: list[dict]) -> Iterator[Violation]:
         rank, attempts = int(name.split("-")[1]), {}
         handed: dict[str, int] = {}
         for event in events:
             kind = event["event"]
+            if kind in GIVING_UP or event.get("error") in GIVING_UP:
+                self.gave_up[name] = len(attempts)
             if kind == "call":
                 call = Call(*event["call"])
                 position = self.groups[call.group].index(rank)
-                attempt = Attempt(name, position, call, event["salt"], event["lag"])
+                lag, iteration = event["lag"], event.get("iteration")
+                attempt = Attempt(
+                    name, position, call, event["salt"], lag, iteration, len(attempts)
+                )
                 attempts[attempt.salt] = attempt
                 self.steps[call.group, event["next_step"]].append(attempt)
                 # A group made after `rejoin` may stand elsewhere, but then the call must fail.
@@ -110,8 +140,12 @@ class Checker:
                 chain = self.chains.setdefault(event["iteration"], event["chain"])
                 if chain != event["chain"] or not event.get("intact", True):
                     yield 13, f"{kind} at iteration {event['iteration']} differs from the others'"
-            elif kind == "waiting" and event["seconds"] > self.job["timeout"] + SLACK_SECONDS:
+            elif kind == "waiting" and event["seconds"] > self.timeout + SLACK_SECONDS:
                 yield 11, f"{event['what']} has waited {event['seconds']} s"
+            elif kind == "touched":
+                yield 9, f"{event['what']}: the arrays were written to after an error"
+            elif kind in ("closed", "gave up", "interrupted outside a wait"):
+                self.counts[kind] += 1
             elif kind == "crash":
                 yield 10, f"an error that is no driftsum.Error: {event['text']}"
 
@@ -179,6 +213,8 @@ class Checker:
         if call.kind != "reduce_scatter" and len({it.result["bits"] for it in done}) > 1:
             yield 1, f"bits differ: {Counter(it.result['bits'] for it in done)} in {call}"
             return
+        if len(iterations := {it.iteration for it in done if it.result["included"]}) > 1:
+            yield 27, f"arrays of the iterations {sorted(iterations)} were added together"
         choices = []
         for rank in members:
             own = [it for it in attempts if it.rank == rank and "Mismatch" not in it.errors]

@@ -34,6 +34,9 @@ class Workload:
     compute_seconds = 0.02
     # Whether some processes make their subgroups only after `rejoin`.
     late_groups = False
+    # Whether subgroups may lose all members, and so fall behind the workload's step numbers.
+    own_steps = False
+    blocking_chance, shared_chance = 0.4, 0.5
 
     def __init__(self, seed: int, world: int, max_bytes: int):
         self.seed, self.max_bytes = seed, max_bytes
