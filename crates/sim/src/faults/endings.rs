@@ -54,7 +54,9 @@ pub fn misplaced(
     group: usize,
     step: Step,
 ) -> Verdict<Option<Ending>> {
-    let is_lost = !promises.has_survivor(world, group, step);
+    // A step that is still to come has no survivors either.
+    let is_lost =
+        promises.has_reached(world, group, step) && !promises.has_survivor(world, group, step);
     require(is_lost, Rule::Interfaces, || {
         format!("rank {rank} was sent to mid-iteration, at step {step}")
     })?;

@@ -55,6 +55,12 @@ impl Promises {
         self.outcomes.len() as u64
     }
 
+    /// Whether the step before this one is committed, as an answer or a view's cut shows.
+    pub fn has_reached(&self, world: &World<Symbolic>, group: usize, step: Step) -> bool {
+        let cut = world.view().map_or(0, |view| view.cut(world.program.groups[group].id()));
+        step <= cut || self.outcomes.contains_key(&(group, step - 1))
+    }
+
     /// Whether a life that was in the step before this one is a member still.
     pub fn has_survivor(&self, world: &World<Symbolic>, group: usize, step: Step) -> bool {
         let before = step.checked_sub(1).and_then(|step| self.included.get(&(group, step)));
