@@ -9,10 +9,7 @@ use driftsum_protocol::view::View;
 use driftsum_protocol::{Epoch, GroupId, Host, Step};
 
 use crate::shared::Shared;
-use crate::{HOSTS, Scenario};
-
-/// Enough places for a grid with rows of 8.
-const PLACES: u32 = 64;
+use crate::{HOSTS, PLACES, Scenario};
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Node {

@@ -20,12 +20,15 @@ pub use self::job::{Job, Turn};
 /// How many hosts there are. Each has one rank, of the same number.
 const HOSTS: u32 = 3;
 
+/// How many places the commit grid has: enough for several rows.
+pub const PLACES: u32 = 64;
+
 /// What may happen in one exploration.
 #[derive(Clone, Default)]
 pub struct Scenario {
     /// The rank that is not a member at first, if any.
     pub outsider: Option<Rank>,
-    /// Each host's place in the commit grid. Places 8 or more apart are in different rows.
+    /// Each host's place in the commit grid.
     pub places: [u32; HOSTS as usize],
     /// How many steps the ranks call.
     pub steps: Step,

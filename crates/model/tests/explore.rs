@@ -1,12 +1,12 @@
 //! The explorations. `mutations/run` shows that they fail when a rule is weakened.
 
-use driftsum_model::Scenario;
+use driftsum_model::{PLACES, Scenario};
+use driftsum_protocol::grid::Grid;
 use driftsum_protocol::membership::{Bits, Wishes};
 use driftsum_protocol::{Host, Incarnation, Rank};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const ONE_ROW: [u32; 3] = [0, 1, 2];
-const TWO_ROWS: [u32; 3] = [0, 1, 8];
 
 fn explore(scenario: Scenario) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
@@ -62,7 +62,9 @@ fn a_stale_message_makes_no_second_view() {
 #[test]
 fn two_steps_race_an_eviction_across_rows() {
     let changes = vec![[silent(2), none(), none()]];
-    explore(Scenario { places: TWO_ROWS, steps: 2, slow_acks: true, changes, ..base() });
+    let grid = Grid::new(PLACES, |_| true);
+    let places = [0, 1, grid.rows()[1][0]];
+    explore(Scenario { places, steps: 2, slow_acks: true, changes, ..base() });
 }
 
 #[test]
