@@ -27,7 +27,7 @@ and lists of fields. No way to a wrong, lost or doubled sum was found in a job o
 | The simulator lets a job start over once no agent remembers it. | Yes: nothing is on disk. | Not by itself: see below. |
 | It restarts the dead if no live agent has seen the job start, and excuses an iteration that was lost with all its members. | Yes: the first view needs every rank, and nobody can finish such an iteration. | Yes. Each checks its condition. |
 | A corner went from `max_missing` 1 to 0. | No, it passes either way. | It lost a case, so both run now. |
-| The C test lets its restarted rank rejoin after `FellBehind`. | Yes: the others make steps without pause, and the history is bounded. | It no longer shows that one rejoin is enough. The rank must still get back in, with the right state. |
+| The C test lets its restarted rank rejoin after `FellBehind`. | Yes: the others make steps without pause, and the history is bounded. | It no longer shows that one rejoin is enough. The rank must still get back in, with the right state. [Made strict again](tests-and-chance.md#two-tests-that-were-too-loose) since. |
 
 The simulator's excuses were too generous in four ways:
 
