@@ -23,6 +23,8 @@ pub(crate) struct Search {
     unaware: BTreeMap<AgentId, Step>,
     /// One of them has seen the group, but only later.
     passed: bool,
+    /// Its moment may be that of members who were admitted behind results that are gone.
+    doubted: bool,
 }
 
 impl<M: Memory> Node<M> {
@@ -32,7 +34,8 @@ impl<M: Memory> Node<M> {
             return;
         };
         let until = now + self.config.settings.patience.max(LEAST_WAIT);
-        calls.search = Some(Search { at, until, turn: 0, unaware: BTreeMap::new(), passed: false });
+        let unaware = BTreeMap::new();
+        calls.search = Some(Search { at, until, turn: 0, unaware, passed: false, doubted: false });
         self.search(now, rank, group);
     }
 
@@ -85,7 +88,13 @@ impl<M: Memory> Node<M> {
             // The newcomer learned its moment just before that iteration was found to be beyond repair.
             _ if is_given_up => None,
             // Its members were admitted behind that step too. Where the group goes on is known once they have given up.
-            Bearing::At(_, step) if at.is_some() && step < floor && has_member => return,
+            Bearing::At(_, step) if at.is_some() && step < floor && has_member => {
+                return search.doubted = true;
+            }
+            Bearing::At(_, step) if step < floor && search.doubted => {
+                tracing::debug!(rank, "a newcomer followed members that have given up");
+                None
+            }
             Bearing::At(moment, step) if at.is_some() => Some((moment, step.max(floor))),
             Bearing::At(_, step) if group == GroupId::WORLD && step < floor => {
                 self.last_known(group)

@@ -345,7 +345,7 @@ fn a_group_gains_a_member_while_a_newcomer_looks_for_its_place() {
 
 #[test]
 fn a_groups_only_member_is_admitted_behind_results_that_then_die() {
-    visit(|case| {
+    let marks = visit(|case| {
         reshape(case, &[&[0], &[1], &[2], &[3]], 1);
         (case.program.state_bytes, case.program.compute) = (None, Duration::from_millis(20));
         case.cluster.settings.patience = Duration::from_secs(5);
@@ -363,6 +363,7 @@ fn a_groups_only_member_is_admitted_behind_results_that_then_die() {
             })
             .into();
     });
+    assert!(marks.contains("followed members that have given up"), "{marks}");
 }
 
 #[test]
