@@ -48,6 +48,7 @@ with the fix switched off.
   the second time, and made it worse: it began again from the same step, and 2 of the first 5,400 seeds stalled.
 - 344618 again: a rank that falls behind in the last round has nobody left to give it state, and gets `NoState` after `timeout`.
   The simulator stood in for that timeout only before the job began to close.
+- Fresh seeds showed one more. Under `max_slowdown` it let a host step out for a slow link, but not for a lossy one, nor for dead rails.
 
 It was also too lax: a group that had once been without a member could be at any step for the rest of the run. It must now be
 where it stopped, or on its way from there.
@@ -60,7 +61,7 @@ left one in five. The seeds replay only on the commits of that hour.
 | Cause | Fix |
 |---|---|
 | A newcomer learned its iteration just before that was given up, and its group's step just after. A new corner found it. | It asks again. |
-| A group's only member had been admitted behind results that then died. A newcomer was put after those results, but in their iteration. | It waits until that member has given up. |
+| A group's only member had been admitted behind results that then died. A newcomer was put after those results, but in their iteration. | It waits until that member has given up, and then asks again. Waiting alone was tried first, and the same seed failed again. |
 | With no member left, the world gave up its last iteration only for a result of that very iteration, and not for a later one. | Any later one counts. |
 | A replaced host knew of no boundary but step 0, failed there, and began in the middle of an iteration that others could have finished. | Hosts that can't place a newcomer still say the last boundary that they know. |
 | A cut put one group ahead of another, and its result was forgotten. A replacement then fell behind for ever, in 900 views. | A cut keeps results as a commit does. |

@@ -50,6 +50,11 @@ pub struct Causes {
 
 impl Causes {
     pub fn began(&mut self, world: &World<Symbolic>, id: usize, trouble: &Trouble) {
+        // A host that loses packets, or some of its rails, is a slow host too.
+        self.slowed |= matches!(
+            trouble,
+            Trouble::Network(Impairment::Loss { .. } | Impairment::Cut { rail: Some(_), .. })
+        );
         let (hosts, lossy) = match trouble {
             Trouble::PauseHost(host) => (vec![*host], false),
             Trouble::Network(Impairment::Cut { from, to, rail, .. }) => {

@@ -72,13 +72,15 @@ impl<M: Simulated> Process<M> {
     pub(super) fn check_place(&mut self, program: &Program) {
         let (round, moment) = (self.round, self.boundary.moment());
         // If the world has had no member either, no iteration is gone through again with a group that is past it.
-        let is_repeat = program.halts_of(0).any(|it| self.comeback.next(GroupId::WORLD) < it.step);
+        let is_repeated = |it: &Halt| it.group == 0 && self.comeback.next(GroupId::WORLD) < it.step;
+        let before_repeat = program.halts.iter().take_while(|it| !is_repeated(it));
         let is_astray = |&(group, next): &(usize, Step)| {
             let due = program.first_step(group, round);
             let calls = program.first_step(group, round + 1) > due;
             let explains = |halt: &Halt| {
                 let missed = halt.step..=halt.made_up.unwrap_or(Step::MAX);
-                next == halt.step && (next <= due || !is_repeat)
+                let is_older = before_repeat.clone().any(|it| (it.group, it.step) == (group, next));
+                next == halt.step && (next <= due || is_older)
                     || self.is_making_up() && missed.contains(&next)
             };
             !program.abandoned.contains(&group)
