@@ -63,7 +63,7 @@ It costs `hosts-23` 0.8%.
 With stragglers, the floor is the time that the worst host, with three slow NICs, needs to receive the result. So whatever
 time passes after the last call until results flow is lost for good. A result has four to six hops, and in some row each hop
 leaves a late host, whose NICs hold a frame or two for every mate: 0.6 to 1.2 ms a hop at 25 Gbit/s. In a trace of 512 hosts
-that took 1.51 floors (25.6 ms, with the rule of a0f44f4), the worst host received at its full rate from 9 ms on, but had
+that took 1.51 floors (25.6 ms, with an early form of these rules), the worst host received at its full rate from 9 ms on, but had
 by then lost 6 ms. The last frames on slow NICs and the commit took another 2.
 
 Propagation, which the floor ignores, is not the cause: six hops are about 50 µs, or 5% at 400 Gbit/s.
