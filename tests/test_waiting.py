@@ -4,6 +4,7 @@ import gc
 import os
 import queue
 import signal
+import sys
 import threading
 import time
 import weakref
@@ -74,6 +75,40 @@ def test_ctrl_c_interrupts_a_call_which_stays_bound(launch, shared):
     job[0].run(check_unchanged_and_scribble)
     job[1].run(lambda comm: step(comm, SIZE))
     job[0].run(wait_again)
+
+
+@both_memories
+def test_an_interrupt_that_loses_the_race_has_a_report_and_no_handle(launch, shared, tmp_path):
+    def rank(comm):
+        def interrupt(*_):
+            (tmp_path / "signalled").touch()
+            until(handle.done)
+            raise KeyboardInterrupt
+
+        array = (comm.empty if shared else np.empty)(SIZE, np.float32)
+        array[:] = data(comm.rank, comm.step, SIZE)
+        handle = comm.all_reduce_async(array)
+        signal.signal(signal.SIGINT, interrupt)
+        # The signal must come within the native wait, which is where that frame gives up the GIL.
+        main, seen = threading.get_ident(), []
+
+        def is_in_the_wait():
+            frame = sys._current_frames()[main]
+            seen.append(frame.f_code.co_name == "wait" and "_handle" in frame.f_code.co_filename)
+            return sum(seen) >= 3
+
+        interrupt_when(is_in_the_wait)
+        with pytest.raises(KeyboardInterrupt) as caught:
+            handle.wait()
+        assert caught.value.handle is None
+        assert caught.value.report == handle.wait()
+        check_sum(comm, array, caught.value.report)
+
+    job = launch([[0], [1]])
+    job[0].start(rank)
+    until((tmp_path / "signalled").exists)
+    job[1].run(lambda comm: step(comm, SIZE))
+    job[0].result()
 
 
 def test_a_call_does_not_report_the_timeout_of_an_earlier_step_that_has_since_completed(launch):

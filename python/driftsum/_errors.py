@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from driftsum import _native
-from driftsum._handle import Handle
+from driftsum._handle import Handle, Report
 
 
 class Error(Exception):
@@ -79,8 +79,11 @@ class Closed(Error):
     """The communicator was closed, or `rejoin` gave the call up."""
 
 
-def attach_handle(error: BaseException, handle: _native.Handle | None) -> None:
-    """Lets whoever catches an error, `KeyboardInterrupt` too, wait for the call that it ended."""
-    if handle is not None:
+def attach_outcome(
+    error: BaseException, handle: _native.Handle | None, report: "_native.Fields | None"
+) -> None:
+    """Tells whoever catches an error, `KeyboardInterrupt` too, what became of the call."""
+    if handle is not None or report is not None:
         with contextlib.suppress(AttributeError):
-            error.handle = Handle(handle)  # type: ignore[attr-defined]
+            error.handle = handle and Handle(handle)  # type: ignore[attr-defined]
+            error.report = report and Report(*report)  # type: ignore[attr-defined]

@@ -2,7 +2,7 @@
 
 use driftsum_protocol::{Fault, Rank, Step};
 
-use crate::Handle;
+use crate::{Handle, Report};
 
 /// The result of anything in this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -44,7 +44,8 @@ pub enum ErrorKind {
     Interrupted,
 }
 
-/// An error that names the step, the ranks concerned and the remedy. The caller's buffers are as they were.
+/// An error that names the step, the ranks concerned and the remedy. The caller's buffers are as they were, unless
+/// it has a [`report`](Error::report).
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(transparent)]
 pub struct Error(Box<Details>);
@@ -56,6 +57,7 @@ struct Details {
     step: Option<Step>,
     ranks: Vec<Rank>,
     handle: Option<Handle>,
+    report: Option<Report>,
     source: Option<std::sync::Arc<dyn std::error::Error + Send + Sync>>,
 }
 
@@ -75,7 +77,15 @@ impl Error {
     /// An error of any kind, for layers on top of this crate.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         let (message, ranks) = (message.into(), Vec::new());
-        Error(Box::new(Details { kind, message, step: None, ranks, handle: None, source: None }))
+        Error(Box::new(Details {
+            kind,
+            message,
+            step: None,
+            ranks,
+            handle: None,
+            report: None,
+            source: None,
+        }))
     }
 
     /// What went wrong.
@@ -96,6 +106,11 @@ impl Error {
     /// The call, if it is still bound to its step. Waiting on it again may yet give the result.
     pub fn handle(&self) -> Option<&Handle> {
         self.0.handle.as_ref()
+    }
+
+    /// For an interrupt that came too late: the call had just completed, so its buffer holds the result.
+    pub fn report(&self) -> Option<&Report> {
+        self.0.report.as_ref()
     }
 
     pub(crate) fn config(message: impl Into<String>) -> Self {
@@ -119,6 +134,11 @@ impl Error {
 
     pub(crate) fn with_handle(mut self, handle: Handle) -> Self {
         self.0.handle = Some(handle);
+        self
+    }
+
+    pub(crate) fn with_report(mut self, report: Report) -> Self {
+        self.0.report = Some(report);
         self
     }
 }
@@ -153,6 +173,14 @@ impl From<Fault> for Error {
         };
         ranks.sort_unstable();
         ranks.dedup();
-        Error(Box::new(Details { kind, message, step, ranks, handle: None, source: None }))
+        Error(Box::new(Details {
+            kind,
+            message,
+            step,
+            ranks,
+            handle: None,
+            report: None,
+            source: None,
+        }))
     }
 }

@@ -133,8 +133,8 @@ impl Handle {
         self.check_output()?;
         let Holder { session, call } = &*self.0;
         session.wait(call, timeout).map_err(|error| {
-            let failed = matches!(call.progress.lock().status, Status::Finished(Err(_)));
-            if failed { error } else { error.with_handle(self.clone()) }
+            let has_ended = matches!(call.progress.lock().status, Status::Finished(_));
+            if has_ended { error } else { error.with_handle(self.clone()) }
         })
     }
 }

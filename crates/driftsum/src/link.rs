@@ -118,13 +118,14 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    /// Waits for something to read, or with `for_room` also for room to send.
-    pub fn wait(&mut self, timeout: Duration, for_room: bool) {
+    /// Waits for something to read, or with `for_room` also for room to send. Says whether a signal came instead.
+    pub fn wait(&mut self, timeout: Duration, for_room: bool) -> bool {
         let events = if for_room { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN };
         let timeout = if self.tempo.stays_awake() { Duration::ZERO } else { timeout };
         let timeout = Timespec::try_from(timeout).ok();
-        // A signal or an error only ends the wait early, and `read` tells what is wrong.
-        let _ = poll(&mut [PollFd::new(&self.receiver, events)], timeout.as_ref());
+        // Any other error only ends the wait early, and `read` tells what is wrong.
+        poll(&mut [PollFd::new(&self.receiver, events)], timeout.as_ref())
+            == Err(rustix::io::Errno::INTR)
     }
 
     /// Reads one datagram, if there is one.

@@ -6,7 +6,7 @@ use driftsum::{Collective, Op, Rank, RawCall, Region, Report, Step};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::errors::detached;
+use crate::errors::waited;
 
 /// An address and a length in bytes.
 pub type Bytes = (usize, usize);
@@ -63,7 +63,7 @@ impl Handle {
             Some(seconds) => self.0.wait_for(limit(seconds)),
             None => self.0.wait(),
         };
-        detached(py, wait).map(fields)
+        waited(py, wait)
     }
 
     fn done(&self, py: Python<'_>) -> bool {

@@ -2,10 +2,10 @@
 
 use std::error::Error as _;
 
-use driftsum::{Error, ErrorKind};
+use driftsum::{Error, ErrorKind, Report};
 use pyo3::prelude::*;
 
-use crate::call::Handle;
+use crate::call::{Fields, Handle, fields};
 
 /// Runs `work` without the GIL.
 pub fn detached<T: Send>(
@@ -15,12 +15,25 @@ pub fn detached<T: Send>(
     py.detach(work).map_err(|error| exception(py, &error).unwrap_or_else(|failure| failure))
 }
 
+/// The same for a call's wait. A signal that is still pending would be raised before the caller has the report.
+pub fn waited(
+    py: Python<'_>,
+    wait: impl FnOnce() -> driftsum::Result<Report> + Send,
+) -> PyResult<Fields> {
+    let report = fields(detached(py, wait)?);
+    let Err(interrupt) = py.check_signals() else { return Ok(report) };
+    let outcome = (interrupt.value(py), None::<Handle>, report);
+    py.import("driftsum._errors")?.call_method1("attach_outcome", outcome)?;
+    Err(interrupt)
+}
+
 fn exception(py: Python<'_>, error: &Error) -> PyResult<PyErr> {
     let handle = error.handle().map(|handle| Handle(handle.clone()));
+    let report = error.report().cloned().map(fields);
     let module = py.import("driftsum._errors")?;
     // The user's own exception, from a signal handler, `save` or `load`.
     if let Some(original) = error.source().and_then(|source| source.downcast_ref::<PyErr>()) {
-        module.call_method1("attach_handle", (original.value(py), handle))?;
+        module.call_method1("attach_outcome", (original.value(py), handle, report))?;
         return Ok(original.clone_ref(py));
     }
     let class = match error.kind() {
@@ -40,6 +53,6 @@ fn exception(py: Python<'_>, error: &Error) -> PyResult<PyErr> {
         _ => "Error",
     };
     let value = module.call_method1(class, (error.to_string(), error.step(), error.ranks()))?;
-    module.call_method1("attach_handle", (&value, handle))?;
+    module.call_method1("attach_outcome", (&value, handle, report))?;
     Ok(PyErr::from_value(value))
 }

@@ -6,8 +6,8 @@ use std::ffi::OsString;
 use driftsum::{BoxError, Communicator, Options, Part, Rank, SharedBuffer, Step};
 use pyo3::prelude::*;
 
-use crate::call::{Bytes, Call, Fields, Handle, fields};
-use crate::errors::detached;
+use crate::call::{Bytes, Call, Fields, Handle};
+use crate::errors::{detached, waited};
 
 #[pyfunction]
 pub fn init(
@@ -61,7 +61,7 @@ impl Group {
     fn call(&self, py: Python<'_>, call: Call<'_>) -> PyResult<Fields> {
         let call = call.into_raw()?;
         // SAFETY: the package passes only checked arrays, with themselves as the owner.
-        detached(py, || unsafe { self.0.call(call) }).map(fields)
+        waited(py, || unsafe { self.0.call(call) })
     }
 
     fn submit(&self, py: Python<'_>, call: Call<'_>) -> PyResult<Handle> {

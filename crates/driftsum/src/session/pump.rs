@@ -17,18 +17,21 @@ use crate::{Error, ErrorKind, Report};
 
 impl Session {
     /// Waits up to `timeout` for something to change: as the reader, or else for the thread that is.
-    pub(super) fn pump(&self, state: &mut Locked<'_>, timeout: Duration) {
+    /// Says whether a signal cut that short. If so nothing was read, so that an interrupt comes before the answer.
+    pub(super) fn pump(&self, state: &mut Locked<'_>, timeout: Duration) -> bool {
         let Some(mut inbox) = state.inbox.take() else {
             self.changed.wait_for(state, timeout);
-            return;
+            return false;
         };
         let for_room = !state.flush();
+        let mut signalled = false;
         let outcome = Locked::unlocked(state, || {
-            inbox.wait(timeout, for_room);
-            while self.read(&mut inbox)? && self.state.lock().reading {}
+            signalled = inbox.wait(timeout, for_room);
+            while !signalled && self.read(&mut inbox)? && self.state.lock().reading {}
             Ok(())
         });
         self.put_back(state, inbox, outcome);
+        signalled
     }
 
     /// Acts on all that the agent has said so far, unless another thread is doing so.

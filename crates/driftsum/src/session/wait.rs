@@ -65,7 +65,7 @@ impl Session {
         call: Option<&Call>,
         mut ready: impl FnMut(&mut State) -> Result<Option<T>>,
     ) -> Result<T> {
-        let mut checked = Instant::now();
+        let (mut checked, mut signalled) = (Instant::now(), false);
         let mut filling = call.filter(|call| call.is_paced);
         loop {
             let due = filling.and_then(|call| Locked::unlocked(state, || self.keep_pace(call)));
@@ -73,7 +73,7 @@ impl Session {
             if let Some(value) = ready(state)? {
                 return Ok(value);
             }
-            if checked.elapsed() >= TICK {
+            if std::mem::take(&mut signalled) || checked.elapsed() >= TICK {
                 self.keep_every_pace(state);
                 Locked::unlocked(state, || self.check_interrupt())?;
                 checked = Instant::now();
@@ -81,7 +81,8 @@ impl Session {
                 match state.time_left(group, deadline) {
                     Ok(left) => {
                         let until = due.into_iter().fold(checked + TICK, Instant::min);
-                        self.pump(state, left.min(until.saturating_duration_since(Instant::now())));
+                        signalled = self
+                            .pump(state, left.min(until.saturating_duration_since(Instant::now())));
                     }
                     // This process may have been stopped itself, with the answer waiting to be read.
                     Err(_) => {
@@ -152,7 +153,12 @@ impl Session {
                 // An interrupt must reach the caller even if the answer has just come.
                 self.park(call, if interrupted { kept } else { error.clone() }, interrupted);
                 if interrupted {
-                    return Err(error);
+                    let mut state = self.state.lock();
+                    let Status::Finished(Ok(report)) = &call.progress.lock().status else {
+                        return Err(error);
+                    };
+                    state.hand(call);
+                    return Err(error.with_report(report.clone()));
                 }
             }
         }
