@@ -120,10 +120,12 @@ impl RollCalls {
     }
 
     /// Whether the oldest roll call can show nothing that the next one doesn't.
+    ///
+    /// A complete one is not flooded, so it stays until the next is complete too, and goes out with the answers to that.
+    /// Otherwise a host that two hops were not enough for would not learn of it while new calls keep coming.
     fn oldest_is_spent(&self, now: Time) -> bool {
-        let mut calls = self.open.values();
-        let (Some(oldest), Some(next)) = (calls.next(), calls.next()) else { return false };
-        self.electorate.voters.minus(&oldest.present).is_empty()
+        let Some(next) = self.open.values().nth(1) else { return false };
+        self.electorate.voters.minus(&next.present).is_empty()
             || next.quorate_at.is_some_and(|at| at + self.patience <= now)
     }
 }

@@ -159,6 +159,22 @@ fn a_host_that_anyone_reaches_is_not_evicted() {
     }
 }
 
+/// Hosts 20 and 21 hear of the first row only through their own, and dead paths within that keep the roll being called.
+#[test]
+fn a_row_is_not_evicted_by_hosts_that_lack_their_contacts_in_it() {
+    for patience_ms in [400, 600, 1000, 2000] {
+        let mut world = World::new(1, 36, 36, vec![0]);
+        world.settings.patience = ms(patience_ms);
+        (0..36).for_each(|host| _ = world.launch(host as usize, [host]));
+        world.run_until(ms(2000), World::is_whole);
+        let within_row = (16..22).flat_map(|one| (26..32).map(move |other| (one, other)));
+        world.cut_paths = within_row.chain([(4, 20), (5, 21)]).collect();
+        world.held_up = true;
+        world.run(ms(10_000));
+        assert_eq!(world.views.len(), 1, "with a patience of {patience_ms} ms");
+    }
+}
+
 #[test]
 fn an_outsider_that_waits_for_the_job_does_not_keep_a_silent_host_in() {
     let mut world = World::started(5, 2, 2);

@@ -80,6 +80,8 @@ pub struct World {
     pub island: BTreeSet<usize>,
     /// Whether ranks make calls.
     pub stepping: bool,
+    /// Whether their step is held up even if every host can do its part.
+    pub held_up: bool,
     /// If set, messages go through their encoding, and this counts the bytes.
     pub bytes: Option<u64>,
     /// The chance that an encoded message is also delivered with a byte changed.
@@ -109,6 +111,7 @@ impl World {
             cut_paths: BTreeSet::new(),
             island: BTreeSet::new(),
             stepping: true,
+            held_up: false,
             bytes: Some(0),
             garble_percent: 0,
             by_id: BTreeMap::new(),
@@ -273,7 +276,7 @@ impl World {
         let stuck = working.iter().any(|&&at| self.agents[at].state != State::Running);
         let on_island = |&&&at: &&&usize| self.island.contains(&self.agents[at].machine);
         let islanders = working.iter().filter(on_island).count();
-        let stuck = stuck || islanders > 0 && islanders < working.len();
+        let stuck = stuck || self.held_up || islanders > 0 && islanders < working.len();
         for at in 0..self.agents.len() {
             let agent = &mut self.agents[at];
             let Some(own) = agent.view.as_ref().filter(|_| agent.state == State::Running) else {
