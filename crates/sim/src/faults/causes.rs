@@ -1,6 +1,6 @@
 //! Slow is not dead: every rank that a view drops, and every agent that it evicts, must have given cause.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct Causes {
     view: Option<Arc<View>>,
     outages: BTreeMap<usize, Outage>,
     slowed: bool,
+    /// The hosts that have lost packets, or some of their rails.
+    weakened: BTreeSet<Host>,
     /// When each step was called, in order of time.
     called: BTreeMap<(usize, Step), Vec<Time>>,
     filled: BTreeMap<(Incarnation, usize, Step), Time>,
@@ -50,11 +52,13 @@ pub struct Causes {
 
 impl Causes {
     pub fn began(&mut self, world: &World<Symbolic>, id: usize, trouble: &Trouble) {
-        // A host that loses packets, or some of its rails, is a slow host too.
-        self.slowed |= matches!(
-            trouble,
-            Trouble::Network(Impairment::Loss { .. } | Impairment::Cut { rail: Some(_), .. })
-        );
+        match trouble {
+            Trouble::Network(Impairment::Loss { host, .. }) => self.weakened.extend(host),
+            Trouble::Network(Impairment::Cut { from, rail: Some(_), .. }) => {
+                self.weakened.extend(from);
+            }
+            _ => {}
+        }
         let (hosts, lossy) = match trouble {
             Trouble::PauseHost(host) => (vec![*host], false),
             Trouble::Network(Impairment::Cut { from, to, rail, .. }) => {
@@ -112,7 +116,7 @@ impl Causes {
             let is_just = world.process(rank).is_none_or(|process| process.incarnation != was)
                 || self.was_silent(world, world.home(rank))
                 || self.was_late(world, rank, was)
-                || self.slowed && world.cluster.settings.max_slowdown.is_some();
+                || self.was_slow(world, world.home(rank));
             require(is_just, Rule::Cause, || format!("view {epoch} drops rank {rank}"))?;
             self.admitted.remove(&was);
         }
@@ -157,6 +161,13 @@ impl Causes {
         let outages = self.outages.values().filter(|outage| outage.hosts.contains(&host));
         outages.map(|outage| outage.silence(world.now())).sum::<Duration>()
             >= Self::threshold(world)
+    }
+
+    /// Whether `max_slowdown` may apply to a host. If half of its peers are weakened, it can't tell that from being so.
+    fn was_slow(&self, world: &World<Symbolic>, host: Host) -> bool {
+        let peers = world.cluster.hosts.len() - 1;
+        let is_weak = self.weakened.contains(&host) || 2 * self.weakened.len() >= peers.max(1);
+        world.cluster.settings.max_slowdown.is_some() && (self.slowed || is_weak)
     }
 
     /// Whether some step has waited for this life of the rank after half of its members had called.
