@@ -42,3 +42,6 @@ work. A wait that fails copies the rest first, because the call stays bound to i
 Paced, the ranks returned 7.5 ms apart. I blamed the last blocks of the result, and made them eight times smaller, which cost
 6 ms more. In fact the agent showed early parts of a result only to ranks that had handed over everything, so the first third
 was copied after the commit, and the safeguard above did nothing. Now they return 1 ms apart.
+
+[A review](review.md#a-second-review) found two more. The safeguard counted only what was copied early, so it did nothing for
+a call with a separate output. And only a call's own wait copied its input, so a signal handler that waited stopped the copy.

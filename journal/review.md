@@ -54,3 +54,40 @@ brief, and any fault excuse a `Mismatch`. Neither does now.
   may be changing. The receiver ignores it; at worst its checksum fails, and the lane is dialled again.
 - When a call of several buckets fails, the lab checks only the last bucket's buffer.
 - The lab's sandbox forks, and relies on its caller having one thread. Nothing checks that.
+
+# A second review
+
+Another reader who wrote none of it read what had changed since: the client, the data path, the links, membership and
+recovery, the agent, the bindings, and every change to a test or a checker. No way to a wrong sum was found there, and the
+counts of a host's backlog can't underflow. Each fault below has a test that fails without its fix.
+
+| what was wrong | now |
+|---|---|
+| With a `patience` of half a second and several dead paths, [a healthy row was evicted](roll-calls.md). Seed 20939, in a run of `0..30720`. | The last complete roll call goes out with the next. |
+| The pings that show TCP a loss were pinged in turn. A lane whose answers had come to take over 10 ms never fell silent. | Only other letters are followed. Seven simulated scenarios moved by under 0.01 of the floor. |
+| A blocking call with a separate output copied its input at the measured rate alone. After 300 small steps, a `reduce_scatter` of 64 MiB between two hosts of 10 Gbit/s took 2,350 ms. | The result's progress hurries it too: 206 ms, and about 85 for the next ones. One run each, on a busy machine. |
+| `close()` in a signal handler waited for the interrupted call, whose input nobody was copying any more. | Every wait keeps every such copy going. |
+| Rows had become 16 wide, so the model's hosts "in two rows" stood in one. It missed the mutation `release-without-other-rows`. | It takes the place from the grid, and catches that again. |
+
+## Changes to fault tests and checkers
+
+| change | was the test wrong? | as strict? |
+|---|---|---|
+| Ranks say their lines in one write; ports stay bound; an example uses the installed agent. | Yes: each could fail by chance. | Yes. No assertion changed. |
+| The C test's further rejoins need a reason, and a paced variant allows none. | | Stricter. It restores what the first review missed. |
+| The status tests ran alone for a while, and now run under load again. There, only ranks that stood out from the measured scatter must be named. | Yes: a delay within the scatter is by design not named. | Yes. The old assertion still holds for the run alone. |
+| A link test uses host 17 for host 9. | It had to follow the wider rows. | Yes. |
+| The simulator counts events at every observation, and lists each call once. | | Yes. Nothing else of a call was read. |
+| It stands in for `NoState` while the job closes, too. | Yes: the documents promise that error only after `timeout`. | Yes. It needs that no member shares state, and the drop still needs a cause. |
+| Its network resends a lost segment once a later one shows the gap. | Yes: TCP does. | Yes. Cuts and second losses still wait for the timer. With this and the last change undone, seeds `0..10240` passed too. |
+| A group that has had no member is held to where it stopped. | It was too lax. | Stricter. |
+| Steps of a lost group have no place, and nobody computes for them. | Yes: every such call fails. | Yes. The calls are made, and `GroupLost` is checked. |
+| A start in mid-iteration goes to one proof, wherever it is seen. | Yes: one check didn't know of that ending. | Not by itself. The proof was that nobody from the step before survives, which holds for any step still to come. Now the group must have reached it. |
+| Loss and dead rails count as slowness under `max_slowdown`. | Yes: such a host is slow. | No. Loss at one host excused the drop of any rank. Now it excuses that host, and others only if half of their peers are affected. |
+| The independent check accepts `KeyboardInterrupt`, a job's largest timeout, and ranks that give up by themselves. | It has new workloads that need these. | Yes. The old workloads have none of them. |
+
+## Known, and left as it is
+
+- A slow NIC, path or delay anywhere still excuses every drop under `max_slowdown` in the simulator.
+- A rank that is stopped, or that can't get the GIL, early in a large blocking call holds the step up, since its input isn't
+  all handed over yet. It then counts as late, like one that is stopped just before its call.

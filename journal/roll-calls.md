@@ -23,6 +23,10 @@ detector work harder.
   over a `patience` of 2 s. Each host has dozens of watchers, so now each sends at most two pings in 40 ms, at its own
   turn. With fewer repeats of the roll call too, that is 994 messages, and the host is left out just as soon, after
   2.19 s in simulation.
+- A host whose contact in a row is unreachable learns of that row by asking its mates again, which takes four flood
+  delays. With a short `patience` and several dead paths, new roll calls came sooner, and the mates forgot each complete
+  one. Seed 20939 evicted a healthy row that way. I first blamed new calls for putting off the flood, and mending that
+  changed nothing. Now the last complete call goes out with the answers to the next, which costs no message.
 
 **A wrong test.** The seeded test once failed because it had moved every host to a new address, and started the last
 with seeds that were all dead. Nothing is promised then. It now restarts such an agent with a current host list.

@@ -171,7 +171,7 @@ impl Duties {
     }
 
     /// An heir must still finish first with the frames of one more slice. Its word is a round trip old, which makes
-    /// it seem busier than it is, so no wider margin is needed against noise.
+    /// it seem busier than it is, which among few mates is margin enough against noise.
     fn margin(&self) -> u32 {
         self.mates.len() + 1
     }
