@@ -23,7 +23,7 @@ Eight of its jobs have a timeout of 3 s, and an agent that did not answer in tim
 
 | at loads of 20 to 90, while the code was changing | runs | with a failure |
 |---|---|---|
-| the Python suite | 5 | 1: the Rust example |
+| the Python suite | 6 | 1: the Rust example |
 | its tests of status, C, pacing, examples, digits and the independent check | 2 | 1: the slow path |
 | the Rust suite | 2 | 0 |
 | its tests of real agents and of the command | 30 | 0 |
