@@ -75,6 +75,29 @@ leaves, the two directions fall into step, and from then on each frame carries t
 against 520.2. An agent handles about four frames a turn, so five receipts in six were riding on frames already. I should
 have counted the packets first.
 
+## Windows that size themselves
+
+[On VMs](separate-machines.md) a lane needs several times its allowance, and gets a cushion that goes by its bare round trip.
+I tried four rules that would find the need by themselves. *Jittery* is 16 simulated hosts at 200 Mbit/s, with round trips
+of 2 ms and `--jitter-us 10000`.
+
+| | jittery | `healthy` | `moving` | `hosts-2` | 64 VMs | 128 VMs |
+|---|---|---|---|---|---|---|
+| no cushion | 1.26 | 1.03 | 1.07 | 1.06 | | |
+| **a cushion by the bare round trip** | 1.07 | 1.03 | 1.07 | 1.04 | 1.21 to 1.24 | 1.23 to 1.26 |
+| count a lane's scatter as path | 1.13 | 1.04 | 1.08 | 1.13 | | |
+| the same, twice over | 1.18 | 1.14 | 1.16 | 4.2 | | |
+| grow while the least recent round trip shows no queue | 1.26 | 1.03 | 1.07 | 1.05 | | |
+| grow while the NIC is below its peak rate | 1.26 | 1.03 | 1.06 | 1.06 | | |
+| try a larger window, and keep it if it brings 4% more (3d433a7) | 1.20 | 1.11 | 1.12 | 3.1 | 1.16 | 1.19 |
+
+The jittery figures are from builds shortly before the commits. Queues scatter too, so scatter feeds on itself. A path that
+delays in order always shows a queue. And a NIC's peak is held down by the very window that it should correct.
+
+Probing is the real trade-off. It was the best on the VMs, in one run each, where queues are deep and some hosts are
+slower than others. But a host always gains a little by taking its neighbours' share, so windows grow unequal or overflow a
+short queue, and a slice waits for its slowest lane. Probing only where the bare round trip is long might have both, and is untried.
+
 ## What remains
 
 A NIC that is slow one way only costs both directions. With 16 hosts the others make up for it (`nic-one-way` 1.04), but
