@@ -3,7 +3,7 @@
 Up to 128 VMs of 2 cores, each capped at 200 Mbit/s each way, MTU 60,000, least round trip about 2 ms. **Their traffic
 goes through tunnels that run on the VMs' own cores**, so it is slower and burstier than a real network's; speeds vary
 between runs, and processors by up to a factor of 2. Clocks agree within tens of milliseconds. The VMs share their
-machines: in a run on 32 or more, the worst one lost 35 to 48% of its processor time to others (`steal` in `/proc/stat`).
+machines: in a run on 32 or more, the worst one lost a quarter to a half of its processor time to others (`steal` in `/proc/stat`).
 So one build's healthy runs differ by up to 0.08 floors, and smaller differences mean nothing.
 
 ```sh
@@ -53,11 +53,13 @@ Raw figures: [separate-machines-faults.csv](../docs/data/separate-machines-fault
 **Late ranks** are far from their floor of 1.35 s. In a trace of two steps, the late hosts sent at about 190 Mbit/s and had the
 result after about 1.7 s. The steps ended after 1.9 and 2.2 s, the second because one other VM took its results in slowly.
 
-**The slow host does not stall.** At ec05c96 one run had 2,034 TCP timeouts and a step that outlasted the run's limit. That
+**No stall was found with a slow host.** At ec05c96 one run had 2,034 TCP timeouts and a step that outlasted the run's limit. That
 did not happen again in eight runs on 64 VMs, one of them of the code from before, nor in the simulator, so I can't say what
 caused it. A trace showed steady progress, and what the dead paths are: at 20 Mbit/s the shaper's queue seems to hold only
 about 50 ms, which is less than one frame from every peer, so some are dropped. A lane then waits for TCP's timer, and is
-sometimes called dead or dialled again. The three runs above had no TCP timeout.
+sometimes called dead or dialled again. The three runs above had no TCP timeout. One run is unexplained: with 63 hosts
+crowded onto three VMs and the slow one on a fourth, a step took 2.5 floors, because no result reached the slow host's row until
+it had sent its last leaf. Its frames never stopped moving. Processors were short there, and nearly every slice changed owner.
 
 **Power loss and a partition**, in one run of 13 steps with `DRIFTSUM_MAX_MISSING=64`. One host lost power 2 s into a step,
 and its peers got resets. Its 16 ranks were out within a second, and the step took 6.1 s where 3.1 is usual. Started again
