@@ -173,14 +173,8 @@ impl From<Fault> for Error {
         };
         ranks.sort_unstable();
         ranks.dedup();
-        Error(Box::new(Details {
-            kind,
-            message,
-            step,
-            ranks,
-            handle: None,
-            report: None,
-            source: None,
-        }))
+        let mut error = Error::new(kind, message);
+        (error.0.step, error.0.ranks) = (step, ranks);
+        error
     }
 }

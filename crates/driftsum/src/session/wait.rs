@@ -81,8 +81,8 @@ impl Session {
                 match state.time_left(group, deadline) {
                     Ok(left) => {
                         let until = due.into_iter().fold(checked + TICK, Instant::min);
-                        signalled = self
-                            .pump(state, left.min(until.saturating_duration_since(Instant::now())));
+                        let sleep = left.min(until.saturating_duration_since(Instant::now()));
+                        signalled = self.pump(state, sleep);
                     }
                     // This process may have been stopped itself, with the answer waiting to be read.
                     Err(_) => {
