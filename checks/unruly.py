@@ -67,20 +67,30 @@ class Unruly(Rank):
             except driftsum.Incomplete:
                 return "incomplete"
             except KeyboardInterrupt as error:
-                wait = self.interrupted(pending, error)
+                wait = self.interrupted(pending, error, wait)
             except STILL_BOUND as error:
                 wait = self.wait_again(pending, error.handle)
             else:
                 pending.array.view(np.uint8)[:] = 0xEE
                 return bits
 
-    def interrupted(self, pending: Pending, error: KeyboardInterrupt):
+    def interrupted(self, pending: Pending, error: KeyboardInterrupt, wait):
+        """Follows the table in errors.md, and returns what to call next."""
         if handle := getattr(error, "handle", None):
             kept = self.scribble(pending)
             fields = {"text": "", "error_step": pending.call.step, "ranks": [], "kept": kept}
             self.log("error", error="KeyboardInterrupt", salt=pending.salt, **fields)
             return self.wait_again(pending, handle)
-        # Python can raise just before the wait or just after it, and then nothing is promised.
+        if report := getattr(error, "report", None):
+            self.log("interrupted too late")
+            return lambda: report
+        if pending.handle:
+            return pending.handle.wait
+        if self.groups[pending.call.group].step == pending.call.step:
+            if pending.contents() != pending.before:
+                self.log("touched", what="a call that had not begun")
+            return wait
+        # It has failed or returned, and the answer is lost.
         self.log("interrupted outside a wait", salt=pending.salt)
         raise GaveUp("interrupted")
 

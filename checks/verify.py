@@ -144,7 +144,12 @@ class Checker:
                 yield 11, f"{event['what']} has waited {event['seconds']} s"
             elif kind == "touched":
                 yield 9, f"{event['what']}: the arrays were written to after an error"
-            elif kind in ("closed", "gave up", "interrupted outside a wait"):
+            elif kind in (
+                "closed",
+                "gave up",
+                "interrupted outside a wait",
+                "interrupted too late",
+            ):
                 self.counts[kind] += 1
             elif kind == "crash":
                 yield 10, f"an error that is no driftsum.Error: {event['text']}"
