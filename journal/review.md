@@ -58,8 +58,9 @@ brief, and any fault excuse a `Mismatch`. Neither does now.
 # A second review
 
 Another reader who wrote none of it read what had changed since: the client, the data path, the links, membership and
-recovery, the agent, the bindings, and every change to a test or a checker. No way to a wrong sum was found there, and the
-counts of a host's backlog can't underflow. Each fault below has a test that fails without its fix.
+recovery, the agent, the bindings, and every change to a test or a checker. It found no way to a wrong sum (it missed those that the
+[independent check](independent-check.md) found meanwhile), and the counts of a host's backlog can't underflow.
+Each fault below has a test that fails without its fix.
 
 | what was wrong | now |
 |---|---|
@@ -85,6 +86,8 @@ counts of a host's backlog can't underflow. Each fault below has a test that fai
 | A start in mid-iteration goes to one proof, wherever it is seen. | Yes: one check didn't know of that ending. | Not by itself. The proof was that nobody from the step before survives, which holds for any step still to come. Now the group must have reached it. |
 | Loss and dead rails count as slowness under `max_slowdown`. | Yes: such a host is slow. | No. Loss at one host excused the drop of any rank. Now it excuses that host, and others only if half of their peers are affected. |
 | The independent check accepts `KeyboardInterrupt`, a job's largest timeout, and ranks that give up by themselves. | It has new workloads that need these. | Yes. The old workloads have none of them. |
+| Its ranks stop interrupting themselves and giving up while a recovery is timed, and a handle that was never waited on is owed nothing. | Yes: the promise runs from the last fault, and those are faults. | Yes. The limit is the same. |
+| An interrupt without a handle is held to the table in `docs/errors.md`. | It checked nothing there. | Stricter. |
 
 ## Known, and left as it is
 
