@@ -58,8 +58,8 @@ brief, and any fault excuse a `Mismatch`. Neither does now.
 # A second review
 
 Another reader who wrote none of it read what had changed since: the client, the data path, the links, membership and
-recovery, the agent, the bindings, and every change to a test or a checker. It found no way to a wrong sum (it missed those that the
-[independent check](independent-check.md) found meanwhile), and the counts of a host's backlog can't underflow.
+recovery, the agent, the bindings, and every change to a test or a checker. The counts of a host's backlog can't underflow.
+It found no way to a wrong sum, and so missed those that the [independent check](independent-check.md) found in the same hour.
 Each fault below has a test that fails without its fix.
 
 | what was wrong | now |
