@@ -28,7 +28,7 @@ finished it. No step is right then, so the newcomer takes the state again, from 
   withdraw, and came back to the same place. A rank that has withdrawn now computes for as long as the job is stalled.
 - My first form of the rule was too strict. A group that is lost, or has had no member, has missed rounds, and is rightly elsewhere.
 
-**What is left.** The moment is not compared when a step runs. Ranks that enter different blocks, with no call to the world between
+**What is left.** The moment is compared when a step runs only in [a subgroup without founders](emptied-groups.md). Elsewhere, ranks that enter different blocks, with no call to the world between
 them, can still be placed wrongly without an error.
 
 The last member of a group also has to withdraw if it calls that group while it lags. It then comes back in earnest, so the others

@@ -161,7 +161,9 @@ impl From<Fault> for Error {
             }
             Fault::NoQuorum { step, unreachable } => (Kind::NoQuorum, Some(step), unreachable.0),
             Fault::GroupLost { step, ranks } => (Kind::GroupLost, Some(step), ranks.0),
-            Fault::FellBehind { step } => (Kind::FellBehind, Some(step), vec![]),
+            Fault::FellBehind { step } | Fault::Astray { step } => {
+                (Kind::FellBehind, Some(step), vec![])
+            }
             Fault::Mismatch { step, one, other } => {
                 (Kind::Mismatch, Some(step), vec![one.0, other.0])
             }

@@ -96,6 +96,12 @@ pub enum Fault {
     FellBehind { step: Step },
 
     #[error(
+        "this rank is in another iteration than the rest of its group, at that group's step {step}. \
+         Call rejoin(), and check that all ranks enter the same iteration() blocks"
+    )]
+    Astray { step: Step },
+
+    #[error(
         "step {step} was skipped: rank {} called {}, but rank {} called {}. Make every rank \
          issue the same calls in the same order",
         one.0, one.1, other.0, other.1

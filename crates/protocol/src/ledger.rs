@@ -191,15 +191,18 @@ impl<B> Ledger<B> {
     /// No host has this step's result, so nobody can go through its iteration again. If no member is left who was in
     /// that iteration either, newcomers begin another one, rather than being sent back to it for ever.
     pub fn forget_iteration(&mut self, view: &View, step: Step) {
-        let admitted = view.cuts.get(&self.group.id()).map(|cut| &cut.admitted);
-        let is_new = |rank| admitted.and_then(|all| all.get(rank)) >= Some(&self.completed);
-        let mut members = self.group.ranks.iter().filter(|&&rank| view.has(rank));
         // The world's iteration, which is where a newcomer starts, may span several of another group's.
         let is_start = step >= self.resume || self.group.id() != GroupId::WORLD;
-        if is_start && members.all(is_new) {
+        if is_start && self.is_untried(view) {
             tracing::debug!(step, "nobody can finish an iteration");
             (self.resume, self.floor) = (self.completed, self.completed);
         }
+    }
+
+    /// Whether no member, if there is any, has been in a step that completed.
+    pub fn is_untried(&self, view: &View) -> bool {
+        let is_new = |&rank| view.admitted(self.group.id(), rank) >= Some(self.completed);
+        self.group.ranks.iter().filter(|&&rank| view.has(rank)).all(is_new)
     }
 
     fn release(&mut self, steps: Step) -> Vec<(Step, Record<B>)> {

@@ -22,7 +22,7 @@ impl Rehearsal {
         let rates = Rates::default();
         let grain =
             Grain::choose(&team.grid, signature.result_bytes(team.group.ranks.len()), rates);
-        let heading = Heading { step, signature, witness: 0, grain };
+        let heading = Heading { step, signature, moment: None, witness: 0, grain };
         std::hint::black_box(Transfer::open(team, heading, 0, rates, memory)).is_ok()
     }
 }

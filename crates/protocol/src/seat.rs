@@ -20,6 +20,13 @@ pub(crate) struct Call<I> {
     pub offered: Option<Epoch>,
 }
 
+impl<I> Call<I> {
+    /// Its step and moment, for the timeline, if it is the group's first in its iteration.
+    pub fn opening(&self) -> Option<(Step, Range<Moment>)> {
+        (self.signature.place.offset() == 0).then(|| (self.step, self.moment..self.moment.next()))
+    }
+}
+
 /// A rank's unanswered calls to one group, for consecutive steps.
 pub(crate) struct Calls<I> {
     pub waiting: VecDeque<Call<I>>,
@@ -30,11 +37,24 @@ pub(crate) struct Calls<I> {
     /// The step of its next call, and the moment since which that has been the next.
     pub upcoming: Option<(Step, Moment)>,
     pub search: Option<Search>,
+    /// The moment at which it looks for its place in the group, or has found it.
+    pub sought: Option<Moment>,
+    /// It was to go on where the group had stopped, in an iteration that no host had seen there, and no step has borne
+    /// that out yet. Until one does, it may have to give way, so the timeline learns nothing from it.
+    pub tentative: bool,
 }
 
 impl<I> Default for Calls<I> {
     fn default() -> Self {
-        Calls { waiting: VecDeque::new(), next: None, standing: None, upcoming: None, search: None }
+        Calls {
+            waiting: VecDeque::new(),
+            next: None,
+            standing: None,
+            upcoming: None,
+            search: None,
+            sought: None,
+            tentative: false,
+        }
     }
 }
 
@@ -106,7 +126,7 @@ impl<I> Seat<I> {
 
     /// The step of its next call to a group, and the moments so far at which that was the next.
     pub fn upcoming(&self, group: GroupId) -> Option<(Step, Range<Moment>)> {
-        let (step, since) = self.groups.get(&group)?.upcoming?;
+        let (step, since) = self.groups.get(&group).filter(|calls| !calls.tentative)?.upcoming?;
         Some((step, since..self.moment?.next()))
     }
 

@@ -3,7 +3,7 @@
 use crate::grid::Grid;
 use crate::view::View;
 use crate::wire::Stamp;
-use crate::{Group, Host, Place, Rank, Ranks, Step};
+use crate::{Group, GroupId, Host, Place, Rank, Ranks, Step};
 
 pub(crate) struct Team {
     pub stamp: Stamp,
@@ -23,6 +23,8 @@ pub(crate) struct Team {
     positions: Vec<(Host, u32)>,
     /// The members that came after the first view, and the step at which each did.
     admitted: Vec<(Rank, Step)>,
+    /// Some member has been one since the first view.
+    has_founder: bool,
     max_missing: usize,
 }
 
@@ -61,6 +63,8 @@ impl Team {
                 .filter(|(rank, _)| view.has(**rank))
                 .map(|(r, s)| (*r, *s))
                 .collect(),
+            has_founder: (group.ranks.iter())
+                .any(|&rank| view.has(rank) && view.admitted(GroupId::WORLD, rank).is_none()),
             max_missing: max_missing as usize,
         })
     }
@@ -79,6 +83,12 @@ impl Team {
     /// How many members there are.
     pub fn members(&self) -> usize {
         self.group.ranks.len() - self.absent.0.len()
+    }
+
+    /// Whether the callers of a step must show that they are in one iteration. While a subgroup keeps a member from the
+    /// job's start, that one ties its steps to iterations, and a program that never rejoins may enter any blocks.
+    pub fn compares_moments(&self, place: Place) -> bool {
+        self.stamp.group != GroupId::WORLD && place != Place::Alone && !self.has_founder
     }
 
     /// The ranks that are not in a step's sum.

@@ -147,6 +147,16 @@ impl View {
     pub fn cut(&self, group: GroupId) -> Step {
         self.cuts.get(&group).map_or(0, |cut| cut.steps)
     }
+
+    /// The step of one of its groups at which a rank was last admitted. Nothing if it has never had to be.
+    pub fn admitted(&self, group: GroupId, rank: Rank) -> Option<Step> {
+        let in_list = |cut: &Cut| cut.admitted.get(&rank).copied();
+        match self.cuts.get(&group) {
+            Some(cut) => in_list(cut),
+            // No view has listed the group, so its cut has always been 0.
+            None => in_list(self.cuts.get(&GroupId::WORLD)?).and(Some(0)),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -150,6 +150,8 @@ pub(crate) enum TeamMessage {
 pub(crate) struct Heading {
     pub step: Step,
     pub signature: Signature,
+    /// The iteration that the call is in, where that has to be checked: see [`crate::team::Team::compares_moments`].
+    pub moment: Option<Moment>,
     /// A member that made this call, to be named if another made a different one.
     pub witness: Rank,
     pub grain: Grain,
@@ -245,7 +247,13 @@ pub(crate) enum Content {
 /// How a step ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Verdict {
-    Summed { signature: Signature, witness: Rank, epoch: Epoch, missing: Ranks },
+    Summed {
+        signature: Signature,
+        moment: Option<Moment>,
+        witness: Rank,
+        epoch: Epoch,
+        missing: Ranks,
+    },
     Skipped(Fault),
 }
 

@@ -75,6 +75,7 @@ impl Session {
                 );
                 Notice::Done { group, step, outcome }
             }
+            Notice::Astray(fault) => Notice::Astray(fault),
             Notice::Located { group, at, found } => Notice::Located { group, at, found },
             Notice::Rejoined { state } => Notice::Rejoined {
                 state: state.map(|(bookmark, bytes)| (bookmark, self.lend(bytes))),

@@ -74,7 +74,7 @@ impl Session {
         self.check_process()?;
         let mut state = self.state.lock();
         // A rank that must rejoin hears so from its next call. The rejoin will find this group's place too.
-        let must_rejoin = matches!(state.phase, Phase::Stranded(_)) && !self.rejoining.is_locked();
+        let must_rejoin = self.must_rejoin(&state);
         if !must_rejoin {
             state.check_running()?;
         }
@@ -86,9 +86,17 @@ impl Session {
         state.outbox.push(Request::Join(group));
         state.flush();
         if !must_rejoin {
-            self.place_group(&mut state, id, Instant::now() + self.options.agent.timeout)?;
+            let deadline = Instant::now() + self.options.agent.timeout;
+            let placed = self.place_group(&mut state, id, deadline);
+            if !self.must_rejoin(&state) {
+                placed?;
+            }
         }
         Ok(id)
+    }
+
+    fn must_rejoin(&self, state: &State) -> bool {
+        matches!(state.phase, Phase::Stranded(_)) && !self.rejoining.is_locked()
     }
 
     pub fn share_state(&self, save: Save) -> Result<()> {
@@ -137,7 +145,7 @@ impl Session {
             guide = astray;
         }
 
-        let loading = Phase::Stranded(unfinished_rejoin());
+        let (life, loading) = (state.life, Phase::Stranded(unfinished_rejoin()));
         if let Phase::Rejoined { state: Some(bytes) } = std::mem::replace(&mut state.phase, loading)
             && let Some(load) = load
         {
@@ -148,8 +156,11 @@ impl Session {
             })?;
         }
         state.check_connected()?;
-        state.phase = Phase::Running;
-        state.comeback.settle();
+        // A rank that was found to be astray while it loaded hears so from its next call.
+        if state.life == life {
+            state.phase = Phase::Running;
+            state.comeback.settle();
+        }
         state.outbox.give_back();
         self.catch_up(&mut state);
         state.flush();

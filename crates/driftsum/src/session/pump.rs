@@ -122,9 +122,13 @@ impl Session {
                     queue.located = Some(Located { at, found });
                 }
             }
+            Notice::Astray(fault) if matches!(state.phase, Phase::Running | Phase::Stranded(_)) => {
+                let error = Error::from(fault);
+                self.end_life(&mut state, Phase::Stranded(error.clone()), &error);
+            }
             Notice::WantState { ticket } => state.tickets.push(ticket),
             Notice::Refused(fault) => return Err(io::Error::other(Error::from(fault))),
-            Notice::Standing { .. } => {}
+            Notice::Standing { .. } | Notice::Astray(_) => {}
         }
         Ok(())
     }

@@ -35,6 +35,8 @@ struct Track {
     next: Step,
     /// How many steps are known to have completed, from standings and from answers.
     completed: Step,
+    /// The step after this life's last call.
+    called_until: Step,
     /// The step after the last call that may have had no gradient in it.
     junk_until: Step,
     /// The group's calls so far in the open iteration.
@@ -199,6 +201,7 @@ impl Comeback {
         let track = self.track(group);
         let (step, earlier) = (track.next, track.calls);
         track.next += 1;
+        track.called_until = track.next;
         track.calls = earlier.saturating_add(1);
         if iteration == Iteration::Junk {
             track.junk_until = track.next;
@@ -212,11 +215,16 @@ impl Comeback {
 
     /// Whether to send an application now. If so, it counts as sent.
     pub fn apply(&mut self) -> bool {
+        // A rank that waits in a stalled step can't catch up in its other groups, and the step may need this very rank.
+        let is_blocked = self
+            .tracks
+            .values()
+            .any(|track| track.is_stalled() && track.called_until > track.completed);
         let caught_up = |track: &Track| {
             track.standing.is_some_and(|standing| standing.role == Role::Outsider)
                 && !track.told_to_skip
                 && track.junk_until <= track.completed
-                && (self.lag(track) == 0 || self.chase.is_futile())
+                && (self.lag(track) == 0 || self.chase.is_futile() || is_blocked)
         };
         let applies = self.promise == Promise::None
             && self.settled

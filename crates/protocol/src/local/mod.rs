@@ -79,6 +79,9 @@ pub enum Notice<B> {
     WantState { ticket: u64 },
     /// The new life has begun, and nothing about the old one follows. Each group's standing came just before.
     Rejoined { state: Option<(Bookmark, B)> },
+    /// The rank is in another iteration than the rest of one of its groups, so its calls may wait for ever. It gives
+    /// them all up, as at a rejoin, and has to rejoin.
+    Astray(Fault),
     /// The answer to [`Request::Locate`]. Nothing is `found` if the group is stuck before that moment, or is too far
     /// past it. The rank then has to start from where that group's members are.
     Located { group: GroupId, at: Option<Moment>, found: Option<(Moment, Step)> },

@@ -7,7 +7,7 @@ use crate::ledger::Ledger;
 use crate::local::{Completed, Notice, Role, Standing};
 use crate::seat::{Call, Phase, Seat};
 use crate::wire::Verdict;
-use crate::{Fault, GroupId, Memory, Rank, Ranks, Step, Time};
+use crate::{Fault, GroupId, Memory, Place, Rank, Ranks, Step, Time};
 
 impl<M: Memory> Node<M> {
     /// Answers each rank's calls to a group, in order, for as long as their steps are committed and at hand.
@@ -17,7 +17,7 @@ impl<M: Memory> Node<M> {
         let uses_links = ledger.working_team().is_some_and(|team| team.hosts.len() > 1);
         let host_rate = if uses_links { self.links.rates().host } else { 0.0 };
         let admitted = self.view.as_ref().and_then(|view| Some(&view.cuts.get(&group)?.admitted));
-        let mut wanted = Vec::new();
+        let (mut wanted, mut astray, mut borne_out) = (Vec::new(), Vec::new(), Vec::new());
         for (&rank, seat) in &mut self.seats {
             tell_standing(&mut self.outputs, rank, seat, group, ledger);
             let Some(calls) = seat.groups.get_mut(&group) else { continue };
@@ -54,6 +54,13 @@ impl<M: Memory> Node<M> {
                     Ok(false) => self.history.reserve(now),
                     Err(_) => {}
                 }
+                if let Err(Fault::Astray { .. }) = outcome {
+                    seat.phase = Phase::Behind;
+                    astray.push((rank, step));
+                } else if committed && seat.phase != Phase::Behind && calls.tentative {
+                    calls.tentative = false;
+                    borne_out.extend(calls.waiting.iter().filter_map(Call::opening));
+                }
                 calls.waiting.pop_front();
                 // A member that was admitted far behind computes every step that it missed, while the others wait.
                 let is_missed = match &outcome {
@@ -69,6 +76,10 @@ impl<M: Memory> Node<M> {
                 }
             }
         }
+        if let Some(ledger) = self.ledgers.get_mut(&group) {
+            borne_out.into_iter().for_each(|(step, moments)| ledger.timeline.note(step, moments));
+        }
+        astray.into_iter().for_each(|(rank, step)| self.found_astray(rank, group, step));
         wanted.into_iter().for_each(|step| self.fetch_result(now, group, step));
     }
 
@@ -175,6 +186,11 @@ fn outcome<I, B: Clone>(
     let step = call.step;
     match (&record.verdict, &record.result) {
         (Verdict::Skipped(fault), _) => Err(fault.clone()),
+        (Verdict::Summed { moment: Some(moment), .. }, _)
+            if *moment != call.moment && call.signature.place != Place::Alone =>
+        {
+            Err(Fault::Astray { step })
+        }
         (&Verdict::Summed { signature, witness, .. }, _) if signature != call.signature => {
             Err(Fault::Mismatch { step, one: (witness, signature), other: (rank, call.signature) })
         }

@@ -21,10 +21,20 @@ pub(crate) struct Search {
     turn: usize,
     /// The hosts that can't tell, and how many steps each knows to have completed.
     unaware: BTreeMap<AgentId, Step>,
+    /// What one host could tell, while the others have yet to be heard. That host is counted among the unaware.
+    told: Option<Step>,
     /// One of them has seen the group, but only later.
     passed: bool,
     /// Its moment may be that of members who were admitted behind results that are gone.
     doubted: bool,
+}
+
+impl Search {
+    /// Forgets which hosts have answered.
+    pub fn ask_again(&mut self) {
+        self.unaware.clear();
+        self.told = None;
+    }
 }
 
 impl<M: Memory> Node<M> {
@@ -35,7 +45,9 @@ impl<M: Memory> Node<M> {
         };
         let until = now + self.config.settings.patience.max(LEAST_WAIT);
         let unaware = BTreeMap::new();
-        calls.search = Some(Search { at, until, turn: 0, unaware, passed: false, doubted: false });
+        (calls.sought, calls.tentative) = (at, false);
+        calls.search =
+            Some(Search { at, until, turn: 0, unaware, told: None, passed: false, doubted: false });
         self.search(now, rank, group);
     }
 
@@ -53,7 +65,7 @@ impl<M: Memory> Node<M> {
     /// A host that had nobody at work in a group may have a member there in a new view, so all are asked again.
     pub(super) fn forget_bearings(&mut self) {
         let calls = self.seats.values_mut().flat_map(|seat| seat.groups.values_mut());
-        calls.filter_map(|calls| calls.search.as_mut()).for_each(|search| search.unaware.clear());
+        calls.filter_map(|calls| calls.search.as_mut()).for_each(Search::ask_again);
     }
 
     pub(super) fn tell_bearing(&mut self, now: Time, to: &Card, group: &Group, asked: Question) {
@@ -79,11 +91,15 @@ impl<M: Memory> Node<M> {
         {
             ledger.hear_of_boundary(resume);
         }
+        let is_restarting = at.is_some() && self.is_restarting(group);
         let world = self.ledgers.get(&GroupId::WORLD);
         let is_given_up = at.zip(world).is_some_and(|(at, world)| at.world < world.floor);
         let Some(search) = self.open_search(rank, group).filter(|search| search.at == at) else {
             return;
         };
+        let has_heard_all =
+            |search: &Search| hosts.iter().all(|host| search.unaware.contains_key(&host.id));
+        let mut tentative = false;
         let found = match bearing {
             // The newcomer learned its moment just before that iteration was found to be beyond repair.
             _ if is_given_up => None,
@@ -95,6 +111,15 @@ impl<M: Memory> Node<M> {
                 tracing::debug!(rank, "a newcomer followed members that have given up");
                 None
             }
+            // Any other host may have started the group in another iteration.
+            Bearing::At(moment, step) if is_restarting => {
+                search.unaware.insert(from, step);
+                search.told = Some(step.max(floor));
+                if !has_heard_all(search) {
+                    return;
+                }
+                Some((moment, step.max(floor)))
+            }
             Bearing::At(moment, step) if at.is_some() => Some((moment, step.max(floor))),
             Bearing::At(_, step) if group == GroupId::WORLD && step < floor => {
                 self.last_known(group)
@@ -105,18 +130,23 @@ impl<M: Memory> Node<M> {
             Bearing::Unaware { completed, passed, .. } => {
                 search.unaware.insert(from, completed);
                 search.passed |= passed;
-                if !hosts.iter().all(|host| search.unaware.contains_key(&host.id)) {
+                if !has_heard_all(search) {
                     return;
                 }
                 // No rank is at work in the group, so it goes on where it stopped.
                 let step = search.unaware.values().copied().fold(0, Step::max);
-                match (search.passed, at) {
-                    (true, _) => None,
-                    (false, Some(moment)) => Some((moment, step)),
-                    (false, None) => self.last_known(group),
+                tentative = is_restarting && search.told.is_none();
+                match (search.told, search.passed, at) {
+                    (Some(told), _, Some(moment)) => Some((moment, told)),
+                    (_, true, _) => None,
+                    (_, false, Some(moment)) => Some((moment, step)),
+                    (_, false, None) => self.last_known(group),
                 }
             }
         };
+        if let Some(calls) = self.seats.get_mut(&rank).and_then(|it| it.groups.get_mut(&group)) {
+            calls.tentative = tentative && found.is_some();
+        }
         self.end_search(rank, group, found);
     }
 
@@ -158,6 +188,9 @@ impl<M: Memory> Node<M> {
     /// What this host can say about a group.
     fn bearing(&mut self, group: &Group, Question { rank: asker, at }: Question) -> Bearing {
         let id = group.id();
+        if let Some(objection) = at.and_then(|moment| self.give_way(id, asker, moment)) {
+            return objection;
+        }
         let in_group = |&(&rank, _): &(&Rank, &Seat<_>)| group.index_of(rank).is_some();
         let seats = || self.seats.iter().filter(in_group).map(|(_, seat)| seat);
         let members = || seats().filter(|seat| seat.role == Role::Member);
@@ -189,8 +222,12 @@ impl<M: Memory> Node<M> {
         if calls.any(|(_, calls)| calls.waiting.front().is_some_and(|call| call.moment < moment)) {
             return Bearing::Stuck;
         }
-        let is_at_work = |seat: &Seat<_>| seat.role == Role::Member || seat.upcoming(id).is_some();
-        let is_behind = |seat: &Seat<_>| seat.unfinished().is_some_and(|it| it < moment);
+        let sought = |seat: &Seat<_>| seat.groups.get(&id)?.sought;
+        let is_at_work = |seat: &Seat<_>| {
+            seat.role == Role::Member || seat.upcoming(id).is_some() || sought(seat).is_some()
+        };
+        let is_behind =
+            |seat: &Seat<_>| seat.unfinished().or(sought(seat)).is_some_and(|it| it < moment);
         match seats().any(|seat| is_at_work(seat) && is_behind(seat)) || self.is_losing(group) {
             true => Bearing::Later,
             false => Bearing::Unaware { completed, resume, passed },
@@ -225,9 +262,11 @@ impl<M: Memory> Node<M> {
         self.seats.get_mut(&rank)?.groups.get_mut(&group)?.search.as_mut()
     }
 
-    fn end_search(&mut self, rank: Rank, group: GroupId, found: Option<(Moment, Step)>) {
-        let calls = self.seats.get_mut(&rank).and_then(|seat| seat.groups.get_mut(&group));
-        if let Some(Search { at, .. }) = calls.and_then(|calls| calls.search.take()) {
+    pub(super) fn end_search(&mut self, rank: Rank, group: GroupId, found: Option<(Moment, Step)>) {
+        if let Some(calls) = self.seats.get_mut(&rank).and_then(|seat| seat.groups.get_mut(&group))
+            && let Some(Search { at, .. }) = calls.search.take()
+        {
+            calls.sought = found.and(at);
             self.notify(rank, Notice::Located { group, at, found });
         }
     }

@@ -1,6 +1,7 @@
 //! One host's share of a job: the small machines, wired together.
 
 mod answers;
+mod astray;
 mod bearings;
 mod comeback;
 mod ranks;

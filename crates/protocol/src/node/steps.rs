@@ -74,6 +74,7 @@ impl<M: Memory> Node<M> {
                 continue;
             };
             let Call { signature, unfilled, .. } = *call;
+            let moment = Some(call.moment).filter(|_| team.compares_moments(signature.place));
             filled = filled.map(|least| if unfilled > 0 { least.min(call.filled) } else { least });
             let grain = self.transfers.get(group, step).map_or_else(
                 || {
@@ -85,7 +86,7 @@ impl<M: Memory> Node<M> {
                 },
                 |transfer| transfer.heading.grain,
             );
-            self.meet(now, group, Heading { step, signature, witness: rank, grain });
+            self.meet(now, group, Heading { step, signature, moment, witness: rank, grain });
         }
         let Some((transfer, filled)) = self.transfers.get_mut(group, step).zip(filled) else {
             return;
@@ -165,8 +166,12 @@ impl<M: Memory> Node<M> {
         group: GroupId,
         heading: Heading,
     ) -> Option<(&mut Transfer<M>, Context<'_, M>)> {
-        let Heading { step, signature, witness, grain } = heading;
+        let Heading { step, signature, moment, witness, grain } = heading;
         match self.transfers.get(group, step).map(|transfer| transfer.heading) {
+            Some(known) if known.moment.zip(moment).is_some_and(|(one, other)| one != other) => {
+                self.void(now, group, step, Fault::Astray { step });
+                return None;
+            }
             Some(known) if known.signature == signature && known.grain == grain => {}
             Some(known) if known.signature == signature => self.settle_grain(now, group, heading),
             Some(known) => {

@@ -184,10 +184,16 @@ impl<M: Memory> Transfer<M> {
         if self.result.lacking() > 0 {
             return None;
         }
-        let (Heading { step, signature, witness, .. }, missing) =
+        let (Heading { step, signature, moment, witness, .. }, missing) =
             (self.heading, self.missing.clone());
         Some(match Plan::possible(&signature, &self.team.group.ranks, &missing) {
-            true => Verdict::Summed { signature, witness, epoch: self.team.stamp.epoch, missing },
+            true => Verdict::Summed {
+                signature,
+                moment,
+                witness,
+                epoch: self.team.stamp.epoch,
+                missing,
+            },
             false => Verdict::Skipped(Fault::Incomplete { step, signature, missing }),
         })
     }

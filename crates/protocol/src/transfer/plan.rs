@@ -160,7 +160,7 @@ mod tests {
     fn heading(step: u64, collective: Collective, count: u64) -> Heading {
         let signature = Signature { collective, dtype: DataType::F16, count, place: Place::Alone };
         let grain = Grain::choose(&Grid::new(1, |_| true), 0, Rates::default());
-        Heading { step, signature, witness: 0, grain }
+        Heading { step, signature, moment: None, witness: 0, grain }
     }
 
     proptest! {

@@ -104,7 +104,9 @@ impl Promises {
                 )?;
                 self.completed(world, call, completed)?
             }
-            Err(Fault::FellBehind { .. } | Fault::GroupLost { .. }) => return Ok(()),
+            Err(Fault::FellBehind { .. } | Fault::Astray { .. } | Fault::GroupLost { .. }) => {
+                return Ok(());
+            }
             Err(fault) => {
                 require(self.justifies(call, fault), Rule::Errors, || {
                     format!("{call} got: {fault}")

@@ -47,6 +47,7 @@ impl<M: Simulated> Process<M> {
             // The rest may still be about the life that it has given up.
             _ if self.is_rejoining() => {}
             Notice::Located { group, at, found } => self.located(program, group, at, found),
+            Notice::Astray(_) => self.rejoin(program.state_bytes.is_some()),
             Notice::WantState { ticket } => self.tickets.push(ticket),
             Notice::Partial { group, step, attempt, result, bytes } => {
                 self.copy_early(now, (group, step), attempt, result, bytes, program);
@@ -112,7 +113,9 @@ impl<M: Simulated> Process<M> {
             Err(fault) => tracing::debug!(group = call.group, "fails: {fault}"),
         }
         match &outcome {
-            Err(Fault::FellBehind { .. }) => self.rejoin(program.state_bytes.is_some()),
+            Err(Fault::FellBehind { .. } | Fault::Astray { .. }) => {
+                self.rejoin(program.state_bytes.is_some())
+            }
             _ => {
                 self.comeback.answered(group, step);
                 self.boundary.hand(group, step);

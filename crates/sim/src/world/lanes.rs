@@ -19,6 +19,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_PORT: u16 = 7000;
 
 /// What travels on a connection.
+#[allow(clippy::large_enum_variant, reason = "nearly every message is a packet")]
 pub enum Message<M: Simulated> {
     /// Who calls, and for which agent. A knock is for whoever is there.
     Hello(Card, Option<AgentId>),

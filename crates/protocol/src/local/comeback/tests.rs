@@ -46,6 +46,19 @@ fn a_dropped_rank_applies_once_it_has_caught_up() {
 }
 
 #[test]
+fn a_rank_that_waits_in_a_stalled_step_applies_however_far_it_lags_elsewhere() {
+    let mut rank = Comeback::default();
+    rank.hear(WORLD, standing(Role::Member, 0));
+    rank.open_block();
+    rank.call(WORLD);
+    rank.hear(WORLD, standing(Role::Outsider, 9));
+    rank.hear(OTHER, Standing { stalled: true, ..standing(Role::Outsider, 0) });
+    assert!(!rank.apply(), "it can still catch up");
+    rank.call(OTHER);
+    assert!(rank.apply());
+}
+
+#[test]
 fn a_standing_that_crossed_the_application_does_not_undo_the_promise() {
     let mut rank = dropped(1);
     assert!(rank.apply());
