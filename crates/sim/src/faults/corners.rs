@@ -425,3 +425,25 @@ fn a_rank_is_admitted_far_behind_steps_that_were_skipped_for_lack_of_it() {
     });
     assert!(marks.contains("out of patience"), "the others waited for it to compute:\n{marks}");
 }
+
+#[test]
+fn the_newcomers_to_an_emptied_group_follow_ranks_in_different_iterations() {
+    let marks = visit(|case| {
+        let delay = some_time(case, 60);
+        reshape(case, &[&[0], &[1], &[2], &[3]], 0);
+        (case.program.compute, case.program.compute_jitter) = Default::default();
+        case.cluster.wiring.nic_bytes_per_s.fill(5e6);
+        let mut block = round_of(case, 0, Place::Within(0));
+        for (at, ranks) in [[2, 3], [0, 1], [0, 2]].into_iter().enumerate() {
+            case.program.groups.push(Group { ranks: ranks.into(), name: "pair".into() });
+            block.calls.extend(round_of(case, at + 1, Place::Within(0)).calls);
+        }
+        // Rank 3 finishes the iteration while rank 1 is still in this call.
+        block.calls[2].signature.count = 60_000;
+        case.program.cycle = vec![block];
+        case.strikes = [(2, 200), (0, 2000)]
+            .map(|(host, length)| Strike { delay, ..at_once(Kind::KillRank, host, ms(length)) })
+            .into();
+    });
+    assert!(marks.contains("gives way to one in an earlier iteration"), "{marks}");
+}

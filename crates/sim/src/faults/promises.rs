@@ -104,9 +104,8 @@ impl Promises {
                 )?;
                 self.completed(world, call, completed)?
             }
-            Err(Fault::FellBehind { .. } | Fault::Astray { .. } | Fault::GroupLost { .. }) => {
-                return Ok(());
-            }
+            Err(Fault::FellBehind { .. } | Fault::GroupLost { .. }) => return Ok(()),
+            Err(Fault::Astray { .. }) => return check_astray(world, call.rank, [call.group]),
             Err(fault) => {
                 require(self.justifies(call, fault), Rule::Errors, || {
                     format!("{call} got: {fault}")
@@ -297,6 +296,21 @@ fn by_pairs(op: Op, dtype: DataType, mut level: Vec<Option<Rc<Term>>>) -> Option
         level = level.chunks(2).map(|pair| pair.iter().flatten().cloned().reduce(add)).collect();
     }
     level.pop().flatten()
+}
+
+/// Only a subgroup that has been without any member can be in another iteration than one of its ranks.
+pub fn check_astray(
+    world: &World<Symbolic>,
+    rank: Rank,
+    groups: impl IntoIterator<Item = usize>,
+) -> Verdict {
+    let program = &world.program;
+    let explains = |at: usize| {
+        at > 0 && program.groups[at].index_of(rank).is_some() && program.halts_of(at).count() > 0
+    };
+    require(groups.into_iter().any(explains), Rule::Errors, || {
+        format!("rank {rank} was told that it is in another iteration than its group")
+    })
 }
 
 /// A snapshot must be one rank's whole state, with the steps that that rank gave.

@@ -11,7 +11,7 @@ use tracing::Level;
 use super::causes::Causes;
 use super::draw::{Case, Strike, Trigger};
 use super::endings::{self, Ending};
-use super::promises::{Promises, check_state};
+use super::promises::{Promises, check_astray, check_state};
 use super::{Rule, Verdict, Violation, require};
 use crate::dice::Dice;
 use crate::memory::Call;
@@ -181,6 +181,9 @@ impl Director {
             }
             Observation::Rejoined { .. } | Observation::Left { .. } => {}
             Observation::Stuck { rank, fault } => drop(self.complaints.insert(rank, fault)),
+            Observation::Astray { rank } => {
+                check_astray(&self.world, rank, 0..self.world.program.groups.len())?;
+            }
             Observation::Misplaced { rank, group, step } => {
                 return endings::misplaced(&self.world, &self.promises, rank, group, step);
             }

@@ -47,7 +47,10 @@ impl<M: Simulated> Process<M> {
             // The rest may still be about the life that it has given up.
             _ if self.is_rejoining() => {}
             Notice::Located { group, at, found } => self.located(program, group, at, found),
-            Notice::Astray(_) => self.rejoin(program.state_bytes.is_some()),
+            Notice::Astray(_) => {
+                self.observe(Observation::Astray { rank: self.rank });
+                self.rejoin(program.state_bytes.is_some());
+            }
             Notice::WantState { ticket } => self.tickets.push(ticket),
             Notice::Partial { group, step, attempt, result, bytes } => {
                 self.copy_early(now, (group, step), attempt, result, bytes, program);

@@ -84,6 +84,10 @@ pub enum Observation<M: Simulated> {
         rank: Rank,
         fault: Fault,
     },
+    /// A rank was told that it is in another iteration than one of its groups.
+    Astray {
+        rank: Rank,
+    },
     /// A rank was told to start at a step that is in the middle of an iteration.
     Misplaced {
         rank: Rank,
