@@ -88,6 +88,7 @@ Each fault below has a test that fails without its fix.
 | The independent check accepts `KeyboardInterrupt`, a job's largest timeout, and ranks that give up by themselves. | It has new workloads that need these. | Yes. The old workloads have none of them. |
 | Its ranks stop interrupting themselves and giving up while a recovery is timed, and a handle that was never waited on is owed nothing. | Yes: the promise runs from the last fault, and those are faults. | Yes. The limit is the same. |
 | An interrupt without a handle is held to the table in `docs/errors.md`. | It checked nothing there. | Stricter. |
+| The simulator accepts the new error for a rank that is in another iteration than its group. | The error is new. | Not at first: it needed no cause. Now the subgroup must have been without any member. |
 
 ## Known, and left as it is
 
