@@ -83,3 +83,47 @@ The stale `Timeout` had one more way out: a wait that read an earlier step's ans
 had made just before. That is fixed in `afe7aa9`. On that commit the same 26 seeds were run again, unchanged, on one loaded machine:
 605 faults, 108,069 steps and 804,196 results, with no violation. The runs on separate machines could not be repeated, since no VMs
 were to be had.
+
+# The third round
+
+A third person, who had not read the implementation, added promises 29 and 30, and five families of unruly ranks (seeds 1500 to 1999).
+The checker finds all 21 planted errors. Every run had faults for 25 to 45 s, on one machine with a load of 40 to 90 on 32 cores.
+
+| commit | what | faults | steps | results | records with violations |
+|---|---|---|---|---|---|
+| `6043b2f` | 44 runs of the new families | 716 | 79,097 | 613,010 | 9, and 1 wrongly accused |
+| `7c7924d`, `200c6ad` | 25 of the new, 18 standard seeds | 922 | 130,950 | 614,669 | 5, all new |
+| after `a6aabd3` | 44 of the new but not `emptied`, the other 8 standard seeds | 1,124 | 125,146 | 1,057,417 | 0 |
+| the first fix for emptied groups | seeds 1800 to 1853 | 1,100 | 307,004 | 794,564 | 1 |
+| **`f5a8309`, after the last fixes** | the 26 standard seeds | 628 | 55,708 | 437,797 | 0 |
+| **`f5a8309`** | 40 fresh seeds, and the 15 that had failed | 1,150 | 115,146 | 574,036 | 0 |
+
+The fresh seeds were 1560 to 1571, 1660 to 1665, 1760 to 1763, 1860 to 1871 and 1960 to 1965, for 45 s each. With the 15, they made 14,062 interrupts
+that left a call bound and 11,890 that came too late. In 31 runs of the first two rows interrupts were switched off, to see past the first fault below.
+
+**None of this ran on separate machines**, since no VMs were to be had. The last such runs of this check are those at `98f6668`.
+
+## What it found
+
+1. **A wait returned wrong bits as a success** (7 of the first 24 runs, such as seed 1902). An interrupt carried a `handle` although the result was
+   already in the array. The caller wrote to the array, as it may, waited again, and got its own scribbles back. Fixed in `a6aabd3`.
+2. **Ctrl-C could change the array and lose the report**, if the step completed within about 100 ms after the signal: 47 of 120 aimed tries.
+   This can't be undone, so the promise was narrowed: such an interrupt now carries the `report`.
+3. **Newcomers to a group that had lost all members could start in different iterations.** Then a step silently added two iterations' arrays (seeds
+   1801, 1803 and 1808), or raised `Mismatch` for ever (1802). Fixed.
+4. **A paused rank that was the last of its group was never admitted again**, while it waited in that very group (1801, 1803, 1806, 1807 and 1810). Fixed.
+5. **`GroupLost` came although one of the group's two hosts was unharmed** (1517): its rank was in `rejoin`. The documents now say so. The checker
+   still objects, so a seed from 1500 may fail this way unjustly.
+6. **Still open: a stall after two overlapping groups lose ranks**, with `max_missing` 0. A newcomer is needed in one iteration, but its other group no
+   longer has that iteration's results, so it gets `FellBehind` again and again. Seed 1835 was stuck for the whole 60 s, and 1802 for 18 s: 2 of 54 runs.
+   `docs/api.md` admits it. The error advises a larger `history`, but that was 512 MiB, and the result was 1 MiB and one iteration old.
+   Both seeds passed at `f5a8309`, but a seed does not fix the timing, and nobody has claimed a fix.
+
+No rank that was killed, paused or timed out early in a blocking call got a wrong sum, and the families `few`, `crowd` and `leaving` found nothing but the first two faults.
+
+## What went wrong with the check itself
+
+Someone else reviewed both corrections: see [review.md](review.md).
+
+- Ranks went on interrupting themselves and rejoining while their recovery was timed, so 43 or 50 of them were never all in one step (1701, 1702).
+- It held a handle against promise 30 although the rank had never waited on it (1909).
