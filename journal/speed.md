@@ -38,76 +38,59 @@ after faults, and were not timed again.
 
 ## Other faults, clusters and workloads
 
-One short run each. The quiet figure is the latest that was taken, at commits from `30e2bc9` on. The other is at `b99e882`,
-while two more jobs of 64 ranks, builds and other checks left the same machine 8 to 50% idle. The aim is 1.3.
+One run each at `e8b4b6d` on the quiet machine, most of 8 steps (`python benchmarks/table.py nic-one-way:8 ...`). The aim is 1.3.
 
-| scenario | quiet | busy |
-|---|---|---|
-| `nic-one-way` | 1.08 | 1.27 |
-| `nic-mild` | 1.09 | 1.25 |
-| `nic-flapping` | 1.11 | 1.23 |
-| `nic-dead` | 1.10 | 1.32 |
-| `nic-slow-from-start` |  | 1.32 |
-| `rail-slow` | 1.14 | 1.35 |
-| `no-common-rail` | 1.35 | 1.25 |
-| `dead-path` | 1.11 | 1.17 |
-| `hosts-2` | 1.09 | 1.04 |
-| `hosts-3` | 1.13 | 1.18 |
-| `hosts-7` | 1.03 | 1.06 |
-| `hosts-23` | 1.10 | 1.41 |
-| `uneven-ranks` |  | 1.11 |
-| `rails-1` |  | 1.25 |
-| `rails-2` |  | 1.08 |
-| `rails-3` |  | 1.11 |
-| `rails-8` | 1.09 | 1.09 |
-| `unequal-nics` | 1.18 | 1.27 |
-| `rate-25` |  | 1.12 |
-| `mixed-sizes` | 1.16 | 1.22 |
-| `buckets` | 1.08 | 1.08 |
-| `groups` | 1.11 | 1.13 |
-| `late-heavy-tail` | 1.13 | 1.22 |
-| `late-staircase` | 1.27 | 1.40 |
-| `late-all-but-one` | 1.12 | 1.27 |
-| `frozen-host` | 1.10 | 1.17 |
-| `rtt-2` | 1.04 | 1.22 |
-| `nic-fast` | 1.14 | |
-| `rate-5000` | 1.10 | |
-| `rtt-20` | 1.28 | |
-| `lossy` | 1.22 | |
-| `max-slowdown` | 1.14 | |
+| links | | clusters | | workloads and delays | |
+|---|---|---|---|---|---|
+| `nic-one-way` | 1.04 | `hosts-2` | 1.02 | `mixed-sizes` | 1.14 |
+| `nic-mild` | 1.04 | `hosts-3` | 1.09 | `buckets` | 1.05 |
+| `nic-flapping` | 1.05 | `hosts-7` | 1.04 | `groups` | 1.09 |
+| `nic-dead` | 1.04 | `hosts-23` | 1.09 | `late-heavy-tail` | 1.12 |
+| `nic-slow-from-start` | 1.04 | `uneven-ranks` | 1.04 | `late-staircase` | 1.28 |
+| `rail-slow` | 1.15 | `rails-1` | 1.06 | `late-all-but-one` | 1.06 |
+| `no-common-rail` | 1.12 | `rails-2` | 1.03 | `frozen-host` | 1.06 |
+| `dead-path` | 1.10 | `rails-3` | 1.05 | `rtt-2` | 1.05 |
+| `nic-fast` | 1.06 | `rails-8` | 1.07 | `rtt-20` | 1.27 |
+| `lossy` | 1.11 | `unequal-nics` | 1.08 | `max-slowdown` | 1.08 |
+| | | `rate-25`, `rate-5000` | 1.08, 1.14 | | |
 
-`no-common-rail`'s quiet run was before closed lanes counted as a dead NIC. `late-staircase` can't reach its floor: when the
-last host arrives, 18 buffers remain to be sent through 16 NICs, which is 1.12 floors by itself.
+`late-staircase` can't reach its floor: when the last host arrives, 18 buffers remain to be sent through 16 NICs, which is
+1.12 floors by itself. On a machine that was busy with other work, an earlier commit took 1.04 to 1.41 on these.
+
+Some cases that have no scenario are further off. Among 16 hosts, steps of 1 MB took 18 ms, 1.6 floors, on a busy machine. And the
+step in which a host's only NIC slows takes about 2 floors, since the floor lets that host receive nothing but results until then.
 
 ## Random scenarios
 
-Seeds 201 to 230 of `driftsum lab --random`, which nothing was tuned on, at `b99e882`:
+Seeds 401 to 430 of `driftsum lab --random`, which nothing was tuned on, in full, at `c8c47d9` on the quiet machine:
 
-| mean wait over floor | best | median | 90th percentile | worst | within 1.3 |
-|---|---|---|---|---|---|
-| real processes, 12 steps, on that machine with 0 to 30% idle | 1.05 | 1.24 | 1.60 | 2.51 | 17 of 30 |
-| simulated, 20 steps | 1.04 | 1.08 | 1.22 | 2.07 | 28 of 30 |
+| | best | median | 90th percentile | worst |
+|---|---|---|---|---|
+| mean wait over floor | 1.03 | 1.08 | 1.14 | 1.19 |
+| a run's worst step | 1.08 | 1.56 | 2.5 | 3.5 |
 
-The real runs were short of processors, and need repeating. On a quiet machine, seeds 101 to 108 gave 1.04 to 1.18 at `558de5f`.
-Seed 225, the worst in the simulator, has three hosts and two slow paths. The worst steps that I looked into were those whose
+Seeds 201 to 230, at `b99e882` on a busy machine, had given a median of 1.24 and a worst of 2.51. And of seeds 301 to 332 in the
+simulator, 309 takes 2.2: it has three hosts and up to three slow paths. The worst steps that I looked into were those whose
 floor can't be reached: it ignores a slow path, which among three hosts forces everything through one; and it lets a late
 host with a slow way in receive the result before it has sent its own part.
 
 ## A thousand steps
 
 `moving-long` on that busy machine, at `b99e882`: all 64,000 results right, 1.23 times the floor, a median wait of 419 ms and a
-**99th percentile of 763 ms**, the worst 950. The agents stayed at 246 MB and 87 descriptors.
+**99th percentile of 763 ms**, the worst 950. The agents stayed at 246 MB and 87 descriptors. A repeat on the quiet machine
+was lost: I gave it 800 s, and it needs about 1,000.
 
 ## The simulator against the lab
 
-The simulator was written before any of this, and its constants were not fitted. Mean wait in ms:
+The simulator was written before any of this, and its constants were not fitted. Mean wait in ms, at `98f6668`:
 
 | | `healthy` | `slow-nic` | `moving-nics` | `moving` | `late-rank` | `slow-host` | `slow-path` | `nic-fast` | `rtt-20` | `lossy` |
 |---|---|---|---|---|---|---|---|---|---|---|
 | simulated | 518 | 535 | 552 | 418 | 283 | 2,724 | 456 | 366 | 602 | 1,518 |
 | lab | 532 | 540 | 565 | 426 | 295 | 2,750 | 464 | 376 | 609 | 566 |
 
-It is within 5%, except where packets are lost, since it lacks Linux's quick recovery, and where processors are the limit.
+It is within 5%, except where processors are the limit, and where packets were lost. It has since learnt Linux's quick recovery,
+and gives `lossy` 1.14 floors to the lab's 1.11. Its figure for `groups` means nothing: it lets the groups drift apart, and the lab doesn't.
 
 ## Thirty minutes of chaos
 
