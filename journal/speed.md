@@ -67,7 +67,7 @@ Seeds 401 to 430 of `driftsum lab --random`, which nothing was tuned on, in full
 | | best | median | 90th percentile | worst |
 |---|---|---|---|---|
 | mean wait over floor | 1.03 | 1.08 | 1.14 | 1.19 |
-| a run's worst step | 1.08 | 1.56 | 2.5 | 3.5 |
+| a run's worst step | 1.08 | 1.5 | 2.5 | 3.5 |
 
 Seeds 201 to 230, at `b99e882` on a busy machine, had given a median of 1.24 and a worst of 2.51. And of seeds 301 to 332 in the
 simulator, 309 takes 2.2: it has three hosts and up to three slow paths. The worst steps that I looked into were those whose
