@@ -251,7 +251,7 @@ impl<M: Memory> Node<M> {
         self.tell_neighbours(now, &team, &TeamMessage::Void(step, Box::new(fault)));
     }
 
-    fn is_void(&self, group: GroupId, step: Step) -> bool {
+    pub(super) fn is_void(&self, group: GroupId, step: Step) -> bool {
         let held = self.ledgers.get(&group).and_then(|ledger| ledger.held(step));
         held.is_some_and(|record| matches!(record.verdict, Verdict::Skipped(_)))
     }

@@ -224,6 +224,11 @@ impl<M: Memory> Node<M> {
 
     fn count_arrivals(&mut self, now: Time, team: &Arc<Team>, wait: &mut Wait) {
         let (group, step, ranks) = (team.stamp.group, wait.step, &team.group.ranks);
+        // A void step needs nobody's call, so a host that has finished it will never say who there has arrived.
+        let has_arrived = |(_, rank): &(u32, Rank)| {
+            self.seats.get(rank).is_some_and(|seat| seat.has_arrived(group, step))
+        };
+        let awaits_only_acks = self.is_void(group, step) && team.local.iter().all(has_arrived);
         let arrivals = self.watch.arrivals.entry((group, step)).or_default();
         let has_result =
             self.transfers.get(group, step).is_some_and(|transfer| transfer.verdict().is_some());
@@ -242,7 +247,7 @@ impl<M: Memory> Node<M> {
         };
         let expected = team.members() - (0..ranks.len()).filter(is_unheard).count();
         // Nobody has a result before everyone has called.
-        if has_result || 2 * arrivals.ranks.len() as usize > expected {
+        if has_result || awaits_only_acks || 2 * arrivals.ranks.len() as usize > expected {
             wait.held_up.get_or_insert(now);
         }
         if now >= wait.gossip

@@ -127,6 +127,23 @@ fn a_rank_is_replaced_while_a_silent_host_holds_up_the_view_change() {
 }
 
 #[test]
+fn a_host_goes_silent_when_only_some_have_its_acknowledgement_of_a_void_step() {
+    visit(|case| {
+        reshape(case, &[&[0], &[1], &[2]], 1);
+        let (delay, cut) =
+            (case.cluster.wiring.delay, strike(Kind::DeadPath, Trigger::Round(2), ms(300)));
+        let kill = Strike {
+            delay: 3 * delay + Duration::from_millis(2),
+            host: Some(1),
+            ..strike(Kind::KillHost, Trigger::Logged(1), None)
+        };
+        let no_memory =
+            Strike { host: Some(1), ..strike(Kind::NoMemory, Trigger::PreviousBegins, ms(1000)) };
+        case.strikes = vec![Strike { host: Some(1), ..cut }, no_memory, kill];
+    });
+}
+
+#[test]
 fn one_of_a_pair_of_ranks_goes_silent() {
     visit(|case| {
         reshape(case, &[&[0], &[1], &[2]], 1);
