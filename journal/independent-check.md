@@ -95,11 +95,14 @@ The checker finds all 21 planted errors. Every run had faults for 25 to 45 s, on
 | `7c7924d`, `200c6ad` | 25 of the new, 18 standard seeds | 922 | 130,950 | 614,669 | 5, all new |
 | after `a6aabd3` | 44 of the new but not `emptied`, the other 8 standard seeds | 1,124 | 125,146 | 1,057,417 | 0 |
 | the first fix for emptied groups | seeds 1800 to 1853 | 1,100 | 307,004 | 794,564 | 1 |
-| **`f5a8309`, after the last fixes** | the 26 standard seeds | 628 | 55,708 | 437,797 | 0 |
-| **`f5a8309`** | 40 fresh seeds, and the 15 that had failed | 1,150 | 115,146 | 574,036 | 0 |
+| `f5a8309` | the 26 standard seeds | 628 | 55,708 | 437,797 | 0 |
+| `f5a8309` | 40 fresh seeds, and the 15 that had failed | 1,150 | 115,146 | 574,036 | 0 |
+| **`d6f4b3c`, after the last fix** | the 26 standard seeds | 624 | 66,568 | 524,780 | 0 |
+| **`d6f4b3c`** | 18 more fresh seeds | 381 | 49,999 | 205,242 | 0 |
 
 The fresh seeds were 1560 to 1571, 1660 to 1665, 1760 to 1763, 1860 to 1871 and 1960 to 1965, for 45 s each. With the 15, they made 14,062 interrupts
-that left a call bound and 11,890 that came too late. In 31 runs of the first two rows interrupts were switched off, to see past the first fault below.
+that left a call bound and 11,890 that came too late. The last 18 were 1572 to 1576, 1666 to 1668, 1764, 1872 to 1877 and 1966 to 1968.
+In 31 runs of the first two rows interrupts were switched off, to see past the first fault below.
 
 **None of this ran on separate machines**, since no VMs were to be had. The last such runs of this check are those at `98f6668`.
 
