@@ -76,6 +76,18 @@ right, and `rejoin` goes to and fro between the two groups until `timeout`, and 
 newcomer began at the oldest unfinished iteration of the whole job, but that means asking every host. Also, a rank that waits
 for state when the world is lost hears `GroupLost` only at its `timeout`.
 
+## The second million
+
+At `2bc0e04`, four seeds failed, all by stalling. In 339703, a step was void for lack of memory, and its host died when only one
+of the other two had its acknowledgement. That one finished the step without ever saying that its rank had called, so the other
+counted one caller of two, and never blamed the silent host. A void step that lacks only acknowledgements now counts as held up,
+and a corner fails without that. The million was not run again after this.
+
+In 181534, 436152 and 507672, a subgroup of one rank loses it to a `rejoin` or a `close`, and the rank then rejoins without end.
+They look like the open stall above, and like the one that the independent check still finds ([emptied-groups.md](emptied-groups.md)),
+but I have not traced them. Each fix in this area has been one more rule about where a newcomer starts. What I would try next is
+to have the view itself say at which iteration an emptied group restarts, so that there is one answer, agreed once.
+
 ## Batching admissions, tried and dropped
 
 Six hosts that came back over 8 s took 13 view changes. The simulator gave the same 13, for 36 hosts of which six are restarted
