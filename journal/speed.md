@@ -1,40 +1,46 @@
 # The figures, against the baseline
 
-Commit `98f6668` and the tag `baseline` (`d9944b3`), alternately, three times each, on a 32-core machine that ran nothing
-else. Both ran in the later commit's lab. Every result was checked, and none was wrong. Later commits changed what happens
-after faults, and were not timed again.
+On 32-core machines that ran nothing else. Every result was checked, and none was wrong. The rows that have figures for the tag
+`baseline` (`d9944b3`) are from `f5a8309`, run alternately with it, both in the later commit's lab. The others are from `e8b4b6d`,
+which has the same data path. One small change to recovery came after these, and was not timed.
 
     python benchmarks/table.py healthy slow-nic moving-nics moving late-rank slow-host slow-path small unshaped thousand-healthy:5 thousand
     python benchmarks/table.py --python BASELINE/.venv/bin/python healthy:15 moving:15 late-rank:10 slow-host:4 thousand:5
 
-| scenario | mean wait over floor | worst step | mean wait, ms | aim | `baseline`, fewer steps |
-|---|---|---|---|---|---|
-| `healthy` | 1.096, 1.095, 1.097 | 1.15 | 532, 532, 534 | 1.10 | 1.149, 1.134, 1.137 |
-| `slow-nic` | 1.101, 1.094, 1.095 | 1.19 | 543, 540, 540 | 1.12 | |
-| `moving-nics` | 1.122, 1.116, 1.117 | 1.22 | 565, 565, 566 | 1.15 | |
-| `moving` | 1.102, 1.102, 1.102 | 1.23 | 426, 427, 426 | 1.20 | 1.185, 1.185, 1.186 |
-| `late-rank` | 1.097, 1.096, 1.097 | 1.14 | 294, 294, 295 | 1.18 | 1.222, 1.254, 1.220 |
-| `slow-host` | 1.078, 1.082, 1.079 | 1.55 | 2,750, 2,756, 2,750 | 1.13 | 1.918, 1.917, 1.918 |
-| `slow-path` | 1.195, 1.157, 1.154 | 1.22 | 478, 464, 463 | 1.28 | |
-| `small` | | | 0.48, 0.46, 0.42 | a quarter of Gloo's | |
-| `unshaped` | | | 381, 366, 348 | 0.7 of Open MPI's | |
-| `thousand-healthy`, 5 steps | **1.186, 1.190, 1.166** | 1.20 | 5,892, 6,008, 5,856 | **1.15: missed** | |
-| `thousand` | 1.132, 1.126, 1.126 | 1.22 | 5,527, 5,524, 5,533 | 1.25 | stopped at 130 s, 1.274, 1.268 |
+| scenario | mean wait over floor | worst step | mean wait, ms | aim | `baseline`, fewer steps | at `98f6668`, worst of three |
+|---|---|---|---|---|---|---|
+| `healthy` | 1.044, 1.046, 1.048 | 1.06 | 519, 520, 521 | 1.10 | 1.166, 1.154, 1.162 | 1.097 |
+| `slow-nic` | 1.051, 1.047, 1.046 | 1.14 | 530, 528, 528 | 1.12 | | 1.101 |
+| `moving-nics` | 1.066, 1.065, 1.072 | 1.13 | 551, 551, 554 | 1.15 | | 1.122 |
+| `moving` | 1.090, 1.089, 1.090 | 1.25 | 423, 422, 423 | 1.20 | 1.197, 1.184, 1.192 | 1.102 |
+| `late-rank` | 1.082, 1.081, 1.089 | 1.12 | 291, 290, 292 | 1.18 | 1.259, 1.201, 1.256 | 1.097 |
+| `slow-host` | 1.079, 1.079, 1.079 | 1.54 | 2,749, 2,747, 2,747 | 1.13 | 1.929, 1.940, 1.940 | 1.082 |
+| `slow-path` | 1.143, 1.142, 1.146 | 1.16 | 459, 459, 460 | 1.28 | | 1.195 |
+| `small` | | | 0.43, 0.44, 0.42 | a quarter of Gloo's 5.5 | | 0.48 |
+| `unshaped` | | | **458**, 399, 376; at `f5a8309` 373, **402**, 375 | **401: missed** | | 381 |
+| `thousand-healthy`, 5 steps | 1.079, 1.073, 1.071 | 1.11 | 5,642, 5,601, 5,605 | 1.15 | | 1.190 |
+| `thousand` | 1.102, 1.106, 1.103 | 1.19 | 5,436, 5,454, 5,438 | 1.25 | completed no step, 1.260, 1.299 | 1.132 |
 
-- The baseline's runs are shorter, and so have a different share of faulty steps: only 2 of 4 in `thousand`.
+- The baseline's runs are shorter, and so have a different share of faulty steps: only 2 of 4 in `thousand`. I don't know why its
+  first run of that failed. Its `healthy` was 1.134 to 1.153 on other machines of this kind.
+- The gains since `98f6668` come from [pacing the copy](pacing-the-copy.md), [the kernel's round trip](windows.md) and
+  [moving duties sooner](measuring-speed.md). About half of the gain in the healthy rows' ratio is a higher floor, because ranks now
+  call closer together: `healthy` itself went from 533 to 520 ms. The worst step of `moving` went from 1.23 to 1.25.
 - The first four scenarios gave the same bits. So did five steps of `thousand-healthy` and the baseline's five of `thousand`.
-  A healthy run puts 1.018 times the ideal bytes on the wire.
-- The peers, one run each on another quiet machine of that kind, are in [baseline.md](baseline.md): `small` 8.3 ms for Gloo
-  (a median of 3.3 elsewhere), and `unshaped` 566 ms for Open MPI. Machines of this kind differ by a quarter in `unshaped`, so
-  0.67 of Open MPI's time is not certain.
-- The agent runs 5 steps less nice than its ranks where it may, as it did here. That was worth about 2% in `healthy`.
-- **`thousand-healthy`.** Its healthy steps took 5,340 to 5,470 ms (1.11 to 1.13) before the lab gave each rank a scheduler
-  session of its own; `healthy` went from 516 to 532 ms over the same commits. I believe that 1,000 ranks' filling, copying
-  and checking now take the processors from the agents, but have not shown it. The simulator, whose agents are free, gives 1.05.
-- **Reaction**, as the lab measures it, has a median of 2 to 3 ms in `moving` and `moving-nics`, and is 2 ms at 2.5 and 5 Gbit/s.
-  `slow-nic` has one sample a run: 4 ms, none, and **120 ms, against an aim of 50**. A recovered NIC was back within 0.53 s.
-  In `thousand`, at 25 Mbit/s, the medians are 12 to 30 ms, and the worst cases seconds.
-- An agent takes 4.6 processor-seconds a GB at 1 Gbit/s with frames of 16 KiB, 18 in `thousand`, and 1.6 unshaped.
+  A healthy run puts 1.018 times the ideal bytes on the wire, `moving` 1.030 and `thousand` 1.065.
+- The peers, one run each on the machine of `e8b4b6d`: `healthy` took 548 ms (1.16) with Open MPI's ring and 606 (1.28) with Gloo;
+  `small` 0.10 ms with Open MPI and 5.5 with Gloo; `unshaped` 573 ms with Open MPI and 694 with Gloo.
+- **`unshaped`** should take 0.7 of Open MPI's time, and took 0.65 to 0.80. The slowest run was that machine's first, and had one
+  step of 1.4 s. I suspect fresh pages, since the room for a second result is first touched in the first timed step.
+  Touching it sooner has not been tried; [fast-links.md](fast-links.md) has what has.
+- The agent runs 5 steps less nice than its ranks where it may, as it did here. That was once worth 2% in `healthy`; with the
+  paced copy, one run without it was no slower.
+- **Reaction**, as the lab measures it, has a median of 1 to 2 ms in `moving` and `moving-nics`, 6 ms at worst, and is 2 ms at
+  2.5 and 5 Gbit/s. A recovered NIC was back within 0.51 s. `slow-nic` gave no sample: its one fault comes in the first step,
+  while ranks are still arriving. At `98f6668` it gave 4 ms, none and 120 ms. Single samples in `hosts-23`, `uneven-ranks`, `rails-3`,
+  `rails-8` and `buckets` were 54 to 691 ms. At 25 Mbit/s the medians are 19 to 29 ms in `thousand` and 641 ms in `rate-25`,
+  and the worst cases seconds.
+- An agent takes about 6 processor-seconds a GB at 1 Gbit/s with frames of 16 KiB, 15 to 19 among 1,000 ranks, and 1.5 unshaped.
 
 ## Other faults, clusters and workloads
 
