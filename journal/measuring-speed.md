@@ -63,7 +63,8 @@ It had also counted each slice's own row sum and result, which made a host with 
 Shedding had needed a lead of 10% and four slices, from the days of noisy speeds. But when every NIC must be busy for the whole
 step, a host that loses 10 ms to the scheduler never catches up, unless it sheds. With a lead of 2% and one slice, `healthy` on real
 processes went from 528.9 and 527.2 ms to 520.2 and 520.0, with no more bytes. The simulator, which has no scheduler, showed
-nothing. The 2% then went too.
+nothing. The 2% then went too. That was too much for rows wider than 16, which sent up to 1.37 times the ideal bytes, so
+there the 10% is back ([very-fast-networks.md](very-fast-networks.md)).
 
 ## How wide a row is
 

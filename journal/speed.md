@@ -2,7 +2,8 @@
 
 On 32-core machines that ran nothing else. Every result was checked, and none was wrong. The rows that have figures for the tag
 `baseline` (`d9944b3`) are from `f5a8309`, run alternately with it, both in the later commit's lab. The others are from `e8b4b6d`,
-which has the same data path. One small change to recovery came after these, and was not timed.
+which has the same data path but lacks the fix for [emptied groups](emptied-groups.md). One small change to recovery came after
+both, and was not timed.
 
     python benchmarks/table.py healthy slow-nic moving-nics moving late-rank slow-host slow-path small unshaped thousand-healthy:5 thousand
     python benchmarks/table.py --python BASELINE/.venv/bin/python healthy:15 moving:15 late-rank:10 slow-host:4 thousand:5
