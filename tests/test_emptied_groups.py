@@ -1,5 +1,7 @@
 """A subgroup loses all its members in the middle of an iteration."""
 
+from contextlib import ExitStack
+
 import numpy as np
 import pytest
 from harness import MEMORY
@@ -27,9 +29,12 @@ class Chain:
     def load(self, saved):
         self.count = int(saved)
 
+    def size_for(self, _group):
+        return 10
+
     def call(self, groups):
         for group in groups:
-            array = np.full(10, self.count)
+            array = np.full(self.size_for(group), self.count)
             report = group.all_reduce(array)
             assert (array == self.count * len(report.members)).all(), (self.count, array)
 
@@ -77,6 +82,90 @@ def test_a_newcomer_goes_back_to_the_iteration_that_a_later_one_is_needed_in(lau
     assert job[1].run(start) == 3
     job[1].start(train(6))
     assert job.results() == [6] * 4
+
+
+class LongerChain(Chain):
+    """Rank 3 has a third group, in which it can begin an iteration without the world."""
+
+    def __init__(self, comm, *, state, third, before, after, size):
+        self.comm, self.count, self.state, self.rejoins = comm, 0, state, 0
+
+        def own(*groups):
+            return [comm.group(ranks) for ranks in groups if comm.rank in ranks]
+
+        self.third, self.size = own(third), size
+        self.calls = [*self.third * before, comm, *own([2, 3])]
+        self.stop = len(self.calls)
+        self.calls += [*self.third * after, *own([1, 3], [0, 1])]
+        super().rejoin()
+        comm.share_state(lambda: str(self.count).encode())
+        MEMORY.chain = self
+
+    def rejoin(self):
+        self.rejoins += 1
+        super().rejoin()
+
+    def size_for(self, group):
+        return self.size if group in self.third else 10
+
+    def begin(self, calls):
+        MEMORY.block = ExitStack()
+        MEMORY.block.enter_context(self.comm.iteration())
+        self.call(self.calls[:calls])
+
+    def resume(self, calls, count):
+        try:
+            with MEMORY.block:
+                self.call(self.calls[calls:])
+            self.count += 1
+        except driftsum.FellBehind:
+            self.rejoin()
+        return self.train(count)
+
+
+@pytest.mark.parametrize("state", [False, True], ids=["no_state", "state"])
+@pytest.mark.parametrize(
+    ("third", "before", "after", "size", "goes_back"),
+    [
+        pytest.param([3, 4], 1, 0, 10, True, id="its_results_are_kept"),
+        pytest.param([3], 1, 1, 10, True, id="it_has_no_other_member"),
+        pytest.param([3, 4], 1, 1, 10, False, id="it_has_left_the_iteration_out"),
+        pytest.param([3, 4], 3, 0, 1 << 20, False, id="its_results_are_gone"),
+    ],
+)
+def test_a_rank_is_needed_in_an_iteration_that_its_other_group_has_left(
+    launch, state, third, before, after, size, goes_back
+):
+    def start(comm):
+        return LongerChain(
+            comm, state=state, third=third, before=before, after=after, size=size
+        ).count
+
+    def train(count):
+        return lambda _: MEMORY.chain.train(count)
+
+    job = launch([[0, 1], [2, 3, 4]], history="1MB")
+    job.run(start)
+    job.run(train(3))
+    job.start(train(6), [0] + [4] * (4 not in third))
+    job[2].start(train(4))
+    job.run(lambda _: MEMORY.chain.begin(MEMORY.chain.stop), [1, *third])
+    job[2].result()
+    job[2].start(train(6))
+    for rank in (1, *third):
+        job[rank].kill()
+
+    # These follow rank 2 into iteration 4, and complete steps there. Rank 0 still waits in 3.
+    job.restart(*third)
+    assert job.run(start, third) == [4] * len(third)
+    job.run(lambda _: MEMORY.chain.begin(before), third)
+    job.start(lambda _: MEMORY.chain.resume(before, 6), third)
+    job.restart(1)
+    job[1].run(start)
+    job[1].start(train(6))
+    assert job.results() == [6] * 5
+    assert job[0].run(lambda _: MEMORY.chain.rejoins) == (0 if goes_back else 1)
+    assert job[2].run(lambda _: MEMORY.chain.rejoins) == 0
 
 
 def test_calls_of_different_iterations_are_never_added_and_use_their_step_up(launch):

@@ -161,7 +161,7 @@ impl From<Fault> for Error {
             }
             Fault::NoQuorum { step, unreachable } => (Kind::NoQuorum, Some(step), unreachable.0),
             Fault::GroupLost { step, ranks } => (Kind::GroupLost, Some(step), ranks.0),
-            Fault::FellBehind { step } | Fault::Astray { step } => {
+            Fault::FellBehind { step } | Fault::Astray { step } | Fault::Overtaken { step } => {
                 (Kind::FellBehind, Some(step), vec![])
             }
             Fault::Mismatch { step, one, other } => {

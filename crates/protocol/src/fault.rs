@@ -102,6 +102,12 @@ pub enum Fault {
     Astray { step: Step },
 
     #[error(
+        "the job has given up this rank's iteration, which began at step {step}, since a rank that \
+         came back could not go through it again. Call rejoin()"
+    )]
+    Overtaken { step: Step },
+
+    #[error(
         "step {step} was skipped: rank {} called {}, but rank {} called {}. Make every rank \
          issue the same calls in the same order",
         one.0, one.1, other.0, other.1

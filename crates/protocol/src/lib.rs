@@ -21,6 +21,7 @@ mod memory;
 mod node;
 #[doc(hidden)]
 pub mod rehearsal;
+mod search;
 mod seat;
 mod settings;
 mod signature;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use crate::local::{Role, Standing};
-use crate::node::Search;
+use crate::node::Setbacks;
+use crate::search::Search;
 use crate::{Epoch, GroupId, Incarnation, Moment, Place, Signature, Step, Time};
 
 pub(crate) struct Call<I> {
@@ -42,6 +43,8 @@ pub(crate) struct Calls<I> {
     /// It was to go on where the group had stopped, in an iteration that no host had seen there, and no step has borne
     /// that out yet. Until one does, it may have to give way, so the timeline learns nothing from it.
     pub tentative: bool,
+    /// A moment from which one of the rank's lives could not go on in this group, which was past it.
+    pub dead_end: Option<Moment>,
 }
 
 impl<I> Default for Calls<I> {
@@ -54,6 +57,7 @@ impl<I> Default for Calls<I> {
             search: None,
             sought: None,
             tentative: false,
+            dead_end: None,
         }
     }
 }
@@ -87,6 +91,7 @@ pub(crate) struct Seat<I> {
     pub moment: Option<Moment>,
     /// Since when nothing has kept it from making its next call.
     pub free_since: Time,
+    pub setbacks: Setbacks,
     /// It has been a member, and was dropped.
     dropped: bool,
 }
@@ -103,7 +108,34 @@ impl<I> Seat<I> {
             groups,
             moment: None,
             free_since: now,
+            setbacks: Setbacks::default(),
             dropped: false,
+        }
+    }
+
+    /// The same process, as it begins to rejoin.
+    pub fn next_life(
+        &self,
+        now: Time,
+        incarnation: Incarnation,
+        state_from: Option<GroupId>,
+    ) -> Self {
+        let kept = |calls: &Calls<I>| Calls { dead_end: calls.dead_end, ..Calls::default() };
+        Seat {
+            groups: self.groups.iter().map(|(&group, calls)| (group, kept(calls))).collect(),
+            sharing: self.sharing,
+            benched: self.benched,
+            setbacks: self.setbacks.after(self.unfinished()),
+            ..Seat::new(now, incarnation, Phase::Rejoining { state_from }, Role::Outsider)
+        }
+    }
+
+    /// A group has gone past the iteration at `moment`, and can't take this rank through it. That is a setback only
+    /// the second time, since a group that has no other member then lets the rank take new steps.
+    pub fn meet_dead_end(&mut self, group: GroupId, moment: Moment) {
+        let Some(calls) = self.groups.get_mut(&group) else { return };
+        if calls.dead_end.replace(moment) == Some(moment) {
+            self.setbacks.note(moment);
         }
     }
 

@@ -196,6 +196,8 @@ pub(crate) enum PastMessage {
     Where(Group, Question),
     /// What this host knows about that.
     Bearing(GroupId, Question, Bearing),
+    /// Every iteration before this moment is given up.
+    Horizon(Moment),
     /// Send this piece.
     Want(Item, u32),
     /// A piece, whose payload is absent if it is empty. Piece 0 says what the whole is.

@@ -56,9 +56,10 @@ impl<M: Memory> Node<M> {
                 }
                 if let Err(Fault::Astray { .. }) = outcome {
                     seat.phase = Phase::Behind;
-                    astray.push((rank, step));
+                    astray.push((rank, step, call.moment));
                 } else if committed && seat.phase != Phase::Behind && calls.tentative {
                     calls.tentative = false;
+                    borne_out.extend(calls.sought.map(|since| (step, since..call.moment.next())));
                     borne_out.extend(calls.waiting.iter().filter_map(Call::opening));
                 }
                 calls.waiting.pop_front();
@@ -79,7 +80,7 @@ impl<M: Memory> Node<M> {
         if let Some(ledger) = self.ledgers.get_mut(&group) {
             borne_out.into_iter().for_each(|(step, moments)| ledger.timeline.note(step, moments));
         }
-        astray.into_iter().for_each(|(rank, step)| self.found_astray(rank, group, step));
+        astray.into_iter().for_each(|(rank, step, at)| self.found_astray(rank, group, step, at));
         wanted.into_iter().for_each(|step| self.fetch_result(now, group, step));
     }
 
@@ -91,8 +92,9 @@ impl<M: Memory> Node<M> {
         }
         let mut moments = Vec::new();
         for seat in self.seats.values_mut().filter(|seat| seat.phase == Phase::Running) {
-            if let Some(call) = seat.call_mut(group, step) {
-                moments.push(call.moment);
+            if let Some(moment) = seat.call_mut(group, step).map(|call| call.moment) {
+                moments.push(moment);
+                seat.meet_dead_end(group, moment);
                 seat.phase = Phase::Behind;
             }
         }

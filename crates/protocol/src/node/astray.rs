@@ -40,7 +40,7 @@ impl<M: Memory> Node<M> {
         }
         ahead.first()?;
         // While the job runs on, nobody is stuck in the earlier iteration, and the asker's state is merely old.
-        if !self.ledgers.get(&GroupId::WORLD)?.stalled {
+        if !self.is_stalled() {
             return Some(Bearing::Stuck);
         }
         let completed = self.ledgers.get(&group)?.completed;
@@ -49,7 +49,7 @@ impl<M: Memory> Node<M> {
     }
 
     /// A rank has called a step that belongs to another iteration, for some other rank.
-    pub(super) fn found_astray(&mut self, rank: Rank, group: GroupId, step: Step) {
+    pub(super) fn found_astray(&mut self, rank: Rank, group: GroupId, step: Step, at: Moment) {
         tracing::debug!(rank, step, "a call is in another iteration than its step");
         // No rank can get past a step that was given up for this, so none is sent to it again.
         let record = self.history.get(group, step);
@@ -58,8 +58,9 @@ impl<M: Memory> Node<M> {
         {
             (ledger.floor, ledger.timeline) = (ledger.floor.max(step + 1), Timeline::default());
         }
-        if let Some(calls) = self.seats.get_mut(&rank).and_then(|it| it.groups.get_mut(&group)) {
-            calls.tentative = true;
+        if let Some(seat) = self.seats.get_mut(&rank) {
+            seat.meet_dead_end(group, at);
+            seat.groups.entry(group).and_modify(|calls| calls.tentative = true);
         }
         self.notify(rank, Notice::Astray(Fault::Astray { step }));
     }
@@ -70,7 +71,11 @@ impl<M: Memory> Node<M> {
         else {
             return;
         };
-        if seat.groups.get(&group).is_some_and(|calls| calls.upcoming.is_some()) {
+        let Some(calls) = seat.groups.get(&group) else { return };
+        if let Some(moment) = calls.sought {
+            seat.setbacks.note(moment);
+        }
+        if calls.upcoming.is_some() {
             tracing::debug!(rank, "a newcomer gives way to one in an earlier iteration");
             seat.phase = Phase::Behind;
             return self.notify(rank, Notice::Astray(Fault::Astray { step }));

@@ -1,11 +1,12 @@
 //! Telling a newcomer at which step a group goes on, so that all its groups start in the same iteration.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Node;
 use crate::local::{Notice, Role};
-use crate::seat::Seat;
+use crate::search::{Facts, Finding, Search};
+use crate::seat::{Calls, Seat};
 use crate::wire::{Bearing, PastMessage, Question};
 use crate::{AgentId, Card, Group, GroupId, Memory, Moment, Rank, Step, Time};
 
@@ -14,40 +15,22 @@ const ASKED: usize = 16;
 /// However small `patience` is, a group gets this long to reach a moment.
 const LEAST_WAIT: Duration = Duration::from_secs(2);
 
-/// A question that one of this host's ranks waits on.
-pub(crate) struct Search {
-    at: Option<Moment>,
-    until: Time,
-    turn: usize,
-    /// The hosts that can't tell, and how many steps each knows to have completed.
-    unaware: BTreeMap<AgentId, Step>,
-    /// What one host could tell, while the others have yet to be heard. That host is counted among the unaware.
-    told: Option<Step>,
-    /// One of them has seen the group, but only later.
-    passed: bool,
-    /// Its moment may be that of members who were admitted behind results that are gone.
-    doubted: bool,
-}
-
-impl Search {
-    /// Forgets which hosts have answered.
-    pub fn ask_again(&mut self) {
-        self.unaware.clear();
-        self.told = None;
-    }
-}
-
 impl<M: Memory> Node<M> {
     pub(super) fn locate(&mut self, now: Time, rank: Rank, group: GroupId, at: Option<Moment>) {
-        let Some(calls) = self.seats.get_mut(&rank).and_then(|seat| seat.groups.get_mut(&group))
-        else {
-            return;
-        };
-        let until = now + self.config.settings.patience.max(LEAST_WAIT);
-        let unaware = BTreeMap::new();
+        at.into_iter().for_each(|moment| self.check_beginning(now, moment));
+        let (until, is_restarting) = (self.search_deadline(now), self.is_restarting(group));
+        let is_stalled = self.is_stalled();
+        let Some(calls) = self.calls_mut(rank, group) else { return };
+        let was_tried = at.is_some() && at <= calls.dead_end;
+        let afresh = was_tried && is_restarting && is_stalled;
         (calls.sought, calls.tentative) = (at, false);
-        calls.search =
-            Some(Search { at, until, turn: 0, unaware, told: None, passed: false, doubted: false });
+        calls.search = Some(Search::new(at, until, afresh));
+        // The group's members have a later state. If they turn out not to, the same moment gets another try.
+        if let Some(moment) = at.filter(|_| was_tried && !is_restarting) {
+            calls.dead_end = None;
+            self.seats.entry(rank).and_modify(|seat| _ = seat.setbacks.note(moment));
+            return self.end_search(rank, group, None);
+        }
         self.search(now, rank, group);
     }
 
@@ -76,78 +59,52 @@ impl<M: Memory> Node<M> {
 
     pub(super) fn hear_bearing(
         &mut self,
+        now: Time,
         from: AgentId,
         group: GroupId,
         Question { rank, at }: Question,
         bearing: Bearing,
     ) {
-        let hosts = self.hosts_of(group);
-        let floor = self.ledgers.get(&group).map_or(0, |ledger| ledger.floor);
-        let mut ranks = self.ledgers.get(&group).into_iter().flat_map(|it| it.group.ranks.iter());
-        let has_member = ranks.any(|&rank| self.view.as_ref().is_some_and(|view| view.has(rank)));
         // A host that has replaced another knows of no recent boundary by itself.
         if let (Bearing::Unaware { resume, .. }, Some(ledger)) =
             (bearing, self.ledgers.get_mut(&group))
         {
             ledger.hear_of_boundary(resume);
         }
-        let is_restarting = at.is_some() && self.is_restarting(group);
-        let world = self.ledgers.get(&GroupId::WORLD);
-        let is_given_up = at.zip(world).is_some_and(|(at, world)| at.world < world.floor);
+        let Some(facts) = self.facts(group) else { return };
         let Some(search) = self.open_search(rank, group).filter(|search| search.at == at) else {
             return;
         };
-        let has_heard_all =
-            |search: &Search| hosts.iter().all(|host| search.unaware.contains_key(&host.id));
-        let mut tentative = false;
-        let found = match bearing {
-            // The newcomer learned its moment just before that iteration was found to be beyond repair.
-            _ if is_given_up => None,
-            // Its members were admitted behind that step too. Where the group goes on is known once they have given up.
-            Bearing::At(_, step) if at.is_some() && step < floor && has_member => {
-                return search.doubted = true;
+        match search.hear(from, bearing, &facts) {
+            Finding::Pending => {}
+            Finding::Place { moment, step, tentative } => {
+                self.calls_mut(rank, group).into_iter().for_each(|it| it.tentative = tentative);
+                self.end_search(rank, group, Some((moment, step)));
             }
-            Bearing::At(_, step) if step < floor && search.doubted => {
-                tracing::debug!(rank, "a newcomer followed members that have given up");
-                None
-            }
-            // Any other host may have started the group in another iteration.
-            Bearing::At(moment, step) if is_restarting => {
-                search.unaware.insert(from, step);
-                search.told = Some(step.max(floor));
-                if !has_heard_all(search) {
-                    return;
+            Finding::TooLate => self.turn_away(now, rank, group),
+            Finding::TooEarly => {
+                if let Some((seat, moment)) = self.seats.get_mut(&rank).zip(at) {
+                    seat.meet_dead_end(group, moment);
                 }
-                Some((moment, step.max(floor)))
+                self.end_search(rank, group, None);
             }
-            Bearing::At(moment, step) if at.is_some() => Some((moment, step.max(floor))),
-            Bearing::At(_, step) if group == GroupId::WORLD && step < floor => {
-                self.last_known(group)
-            }
-            Bearing::At(moment, step) => Some((moment, step)),
-            Bearing::Later => return,
-            Bearing::Stuck => None,
-            Bearing::Unaware { completed, passed, .. } => {
-                search.unaware.insert(from, completed);
-                search.passed |= passed;
-                if !has_heard_all(search) {
-                    return;
-                }
-                // No rank is at work in the group, so it goes on where it stopped.
-                let step = search.unaware.values().copied().fold(0, Step::max);
-                tentative = is_restarting && search.told.is_none();
-                match (search.told, search.passed, at) {
-                    (Some(told), _, Some(moment)) => Some((moment, told)),
-                    (_, true, _) => None,
-                    (_, false, Some(moment)) => Some((moment, step)),
-                    (_, false, None) => self.last_known(group),
-                }
-            }
-        };
-        if let Some(calls) = self.seats.get_mut(&rank).and_then(|it| it.groups.get_mut(&group)) {
-            calls.tentative = tentative && found.is_some();
+            Finding::Outdated => self.end_search(rank, group, None),
         }
-        self.end_search(rank, group, found);
+    }
+
+    fn facts(&self, group: GroupId) -> Option<Facts> {
+        let (view, ledger) = self.view.as_ref().zip(self.ledgers.get(&group))?;
+        let world = self.ledgers.get(&GroupId::WORLD)?;
+        Some(Facts {
+            hosts: self.hosts_of(group).iter().map(|card| card.id).collect(),
+            completed: ledger.completed,
+            floor: ledger.floor,
+            has_member: ledger.group.ranks.iter().any(|&rank| view.has(rank)),
+            is_restarting: self.is_restarting(group),
+            last_boundary: (group == GroupId::WORLD).then(|| Moment::at(world.resume)),
+            world_floor: Moment::at(world.floor),
+            horizon: self.horizon.moment,
+        })
     }
 
     fn search(&mut self, now: Time, rank: Rank, id: GroupId) {
@@ -155,15 +112,15 @@ impl<M: Memory> Node<M> {
         let Some(at) = self.open_search(rank, id).map(|search| search.at) else { return };
         let asked = Question { rank, at };
         let own = self.bearing(&group, asked);
-        self.hear_bearing(self.config.me.id, id, asked, own);
+        self.hear_bearing(now, self.config.me.id, id, asked, own);
 
         let (me, mut hosts) = (self.config.me.id, self.hosts_of(id));
         let Some(search) = self.open_search(rank, id) else { return };
         if at.is_some() && now >= search.until {
             tracing::debug!(rank, "a group doesn't reach a newcomer's iteration");
-            return self.end_search(rank, id, None);
+            return self.turn_away(now, rank, id);
         }
-        hosts.retain(|host| host.id != me && !search.unaware.contains_key(&host.id));
+        hosts.retain(|host| host.id != me && !search.has_heard(host.id));
         let first = (rank as usize + search.turn * ASKED).checked_rem(hosts.len()).unwrap_or(0);
         hosts.rotate_left(first);
         search.turn += 1;
@@ -243,12 +200,6 @@ impl<M: Memory> Node<M> {
         ranks.any(|rank| view.has(*rank) && group.index_of(*rank).is_some() && is_gone(rank))
     }
 
-    /// Where to start if no member of a group is in any iteration.
-    fn last_known(&self, group: GroupId) -> Option<(Moment, Step)> {
-        let world = self.ledgers.get(&GroupId::WORLD).filter(|_| group == GroupId::WORLD)?;
-        Some((Moment::at(world.resume), world.resume))
-    }
-
     /// The agents of a group's hosts.
     fn hosts_of(&self, group: GroupId) -> Vec<Card> {
         let Some((view, ledger)) = self.view.as_ref().zip(self.ledgers.get(&group)) else {
@@ -258,8 +209,29 @@ impl<M: Memory> Node<M> {
         hosts.into_iter().filter_map(|host| view.agents[host as usize].clone()).collect()
     }
 
+    fn calls_mut(&mut self, rank: Rank, group: GroupId) -> Option<&mut Calls<M::Input>> {
+        self.seats.get_mut(&rank)?.groups.get_mut(&group)
+    }
+
     fn open_search(&mut self, rank: Rank, group: GroupId) -> Option<&mut Search> {
-        self.seats.get_mut(&rank)?.groups.get_mut(&group)?.search.as_mut()
+        self.calls_mut(rank, group)?.search.as_mut()
+    }
+
+    fn search_deadline(&self, now: Time) -> Time {
+        now + self.config.settings.patience.max(LEAST_WAIT)
+    }
+
+    /// A group can't go on from where a rank wants to start. The rank looks elsewhere, unless it has done so in vain.
+    fn turn_away(&mut self, now: Time, rank: Rank, group: GroupId) {
+        let at = self.open_search(rank, group).and_then(|search| search.at);
+        if !at.is_some_and(|moment| self.insist(now, rank, moment)) {
+            return self.end_search(rank, group, None);
+        }
+        let until = self.search_deadline(now);
+        if let Some(search) = self.open_search(rank, group) {
+            search.until = until;
+        }
+        self.watch.wake(now);
     }
 
     pub(super) fn end_search(&mut self, rank: Rank, group: GroupId, found: Option<(Moment, Step)>) {

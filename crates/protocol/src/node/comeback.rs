@@ -49,8 +49,9 @@ impl<M: Memory> Node<M> {
             }
             PastMessage::Where(group, asked) => self.tell_bearing(now, from, &group, asked),
             PastMessage::Bearing(group, asked, bearing) => {
-                self.hear_bearing(from.id, group, asked, bearing)
+                self.hear_bearing(now, from.id, group, asked, bearing)
             }
+            PastMessage::Horizon(moment) => self.move_horizon(moment),
             PastMessage::Want(Item::State(group, ticket), piece) => {
                 self.give_state(now, from, group, ticket, piece)
             }

@@ -4,6 +4,7 @@ mod answers;
 mod astray;
 mod bearings;
 mod comeback;
+mod horizon;
 mod ranks;
 mod snapshots;
 mod status;
@@ -15,7 +16,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::bearings::Search;
+use self::horizon::Horizon;
+pub(crate) use self::horizon::Setbacks;
 use self::snapshots::Snapshots;
 use self::watch::Watch;
 use crate::fetch::Fetch;
@@ -70,6 +72,7 @@ pub struct Node<M: Memory> {
     history: History<M::Buffer>,
     fetches: BTreeMap<Item, Fetch<M>>,
     snapshots: Snapshots<M>,
+    horizon: Horizon,
     watch: Watch,
     health: Health,
     inquiries: Inquiries,
@@ -98,6 +101,7 @@ impl<M: Memory> Node<M> {
             history: History::new(config.history_bytes),
             fetches: BTreeMap::new(),
             snapshots: Snapshots::new(),
+            horizon: Horizon::default(),
             watch: Watch::new(&config),
             health: Health::new(now, config.me.rails.len(), config.settings.patience),
             inquiries: Inquiries::default(),

@@ -148,17 +148,17 @@ impl<M: Memory> Node<M> {
             Request::Apply => self.apply(now, rank),
             Request::Withdraw => self.withdraw(now, rank),
             Request::Rejoin { incarnation, state_from } => {
-                let mut next =
-                    Seat::new(now, incarnation, Phase::Rejoining { state_from }, Role::Outsider);
-                next.groups.extend(seat.groups.keys().map(|&group| (group, Default::default())));
-                (next.sharing, next.benched) = (seat.sharing, seat.benched);
+                let next = seat.next_life(now, incarnation, state_from);
                 self.begin_life(now, rank, next);
             }
             Request::Locate { group, at } => self.locate(now, rank, group, at),
             Request::Begin { group, step, moment } => {
                 let calls = seat.groups.get_mut(&group).ok_or("it began a group before joining")?;
                 calls.upcoming = Some((step, moment));
-                seat.moment.get_or_insert(moment);
+                if seat.moment.is_none() {
+                    seat.moment = Some(moment);
+                    self.check_beginning(now, moment);
+                }
             }
             Request::Reached(moment) => seat.moment = Some(moment),
             Request::Sharing => seat.sharing = true,

@@ -122,7 +122,8 @@ impl<M: Memory> Node<M> {
             self.answer(now, group);
             self.tell_followers(now, group);
             self.history.pin(group, self.earliest_bearing(group));
-            if let Some(served) = served {
+            // Whoever is missing from a stalled job may be needed in an earlier iteration, and bring ranks back to it.
+            if let Some(served) = served.filter(|_| !self.is_stalled()) {
                 self.history.forget_served(group, served.min(after - 1));
             }
             self.history.trim(now);
