@@ -27,6 +27,7 @@ on_gpu = torch.zeros(count, device="cuda")
 shared = comm.empty(count, np.float32)
 pinned = torch.from_numpy(shared).zero_()
 pageable = torch.zeros(count)
+pinned_by_torch = pageable.pin_memory()
 matrix = torch.randn(8192, 8192, device="cuda", dtype=torch.bfloat16)
 
 
@@ -39,6 +40,9 @@ def measure(name: str, action: Callable[[], object], repeats: int = args.repeats
         began = time.perf_counter()
         action()
         times.append((time.perf_counter() - began) * 1e3)
+    # Ranks that share a GPU take turns on its link, so the last of them tells the cost.
+    dist.all_reduce(slowest := torch.tensor(times), dist.ReduceOp.MAX)
+    times = slowest.tolist()
     if comm.rank == 0:
         times = times[1:] or times  # The first call pins and maps its memory.
         print(f"{name:46} median {statistics.median(times):7.2f} ms, worst {max(times):7.2f} ms")
@@ -61,9 +65,11 @@ def compute(beside_a_sum: bool) -> None:
 
 cudart = torch.cuda.cudart()
 measure("pinning, once", lambda: cudart.cudaHostRegister(pinned.data_ptr(), pinned.nbytes, 0), 1)
-measure("copies out and back, pinned", lambda: out_and_back(pinned))
+measure("copies out and back, pinned by PyTorch", lambda: out_and_back(pinned_by_torch))
+measure("copies out and back, pinned shared memory", lambda: out_and_back(pinned))
 measure("copies out and back, pageable", lambda: out_and_back(pageable))
 measure("all_reduce from shared memory", lambda: comm.all_reduce(shared))
+measure("the first all_reduce from the GPU", lambda: dist.all_reduce(on_gpu), 1)
 measure("all_reduce from the GPU", lambda: dist.all_reduce(on_gpu))
 measure("the same with Gloo", lambda: dist.all_reduce(on_gpu, group=gloo))
 measure("the caller's wait in an asynchronous one", lambda: dist.all_reduce(on_gpu, async_op=True))

@@ -1,5 +1,7 @@
 """Fixtures for all tests."""
 
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -31,3 +33,17 @@ def launch() -> Iterator[Callable[..., Job]]:
     yield launch
     for job in jobs:
         job.destroy()
+
+
+@pytest.fixture(scope="session")
+def gpu():
+    probe = "import torch; exit(not torch.cuda.is_available())"
+    if subprocess.run([sys.executable, "-c", probe], capture_output=True).returncode:
+        pytest.skip("there is no GPU")
+
+
+@pytest.fixture(params=["cpu", "cuda"])
+def device(request):
+    if request.param == "cuda":
+        request.getfixturevalue("gpu")
+    return request.param

@@ -15,22 +15,12 @@ def check(device, *checks, **settings):
     run_on_hosts([2, 1, 1], "python", "tests/torch_checks.py", device, *checks, **settings)
 
 
-@pytest.fixture(scope="module")
-def gpu():
-    probe = "import torch; exit(not torch.cuda.is_available())"
-    if subprocess.run([sys.executable, "-c", probe], capture_output=True).returncode:
-        pytest.skip("there is no GPU")
-
-
-@pytest.fixture(params=["cpu", "cuda"])
-def device(request):
-    if request.param == "cuda":
-        request.getfixturevalue("gpu")
-    return request.param
-
-
 def test_collectives(device):
     check(device, "reductions", "awkward_tensors", "many_in_flight", "derived_collectives")
+
+
+def test_bits_equal_the_reference(device):
+    check(device, "exact_bits")
 
 
 def test_groups(device):
@@ -53,8 +43,16 @@ def test_a_restarted_rank_must_rejoin_first():
     check("cpu", "a_rank_restarts", options=["--restart", "--max-restarts=1"])
 
 
-def test_streams(gpu):
-    check("cuda", "stream_order", "stream_goes_on", "temporaries", "completes_after_a_timeout")
+@pytest.mark.parametrize(
+    "checks",
+    [
+        "follows_the_producer precedes_the_consumer",
+        "stream_goes_on ignores_later_kernels",
+        "temporaries completes_after_a_timeout refuses_graphs",
+    ],
+)
+def test_streams(gpu, checks):
+    run_on_hosts([2, 1, 1], "python", "tests/cuda_checks.py", "cuda", *checks.split())
 
 
 def test_an_init_method_names_the_seed(tmp_path):

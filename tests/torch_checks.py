@@ -5,7 +5,6 @@ import inspect
 import os
 import sys
 import tempfile
-import time
 from datetime import timedelta
 
 import pytest
@@ -66,6 +65,32 @@ def reductions():
     flags = data(RANK, 64) > 2
     dist.all_reduce(flags)
     same(flags, (stacked(64) > 2).any(0))
+
+
+def exact_bits():
+    """Sums that round, of several frames, in tensors that are contiguous or not."""
+    layout = driftsum.torch.communicator().layout
+
+    def noise(rank, dtype):
+        draw = torch.Generator().manual_seed(rank)
+        return torch.randn(WORLD * 101, 307, generator=draw).to(dtype)
+
+    for dtype in (torch.float64, torch.float32, torch.float16, torch.bfloat16):
+        name = str(dtype).removeprefix("torch.")
+        raw = torch.uint16 if dtype == torch.bfloat16 else dtype
+        parts = {rank: noise(rank, dtype).view(raw).numpy() for rank in EVERYONE}
+        total = torch.from_numpy(driftsum.reference_sum(parts, layout, dtype=name)).view(dtype)
+        for arrange in (torch.clone, lambda tensor: tensor.t().contiguous().t()):
+            tensor = arrange(noise(RANK, dtype).to(DEVICE))
+            part, rows = arrange(tensor[:101] * 0), [arrange(tensor * 0) for _ in EVERYONE]
+            dist.reduce_scatter_tensor(part, tensor)
+            same(part.cpu(), total.chunk(WORLD)[RANK])
+            dist.all_gather(rows, tensor)
+            same([row.cpu() for row in rows], [noise(rank, dtype) for rank in EVERYONE])
+            dist.broadcast(rows[RANK], src=2)
+            same(rows[RANK].cpu(), noise(2, dtype))
+            dist.all_reduce(tensor)
+            same(tensor.cpu(), total)
 
 
 def awkward_tensors():
@@ -334,69 +359,16 @@ def a_rank_restarts():
     same(tensor, stacked(4).sum(0))
 
 
-def stream_order():
-    """The input comes from a kernel that has yet to run, on a stream that is not the default."""
-    expected = stacked(1 << 22).sum(0)
-    source, tensor = data(RANK, 1 << 22), torch.zeros(1 << 22, device=DEVICE)
-    dist.all_reduce(tensor)
-    torch.cuda.synchronize()
-    producer, consumer = torch.cuda.Stream(), torch.cuda.Stream()
-    with torch.cuda.stream(producer):
-        torch.cuda._sleep(1 << 30)
-        tensor.copy_(source)
-        work = dist.all_reduce(tensor, async_op=True)
-        assert not producer.query(), "the call waited for the GPU"
-    with torch.cuda.stream(consumer):
-        work.wait()
-        same(tensor.clone(), expected)
-
-
-def stream_goes_on():
-    """Rank 0's stream finishes later kernels while its sum can't complete."""
-    side, tensor = dist.new_group(), data(RANK, 1 << 20)
-    if RANK == 0:
-        work = dist.all_reduce(tensor, async_op=True)
-        time.sleep(0.1)
-        same((torch.ones(3, device=DEVICE) * 2).cpu(), torch.full((3,), 2.0))
-        assert not work.is_completed()
-    dist.barrier(side)
-    work.wait() if RANK == 0 else dist.all_reduce(tensor)
-    same(tensor, stacked(1 << 20).sum(0))
-
-
-def temporaries():
-    """Many operations at once that each pack their tensor, in memory that the next may reuse."""
-    expected = stacked(1024, 1024).sum(0).t()
-    for _ in range(3):
-        tensors = [(data(RANK, 1024, 1024) * factor).t() for factor in range(24)]
-        for work in [dist.all_reduce(tensor, async_op=True) for tensor in tensors]:
-            work.wait()
-        for factor, tensor in enumerate(tensors):
-            same(tensor, expected * factor)
-
-
-def completes_after_a_timeout():
-    """The timeout moves the call's shared buffer to other pages than those that were pinned."""
-    side, channel = dist.new_group(), dist.new_group()._channel
-    if RANK == 0:
-        wait = channel.all_reduce(tensor := data(RANK, 1 << 16), "sum")
-        channel.timeout_s = 0.01
-        with pytest.raises(driftsum.Timeout):
-            wait()
-        channel.timeout_s = None
-    dist.barrier(side)
-    wait() if RANK == 0 else channel.all_reduce(tensor := data(RANK, 1 << 16), "sum")()
-    same(tensor, stacked(1 << 16).sum(0))
-    dist.all_reduce(tensor := data(RANK + 1, 1 << 16))
-    same(tensor, stacked(1 << 16, ranks=range(1, WORLD + 1)).sum(0))
-
-
-if __name__ == "__main__":
+def main(checks):
     torch.set_num_threads(1)
     if DEVICE == "cuda":
         torch.cuda.set_device(RANK % torch.cuda.device_count())
     driftsum.torch.init_process_group()
     for check in sys.argv[2:]:
-        globals()[check]()
+        checks[check]()
         print("passed", check)
     dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main(globals())

@@ -31,6 +31,8 @@ class Placement:
                 f"device, and got {sorted(map(str, devices))}"
             )
         self.gpu = next((device for device in devices if device.type == "cuda"), None)
+        if self.gpu and torch.cuda.is_current_stream_capturing():
+            raise NotImplementedError("driftsum's operations cannot be captured in a CUDA graph")
         self._inputs_ready = self.gpu and _mark(torch.cuda.current_stream(self.gpu))
 
     @contextlib.contextmanager
