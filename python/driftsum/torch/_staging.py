@@ -40,7 +40,9 @@ class Placement:
         if not self._inputs_ready:
             yield
             return
-        with torch.cuda.device(self.gpu), torch.cuda.stream(_side_stream(self.gpu)):
+        # For good: the future's callbacks run on this thread next, and would be on GPU 0.
+        torch.cuda.set_device(self.gpu)
+        with torch.cuda.stream(_side_stream(self.gpu)):
             # Were the stream to wait instead, earlier operations' results would queue behind it.
             self._inputs_ready.synchronize()
             try:
