@@ -86,6 +86,17 @@ def follows_the_producer():
             same(tensor.clone(), stacked(COUNT).sum(0))
 
 
+def sends_only_what_has_arrived():
+    """The copy of the input is held up, and the agent must not get the buffer before it."""
+    dist.all_reduce(torch.zeros(COUNT, device=DEVICE))
+    tensor = data(RANK, COUNT)
+    with busy(_side_stream(tensor.device)):
+        work = dist.all_reduce(tensor, async_op=True)
+        time.sleep(0.5)  # Time for a call that doesn't wait to sum the buffer's zeros.
+    work.wait()
+    same(tensor, stacked(COUNT).sum(0))
+
+
 def precedes_the_consumer():
     """Rank 0's copy of the result is held up, and neither way to wait may end before it."""
     side, comm = dist.new_group(), driftsum.torch.communicator()

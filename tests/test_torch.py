@@ -46,7 +46,7 @@ def test_a_restarted_rank_must_rejoin_first():
 @pytest.mark.parametrize(
     "checks",
     [
-        "follows_the_producer precedes_the_consumer",
+        "follows_the_producer sends_only_what_has_arrived precedes_the_consumer",
         "stream_goes_on ignores_later_kernels",
         "temporaries completes_after_a_timeout refuses_graphs",
     ],
