@@ -39,7 +39,7 @@ with driftsum.init() as comm:
                     os.kill(os.getpid(), signal.SIGKILL)
                 comm.all_reduce(loss, op="avg")
                 weights -= 0.1 * gradient
-        except driftsum.FellBehind:
+        except (driftsum.FellBehind, driftsum.AgentLost):
             comm.rejoin(load)
 
     print(f"loss {loss[0]:.1e}, weights {hashlib.sha256(weights).hexdigest()[:12]}")

@@ -162,3 +162,42 @@ def test_rejoin_raises_if_the_run_was_lost_with_every_agent(launch, load):
     for rank in (0, 1):
         job[rank].error(driftsum.GroupLost, "checkpoint")
     assert [report.step for report in job.run(step)] == [0, 0]
+
+
+def test_a_group_can_be_made_between_the_loss_of_the_agent_and_the_rejoin(launch):
+    def make(comm):
+        MEMORY.pair = comm.group([1, 2])
+
+    job = launch([[0], [1], [2]])
+    job.run(step)
+    os.kill(job.agent(2), signal.SIGKILL)
+    job[2].start(step)
+    job[2].error(driftsum.AgentLost)
+    job.run(make, [1, 2])
+    job[2].run(lambda comm: comm.rejoin())
+    assert [it.step for it in job.run(lambda _: step(MEMORY.pair), [1, 2])] == [0, 0]
+
+
+def test_a_rejoin_outlives_its_agent(launch):
+    def save():
+        # The newcomer is in `rejoin` by now.
+        if MEMORY.agents:
+            os.kill(MEMORY.agents.pop(), signal.SIGKILL)
+        return b"state"
+
+    def offer(comm):
+        MEMORY.agents = [agent]
+        comm.share_state(save)
+
+    def come_back(comm):
+        loaded = []
+        comm.rejoin(loaded.append)
+        return bytes(loaded[-1]), step(comm).step
+
+    job = launch([[0], [1], [2]])
+    job.run(step)
+    agent = job.agent(2)
+    job[0].run(offer)
+    job.start(step, [0, 1])
+    assert job[2].run(come_back) == (b"state", 1)
+    job.results([0, 1])

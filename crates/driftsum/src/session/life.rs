@@ -78,7 +78,8 @@ impl Session {
         if !must_rejoin {
             state.check_running()?;
         }
-        let ordinal = state.ordinals.entry(group.clone()).or_default();
+        let kind = group.clone();
+        let ordinal = state.ordinals.entry(kind.clone()).or_default();
         *ordinal += 1;
         group.name = format!("{}#{ordinal}", group.name);
         let id = group.id();
@@ -88,15 +89,19 @@ impl Session {
         if !must_rejoin {
             let deadline = Instant::now() + self.options.agent.timeout;
             let placed = self.place_group(&mut state, id, deadline);
-            if !self.must_rejoin(&state) {
-                placed?;
+            if let Err(error) = placed
+                && !self.must_rejoin(&state)
+            {
+                // The caller has no group, and must get this very one if it tries again.
+                state.ordinals.entry(kind).and_modify(|ordinal| *ordinal -= 1);
+                return Err(error);
             }
         }
         Ok(id)
     }
 
     fn must_rejoin(&self, state: &State) -> bool {
-        matches!(state.phase, Phase::Stranded(_)) && !self.rejoining.is_locked()
+        matches!(state.phase, Phase::Stranded(_) | Phase::Lost(_)) && !self.rejoining.is_locked()
     }
 
     pub fn share_state(&self, save: Save) -> Result<()> {
@@ -125,24 +130,11 @@ impl Session {
             // It has missed nothing. If every rank left now to fetch state, nobody would be there to give it.
             return Ok(());
         }
-        if matches!(state.phase, Phase::Lost(_) | Phase::Starting) {
-            self.reconnect(&mut state, deadline)?;
-            if state.founder {
-                self.take_place(&mut state, GroupId::WORLD, deadline)?;
-                state.phase = Phase::Running;
-                return Err(run_lost());
+        // An agent that dies meanwhile is replaced like one that had died before.
+        while let Err(error) = self.find_new_place(&mut state, load.is_some(), deadline) {
+            if error.kind() != ErrorKind::AgentLost || Instant::now() >= deadline {
+                return Err(error);
             }
-        }
-        let mut guide = GroupId::WORLD;
-        loop {
-            self.ask_to_rejoin(&mut state, load.is_some().then_some(guide))?;
-            self.await_life(&mut state, deadline)?;
-            let Some(astray) = self.take_place(&mut state, guide, deadline)? else { break };
-            if Instant::now() >= deadline {
-                state.phase = Phase::Stranded(unfinished_rejoin());
-                return Err(super::place::out_of_line(&state.queue(astray).group));
-            }
-            guide = astray;
         }
 
         let (life, loading) = (state.life, Phase::Stranded(unfinished_rejoin()));
@@ -155,8 +147,10 @@ impl Session {
                 load(&parts).map_err(Error::interrupted)
             })?;
         }
-        state.check_connected()?;
-        // A rank that was found to be astray while it loaded hears so from its next call.
+        if let Phase::Closed = state.phase {
+            return Err(closed());
+        }
+        // A rank that lost its agent while it loaded, or was found to be astray, hears so from its next call.
         if state.life == life {
             state.phase = Phase::Running;
             state.comeback.settle();
@@ -165,6 +159,33 @@ impl Session {
         self.catch_up(&mut state);
         state.flush();
         Ok(())
+    }
+
+    fn find_new_place(
+        &self,
+        state: &mut Locked<'_>,
+        with_state: bool,
+        deadline: Instant,
+    ) -> Result<()> {
+        if matches!(state.phase, Phase::Lost(_) | Phase::Starting) {
+            self.reconnect(state, deadline)?;
+            if state.founder {
+                self.take_place(state, GroupId::WORLD, deadline)?;
+                state.phase = Phase::Running;
+                return Err(run_lost());
+            }
+        }
+        let mut guide = GroupId::WORLD;
+        loop {
+            self.ask_to_rejoin(state, with_state.then_some(guide))?;
+            self.await_life(state, deadline)?;
+            let Some(astray) = self.take_place(state, guide, deadline)? else { return Ok(()) };
+            if Instant::now() >= deadline {
+                state.phase = Phase::Stranded(unfinished_rejoin());
+                return Err(super::place::out_of_line(&state.queue(astray).group));
+            }
+            guide = astray;
+        }
     }
 
     fn ask_to_rejoin(&self, state: &mut Locked<'_>, state_from: Option<GroupId>) -> Result<()> {
