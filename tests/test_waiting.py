@@ -286,3 +286,14 @@ def test_a_call_behind_one_that_timed_out_gets_a_wait_of_its_own(launch):
     time.sleep(0.2)
     job[1].run(lambda comm: comm.all_reduce(data(comm.rank, 1, 10)).step)
     assert job[0].result() == 1
+
+
+def test_a_call_that_finds_no_room_says_that_it_was_not_made(launch):
+    def overfill(comm):
+        MEMORY.handles = [comm.barrier_async() for _ in range(4096)]
+        with pytest.raises(driftsum.Timeout, match="not made") as caught:
+            comm.barrier_async()
+        return caught.value.handle, caught.value.step, comm.step
+
+    job = launch([[0], [1]], timeout="3s")
+    assert job[0].run(overfill) == (None, 0, 4096)

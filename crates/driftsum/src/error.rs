@@ -132,6 +132,11 @@ impl Error {
         self
     }
 
+    pub(crate) fn prefixed(mut self, text: &str) -> Self {
+        self.0.message.insert_str(0, text);
+        self
+    }
+
     pub(crate) fn with_handle(mut self, handle: Handle) -> Self {
         self.0.handle = Some(handle);
         self
