@@ -10,8 +10,9 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+from .ambush import AmbushJob, draw_ambush_job
 from .cluster import ISOLATE
-from .families import STORMY, family_of
+from .families import FAMILIES, STORMY, TRAINING
 from .faults import Job, draw_job
 from .overlap import ShapedJob, draw_shaped_job
 from .storms import StormyJob, draw_stormy_job
@@ -19,12 +20,15 @@ from .timing import observations
 from .verify import Checker, read
 
 
+# How a job is drawn and run, by its seed's hundreds.
+JOBS = dict.fromkeys(FAMILIES, (draw_shaped_job, ShapedJob))
+JOBS |= dict.fromkeys(STORMY, (draw_stormy_job, StormyJob))
+JOBS |= dict.fromkeys(TRAINING, (draw_ambush_job, AmbushJob))
+
+
 def record(folder: Path, seed: int, seconds: float, max_ranks: int) -> None:
     folder.mkdir(parents=True)
-    if seed // 100 in STORMY:
-        job = draw_stormy_job(seed)
-    else:
-        job = draw_shaped_job(seed) if family_of(seed) else draw_job(seed, max_ranks)
+    job = JOBS[seed // 100][0](seed) if seed // 100 in JOBS else draw_job(seed, max_ranks)
     (folder / "job.json").write_text(json.dumps(job))
     command = [*ISOLATE, sys.executable, "-m", "checks", "inside", folder.resolve(), str(seconds)]
     with (folder / "output.txt").open("w") as output:
@@ -71,8 +75,8 @@ def main() -> int:
         if os.getpid() != 1:
             parser.error("this signals every process that it sees, so only `run` may start it")
         job = json.loads((options.folder / "job.json").read_text())
-        shaped = StormyJob if job["seed"] // 100 in STORMY else ShapedJob
-        (shaped if family_of(job["seed"]) else Job)(options.folder, job).run(options.seconds)
+        _, kind = JOBS.get(job["seed"] // 100, (draw_job, Job))
+        kind(options.folder, job).run(options.seconds)
     elif options.command == "verify":
         passed = [judge(folder) for folder in options.folders]
     else:

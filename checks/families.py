@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import random
 
 from .workload import Call, Workload, storage
@@ -9,15 +10,18 @@ from .workload import Call, Workload, storage
 FAMILIES = {10: "heavy", 11: "rows", 12: "tiny", 13: "slowdown", 14: "grid"}
 # These run the rank program of unruly.py, under the faults of storms.py.
 STORMY = {15: "copying", 16: "few", 17: "crowd", 18: "emptied", 19: "leaving"}
+# These run the rank program of trainer.py, under the faults of ambush.py.
+TRAINING = {20: "ambush", 21: "mesh", 22: "flood", 23: "rolling"}
 
 
 def family_of(seed: int) -> str | None:
-    return (FAMILIES | STORMY).get(seed // 100)
+    return (FAMILIES | STORMY | TRAINING).get(seed // 100)
 
 
 def workload(seed: int, world: int, max_bytes: int) -> Workload:
     kinds = {None: Workload, "tiny": Tiny, "grid": Grid, "copying": Copying, "emptied": Pairs}
-    kinds |= dict.fromkeys(["few", "crowd", "leaving"], Workload)
+    kinds |= dict.fromkeys(["few", "crowd", "leaving", "ambush", "rolling"], Workload)
+    kinds |= {"mesh": Mesh, "flood": Flood}
     return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
 
 
@@ -96,3 +100,45 @@ class Pairs(Grid):
             self.groups[f"tp{first}"] = [first, first + 1]
             self.groups[f"dp{first}"] = sorted([first + 1, (first + 3) % world])
         self._starts = [dict.fromkeys(self.groups, 0)]
+
+
+class Mesh(Workload):
+    """Rows of three and their columns, in an order that changes, and that leaves some out."""
+
+    late_groups = own_steps = True
+
+    def __init__(self, seed: int, world: int, max_bytes: int):
+        super().__init__(seed, world, max_bytes)
+        rng, ranks = random.Random(f"mesh {seed}"), self.groups["world"]
+        # Hosts have three ranks too, so a shifted row lies on two of them.
+        shifted = ranks[1:] + ranks[:1] if rng.random() < 0.5 else ranks
+        self.groups = {"world": ranks}
+        self.groups |= {f"row{i // 3}": sorted(shifted[i : i + 3]) for i in ranks[::3]}
+        self.groups |= {f"column{i}": ranks[i::3] for i in range(3)}
+        self.alike, self.world_chance = rng.random() < 0.5, rng.choice([1, 1, 0.3])
+        self.snapshots = True
+        self._starts = [dict.fromkeys(self.groups, 0)]
+
+    def _iteration(self, rng: random.Random, steps: dict[str, int]) -> list[Call]:
+        order = rng.choices(["row", "row", "column"], k=rng.randint(1, 4))
+        if rng.random() < self.world_chance:
+            order.insert(rng.randint(0, len(order)), "world")
+        calls, size = [], self.max_bytes // 16
+        for name in (name for kind in order for name in self.groups if name.startswith(kind)):
+            alike = Call(name, steps[name], "all_reduce", "float32", "sum", size, 0, False)
+            calls.append(alike if self.alike else self._draw(rng, name, steps[name], size * 4))
+            steps[name] += 1
+        return calls
+
+
+class Flood(Workload):
+    """Hundreds of calls in flight, now and then more than there is room for, and some empty."""
+
+    def _iteration(self, rng: random.Random, steps: dict[str, int]) -> list[Call]:
+        count, calls = rng.choice([2, 3, 8, 30, 30, 200] * 12 + [4500]), []
+        others = rng.choices(["world"] if count > 4096 else [*self.groups], k=count - 1)
+        for name in ["world", *others]:
+            call = self._draw(rng, name, steps[name], self.max_bytes // count)
+            calls.append(dataclasses.replace(call, size=0) if rng.random() < 0.02 else call)
+            steps[name] += 1
+        return calls

@@ -130,7 +130,6 @@ class Rank:
 
     def iterate(self) -> None:
         calls = [call for call in self.work.calls(self.iteration) if call.group in self.groups]
-        blocking, results = self.rng.random() < self.work.blocking_chance, []
         alone = len(self.work.calls(self.iteration)) == 1
         with contextlib.nullcontext() if alone else self.comm.iteration():
             lag = self.comm.lag
@@ -138,16 +137,7 @@ class Rank:
                 # Compute takes time, which is what lets a rank that skips it catch up.
                 seconds = self.rng.uniform(0, self.work.compute_seconds)
                 time.sleep(seconds + 0.1 * (self.rng.random() < 0.003))
-            for slot, call in enumerate(calls):
-                pending = self.prepare(call, slot, lag)
-                if blocking:
-                    results.append(self.finish(pending, self.method(pending, "")))
-                else:
-                    self.submit(pending)
-            while self.pending:
-                self.note_overtaking()
-                pending = self.pending.pop(0)
-                results.append(self.finish(pending, pending.handle.wait))
+            results = self.make_calls(calls, lag)
         common = [
             result
             for call, result in zip(calls, results, strict=True)
@@ -158,20 +148,40 @@ class Rank:
             self.chain = digest(np.frombuffer(f"{self.chain}{common}".encode(), np.uint8))
             self.log("state", iteration=self.iteration, chain=self.chain)
 
-    def prepare(self, call: Call, slot: int, lag: int) -> Pending:
-        group, salt = self.groups[call.group], self.rng.getrandbits(48)
-        array = repeat(period(call, salt), call.size)
+    def make_calls(self, calls: list[Call], lag: int) -> list[str]:
+        blocking, results = self.rng.random() < self.work.blocking_chance, []
+        for slot, call in enumerate(calls):
+            pending = self.prepare(call, slot, lag)
+            if blocking:
+                results.append(self.finish(pending, self.method(pending, "")))
+            else:
+                self.submit(pending)
+        while self.pending:
+            self.note_overtaking()
+            pending = self.pending.pop(0)
+            results.append(self.finish(pending, pending.handle.wait))
+        return results
+
+    def house(self, array: np.ndarray, out: np.ndarray, call: Call, slot: int) -> list[np.ndarray]:
+        """Moves a call's arrays to where they are to lie."""
         if slot < 8 and self.rng.random() < self.work.shared_chance:
             if slot not in self.shared:
                 self.shared[slot] = self.comm.empty(self.work.max_bytes + (1 << 16), np.uint8)
             view = self.shared[slot][: array.nbytes].view(array.dtype)
             view[:] = array
             array = view
+        return [array, out]
+
+    def prepare(self, call: Call, slot: int, lag: int) -> Pending:
+        group, salt = self.groups[call.group], self.rng.getrandbits(48)
+        if self.work.own_steps and call.group != "world":
+            call = dataclasses.replace(call, step=group.step)
         sizes = {
             "all_gather": call.size * group.world_size,
             "reduce_scatter": call.size // group.world_size,
         }
         out = np.full(sizes.get(call.kind, 0), 7, storage(call.dtype))
+        array, out = self.house(repeat(period(call, salt), call.size), out, call, slot)
         pending = Pending(call, salt, array, out, [])
         pending.before = pending.contents()
         place = {"next_step": group.step} | ({"late_groups": True} if self.late_groups else {})
@@ -229,7 +239,7 @@ class Rank:
             raise
         separate = call.kind in ("all_gather", "reduce_scatter")
         result = pending.out if separate else pending.array
-        bits = digest(result)
+        bits, apart = digest(result), separate and not np.shares_memory(pending.array, pending.out)
         self.log(
             "result",
             salt=pending.salt,
@@ -240,7 +250,7 @@ class Rank:
             included=report.included,
             bits=bits,
             values=digest_of_values(call, result) if call.specials else bits,
-            input_kept=not separate or digest(pending.array) == pending.before[0],
+            input_kept=not apart or digest(pending.array) == pending.before[0],
             overtook=pending.overtook,
         )
         return bits

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import argparse
 import contextlib
-import dataclasses
 import functools
 import signal
 import sys
@@ -19,7 +18,7 @@ import numpy as np
 import driftsum
 
 from .recorder import STILL_BOUND, Log, Pending, Rank, main
-from .workload import Call, digest
+from .workload import digest
 
 
 class GaveUp(driftsum.Error):
@@ -52,11 +51,6 @@ class Unruly(Rank):
         finally:
             self.armed = False
             signal.setitimer(signal.ITIMER_REAL, 0)
-
-    def prepare(self, call: Call, slot: int, lag: int) -> Pending:
-        if self.work.own_steps and call.group != "world":
-            call = dataclasses.replace(call, step=self.groups[call.group].step)
-        return super().prepare(call, slot, lag)
 
     def finish(self, pending: Pending, wait) -> str:
         while True:
