@@ -19,7 +19,6 @@ from .storms import StormyJob, draw_stormy_job
 from .timing import observations
 from .verify import Checker, read
 
-
 # How a job is drawn and run, by its seed's hundreds.
 JOBS = dict.fromkeys(FAMILIES, (draw_shaped_job, ShapedJob))
 JOBS |= dict.fromkeys(STORMY, (draw_stormy_job, StormyJob))

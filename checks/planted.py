@@ -5,7 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from .arithmetic import expected
-from .verify import GIVING_UP, Attempt, Checker, Record
+from .losses import GIVING_UP, Record
+from .verify import Attempt, Checker
 from .workload import digest_of_values
 
 
@@ -57,6 +58,14 @@ class Forger:
         where = {"salt": self.attempts[0].salt, "error_step": self.call.step, "ranks": [0]}
         self.add("error", error=error, text="planted", kept=kept, **where)
 
+    def lose(self, kind: str, count: int) -> None:
+        """Ends the world group just after everything else, and after a fault of `count` ranks."""
+        end = max(event["at"] for events in self.record.values() for event in events)
+        faults = self.record["faults"]
+        faults[:] = [{"event": "fault", "at": end + 1, "kind": kind, "ranks": [*range(count)]}]
+        self.fail("GroupLost")
+        self.events[-1]["at"] = end + 2
+
     def rewrite_call(self, **fields) -> None:
         next(e for e in self.events if e.get("salt") == self.attempts[0].salt).update(fields)
 
@@ -84,6 +93,9 @@ PLANTED: dict[str, tuple[int, Callable[[Forger], None]]] = {
     "a member is told it isn't in": (6, lambda f: f.results[0].update(included=False)),
     "an error changes the array": (9, lambda f: f.fail("Timeout", kept=False)),
     "a groundless Mismatch": (10, lambda f: f.fail("Mismatch")),
+    "a groundless GroupLost": (10, lambda f: f.fail("GroupLost")),
+    "GroupLost, though no agent died": (10, lambda f: f.lose("kill_ranks", f.world)),
+    "GroupLost, though a member lives": (10, lambda f: f.lose("kill_host", f.world - 1)),
     "a call hangs": (11, lambda f: f.add("waiting", what="a call", seconds=600)),
     "a snapshot of another time": (13, lambda f: f.add("loaded", iteration=1, chain="0")),
     "skipped compute is summed": (14, lambda f: f.rewrite_call(lag=1)),

@@ -100,6 +100,9 @@ class Rank:
                     self.make_groups()
                 self.iterate()
                 self.late_groups = False
+            except driftsum.GroupLost:
+                # The remedy is to restart the job, and a record is of one run.
+                return
             except driftsum.Error:
                 self.rejoin()
 

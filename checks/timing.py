@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Iterator
 
 from .faults import PATIENCE
-from .verify import GIVING_UP, Record
+from .losses import GIVING_UP, Record
 
 AT_ONCE = {"kill_ranks", "kill_host", "kill_agent"}
 # These make steps slower for as long as they last, and no bound is promised.

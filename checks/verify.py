@@ -13,15 +13,13 @@ import numpy as np
 
 from .arithmetic import expected
 from .families import workload
+from .losses import GIVING_UP, Record, may_be_lost
 from .workload import Call, digest_of_values
 
 STILL_BOUND = {"Timeout", "TooManyMissing", "NoQuorum"}
 # What a correct program may meet under faults that a run is promised to outlive.
 EXPECTED = STILL_BOUND | {"Incomplete", "FellBehind", "AgentLost", "Closed", "KeyboardInterrupt"}
-# After these the recorder rejoins, and is owed none of the calls that it has made.
-GIVING_UP = {"gave up", "interrupted outside a wait", "FellBehind", "AgentLost"}
 SLACK_SECONDS = 5
-Record = dict[str, list[dict]]
 Violation = tuple[int, str]
 
 
@@ -50,7 +48,7 @@ class Attempt:
 
 class Checker:
     def __init__(self, record: Record):
-        self.faults = record.get("faults", [])
+        self.record, self.faults = record, record.get("faults", [])
         self.processes = {name: events for name, events in record.items() if name != "faults"}
         self.starts = [e for es in self.processes.values() for e in es if e["event"] == "start"]
         self.steps: dict[tuple[str, int], list[Attempt]] = defaultdict(list)
@@ -60,11 +58,7 @@ class Checker:
         self.counts: Counter[str] = Counter()
 
     def violations(self) -> Iterator[Violation]:
-        for event in self.faults:
-            if event["event"] == "stuck":
-                yield 12, f"not whole {event['seconds']:.0f} s after every fault was repaired"
-            if event["event"] == "fault":
-                self.counts[f"fault {event['kind']}"] += 1
+        self.counts.update(f"fault {e['kind']}" for e in self.faults if e["event"] == "fault")
         if not self.starts:
             yield 12, "the job never started"
             return
@@ -74,6 +68,10 @@ class Checker:
         if any(start["layout"] != self.job["layout"] for start in self.starts):
             yield 7, "processes were told different layouts"
         self.groups = workload(self.job["seed"], sum(map(len, self.job["layout"])), 1).groups
+        self.lost = self.lost_groups()
+        for event in self.faults:
+            if event["event"] == "stuck" and not self.lost:
+                yield 12, f"not whole {event['seconds']:.0f} s after every fault was repaired"
         for name, events in self.processes.items():
             for promise, text in self.check_process(name, events):
                 yield promise, f"{name}: {text}"
@@ -88,6 +86,18 @@ class Checker:
         self.counts["of the last 20 steps, lacking ranks"] = sum(bool(it["missing"]) for it in last)
         if not self.counts["steps"]:
             yield 12, "no step completed"
+
+    def lost_groups(self) -> set[str]:
+        """Those that ended with a `GroupLost` for which the faults gave cause."""
+        events = [event for events in self.processes.values() for event in events]
+        groups = {e["salt"]: e["call"][0] for e in events if e["event"] == "call"}
+        errors = [e for e in events if e.get("error") == "GroupLost"]
+        # From `init` or `rejoin`, it can only be about the world.
+        first = {
+            groups.get(e.get("salt"), "world"): e["at"]
+            for e in sorted(errors, key=lambda e: e["at"], reverse=True)
+        }
+        return {it for it in first if may_be_lost(self.record, it, self.groups[it], first[it])}
 
     def check_gaps(self) -> Iterator[Violation]:
         for (group, step), attempts in self.steps.items():
@@ -122,7 +132,9 @@ class Checker:
                 attempts[attempt.salt] = attempt
                 self.steps[call.group, event["next_step"]].append(attempt)
                 # A group made after `rejoin` may stand elsewhere, but then the call must fail.
-                if event["next_step"] != call.step and not event.get("late_groups"):
+                # So must one to a lost group. If either has a result, its step is checked there.
+                doomed = event.get("late_groups") or call.group in self.lost
+                if event["next_step"] != call.step and not doomed:
                     yield 4, f"at step {event['next_step']} of {call.group}, not {call.step}"
             elif kind == "result":
                 attempt = attempts[event["salt"]]
@@ -185,7 +197,9 @@ class Checker:
     def check_error(self, event: dict, attempt: Attempt | None) -> Iterator[Violation]:
         error, text = event["error"], f"{event['error']}: {event['text']}"
         self.counts[f"error {error}"] += 1
-        if error not in EXPECTED and not (error == "ConfigError" and self.twins_at(event["at"])):
+        lost = error == "GroupLost" and (attempt.call.group if attempt else "world") in self.lost
+        twin = error == "ConfigError" and self.twins_at(event["at"])
+        if error not in EXPECTED and not lost and not twin:
             yield 10, f"{event.get('what', 'a call')} raised {text}"
         if attempt is None:
             return

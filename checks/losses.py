@@ -1,0 +1,30 @@
+"""Whether the faults entitled a group to end with `GroupLost`, by the rule in docs/safety.md."""
+
+from __future__ import annotations
+
+Record = dict[str, list[dict]]
+# After these an agent is dead, or may be taken for it.
+HOST_FAULTS = {"kill_agent", "kill_host", "power_loss", "pause_agent", "pause_host", "twin"}
+HOST_FAULTS |= {"split", "one_way"}
+# After these the recorder rejoins, and is owed none of the calls that it has made.
+GIVING_UP = {"gave up", "interrupted outside a wait", "FellBehind", "AgentLost"}
+# A fault is written down before it strikes, and a rank may get a call in between.
+STRIKE_SECONDS = 0.25
+
+
+def may_be_lost(record: Record, group: str, ranks: list[int], until: float) -> bool:
+    """Since it was last `included`, each rank was harmed or rejoined, and one lost its host."""
+    causes = [causes_of_absence(record, group, rank, until) for rank in ranks]
+    return all(causes) and bool(HOST_FAULTS & set().union(*causes))
+
+
+def causes_of_absence(record: Record, group: str, rank: int, until: float) -> set[str]:
+    events = [e for name, es in record.items() if name.startswith(f"rank-{rank}-") for e in es]
+    included = {e["salt"] for e in events if e.get("group") == group and e["included"]}
+    calls = [e["at"] for e in events if e["event"] == "call" and e["salt"] in included]
+    since = max(calls, default=0)
+    faults = [e for e in record.get("faults", []) if e["event"] == "fault" and rank in e["ranks"]]
+    kinds = {e["kind"] for e in faults if since - STRIKE_SECONDS < e["at"] < until}
+    return kinds | GIVING_UP & {
+        e.get("error", e["event"]) for e in events if since < e["at"] < until
+    }
