@@ -232,14 +232,15 @@ class Checker:
         if call.kind != "reduce_scatter" and len({it.result["bits"] for it in done}) > 1:
             yield 1, f"bits differ: {Counter(it.result['bits'] for it in done)} in {call}"
             return
-        if len(iterations := {it.iteration for it in done if it.result["included"]}) > 1:
-            yield 27, f"arrays of the iterations {sorted(iterations)} were added together"
+        if len(iterations := {it.iteration for it in done}) > 1:
+            yield 27, f"answered calls of the iterations {sorted(iterations)}"
         choices = []
         for rank in members:
             own = [it for it in attempts if it.rank == rank and "Mismatch" not in it.errors]
             claimed = [it for it in own if it.result and it.result["included"]]
             # A call that was never answered may be in the sum, unless its compute was skipped.
-            possible = claimed or [it for it in own if not it.result and not it.lag]
+            unanswered = [it for it in own if not it.result and it.iteration in iterations]
+            possible = claimed or [it for it in unanswered if not it.lag]
             self.counts["contributions of the unanswered"] += not claimed
             self.counts["steps called twice by a member"] += len(own) > 1
             if len(claimed) > 1:
