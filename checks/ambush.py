@@ -56,6 +56,26 @@ class AmbushJob(ShapedJob):
         self.host_of = {rank: host for host in self.hosts for rank in self.layout[host]}
         self.command[self.command.index("checks.recorder")] = "checks.trainer"
 
+    def run(self, seconds: float) -> None:
+        super().run(seconds)
+        if self.family == "mesh":
+            self.play([self.finale()], [0])
+
+    def finale(self) -> Fault:
+        """Ends a group for good: its last host dies. Newcomers must not be handed its old sums."""
+        group = self.rng.choice(list(self.groups)[1:])
+        host = self.host_of[self.rng.choice(group)]
+        others = [rank for rank in group if self.host_of[rank] != host]
+        self.harm("kill_ranks", [], others)
+        for rank in others:
+            self.machines[self.host_of[rank]].ranks[rank].kill()
+        yield self.rng.choice([0.02, 0.1, 0.5])
+        yield from self.replace(host)
+        yield 1
+        for rank in others:
+            self.start(self.host_of[rank], [rank])
+        yield 4
+
     def episode(self) -> None:
         if self.family == "mesh":
             faults = self.massacre()
