@@ -18,9 +18,11 @@ from .overlap import CRASHES, ShapedJob
 SHAPES = {
     "ambush": ([7, 8], [1, 2], [0.1, 2], [4, 24]),
     "mesh": ([3, 4, 5], [3], [0.01, 1, 8], [0.01, 4]),
+    "dawdling": ([4, 5], [3], [0.01, 1], [0.01, 4]),
     "flood": ([3, 5], [2], [0.3, 4], [0.01]),
     "rolling": ([3, 5, 6], [1, 2], [0.1, 2], [0.01, 8]),
 }
+MESHES = ("mesh", "dawdling")
 # What a record shows at each stage of a comeback. A snapshot is saved by some other rank.
 SAVED, ADMITTED, PLACED = b'"event": "saved"', b'"event": "start"', b'"event": "joined"'
 STAGES = [ADMITTED, SAVED, SAVED, SAVED, PLACED, b'"included": false', b'"lag": 0']
@@ -58,7 +60,7 @@ class AmbushJob(ShapedJob):
 
     def run(self, seconds: float) -> None:
         super().run(seconds)
-        if self.family == "mesh":
+        if self.family in MESHES:
             self.play([self.finale()], [0])
 
     def finale(self) -> Fault:
@@ -77,7 +79,7 @@ class AmbushJob(ShapedJob):
         yield 4
 
     def episode(self) -> None:
-        if self.family == "mesh":
+        if self.family in MESHES:
             faults = self.massacre()
         elif self.family == "rolling":
             faults = [self.roll()]

@@ -11,7 +11,7 @@ FAMILIES = {10: "heavy", 11: "rows", 12: "tiny", 13: "slowdown", 14: "grid"}
 # These run the rank program of unruly.py, under the faults of storms.py.
 STORMY = {15: "copying", 16: "few", 17: "crowd", 18: "emptied", 19: "leaving"}
 # These run the rank program of trainer.py, under the faults of ambush.py.
-TRAINING = {20: "ambush", 21: "mesh", 22: "flood", 23: "rolling"}
+TRAINING = {20: "ambush", 21: "mesh", 22: "flood", 23: "rolling", 24: "dawdling"}
 
 
 def family_of(seed: int) -> str | None:
@@ -21,7 +21,7 @@ def family_of(seed: int) -> str | None:
 def workload(seed: int, world: int, max_bytes: int) -> Workload:
     kinds = {None: Workload, "tiny": Tiny, "grid": Grid, "copying": Copying, "emptied": Pairs}
     kinds |= dict.fromkeys(["few", "crowd", "leaving", "ambush", "rolling"], Workload)
-    kinds |= {"mesh": Mesh, "flood": Flood}
+    kinds |= {"mesh": Mesh, "flood": Flood, "dawdling": Dawdling}
     return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
 
 
@@ -129,6 +129,16 @@ class Mesh(Workload):
             calls.append(alike if self.alike else self._draw(rng, name, steps[name], size * 4))
             steps[name] += 1
         return calls
+
+
+class Dawdling(Mesh):
+    """Newcomers take their time before the first call, so later ones overtake them."""
+
+    warm_up_seconds = 0.8
+
+    def __init__(self, seed: int, world: int, max_bytes: int):
+        super().__init__(seed, world, max_bytes)
+        self.alike = seed % 4 != 3
 
 
 class Flood(Workload):

@@ -11,6 +11,7 @@ import contextlib
 import copy
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -45,6 +46,10 @@ class Trainer(Rank):
         self.ballast[::PAGE] = self.iteration
         intact = digest(buffers[1]) == digest(self.ballast)
         self.log("loaded", iteration=self.iteration, chain=self.chain, intact=intact)
+
+    def rejoin(self) -> None:
+        super().rejoin()
+        time.sleep(self.rng.choice([0, 0.1, 1]) * self.rng.uniform(0, self.work.warm_up_seconds))
 
     def iterate(self) -> None:
         # A failed wait makes the buffer an ordinary one, which must go on working as that.

@@ -31,7 +31,7 @@ class Call:
 
 
 class Workload:
-    compute_seconds = 0.02
+    compute_seconds, warm_up_seconds = 0.02, 0.0
     # Whether some processes make their subgroups only after `rejoin`.
     late_groups = False
     # Whether subgroups may lose all members, and so fall behind the workload's step numbers.
