@@ -61,6 +61,8 @@ class Forger:
     def lose(self, kind: str, count: int) -> None:
         """Ends the world group just after everything else, and after a fault of `count` ranks."""
         end = max(event["at"] for events in self.record.values() for event in events)
+        for events in self.record.values():
+            events[:] = [e for e in events if e.get("error", e["event"]) not in GIVING_UP]
         faults = self.record["faults"]
         faults[:] = [{"event": "fault", "at": end + 1, "kind": kind, "ranks": [*range(count)]}]
         self.fail("GroupLost")
