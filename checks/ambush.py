@@ -19,10 +19,13 @@ SHAPES = {
     "ambush": ([7, 8], [1, 2], [0.1, 2], [4, 24]),
     "mesh": ([3, 4, 5], [3], [0.01, 1, 8], [0.01, 4]),
     "dawdling": ([4, 5], [3], [0.01, 1], [0.01, 4]),
+    "havoc": ([5, 7], [3], [0.01, 1], [0.01, 4]),
+    "wide": (range(33, 41), [1], [0.02, 0.5], [4]),
     "flood": ([3, 5], [2], [0.3, 4], [0.01]),
     "rolling": ([3, 5, 6], [1, 2], [0.1, 2], [0.01, 8]),
 }
 MESHES = ("mesh", "dawdling")
+MIXES = {"wide": ["ambush", "ambush", "rolling"], "havoc": ["mesh", "ambush", "ambush", "rolling"]}
 # What a record shows at each stage of a comeback. A snapshot is saved by some other rank.
 SAVED, ADMITTED, PLACED = b'"event": "saved"', b'"event": "start"', b'"event": "joined"'
 STAGES = [ADMITTED, SAVED, SAVED, SAVED, PLACED, b'"included": false', b'"lag": 0']
@@ -79,11 +82,12 @@ class AmbushJob(ShapedJob):
         yield 4
 
     def episode(self) -> None:
-        if self.family in MESHES:
+        kind = self.rng.choice(MIXES.get(self.family, [self.family]))
+        if kind in MESHES:
             faults = self.massacre()
-        elif self.family == "rolling":
+        elif kind == "rolling":
             faults = [self.roll()]
-        elif self.family == "flood":
+        elif kind == "flood":
             faults = [self.rng.choice(CRASHES)(self, self.rng.choice(self.expendable([])))]
         else:
             faults = [self.ambush(self.rng.choice(self.expendable([])))]

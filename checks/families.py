@@ -11,7 +11,15 @@ FAMILIES = {10: "heavy", 11: "rows", 12: "tiny", 13: "slowdown", 14: "grid"}
 # These run the rank program of unruly.py, under the faults of storms.py.
 STORMY = {15: "copying", 16: "few", 17: "crowd", 18: "emptied", 19: "leaving"}
 # These run the rank program of trainer.py, under the faults of ambush.py.
-TRAINING = {20: "ambush", 21: "mesh", 22: "flood", 23: "rolling", 24: "dawdling"}
+TRAINING = {
+    20: "ambush",
+    21: "mesh",
+    22: "flood",
+    23: "rolling",
+    24: "dawdling",
+    25: "wide",
+    26: "havoc",
+}
 
 
 def family_of(seed: int) -> str | None:
@@ -20,8 +28,8 @@ def family_of(seed: int) -> str | None:
 
 def workload(seed: int, world: int, max_bytes: int) -> Workload:
     kinds = {None: Workload, "tiny": Tiny, "grid": Grid, "copying": Copying, "emptied": Pairs}
-    kinds |= dict.fromkeys(["few", "crowd", "leaving", "ambush", "rolling"], Workload)
-    kinds |= {"mesh": Mesh, "flood": Flood, "dawdling": Dawdling}
+    kinds |= dict.fromkeys(["few", "crowd", "leaving", "ambush", "rolling", "wide"], Workload)
+    kinds |= {"mesh": Mesh, "flood": Flood, "dawdling": Dawdling, "havoc": Dawdling}
     return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
 
 
@@ -111,7 +119,8 @@ class Mesh(Workload):
         super().__init__(seed, world, max_bytes)
         rng, ranks = random.Random(f"mesh {seed}"), self.groups["world"]
         # Hosts have three ranks too, so a shifted row lies on two of them.
-        shifted = ranks[1:] + ranks[:1] if rng.random() < 0.5 else ranks
+        shift = rng.random() < 0.5 or family_of(seed) == "havoc"
+        shifted = ranks[shift:] + ranks[:shift]
         self.groups = {"world": ranks}
         self.groups |= {f"row{i // 3}": sorted(shifted[i : i + 3]) for i in ranks[::3]}
         self.groups |= {f"column{i}": ranks[i::3] for i in range(3)}
