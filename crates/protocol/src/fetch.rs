@@ -37,8 +37,11 @@ pub(crate) struct Fetch<M: Memory> {
     donors: Vec<Donor>,
     /// Known from piece 0.
     whole: Option<(About, M::Buffer)>,
+    /// The pieces whose turn has come, and those of them that no donor is being asked for.
     lacking: BTreeSet<u32>,
     unasked: BTreeSet<u32>,
+    /// The rest. How many there are is a donor's word, so they take no room.
+    later: Range<u32>,
     hopeless: bool,
 }
 
@@ -46,7 +49,8 @@ impl<M: Memory> Fetch<M> {
     pub fn new(now: Time, donors: Vec<Card>) -> Self {
         let donor = |card| Donor { card, asked: Vec::new(), due: now, silences: 0, lacks: false };
         let donors = donors.into_iter().map(donor).collect();
-        Fetch { donors, whole: None, lacking: [0].into(), unasked: [0].into(), hopeless: false }
+        let (lacking, unasked) = ([0].into(), [0].into());
+        Fetch { donors, whole: None, lacking, unasked, later: 0..0, hopeless: false }
     }
 
     /// The next piece to ask for, and of whom.
@@ -65,7 +69,8 @@ impl<M: Memory> Fetch<M> {
             |donor: &&mut Donor| !donor.lacks && (!donor.asked.is_empty() || donor.due <= now);
         let donors = self.donors.iter_mut().filter(willing);
         let donor = donors.min_by_key(|donor| (donor.silences, donor.asked.len()))?;
-        let piece = self.unasked.pop_first()?;
+        let piece = self.unasked.pop_first().or_else(|| self.later.next())?;
+        self.lacking.insert(piece);
         if donor.asked.is_empty() {
             donor.due = now + ANSWER_WITHIN;
         }
@@ -87,9 +92,7 @@ impl<M: Memory> Fetch<M> {
                 self.hopeless = true;
                 return;
             };
-            let rest = 1..about.bytes.div_ceil(PIECE_BYTES) as u32;
-            self.lacking.extend(rest.clone());
-            self.unasked.extend(rest);
+            self.later = 1..about.bytes.div_ceil(PIECE_BYTES) as u32;
             self.whole = Some((about, buffer));
         }
         let Some((about, buffer)) = &self.whole else { return };
@@ -126,7 +129,7 @@ impl<M: Memory> Fetch<M> {
 
     /// What was fetched, once all of it is there.
     pub fn finished(&self) -> Option<&(About, M::Buffer)> {
-        self.whole.as_ref().filter(|_| self.lacking.is_empty())
+        self.whole.as_ref().filter(|_| self.lacking.is_empty() && self.later.is_empty())
     }
 
     /// Whether nobody is left to ask.

@@ -130,6 +130,11 @@ impl<B> Ledger<B> {
         (self.completed..self.prepared() + STEPS_IN_FLIGHT).contains(&step)
     }
 
+    /// Whether the step is expected, and this host lacks its result.
+    pub fn is_pending(&self, step: Step) -> bool {
+        self.expects(step) && self.held(step).is_none()
+    }
+
     pub fn held(&self, step: Step) -> Option<&Record<B>> {
         self.held.get(&step)
     }

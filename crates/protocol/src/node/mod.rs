@@ -4,6 +4,7 @@ mod answers;
 mod astray;
 mod bearings;
 mod comeback;
+mod early;
 mod horizon;
 mod ranks;
 mod snapshots;
@@ -16,6 +17,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::early::Early;
 use self::horizon::Horizon;
 pub(crate) use self::horizon::Setbacks;
 use self::snapshots::Snapshots;
@@ -31,14 +33,11 @@ use crate::membership::{Action, Membership};
 use crate::seat::{Phase, Seat};
 use crate::transfer::{Context, Supply, Transfers};
 use crate::view::View;
-use crate::wire::{Item, Letter, Message, Packet, PastMessage, TeamMessage};
+use crate::wire::{Item, Letter, Message, Packet, PastMessage};
 use crate::{AgentId, Card, Config, Fault, Group, GroupId, Host, LaneId, Memory, Rail, Rank, Time};
 
 /// How long an agent that is no longer needed waits for its last letters to be acknowledged.
 const FAREWELL: Duration = Duration::from_millis(500);
-/// Bounds on letters that came before their view or their group. Honest peers stay far below them.
-const MAX_EARLY_LETTERS: usize = 1 << 20;
-const MAX_EARLY_BYTES: u64 = 4 << 30;
 
 /// What a node needs its driver to do.
 pub enum Output<M: Memory> {
@@ -76,8 +75,7 @@ pub struct Node<M: Memory> {
     watch: Watch,
     health: Health,
     inquiries: Inquiries,
-    /// Letters for a view or a group that this host doesn't know yet, and their payloads' bytes.
-    early: (Vec<Parcel<M::Value>>, u64),
+    early: Early<M::Value>,
     /// What this host says to itself, when it is its own donor.
     loopback: VecDeque<(PastMessage, Option<M::Value>)>,
     leave_by: Option<Time>,
@@ -105,7 +103,7 @@ impl<M: Memory> Node<M> {
             watch: Watch::new(&config),
             health: Health::new(now, config.me.rails.len(), config.settings.patience),
             inquiries: Inquiries::default(),
-            early: Default::default(),
+            early: Early::new(),
             loopback: VecDeque::new(),
             leave_by: None,
             fetch_alarm: None,
@@ -213,6 +211,9 @@ impl<M: Memory> Node<M> {
         while let Some(action) = self.membership.poll(now) {
             self.act(now, action);
         }
+        while self.early.is_due {
+            self.replay_early(now);
+        }
         self.run_fetches(now);
         self.links.survey(now);
         self.look_after_health(now);
@@ -293,35 +294,6 @@ impl<M: Memory> Node<M> {
         self.history.trim(now);
         self.update_ranks(now);
         self.replay_early(now);
-    }
-
-    /// Acts on a letter between teams, passes it on, keeps it for later or drops it, according to its stamp.
-    fn route(&mut self, now: Time, parcel: Parcel<M::Value>) {
-        let Message::Team(stamp, message) = &parcel.letter.message else { return };
-        let current = match &self.view {
-            Some(view) if view.run != stamp.run || view.epoch > stamp.epoch => return,
-            view => view.as_ref().is_some_and(|view| view.epoch == stamp.epoch),
-        };
-        let onward =
-            parcel.letter.detour.map(|detour| detour.to).filter(|&to| Some(to) != self.host);
-        let known =
-            self.ledgers.contains_key(&stamp.group) || matches!(message, TeamMessage::Introduce(_));
-        if let Some(to) = onward.filter(|_| current) {
-            self.links.post_to(now, to, parcel);
-        } else if current && known {
-            if let Message::Team(stamp, message) = parcel.letter.message {
-                self.hear_team(now, stamp.group, message, parcel.payload);
-            }
-        } else if self.early.0.len() < MAX_EARLY_LETTERS && self.early.1 < MAX_EARLY_BYTES {
-            self.early.1 += parcel.bytes + parcel.letter.encoded_bytes() as u64;
-            self.early.0.push(parcel);
-        }
-    }
-
-    fn replay_early(&mut self, now: Time) {
-        for parcel in std::mem::take(&mut self.early).0 {
-            self.route(now, parcel);
-        }
     }
 
     fn parcel(&self, message: Message, payload: Option<M::Value>) -> Parcel<M::Value> {

@@ -86,7 +86,10 @@ impl<M: Memory> Node<M> {
                 },
                 |transfer| transfer.heading.grain,
             );
-            self.meet(now, group, Heading { step, signature, moment, witness: rank, grain });
+            let heading = Heading { step, signature, moment, witness: rank, grain };
+            if let Some((transfer, _)) = self.meet(now, group, heading) {
+                transfer.is_called = true;
+            }
         }
         let Some((transfer, filled)) = self.transfers.get_mut(group, step).zip(filled) else {
             return;
@@ -207,16 +210,14 @@ impl<M: Memory> Node<M> {
 
     fn open(&mut self, now: Time, group: GroupId, heading: Heading) {
         let step = heading.step;
-        let ledger = self
-            .ledgers
-            .get(&group)
-            .filter(|ledger| ledger.expects(step) && ledger.held(step).is_none());
+        let ledger = self.ledgers.get(&group).filter(|ledger| ledger.is_pending(step));
         let team = ledger.and_then(|ledger| ledger.working_team()).cloned();
         let Some(team) = team.filter(|team| heading.signature.fits(team.group.ranks.len())) else {
             return;
         };
         self.introduce(now, &team);
         self.watch.wake(now);
+        self.early.is_due = true;
         let rank = team.local[0].1;
         match Transfer::open(
             team,
@@ -239,11 +240,7 @@ impl<M: Memory> Node<M> {
     /// differ, or a host will never send its part, nobody can hold a result of this step in this epoch.
     fn void(&mut self, now: Time, group: GroupId, step: Step, fault: Fault) {
         let ledger = self.ledgers.get_mut(&group);
-        let Some(ledger) =
-            ledger.filter(|ledger| ledger.expects(step) && ledger.held(step).is_none())
-        else {
-            return;
-        };
+        let Some(ledger) = ledger.filter(|ledger| ledger.is_pending(step)) else { return };
         let Some(team) = ledger.working_team().cloned() else { return };
         tracing::debug!(step, %fault, "step is void");
         ledger.hold(step, Record::skipped(fault.clone()));

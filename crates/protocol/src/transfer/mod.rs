@@ -56,6 +56,8 @@ pub(crate) struct Transfer<M: Memory> {
     pub result: Assembly<M>,
     /// The neighbours have been told that hosts differ about the grain.
     pub disputed: bool,
+    /// A rank of this host has made the call, so its size is more than a peer's word.
+    pub is_called: bool,
     plan: Plan,
     row: u32,
     contributions: Vec<Contribution<M::Input>>,
@@ -105,6 +107,7 @@ impl<M: Memory> Transfer<M> {
                 heading.grain.cushion_bytes(&team.grid, rates),
             ),
             disputed: false,
+            is_called: false,
             duties: Duties::new(&team, step),
             plan,
             team,

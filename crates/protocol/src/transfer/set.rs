@@ -43,6 +43,11 @@ impl<M: Memory> Transfers<M> {
         }
     }
 
+    /// The sizes of the results that no rank of this host has asked for yet.
+    pub fn uncalled_bytes(&self) -> impl Iterator<Item = u64> {
+        self.open.iter().filter(|open| !open.is_called).map(|open| open.result.bytes)
+    }
+
     /// Considers shedding slices, once for each survey of the links. That batches the news of moves.
     pub fn rebalance(&mut self, cx: &mut Context<M>) {
         let survey = Some(cx.links.surveys());

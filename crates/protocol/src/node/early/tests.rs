@@ -1,0 +1,124 @@
+//! A host with one rank, and a peer that says whatever it likes.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::grid::Grid;
+use crate::links::{Parcel, Rates};
+use crate::local::{Notice, Request};
+use crate::transfer::{Grain, Set};
+use crate::wire::{Frame, Heading, Message, Owner, Part, Stamp, TeamMessage};
+use crate::*;
+
+const MIB: u64 = 1 << 20;
+const NOW: Time = Duration::from_secs(1);
+
+/// Has no bytes, and counts those that it is asked for.
+#[derive(Default)]
+struct Tally {
+    allocated: u64,
+    stored: u64,
+}
+
+impl Memory for Tally {
+    type Input = u64;
+    type Value = u64;
+    type Buffer = ();
+
+    fn allocate(&mut self, bytes: u64) -> Option<()> {
+        self.allocated += bytes;
+        Some(())
+    }
+
+    fn input_bytes(&self, input: &u64) -> u64 {
+        *input
+    }
+
+    fn value_bytes(&self, value: &u64) -> u64 {
+        *value
+    }
+
+    fn read(&mut self, _: &u64, bytes: Range<u64>) -> u64 {
+        bytes.end - bytes.start
+    }
+
+    fn combine(&mut self, how: Reduction, _: Vec<(u32, u64)>) -> u64 {
+        how.elements
+    }
+
+    fn finish(&mut self, _: Reduction, root: u64, _: u32) -> u64 {
+        root
+    }
+
+    fn store(&mut self, _: &(), _: u64, value: &u64) {
+        self.stored += value;
+    }
+
+    fn load(&mut self, _: &(), bytes: Range<u64>) -> u64 {
+        bytes.end - bytes.start
+    }
+}
+
+fn running_node() -> Node<Tally> {
+    let settings = Settings { world_size: 1, max_missing: 0, patience: NOW, max_slowdown: None };
+    let me = Card { id: AgentId(1), rails: [SocketAddr::from(([127, 0, 0, 1], 1))].into() };
+    let config = Config { me, seeds: Vec::new(), settings, timeout: NOW, history_bytes: 0 };
+    let mut node = Node::new(Time::ZERO, config.clone(), Tally::default());
+    node.rank_joined(Time::ZERO, 0, Incarnation(1), &config.settings).unwrap();
+    notices(&mut node);
+    node
+}
+
+fn notices(node: &mut Node<Tally>) -> Vec<Notice<()>> {
+    let notice = |output| if let Output::Notify(_, notice) = output { Some(notice) } else { None };
+    std::iter::from_fn(|| node.poll(NOW)).filter_map(notice).collect()
+}
+
+fn heading(step: Step, count: u64) -> Heading {
+    let collective = Collective::AllReduce(Op::Sum);
+    let signature = Signature { collective, dtype: DataType::U8, count, place: Place::Alone };
+    let grain = Grain::choose(&Grid::new(1, |_| true), count, Rates::default());
+    Heading { step, signature, moment: None, witness: 0, grain }
+}
+
+fn hear(node: &mut Node<Tally>, message: TeamMessage, payload: Option<u64>) {
+    let stamp = Stamp { run: node.view().unwrap().run, epoch: 0, group: GroupId::WORLD };
+    node.route(NOW, Parcel::new(Message::Team(stamp, message), payload, payload.unwrap_or(0)));
+    notices(node);
+}
+
+#[test]
+fn a_peers_word_alone_costs_no_more_than_the_allowance() {
+    for (bytes, allocated) in [(200 * MIB, 400 * MIB), (513 * MIB, 0)] {
+        let mut node = running_node();
+        for step in 0..64 {
+            hear(&mut node, TeamMessage::Moved(heading(step, bytes), Vec::new()), None);
+        }
+        assert_eq!(node.memory().allocated, allocated);
+    }
+}
+
+#[test]
+fn a_large_step_opens_once_enough_of_it_has_come_and_loses_no_frame() {
+    let (mut node, heading) = (running_node(), heading(0, 1024 * MIB));
+    let bytes = heading.grain.frame_bytes();
+    for slice in 0..16 * MIB / bytes {
+        assert!(slice * bytes >= 7 * MIB || node.memory().allocated == 0);
+        let part = Part::Result { columns: Set::EMPTY, rows: Set::EMPTY };
+        let frame = Frame { slice: slice as u32, part, owner: Owner::default() };
+        hear(&mut node, TeamMessage::Frame(heading, frame), Some(bytes));
+    }
+    assert_eq!(node.memory().stored, 16 * MIB);
+}
+
+#[test]
+fn a_rank_that_calls_a_step_hears_what_was_kept_for_it() {
+    let mut node = running_node();
+    hear(&mut node, TeamMessage::Moved(heading(0, 1024 * MIB), Vec::new()), None);
+    let (group, signature) = (GroupId::WORLD, heading(0, 8).signature);
+    node.request(NOW, 0, Request::Call { group, step: 0, signature, input: 8, filled: 0 });
+    let is_mismatch = |it| matches!(it, Notice::Done { outcome: Err(Fault::Mismatch { .. }), .. });
+    assert!(notices(&mut node).into_iter().any(is_mismatch));
+    assert_eq!(node.memory().allocated, 8);
+}
