@@ -201,3 +201,23 @@ def test_a_rejoin_outlives_its_agent(launch):
     job.start(step, [0, 1])
     assert job[2].run(come_back) == (b"state", 1)
     job.results([0, 1])
+
+
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_a_rank_that_wants_state_hears_at_once_that_the_world_is_lost(launch, is_waiting):
+    job = launch([[0], [1], [2]], max_missing=2, timeout="1h")
+    job.run(step)
+    agent = job.agent(0)
+    for rank in (1, 2):
+        job[rank].kill()
+    assert job[0].run(step).missing == [1, 2]
+    job.restart(1, 2)
+    # Neither makes a call, so neither becomes a member, and rank 0 shares no state.
+    if is_waiting:
+        job[1].start(lambda comm: comm.rejoin(print))
+    os.kill(agent, signal.SIGKILL)
+    job[2].start(lambda comm: comm.rejoin(print))
+    job[2].error(driftsum.GroupLost)
+    if not is_waiting:
+        job[1].start(lambda comm: comm.rejoin(print))
+    job[1].error(driftsum.GroupLost)

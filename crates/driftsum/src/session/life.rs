@@ -218,9 +218,10 @@ impl Session {
 
     fn await_life(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
         self.catch_up(state);
-        self.wait_until(state, GroupId::WORLD, deadline, |state| {
-            state.check_connected()?;
-            Ok(matches!(state.phase, Phase::Rejoined { .. }).then_some(()))
+        self.wait_until(state, GroupId::WORLD, deadline, |state| match &state.phase {
+            Phase::Rejoined { .. } => Ok(Some(())),
+            Phase::Stranded(error) => Err(error.clone()),
+            _ => state.check_connected().map(|()| None),
         })
     }
 

@@ -106,6 +106,11 @@ impl Session {
                 state.comeback.hear(group, standing);
                 state.reading = true;
             }
+            Notice::Stuck { group: GroupId::WORLD, fault: fault @ Fault::GroupLost { .. } }
+                if matches!(state.phase, Phase::Rejoining { with_state: true }) =>
+            {
+                state.phase = Phase::Stranded(fault.into());
+            }
             Notice::Stuck { group, fault } => {
                 let inquiry = state.queues.get_mut(&group).and_then(|queue| queue.inquiry.as_mut());
                 if let Some((_, reason)) = inquiry {

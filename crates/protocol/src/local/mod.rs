@@ -74,6 +74,7 @@ pub enum Notice<B> {
     /// A call's answer. Answers to a group's calls come in order, and the agent is done with the input.
     Done { group: GroupId, step: Step, outcome: Result<Completed<B>, Fault> },
     /// What the group's oldest unanswered call is waiting for. That call stays bound.
+    /// If it says that the world is lost, it also ends a [`Request::Rejoin`] that waits for state, and may come unasked.
     Stuck { group: GroupId, fault: Fault },
     /// A newcomer wants the application's state. Answered by [`Request::State`].
     WantState { ticket: u64 },

@@ -127,6 +127,10 @@ impl<M: Memory> Node<M> {
                 // Until the old life is out of the view, its inputs may still be read.
                 Phase::Rejoining { .. } if adrift || view.has(rank) => None,
                 Phase::Rejoining { state_from: None } => Some(Notice::Rejoined { state: None }),
+                Phase::Rejoining { .. } if self.ledgers[&GroupId::WORLD].lost => {
+                    self.refuse_state(now, rank);
+                    None
+                }
                 Phase::Rejoining { state_from: Some(group) } => {
                     let snapshot = self.snapshot_for(now, rank, group);
                     snapshot.map(|state| Notice::Rejoined { state: Some(state) })

@@ -97,6 +97,14 @@ impl<M: Memory> Node<M> {
         None
     }
 
+    /// The world is lost, so no state is worth waiting for. The rank is told so unasked.
+    pub(super) fn refuse_state(&mut self, now: Time, rank: Rank) {
+        let (group, fault) = (GroupId::WORLD, self.explain(now, rank, GroupId::WORLD));
+        self.notify(rank, Notice::Stuck { group, fault });
+        self.snapshots.forget_rank(rank);
+        self.seats.entry(rank).and_modify(|seat| seat.phase = Phase::Behind);
+    }
+
     /// Drops the snapshots, and the wishes for them, that nobody is waiting for any more.
     pub(super) fn expire_snapshots(&mut self, now: Time) {
         let Snapshots { offers, wishes } = &mut self.snapshots;
