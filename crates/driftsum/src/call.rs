@@ -21,8 +21,6 @@ pub(crate) struct Call {
     pub life: u64,
     /// Where this rank's part lies in the whole result.
     pub part: Range<usize>,
-    /// Its input is copied bit by bit, while it is waited for.
-    pub is_paced: bool,
     /// `None` once the call is finished.
     pub buffers: Mutex<Option<Buffers>>,
     pub progress: Mutex<Progress>,

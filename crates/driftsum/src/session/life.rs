@@ -37,6 +37,7 @@ impl Session {
             layout: Vec::new(),
             founder: false,
             queues: [(GroupId::WORLD, world)].into(),
+            paced: Vec::new(),
             ordinals: BTreeMap::new(),
             origin: None,
             comeback: Default::default(),

@@ -11,7 +11,7 @@ mod submit;
 mod wait;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use driftsum_protocol::local::{Bookmark, Boundary, Comeback, Request};
@@ -86,6 +86,8 @@ struct State {
     /// This life was in the job's first view.
     founder: bool,
     queues: BTreeMap<GroupId, Queue>,
+    /// The calls whose input is being copied bit by bit.
+    paced: Vec<Weak<Call>>,
     /// How many groups have been made with these ranks and this name.
     ordinals: BTreeMap<Group, u32>,
     /// The boundary at which this life began. A snapshot also gives the steps of its donor's groups there.

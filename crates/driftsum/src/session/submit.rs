@@ -69,10 +69,11 @@ impl Session {
         let status = Status::Waiting { deadline };
         let progress = Progress { status, watched: false, unwanted: false, callbacks: Vec::new() };
         let (buffers, progress) = (Mutex::new(Some(buffers)), Mutex::new(progress));
-        let call = Arc::new(Call { group, step, life, part, is_paced, buffers, progress });
+        let call = Arc::new(Call { group, step, life, part, buffers, progress });
         // Locked before any other thread can find it, so that an input without a pace is whole by then.
         let mut buffers = call.buffers.lock();
         state.queue(group).calls.push_back(call.clone());
+        state.paced.extend(is_paced.then(|| Arc::downgrade(&call)));
         drop(state);
         self.fill(&call, buffers.as_mut().expect("the call is new"));
         drop(buffers);
@@ -145,14 +146,21 @@ impl Session {
         }
     }
 
-    /// Fills a call that is being waited for. Once its wait has ended, the caller's buffer must not be read.
-    pub(super) fn keep_pace(&self, call: &Call) -> Option<Instant> {
-        self.fill(call, call.buffers.lock().as_mut().filter(|buffers| buffers.pace.is_some())?)
-    }
-
-    /// A signal handler that waits, as `close` does, keeps the wait that it has interrupted from filling its own call.
-    pub(super) fn keep_every_pace(&self, state: &mut Locked<'_>) {
-        let paced = Vec::from_iter(state.calls().filter(|call| call.is_paced).cloned());
-        Locked::unlocked(state, || paced.into_iter().for_each(|call| _ = self.keep_pace(&call)));
+    /// Fills every paced call as far as is due, and returns when more will be. Any wait does so for all of them,
+    /// since a signal handler that waits, as `close` does, keeps the wait that it has interrupted from running.
+    pub(super) fn keep_pace(&self, state: &mut Locked<'_>) -> Option<Instant> {
+        let mut soonest = None;
+        for call in state.paced.clone() {
+            // A call loses its pace when its wait ends, and the caller's buffer must not be read after that.
+            let due = Locked::unlocked(state, || {
+                let call = call.upgrade()?;
+                self.fill(&call, call.buffers.lock().as_mut().filter(|it| it.pace.is_some())?)
+            });
+            if due.is_none() {
+                state.paced.retain(|other| !other.ptr_eq(&call));
+            }
+            soonest = soonest.into_iter().chain(due).min();
+        }
+        soonest
     }
 }

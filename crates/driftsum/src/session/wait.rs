@@ -66,15 +66,12 @@ impl Session {
         mut ready: impl FnMut(&mut State) -> Result<Option<T>>,
     ) -> Result<T> {
         let (mut checked, mut signalled) = (Instant::now(), false);
-        let mut filling = call.filter(|call| call.is_paced);
         loop {
-            let due = filling.and_then(|call| Locked::unlocked(state, || self.keep_pace(call)));
-            filling = filling.filter(|_| due.is_some());
+            let due = self.keep_pace(state);
             if let Some(value) = ready(state)? {
                 return Ok(value);
             }
             if std::mem::take(&mut signalled) || checked.elapsed() >= TICK {
-                self.keep_every_pace(state);
                 Locked::unlocked(state, || self.check_interrupt())?;
                 checked = Instant::now();
             } else if !self.serve_state(state, call)? {
