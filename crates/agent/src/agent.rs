@@ -207,7 +207,10 @@ impl Agent {
 
     fn admit(&mut self, now: Time) {
         let node = &mut self.node;
-        self.ranks.admit(|Hello { rank, incarnation, settings, .. }, since| {
+        self.ranks.admit(|Hello { rank, incarnation, settings, closed_run, .. }, since| {
+            if node.view().is_some_and(|view| Some(view.run) == *closed_run) {
+                return Some(Err(Fault::StillOpen { rank: *rank }.into()));
+            }
             let is_welcome = node.welcomes(now, *rank, since);
             is_welcome.then(|| node.rank_joined(now, *rank, *incarnation, settings))
         });

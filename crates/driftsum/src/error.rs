@@ -157,6 +157,7 @@ impl From<Fault> for Error {
             Fault::NoAgent { .. }
             | Fault::NoSeed { .. }
             | Fault::NotAdmitted
+            | Fault::StillOpen { .. }
             | Fault::NoState { .. } => (Kind::Timeout, None, vec![]),
             Fault::Timeout { step, absent, silent } => {
                 (Kind::Timeout, Some(step), [absent.0, silent.0].concat())

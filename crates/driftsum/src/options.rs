@@ -60,6 +60,7 @@ pub struct Options {
 }
 
 /// Settings that have been read and checked.
+#[derive(Clone)]
 pub(crate) struct Resolved {
     pub rank: Rank,
     pub agent: handover::Options,
@@ -161,7 +162,8 @@ impl Options {
         self
     }
 
-    /// Joins the job. It returns once every rank has come, or at once if the job already runs.
+    /// Joins the job. It returns once every rank has come, or at once if the job already runs. If this process has
+    /// closed that job, it waits for the other ranks to close it too, and then they start a new one.
     pub fn init(&self) -> Result<Communicator> {
         Communicator::join(self.resolve(&|name| std::env::var(name).ok())?)
     }

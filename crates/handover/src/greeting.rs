@@ -32,6 +32,8 @@ pub struct Hello {
     pub rank: Rank,
     pub incarnation: Incarnation,
     pub settings: Settings,
+    /// The run that this process has closed, and so must not be let into.
+    pub closed_run: Option<u64>,
 }
 
 /// The agent's verdict.

@@ -24,6 +24,7 @@ use crate::{Options, Receiver, Sender, random, split};
 /// How many agents a rank starts before it concludes that the command is broken.
 const MAX_STARTS: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(2);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// A rank's line to an agent that has accepted it. The agent takes the end of either for the rank's death.
@@ -39,25 +40,33 @@ pub struct Connection {
 
 /// Joins this host's agent as `rank`. If there is no agent, it runs `command` (a program and its arguments).
 ///
-/// It waits up to `options.timeout` for an agent that is slow to answer, as long as `keep_waiting` agrees.
+/// It waits up to `options.timeout` for an agent that is slow to answer, or that still serves `closed_run`, as long as
+/// `keep_waiting` agrees.
 pub fn connect(
     options: &Options,
     rank: Rank,
-    incarnation: Incarnation,
+    closed_run: Option<u64>,
     command: &[OsString],
     keep_waiting: &mut dyn FnMut() -> bool,
 ) -> Result<Connection, Box<Fault>> {
     let began = Instant::now();
-    let mut caller = Caller { options, rank, incarnation, command, keep_waiting, began, starts: 0 };
+    let mut caller = Caller { options, rank, closed_run, command, keep_waiting, began, starts: 0 };
+    let mut obstacle = Fault::NoAgent { rank };
     loop {
         match caller.attempt() {
+            Ok(Err(fault))
+                if matches!(*fault, Fault::StillOpen { .. }) && caller.check_patience().is_ok() =>
+            {
+                obstacle = *fault;
+                std::thread::sleep(ASK_AGAIN_AFTER);
+            }
             Ok(verdict) => return verdict,
             // The agent was just leaving, or another rank is just starting one.
             Err(error) if is_transient(&error) && caller.check_patience().is_ok() => {
                 std::thread::sleep(RETRY_AFTER);
             }
             Err(error) if is_transient(&error) || error.kind() == io::ErrorKind::TimedOut => {
-                return Err(Fault::NoAgent { rank }.into());
+                return Err(obstacle.into());
             }
             Err(error) => {
                 let text = format!("rank {rank} cannot reach its host's agent: {error}");
@@ -86,7 +95,7 @@ pub fn socket_address(options: &Options) -> SocketAddrUnix {
 struct Caller<'a> {
     options: &'a Options,
     rank: Rank,
-    incarnation: Incarnation,
+    closed_run: Option<u64>,
     command: &'a [OsString],
     keep_waiting: &'a mut dyn FnMut() -> bool,
     began: Instant,
@@ -117,8 +126,9 @@ impl Caller<'_> {
             nonce,
             proof: proof(Side::Rank).into(),
             rank: self.rank,
-            incarnation: self.incarnation,
+            incarnation: Incarnation(u64::from_le_bytes(random())),
             settings: options.settings.clone(),
+            closed_run: self.closed_run,
         };
         let stderr = io::stderr().as_fd().try_clone_to_owned();
         let log = stderr.or_else(|_| File::create("/dev/null").map(OwnedFd::from))?;

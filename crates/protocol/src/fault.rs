@@ -143,6 +143,12 @@ pub enum Fault {
          machine overloaded: try again, or raise DRIFTSUM_TIMEOUT"
     )]
     NoAgent { rank: Rank },
+
+    #[error(
+        "this process has closed the job, so rank {rank} waits for a new one, but other ranks of the \
+         old one are still open. To return to a running job, leave it with abort(), or use rejoin()"
+    )]
+    StillOpen { rank: Rank },
 }
 
 fn waiting_for(absent: &Ranks, silent: &Ranks) -> String {

@@ -80,7 +80,7 @@ impl Session {
             Notice::Rejoined { state } => Notice::Rejoined {
                 state: state.map(|(bookmark, bytes)| (bookmark, self.lend(bytes))),
             },
-            Notice::Ready { layout, founder } => Notice::Ready { layout, founder },
+            Notice::Ready { run, layout, founder } => Notice::Ready { run, layout, founder },
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Standing { group, standing } => Notice::Standing { group, standing },
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },

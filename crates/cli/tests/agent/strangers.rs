@@ -103,7 +103,16 @@ fn knowing_the_local_sockets_name_is_not_enough() {
     let (mut sender, mut receiver) = driftsum_handover::split(call_locally(&options));
     let _: Challenge = receiver.receive(None).unwrap().unwrap();
     let (incarnation, settings) = (Incarnation(1), options.settings);
-    sender.send(&Hello { nonce: [0; 16], proof: [0; 32], rank: 0, incarnation, settings }).unwrap();
+    sender
+        .send(&Hello {
+            nonce: [0; 16],
+            proof: [0; 32],
+            rank: 0,
+            incarnation,
+            settings,
+            closed_run: None,
+        })
+        .unwrap();
     let answer: Answer = receiver.receive(None).unwrap().unwrap();
     assert!(matches!(answer.outcome, Err(Fault::Auth(_))) && answer.proof == [0; 32]);
     check_a_step(&ranks);
@@ -153,12 +162,8 @@ fn a_rank_that_breaks_the_rules_is_sent_away() {
 
     let job = Job::new(2);
     let join = |rank| {
-        let (command, incarnation) = (
-            [DRIFTSUM.into(), "agent".into()],
-            Incarnation(u64::from_le_bytes(driftsum_handover::random())),
-        );
-        driftsum_handover::connect(&job.agent(0, None), rank, incarnation, &command, &mut || true)
-            .unwrap()
+        let command = [DRIFTSUM.into(), "agent".into()];
+        driftsum_handover::connect(&job.agent(0, None), rank, None, &command, &mut || true).unwrap()
     };
     let mut witness = join(0);
     for offend in [beyond_its_segment, not_sealed, no_descriptor, nonsense] {

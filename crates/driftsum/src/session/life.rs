@@ -8,6 +8,7 @@ use driftsum_handover as handover;
 use driftsum_protocol::local::{Bookmark, Boundary, Request};
 use driftsum_protocol::{Group, GroupId, Incarnation, Rank};
 use parking_lot::{Condvar, Mutex};
+use rustix::net::SocketAddrUnix;
 
 use super::{Locked, Phase, Queue, Session, State, background, closed, unfinished_rejoin};
 use crate::call::Status;
@@ -21,19 +22,37 @@ use crate::{BoxError, Error, ErrorKind, Result};
 /// How long a rank that leaves waits for a busy agent to take its last words.
 const FAREWELL: Duration = Duration::from_secs(2);
 
+/// For each agent's socket, the last run that this process has closed there. Its next `init` is for a new one.
+static CLOSED_RUNS: Mutex<BTreeMap<SocketAddrUnix, u64>> = Mutex::new(BTreeMap::new());
+
 pub(crate) type Load<'a> = Box<dyn FnOnce(&[&[u8]]) -> Result<(), BoxError> + 'a>;
 
 impl Session {
     /// Finds or starts the agent, and waits for the job to run.
     pub fn join(options: Resolved) -> Result<Arc<Session>> {
         let deadline = Instant::now() + options.agent.timeout;
-        let (outbox, inbox) = connect(&options)?;
+        loop {
+            let session = Session::new(options.clone(), deadline)?;
+            let started = session.start(deadline);
+            if let Ok(true) = started {
+                return Ok(session);
+            }
+            // This process has had no part in the run, so it may try again.
+            session.state.lock().run = None;
+            session.leave(true);
+            started?;
+        }
+    }
+
+    fn new(options: Resolved, deadline: Instant) -> Result<Arc<Session>> {
+        let (outbox, inbox) = connect(&options, deadline)?;
         let world = Queue::new(Group::world(options.agent.settings.world_size));
         let state = State {
             phase: Phase::Starting,
             outbox,
             inbox: Some(inbox),
             life: 0,
+            run: None,
             layout: Vec::new(),
             founder: false,
             queues: [(GroupId::WORLD, world)].into(),
@@ -49,7 +68,7 @@ impl Session {
             tickets: Vec::new(),
             background: Default::default(),
         };
-        let session = Arc::new(Session {
+        Ok(Arc::new(Session {
             options,
             shared: Default::default(),
             process: Process::current(),
@@ -59,15 +78,19 @@ impl Session {
             staging: Mutex::default(),
             save: Mutex::default(),
             rejoining: Mutex::default(),
-        });
-        let mut state = session.state.lock();
-        let joined = session.await_life(&mut state, deadline);
-        let joined = joined.and_then(|()| session.take_place(&mut state, GroupId::WORLD, deadline));
-        if joined.is_ok() {
-            state.phase = Phase::Running;
+        }))
+    }
+
+    /// Says whether the rank has its place. A new agent may instead have found the run that this process has closed.
+    fn start(&self, deadline: Instant) -> Result<bool> {
+        let mut state = self.state.lock();
+        self.await_life(&mut state, deadline)?;
+        if state.run == closed_run(&self.options) {
+            return Ok(false);
         }
-        drop(state);
-        joined.inspect_err(|_| session.leave(true)).map(|_| session)
+        self.take_place(&mut state, GroupId::WORLD, deadline)?;
+        state.phase = Phase::Running;
+        Ok(true)
     }
 
     /// Makes a group, whose name is completed so that it differs from all earlier ones.
@@ -206,7 +229,7 @@ impl Session {
 
     fn reconnect(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
         if let Phase::Lost(_) = state.phase {
-            let (outbox, inbox) = Locked::unlocked(state, || connect(&self.options))?;
+            let (outbox, inbox) = Locked::unlocked(state, || connect(&self.options, deadline))?;
             if let Phase::Closed = state.phase {
                 return Err(closed());
             }
@@ -262,6 +285,10 @@ impl Session {
             }
             if on_purpose {
                 state.outbox.push(Request::Close);
+                // Without an agent nobody hears of it, and the others expect a replacement.
+                let run = state.run.filter(|_| state.check_connected().is_ok());
+                let socket = handover::socket_address(&self.options.agent);
+                CLOSED_RUNS.lock().extend(run.map(|run| (socket, run)));
             }
             state.outbox.hang_up(if on_purpose { FAREWELL } else { Duration::ZERO });
             state.inbox = None;
@@ -278,12 +305,12 @@ impl Session {
 
 impl State {
     /// The agent says that the job runs. If it has replaced one that died, it must be told what that one knew.
-    pub(super) fn ready(&mut self, layout: Vec<Vec<Rank>>, founder: bool) {
+    pub(super) fn ready(&mut self, run: u64, layout: Vec<Vec<Rank>>, founder: bool) {
         if !matches!(self.phase, Phase::Starting) {
             return;
         }
-        (self.layout, self.founder, self.phase) =
-            (layout, founder, Phase::Rejoined { state: None });
+        (self.run, self.layout, self.founder) = (Some(run), layout, founder);
+        self.phase = Phase::Rejoined { state: None };
         for queue in self.queues.values().filter(|queue| !queue.group.name.is_empty()) {
             self.outbox.push(Request::Join(queue.group.clone()));
         }
@@ -308,19 +335,23 @@ impl State {
     }
 }
 
-fn connect(options: &Resolved) -> Result<(Outbox, Inbox)> {
+fn connect(options: &Resolved, deadline: Instant) -> Result<(Outbox, Inbox)> {
     let Resolved { rank, agent, agent_command, interrupt } = options;
     let mut interrupted = None;
     let mut keep_waiting = || {
         interrupted = interrupted.take().or_else(|| interrupt.as_ref()?().err());
-        interrupted.is_none()
+        interrupted.is_none() && Instant::now() < deadline
     };
     let connection =
-        handover::connect(agent, *rank, new_incarnation(), agent_command, &mut keep_waiting);
+        handover::connect(agent, *rank, closed_run(options), agent_command, &mut keep_waiting);
     match interrupted {
         Some(source) => Err(Error::interrupted(source)),
         None => connection.map(link::open).map_err(|fault| (*fault).into()),
     }
+}
+
+fn closed_run(options: &Resolved) -> Option<u64> {
+    CLOSED_RUNS.lock().get(&handover::socket_address(&options.agent)).copied()
 }
 
 fn new_incarnation() -> Incarnation {

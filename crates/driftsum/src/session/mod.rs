@@ -82,6 +82,8 @@ struct State {
     inbox: Option<Inbox>,
     /// Counts the lives that have ended.
     life: u64,
+    /// The run of the job that the agent serves, once it has said.
+    run: Option<u64>,
     layout: Vec<Vec<Rank>>,
     /// This life was in the job's first view.
     founder: bool,

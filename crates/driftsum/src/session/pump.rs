@@ -117,7 +117,7 @@ impl Session {
                     *reason = Some(fault);
                 }
             }
-            Notice::Ready { layout, founder } => state.ready(layout, founder),
+            Notice::Ready { run, layout, founder } => state.ready(run, layout, founder),
             Notice::Rejoined { state: snapshot } => {
                 let borrow = |(bookmark, bytes)| inbox.borrow(bytes).map(|loan| (bookmark, loan));
                 state.rejoined(snapshot.map(borrow).transpose()?);

@@ -62,7 +62,7 @@ pub enum Request<I> {
 pub enum Notice<B> {
     /// The job runs. The world's [`Notice::Standing`] came just before.
     /// A `founder` was in the first view, and starts every group at step 0; others have to [`Request::Locate`].
-    Ready { layout: Vec<Vec<Rank>>, founder: bool },
+    Ready { run: u64, layout: Vec<Vec<Rank>>, founder: bool },
     /// The rank cannot be in this job. Nothing follows.
     Refused(Fault),
     /// Sent when a group is joined, and when any of it changes, except for `completed` and `resume` while the

@@ -121,6 +121,7 @@ impl<M: Memory> Node<M> {
                 // Only once the last process is out of the view is it known whether steps can go on without it.
                 Phase::Starting if seat.role != Role::Member && view.has(rank) => None,
                 Phase::Starting if !adrift => Some(Notice::Ready {
+                    run: view.run,
                     layout: view.layout.hosts().to_vec(),
                     founder: seat.role == Role::Member,
                 }),
