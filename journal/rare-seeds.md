@@ -73,8 +73,8 @@ The first three could have paired one iteration's call with another's, without a
 **Still open.** One member is stuck in an iteration, and needs a newcomer. Another of the newcomer's groups has finished that
 iteration, and all of that group's hosts have been replaced since, one after the other, so its result is gone. No place is
 right, and `rejoin` goes to and fro between the two groups until `timeout`, and raises `FellBehind`. It would help if every
-newcomer began at the oldest unfinished iteration of the whole job, but that means asking every host. Also, a rank that waits
-for state when the world is lost hears `GroupLost` only at its `timeout`.
+newcomer began at the oldest unfinished iteration of the whole job, but that means asking every host. (A rank that waited
+for state when the world was lost heard `GroupLost` only at its `timeout`. It now hears at once.)
 
 ## The second million
 

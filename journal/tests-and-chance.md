@@ -82,5 +82,6 @@ Each on one core of a busy machine, at the lowest priority, with no sanitizer.
 - One input ran for over a minute in `shed`, which searched all slices for each one that it gave away. It ranks them once
   now. The simulator's figures for `slow-host` and `moving` are the same to the last digit.
 
-A peer that holds the token can still announce a huge step, and make a host spend a gigabyte and seconds on it. `node` was still
+A peer that held the token could also announce a huge step, and make a host spend a gigabyte and seconds on it. That has been
+[bounded](what-to-take-on-trust.md) since. `node` was still
 finding new code at the end, so it deserves longer.

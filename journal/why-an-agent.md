@@ -29,4 +29,5 @@ The copies are the real price. They overlap the network, and on unshaped links t
 and then `init()`, got step 1 instead of step 0: the new rank had joined the old job, whose agent was lingering in case
 its vote was needed. Reading that code showed worse. A rank that arrived during the agent's farewell cancelled the exit,
 but not membership's end, so that agent would never have served or left. Now a newcomer waits while the job may be
-ending (`Membership::welcomes`). That delays a rank that closes and returns to a running job by up to 2 s.
+ending (`Membership::welcomes`). That delays the replacement of a rank that closed by up to 2 s. It was
+not enough for ranks that close further apart than that: see [which job a rank joins](which-job-a-rank-joins.md).

@@ -120,3 +120,68 @@ def test_a_forked_child_does_not_keep_a_dead_rank_alive(launch):
         assert [report.missing for report in job.run(step, [0, 1])] == [[2], [2]]
     finally:
         os.kill(child, signal.SIGKILL)
+
+
+def wait_in_vain_for_a_new_job(rank):
+    rank.start_init(timeout=4)
+    rank.error(driftsum.Timeout, "has closed")
+
+
+@pytest.mark.parametrize("layout", [[[0, 1]], [[0], [1], [2]]])
+def test_init_after_close_waits_for_the_others_and_starts_a_new_job(launch, layout):
+    job = launch(layout, max_missing=1)
+    others = range(1, sum(map(len, layout)))
+    job.run(step)
+    job[0].run(lambda comm: comm.close())
+    wait_in_vain_for_a_new_job(job[0])
+    job[0].start_init()
+    # Not even a step that needs the rank brings it back.
+    assert job.run(step, others)[0].missing == [0]
+    job.run(lambda comm: comm.close(), others)
+    job.init(others)
+    job[0].result()
+    assert {(it.step, len(it.missing)) for it in job.run(step)} == {(0, 0)}
+
+
+def test_a_new_agent_does_not_lead_back_into_a_closed_job(launch):
+    job = launch([[0], [1], [2]], max_missing=1)
+    agent = job.agent(0)
+    job[0].run(lambda comm: comm.close())
+    os.kill(agent, signal.SIGKILL)
+    until(lambda: agent not in job.agents())
+    assert job.run(step, [1, 2])[0].missing == [0]
+    job[0].start_init(timeout=4)
+    job[0].error(driftsum.Timeout)
+
+
+@pytest.mark.parametrize("end", ["abort", "exit"])
+def test_a_rank_returns_to_the_job_after_an_abort_or_in_a_new_process(launch, end):
+    job = launch([[0], [1]])
+    job.run(step)
+    if end == "abort":
+        job[0].run(lambda comm: comm.abort())
+        job.init([0])
+    else:
+        job[0].exit()
+        job.restart(0)
+    assert [report.step for report in job.run(step)] == [1, 1]
+
+
+def test_scripts_of_one_rank_need_no_token_to_keep_apart(launch):
+    jobs = [launch([[0]], token=None, host=None, port=None, seeds=None) for _ in range(2)]
+    assert jobs[0].agent(0) != jobs[1].agent(0)
+
+
+@pytest.mark.parametrize("hosts", [["a", "a"], ["a", "b"]])
+def test_the_launcher_keeps_jobs_without_a_token_apart(launch, hosts):
+    jobs = [launch([[0], [1]], init=False, token=None, port=None, seeds=None) for _ in range(2)]
+    for job in jobs:
+        port = str(job.ports[0])
+        job.run(lambda _, port=port: os.environ.update(MASTER_PORT=port))
+    # Taken for one job, the first two would sum each other's arrays.
+    for number, rank in [(0, 0), (1, 1), (0, 1), (1, 0)]:
+        jobs[number][rank].start_init(host=f"{hosts[rank]}-{jobs[0].ports[0]}")
+    for job in jobs:
+        job.results()
+    for job in jobs:
+        job.run(step)

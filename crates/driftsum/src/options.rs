@@ -37,6 +37,12 @@ const LAUNCHERS: [(&str, &str); 4] = [
     ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
     ("SLURM_PROCID", "SLURM_NTASKS"),
 ];
+/// What tells a launcher's jobs apart, after the variable that shows which launcher it is.
+const JOB_NAMES: [(&str, &[&str]); 3] = [
+    ("MASTER_PORT", &["MASTER_PORT"]),
+    ("OMPI_COMM_WORLD_RANK", &["PMIX_NAMESPACE"]),
+    ("SLURM_PROCID", &["SLURM_JOB_ID", "SLURM_STEP_ID"]),
+];
 const NODE_LISTS: [&str; 3] = ["SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST", "SLURM_NODELIST"];
 
 /// Longer waits are cut to this, so that adding one to the clock cannot overflow.
@@ -191,7 +197,7 @@ impl Options {
         let port = |text: &str| number(text).filter(|&port: &u16| port > 0);
         let history = sources.read("history", "a size such as 512MiB", number)?;
         let agent = handover::Options {
-            token: Token::new(sources.text("token").unwrap_or_default()),
+            token: sources.token(world_size),
             seeds: sources.seeds()?,
             nics: sources
                 .read("nics", &format!("at most {MAX_RAILS} names"), nics)?
@@ -281,6 +287,24 @@ impl Sources<'_> {
         Err(Error::config(format!("{problem}. Check DRIFTSUM_RANK and DRIFTSUM_WORLD_SIZE")))
     }
 
+    /// Jobs without a secret must not be taken for one, so they go by whatever else their ranks have in common.
+    fn token(&self, world_size: u32) -> Token {
+        if let Some(secret) = self.text("token").filter(|secret| !secret.is_empty()) {
+            return Token::new(secret);
+        }
+        // Whoever chooses ports has said which ranks belong together.
+        let name = if self.text("port").is_some() {
+            String::new()
+        } else if world_size == 1 {
+            format!("process {}", std::process::id())
+        } else {
+            let launcher = JOB_NAMES.into_iter().find(|(sign, _)| self.variable(sign).is_some());
+            let names = launcher.into_iter().flat_map(|(_, names)| names);
+            join(names.filter_map(|name| self.variable(name)))
+        };
+        Token::without_secret(&name)
+    }
+
     fn seeds(&self) -> Result<Vec<String>> {
         if let Some(seeds) = self.text("seeds") {
             return Ok(split(&seeds));
@@ -355,6 +379,19 @@ mod tests {
         assert_eq!(seeds("MASTER_ADDR=m"), ["m"]);
         assert_eq!(seeds("MASTER_ADDR=m SLURM_JOB_NODELIST=n[1-2]"), ["n1", "n2"]);
         assert_eq!(seeds("SLURM_JOB_NODELIST=n DRIFTSUM_SEEDS=a:1,b"), ["a:1", "b"]);
+    }
+
+    #[test]
+    fn jobs_without_a_token_go_by_their_launcher() {
+        let job = |variables: &str| {
+            resolve(Options::new().rank(0).world_size(2), variables).unwrap().agent.token.job()
+        };
+        let mpirun = "SLURM_PROCID=0 OMPI_COMM_WORLD_RANK=0 PMIX_NAMESPACE";
+        for name in ["MASTER_PORT", mpirun, "SLURM_PROCID=0 SLURM_JOB_ID=7 SLURM_STEP_ID"] {
+            let differ =
+                |more| job(&format!("{more} {name}=1")) != job(&format!("{more} {name}=2"));
+            assert!(differ("") && !differ("DRIFTSUM_TOKEN=a") && !differ("DRIFTSUM_PORT=9"));
+        }
     }
 
     #[test]

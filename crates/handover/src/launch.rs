@@ -85,7 +85,8 @@ pub fn inherit() -> io::Result<(Options, OwnedFd)> {
 
 /// Where the agent for these options listens. Abstract names belong to a network namespace.
 pub fn socket_address(options: &Options) -> SocketAddrUnix {
-    let identity = (rustix::process::geteuid().as_raw(), &options.host, options.port);
+    let user = rustix::process::geteuid().as_raw();
+    let identity = (user, options.token.job(), &options.host, options.port);
     let identity = postcard::to_stdvec(&identity).expect("plain data always encodes");
     let digest = blake3::keyed_hash(&options.token.key("driftsum 2027-01 socket name"), &identity);
     let name = format!("driftsum-{}", &digest.to_hex()[..32]);

@@ -14,17 +14,32 @@ pub const FALLBACK_PORTS: u16 = 64;
 
 /// The job's secret. An empty one confines the job to loopback.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Token(String);
+pub struct Token {
+    secret: String,
+    job: u64,
+}
 
 impl Token {
     /// Wraps a secret, so that it is never printed.
     pub fn new(secret: impl Into<String>) -> Token {
-        Token(secret.into())
+        Token { secret: secret.into(), job: 0 }
+    }
+
+    /// No secret, but a name that keeps this job apart from the same user's others.
+    pub fn without_secret(job_name: &str) -> Token {
+        let digest = blake3::hash(job_name.as_bytes());
+        let job = u64::from_le_bytes(std::array::from_fn(|at| digest.as_bytes()[at]));
+        Token { secret: String::new(), job }
+    }
+
+    /// Tells jobs without a secret apart. It is in no key, so that `driftsum status` needn't know it.
+    pub fn job(&self) -> u64 {
+        self.job
     }
 
     /// Whether the job has no secret.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.secret.is_empty()
     }
 
     /// A key for one purpose. Keys for different purposes tell nothing about each other.
@@ -33,7 +48,7 @@ impl Token {
             // No secret, but it keeps two users' jobs from merging by accident.
             return blake3::derive_key(purpose, &rustix::process::geteuid().as_raw().to_le_bytes());
         }
-        blake3::derive_key(purpose, self.0.as_bytes())
+        blake3::derive_key(purpose, self.secret.as_bytes())
     }
 }
 

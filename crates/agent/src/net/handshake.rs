@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::checksum;
 
 /// Changes whenever anything on the wire does.
-const PROTOCOL: [u8; 9] = *b"driftsum\x01";
+const PROTOCOL: [u8; 9] = *b"driftsum\x02";
 
 /// A card with every rail on IPv6 takes less than half of this.
 const MAX_BODY_BYTES: usize = 2048;
@@ -77,6 +77,7 @@ struct Challenge {
 #[derive(Serialize, Deserialize)]
 struct Introduction {
     nonce: [u8; 16],
+    job: u64,
     card: Card,
     purpose: Purpose,
 }
@@ -91,6 +92,7 @@ enum Awaiting {
 /// One side of one handshake.
 pub struct Handshake {
     key: [u8; 32],
+    job: u64,
     me: Card,
     awaiting: Awaiting,
     /// Everything that has been said, but the proofs.
@@ -118,7 +120,7 @@ impl Handshake {
     fn new(token: &Token, me: Card, awaiting: Awaiting) -> Handshake {
         let key = token.key("driftsum 2027-01 lane handshake");
         let (transcript, incoming, outgoing) = Default::default();
-        Handshake { key, me, awaiting, transcript, incoming, outgoing }
+        Handshake { key, job: token.job(), me, awaiting, transcript, incoming, outgoing }
     }
 
     /// The most bytes that [`Handshake::receive`] may be given. Whatever follows the handshake is not its business.
@@ -161,15 +163,19 @@ impl Handshake {
             return Err(Failure::WrongAgent);
         }
         self.transcript.extend_from_slice(body);
-        self.prove(DIALLER, &Introduction { nonce: random(), card: self.me.clone(), purpose });
+        let (job, card) = (self.job, self.me.clone());
+        self.prove(DIALLER, &Introduction { nonce: random(), job, card, purpose });
         self.awaiting = Awaiting::Welcome(purpose);
         Ok(())
     }
 
     fn welcome(&mut self, body: &[u8]) -> Result<Agreement, Failure> {
+        let introduction = self.verify(DIALLER, body).and_then(|it: Introduction| {
+            let belongs = it.job == self.job || matches!(it.purpose, Purpose::Status(_));
+            if belongs { Ok(it) } else { Err(Failure::WrongToken) }
+        });
         // An empty answer tells the dialler that its proof arrived intact, and was wrong.
-        let Introduction { card, purpose, .. } =
-            self.verify(DIALLER, body).inspect_err(|_| self.send(&[]))?;
+        let Introduction { card, purpose, .. } = introduction.inspect_err(|_| self.send(&[]))?;
         self.prove(ACCEPTOR, &self.me.clone());
         self.agree(card, purpose)
     }
