@@ -139,6 +139,11 @@ impl<M: Memory> Fetch<M> {
             || refused && self.donors.iter().all(|donor| donor.lacks || donor.silences >= SILENCES)
     }
 
+    /// Whether this host has no room for the item, which says nothing about the donors.
+    pub fn is_hopeless(&self) -> bool {
+        self.hopeless
+    }
+
     /// Whether every donor has stopped answering.
     pub fn is_ignored(&self) -> bool {
         self.donors.iter().all(|donor| donor.silences >= SILENCES)

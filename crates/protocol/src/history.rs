@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::wire::Verdict;
-use crate::{Fault, GroupId, Step, Time};
+use crate::{Fault, GroupId, Moment, Step, Time};
 
 /// However small results are, each has a cost of its own.
 pub(crate) const MAX_RECORDS: usize = 4096;
@@ -26,8 +26,8 @@ pub(crate) struct Record<B> {
 }
 
 impl<B> Record<B> {
-    pub fn skipped(fault: Fault) -> Self {
-        Record { verdict: Verdict::Skipped(fault), result: None, bytes: 0, attempt: 0 }
+    pub fn skipped(fault: Fault, moment: Option<Moment>) -> Self {
+        Record { verdict: Verdict::Skipped(fault, moment), result: None, bytes: 0, attempt: 0 }
     }
 }
 

@@ -204,6 +204,11 @@ impl<B> Ledger<B> {
         }
     }
 
+    /// No newcomer is to go through these steps, and what they showed of iterations holds no longer.
+    pub fn forget_steps_before(&mut self, step: Step) {
+        (self.floor, self.timeline) = (self.floor.max(step), Timeline::default());
+    }
+
     /// Whether no member, if there is any, has been in a step that completed.
     pub fn is_untried(&self, view: &View) -> bool {
         let is_new = |&rank| view.admitted(self.group.id(), rank) >= Some(self.completed);

@@ -13,9 +13,11 @@ pub(crate) struct Search {
     pub until: Time,
     pub turn: usize,
     /// It has failed to go through this iteration on the group's old steps, so it takes new ones.
-    afresh: bool,
+    pub afresh: bool,
     /// The hosts that can't tell, and how many steps each knows to have completed.
     unaware: BTreeMap<AgentId, Step>,
+    /// How many steps the asker's host knew to have completed when the first of them answered.
+    completed_then: Step,
     /// What one host could tell, while the others have yet to be heard. That host is counted among the unaware.
     told: Option<Step>,
     /// One of them has seen the group, but only later.
@@ -33,6 +35,8 @@ pub(crate) struct Facts {
     pub has_member: bool,
     /// It is a subgroup, and no member has been in any of its steps.
     pub is_restarting: bool,
+    /// Too many ranks are missing for the world to go on.
+    pub is_stalled: bool,
     /// Where to start if no member is in any iteration. Only the world has such a place.
     pub last_boundary: Option<Moment>,
     /// The iterations before this one are beyond repair.
@@ -67,6 +71,13 @@ impl Search {
     pub fn ask_again(&mut self) {
         self.unaware.clear();
         self.told = None;
+    }
+
+    /// What a host has told of the group's steps holds no longer.
+    pub fn forget_old_steps(&mut self) {
+        if self.told.is_some() || std::mem::take(&mut self.passed) {
+            self.ask_again();
+        }
     }
 
     pub fn has_heard(&self, host: AgentId) -> bool {
@@ -106,9 +117,10 @@ impl Search {
         if moment < facts.world_floor.max(facts.horizon) {
             return Finding::Outdated;
         }
+        let is_held_up = facts.is_restarting && facts.is_stalled;
         let step = match bearing {
             // Its members were admitted behind that step too. Where the group goes on is known once they have given up.
-            Bearing::At(_, step) if step < facts.floor && facts.has_member => {
+            Bearing::At(_, step) if step < facts.floor && facts.has_member && !is_held_up => {
                 self.doubted = true;
                 return Finding::Pending;
             }
@@ -116,9 +128,15 @@ impl Search {
                 tracing::debug!("a newcomer followed members that have given up");
                 return Finding::Outdated;
             }
+            Bearing::At(_, step) if step < facts.floor && facts.is_restarting && !self.afresh => {
+                tracing::debug!("a newcomer takes new steps, since the old ones are gone");
+                self.afresh = true;
+                self.ask_again();
+                return Finding::Pending;
+            }
             // Any other host may have started the group in another iteration, so all are heard.
             Bearing::At(_, step) if facts.is_restarting => {
-                self.told = Some(step.max(facts.floor));
+                self.told = Some(step);
                 step
             }
             Bearing::At(_, step) => {
@@ -143,6 +161,11 @@ impl Search {
             // No rank is at work in the group, so it goes on where it stopped.
             _ => {
                 let step = self.unaware.values().copied().fold(facts.completed, Step::max);
+                // A step that has completed meanwhile may be in this very iteration.
+                if step > self.completed_then && facts.has_member {
+                    self.ask_again();
+                    return Finding::Pending;
+                }
                 Finding::Place { moment, step, tentative: facts.is_restarting }
             }
         }
@@ -150,6 +173,9 @@ impl Search {
 
     /// Notes that a host has answered, and says whether all have now.
     fn is_last(&mut self, from: AgentId, completed: Step, facts: &Facts) -> bool {
+        if self.unaware.is_empty() {
+            self.completed_then = facts.completed;
+        }
         self.unaware.insert(from, completed);
         facts.hosts.iter().all(|&host| self.has_heard(host))
     }

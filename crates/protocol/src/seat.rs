@@ -176,7 +176,9 @@ impl<I> Seat<I> {
     /// The moment of its oldest iteration that is not over.
     pub fn unfinished(&self) -> Option<Moment> {
         let oldest = self.groups.values().filter_map(|calls| Some(calls.waiting.front()?.moment));
-        self.moment.map(|moment| oldest.fold(moment, Moment::min))
+        // A founder is a member before it has taken its place.
+        let current = self.moment.or((self.role == Role::Member).then(Moment::default));
+        current.map(|moment| oldest.fold(moment, Moment::min))
     }
 
     /// Any unanswered call.

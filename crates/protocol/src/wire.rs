@@ -138,7 +138,7 @@ pub(crate) enum TeamMessage {
     /// The sender is prepared, and its ranks have had their answers to `served` steps.
     Prepared { ack: Ack, served: Step },
     /// No host can complete this step, so it is used up.
-    Void(Step, Box<Fault>),
+    Void(Step, Box<Fault>, Option<Moment>),
     /// The group's ranks, by its own numbering, that are known to have called a step that is taking long.
     Arrived(Step, membership::Bits),
     /// What the stamp's group is, for a host whose ranks have yet to say.
@@ -196,6 +196,8 @@ pub(crate) enum PastMessage {
     Where(Group, Question),
     /// What this host knows about that.
     Bearing(GroupId, Question, Bearing),
+    /// A member waits in this step of a group that had been emptied, and is in the iteration at this moment.
+    Claim(GroupId, Step, Moment, Place),
     /// Every iteration before this moment is given up.
     Horizon(Moment),
     /// Send this piece.
@@ -211,6 +213,8 @@ pub(crate) enum PastMessage {
 pub(crate) struct Question {
     pub rank: Rank,
     pub at: Option<Moment>,
+    /// It can't go through that iteration on the group's old steps, so all newcomers have to take new ones.
+    pub afresh: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -256,7 +260,7 @@ pub(crate) enum Verdict {
         epoch: Epoch,
         missing: Ranks,
     },
-    Skipped(Fault),
+    Skipped(Fault, Option<Moment>),
 }
 
 impl Verdict {
@@ -268,9 +272,16 @@ impl Verdict {
                 Fault::Mismatch { one: (_, signature), .. }
                 | Fault::Incomplete { signature, .. }
                 | Fault::OutOfMemory { signature, .. },
+                _,
             ) => signature.place,
-            Verdict::Skipped(_) => Place::Alone,
+            Verdict::Skipped(..) => Place::Alone,
         }
+    }
+
+    /// The iteration that the step was in, where that has to be checked.
+    pub fn moment(&self) -> Option<Moment> {
+        let (Verdict::Summed { moment, .. } | Verdict::Skipped(_, moment)) = self;
+        *moment
     }
 
     /// The latest iteration boundary that is known once `step` has ended this way.

@@ -54,7 +54,7 @@ impl<M: Memory> Node<M> {
                     Ok(false) => self.history.reserve(now),
                     Err(_) => {}
                 }
-                if let Err(Fault::Astray { .. }) = outcome {
+                if matches!(outcome, Err(Fault::Astray { .. })) && seat.phase != Phase::Closed {
                     seat.phase = Phase::Behind;
                     astray.push((rank, step, call.moment));
                 } else if committed && seat.phase != Phase::Behind && calls.tentative {
@@ -95,7 +95,6 @@ impl<M: Memory> Node<M> {
             if let Some(moment) = seat.call_mut(group, step).map(|call| call.moment) {
                 moments.push(moment);
                 seat.meet_dead_end(group, moment);
-                seat.phase = Phase::Behind;
             }
         }
         // With no member to follow, newcomers start at the world's last iteration, and need every result since.
@@ -104,6 +103,16 @@ impl<M: Memory> Node<M> {
             && let Some(moment) = moments.iter().find(|moment| moment.world >= world.resume)
         {
             world.forget_iteration(view, moment.world);
+        }
+        self.do_without(now, group, step);
+    }
+
+    /// Makes the ranks rejoin that wait for a committed result.
+    pub(super) fn do_without(&mut self, now: Time, group: GroupId, step: Step) {
+        for seat in self.seats.values_mut().filter(|seat| seat.phase == Phase::Running) {
+            if seat.call_mut(group, step).is_some() {
+                seat.phase = Phase::Behind;
+            }
         }
         self.answer(now, group);
     }
@@ -134,7 +143,10 @@ impl<M: Memory> Node<M> {
                 }
                 Phase::Rejoining { state_from: Some(group) } => {
                     let snapshot = self.snapshot_for(now, rank, group);
-                    snapshot.map(|state| Notice::Rejoined { state: Some(state) })
+                    snapshot.map(|(mut bookmark, state)| {
+                        bookmark.steps.retain(|&(group, step)| !self.is_open(group, step));
+                        Notice::Rejoined { state: Some((bookmark, state)) }
+                    })
                 }
                 _ => None,
             };
@@ -191,13 +203,12 @@ fn outcome<I, B: Clone>(
     host_rate: f32,
 ) -> Result<Completed<B>, Fault> {
     let step = call.step;
+    let is_astray = (record.verdict.moment()).is_some_and(|moment| {
+        (moment, record.verdict.place()) != (call.moment, call.signature.place)
+    });
     match (&record.verdict, &record.result) {
-        (Verdict::Skipped(fault), _) => Err(fault.clone()),
-        (Verdict::Summed { moment: Some(moment), .. }, _)
-            if *moment != call.moment && call.signature.place != Place::Alone =>
-        {
-            Err(Fault::Astray { step })
-        }
+        _ if is_astray && call.signature.place != Place::Alone => Err(Fault::Astray { step }),
+        (Verdict::Skipped(fault, _), _) => Err(fault.clone()),
         (&Verdict::Summed { signature, witness, .. }, _) if signature != call.signature => {
             Err(Fault::Mismatch { step, one: (witness, signature), other: (rank, call.signature) })
         }

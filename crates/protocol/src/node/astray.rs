@@ -6,10 +6,9 @@
 
 use super::Node;
 use crate::local::Notice;
-use crate::seat::Phase;
-use crate::timeline::Timeline;
-use crate::wire::{Bearing, Verdict};
-use crate::{Fault, GroupId, Memory, Moment, Rank, Step};
+use crate::seat::{Phase, Seat};
+use crate::wire::{Bearing, PastMessage, Verdict};
+use crate::{Fault, GroupId, Memory, Moment, Place, Rank, Step, Time};
 
 impl<M: Memory> Node<M> {
     /// Whether a subgroup has no member left that was in any of its steps, so that nothing ties it to an iteration.
@@ -17,6 +16,15 @@ impl<M: Memory> Node<M> {
         let account = self.view.as_ref().zip(self.ledgers.get(&group));
         group != GroupId::WORLD
             && account.is_some_and(|(view, ledger)| !ledger.lost && ledger.is_untried(view))
+    }
+
+    /// Whether a newcomer can't take its donor's word for a step, and has to ask. The donor may yet have to give up a
+    /// step that has not completed, and in a lost group, each host has its own count.
+    pub(super) fn is_open(&self, group: GroupId, step: Step) -> bool {
+        let Some(ledger) = self.ledgers.get(&group).filter(|_| group != GroupId::WORLD) else {
+            return false;
+        };
+        ledger.lost || self.is_restarting(group) && step >= ledger.completed
     }
 
     /// A newcomer wants to start a group at `moment`. Says why it can't yet, if a rank here has started it later.
@@ -48,15 +56,74 @@ impl<M: Memory> Node<M> {
         Some(Bearing::Later)
     }
 
+    /// Tells a restarting group's hosts which iteration a member here has called its step in. A rank that took its place
+    /// while this host was out of reach may have that step for a later one, and wait for this member elsewhere.
+    /// Says whether there was anything to tell.
+    pub(super) fn claim_step(&mut self, now: Time, group: GroupId, step: Step) -> bool {
+        let calls = self.seats.values().filter_map(|seat| seat.call(group, step));
+        let in_blocks = calls.filter(|call| call.signature.place != Place::Alone);
+        let first = in_blocks.map(|call| (call.moment, call.signature.place)).min_by_key(|it| it.0);
+        let Some((moment, place)) = first.filter(|_| self.is_restarting(group)) else {
+            return false;
+        };
+        for host in self.hosts_of(group) {
+            self.tell_past(now, &host, PastMessage::Claim(group, step, moment, place), None);
+        }
+        true
+    }
+
+    pub(super) fn hear_claim(&mut self, group: GroupId, step: Step, moment: Moment, place: Place) {
+        // After any call, the next step is noted for the moment after, though it may be in the same iteration.
+        let is_rival = |seat: &Seat<_>| {
+            let upcoming = seat.groups.get(&group).and_then(|calls| calls.upcoming);
+            upcoming.is_some_and(|(next, since)| next == step && since > moment)
+                && (place.offset() == 0 || seat.moment > Some(moment))
+        };
+        let rivals = self.seats.iter().filter(|(_, seat)| is_rival(seat)).map(|(&rank, _)| rank);
+        for rank in Vec::from_iter(rivals) {
+            // Otherwise it might be sent through the same old steps again.
+            if place.offset() == 0 {
+                self.ledgers.entry(group).and_modify(|ledger| ledger.forget_steps_before(step));
+            }
+            self.send_back(rank, group, step);
+        }
+    }
+
+    /// A newcomer takes new steps in a group, so a rank that goes through the old ones would never meet it. Sends such
+    /// ranks back, and says whether none of their calls can count any more.
+    pub(super) fn begin_afresh(&mut self, group: GroupId, asker: Rank) -> bool {
+        let is_restarting = self.is_restarting(group);
+        let Some(ledger) = self.ledgers.get_mut(&group).filter(|_| is_restarting) else {
+            return true;
+        };
+        let step = ledger.completed;
+        ledger.forget_steps_before(step);
+        let mut placed = Vec::new();
+        for (&rank, seat) in self.seats.iter_mut().filter(|(rank, _)| **rank != asker) {
+            let Some(calls) = seat.groups.get_mut(&group) else { continue };
+            match &mut calls.search {
+                Some(search) => search.forget_old_steps(),
+                None if calls.tentative || seat.phase == Phase::Closed => {}
+                None if calls.sought.is_some() || calls.upcoming.is_some() => placed.push(rank),
+                None => {}
+            }
+        }
+        for &rank in &placed {
+            self.send_back(rank, group, step);
+        }
+        placed.is_empty()
+    }
+
     /// A rank has called a step that belongs to another iteration, for some other rank.
     pub(super) fn found_astray(&mut self, rank: Rank, group: GroupId, step: Step, at: Moment) {
         tracing::debug!(rank, step, "a call is in another iteration than its step");
         // No rank can get past a step that was given up for this, so none is sent to it again.
         let record = self.history.get(group, step);
-        if record.is_some_and(|record| matches!(record.verdict, Verdict::Skipped(_)))
-            && let Some(ledger) = self.ledgers.get_mut(&group)
+        if record.is_some_and(|record| {
+            matches!(record.verdict, Verdict::Skipped(Fault::Astray { .. }, _))
+        }) && let Some(ledger) = self.ledgers.get_mut(&group)
         {
-            (ledger.floor, ledger.timeline) = (ledger.floor.max(step + 1), Timeline::default());
+            ledger.forget_steps_before(step + 1);
         }
         if let Some(seat) = self.seats.get_mut(&rank) {
             seat.meet_dead_end(group, at);
@@ -75,9 +142,9 @@ impl<M: Memory> Node<M> {
         if let Some(moment) = calls.sought {
             seat.setbacks.note(moment);
         }
+        seat.phase = Phase::Behind;
         if calls.upcoming.is_some() {
             tracing::debug!(rank, "a newcomer gives way to one in an earlier iteration");
-            seat.phase = Phase::Behind;
             return self.notify(rank, Notice::Astray(Fault::Astray { step }));
         }
         // It has yet to begin, and its other groups may be waiting for the asker in turn.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Node;
 use crate::local::{Notice, Role};
 use crate::search::{Facts, Finding, Search};
-use crate::seat::{Calls, Seat};
+use crate::seat::{Calls, Phase, Seat};
 use crate::wire::{Bearing, PastMessage, Question};
 use crate::{AgentId, Card, Group, GroupId, Memory, Moment, Rank, Step, Time};
 
@@ -52,7 +52,7 @@ impl<M: Memory> Node<M> {
     }
 
     pub(super) fn tell_bearing(&mut self, now: Time, to: &Card, group: &Group, asked: Question) {
-        let bearing = self.bearing(group, asked);
+        let bearing = self.bearing(now, group, asked);
         self.history.reserve(now);
         self.tell_past(now, to, PastMessage::Bearing(group.id(), asked, bearing), None);
     }
@@ -62,7 +62,7 @@ impl<M: Memory> Node<M> {
         now: Time,
         from: AgentId,
         group: GroupId,
-        Question { rank, at }: Question,
+        Question { rank, at, afresh }: Question,
         bearing: Bearing,
     ) {
         // A host that has replaced another knows of no recent boundary by itself.
@@ -72,7 +72,8 @@ impl<M: Memory> Node<M> {
             ledger.hear_of_boundary(resume);
         }
         let Some(facts) = self.facts(group) else { return };
-        let Some(search) = self.open_search(rank, group).filter(|search| search.at == at) else {
+        let is_answered = |search: &&mut Search| (search.at, search.afresh) == (at, afresh);
+        let Some(search) = self.open_search(rank, group).filter(is_answered) else {
             return;
         };
         match search.hear(from, bearing, &facts) {
@@ -101,6 +102,7 @@ impl<M: Memory> Node<M> {
             floor: ledger.floor,
             has_member: ledger.group.ranks.iter().any(|&rank| view.has(rank)),
             is_restarting: self.is_restarting(group),
+            is_stalled: world.stalled,
             last_boundary: (group == GroupId::WORLD).then(|| Moment::at(world.resume)),
             world_floor: Moment::at(world.floor),
             horizon: self.horizon.moment,
@@ -109,9 +111,9 @@ impl<M: Memory> Node<M> {
 
     fn search(&mut self, now: Time, rank: Rank, id: GroupId) {
         let Some(group) = self.ledgers.get(&id).map(|ledger| ledger.group.clone()) else { return };
-        let Some(at) = self.open_search(rank, id).map(|search| search.at) else { return };
-        let asked = Question { rank, at };
-        let own = self.bearing(&group, asked);
+        let Some(&mut Search { at, afresh, .. }) = self.open_search(rank, id) else { return };
+        let asked = Question { rank, at, afresh };
+        let own = self.bearing(now, &group, asked);
         self.hear_bearing(now, self.config.me.id, id, asked, own);
 
         let (me, mut hosts) = (self.config.me.id, self.hosts_of(id));
@@ -143,8 +145,11 @@ impl<M: Memory> Node<M> {
     }
 
     /// What this host can say about a group.
-    fn bearing(&mut self, group: &Group, Question { rank: asker, at }: Question) -> Bearing {
-        let id = group.id();
+    fn bearing(&mut self, now: Time, group: &Group, asked: Question) -> Bearing {
+        let (id, Question { rank: asker, at, afresh }) = (group.id(), asked);
+        if afresh && !self.begin_afresh(id, asker) {
+            return Bearing::Later;
+        }
         if let Some(objection) = at.and_then(|moment| self.give_way(id, asker, moment)) {
             return objection;
         }
@@ -160,16 +165,27 @@ impl<M: Memory> Node<M> {
             };
         };
 
-        let mut passed = false;
+        let (mut passed, is_local) = (false, self.seats.contains_key(&asker));
         if let Some(ledger) = self.ledgers.get_mut(&id) {
             for (step, moments) in seats().filter_map(|seat| seat.upcoming(id)) {
                 ledger.timeline.note(step, moments);
             }
             match ledger.timeline.step_at(moment, completed) {
                 Some(step) => return Bearing::At(moment, step),
-                None if ledger.lost => return Bearing::At(moment, completed),
+                // Hosts differ in how many of its steps they know of, and the asker's must have no result for this one.
+                None if ledger.lost && is_local => return Bearing::At(moment, completed),
+                None if ledger.lost => return Bearing::Later,
                 None => passed = ledger.timeline.has_passed(moment),
             }
+        }
+        // A member that has closed would never get there, and only a view without it settles where the group stopped.
+        let has_quit = |(_, seat): &(&Rank, &Seat<_>)| {
+            (seat.role, seat.phase) == (Role::Member, Phase::Closed)
+                && seat.unfinished().is_some_and(|it| it < moment)
+        };
+        if let Some((&rank, _)) = self.seats.iter().filter(in_group).find(has_quit) {
+            self.membership.rank_needed(now, rank);
+            return Bearing::Later;
         }
         let is_awaited = self.view.as_ref().is_some_and(|view| view.has(asker));
         let is_stuck = |of: &GroupId| {
@@ -201,7 +217,7 @@ impl<M: Memory> Node<M> {
     }
 
     /// The agents of a group's hosts.
-    fn hosts_of(&self, group: GroupId) -> Vec<Card> {
+    pub(super) fn hosts_of(&self, group: GroupId) -> Vec<Card> {
         let Some((view, ledger)) = self.view.as_ref().zip(self.ledgers.get(&group)) else {
             return Vec::new();
         };

@@ -51,6 +51,9 @@ impl<M: Memory> Node<M> {
             PastMessage::Bearing(group, asked, bearing) => {
                 self.hear_bearing(now, from.id, group, asked, bearing)
             }
+            PastMessage::Claim(group, step, moment, place) => {
+                self.hear_claim(group, step, moment, place)
+            }
             PastMessage::Horizon(moment) => self.move_horizon(moment),
             PastMessage::Want(Item::State(group, ticket), piece) => {
                 self.give_state(now, from, group, ticket, piece)
@@ -176,7 +179,7 @@ impl<M: Memory> Node<M> {
         else {
             return false;
         };
-        let whole = fetch.finished().cloned();
+        let (whole, is_hopeless) = (fetch.finished().cloned(), fetch.is_hopeless());
         self.fetches.remove(&item);
         match (item, whole) {
             (
@@ -192,6 +195,7 @@ impl<M: Memory> Node<M> {
                 self.answer(now, group);
                 self.history.trim(now);
             }
+            (Item::Result(group, step), _) if is_hopeless => self.do_without(now, group, step),
             (Item::Result(group, step), _) => self.give_up_on_result(now, group, step),
             (
                 Item::State(_, ticket),

@@ -77,6 +77,12 @@ impl<M: Memory> Node<M> {
 
     /// A life is to begin at `moment`. If that is before the horizon, its state came from a host that has yet to hear of it.
     pub(super) fn check_beginning(&mut self, now: Time, moment: Moment) {
+        // Members elsewhere may have been handed the results that this host knows to be gone, and wait for the newcomer.
+        if let Some(world) = self.ledgers.get(&GroupId::WORLD)
+            && (world.stalled && moment.world < world.floor && world.floor == world.completed)
+        {
+            self.move_horizon(Moment::at(world.floor));
+        }
         if moment < self.horizon.moment {
             self.enforce_horizon();
             self.spread_horizon(now);

@@ -155,14 +155,19 @@ impl<M: Memory> Node<M> {
             Request::Begin { group, step, moment } => {
                 let calls = seat.groups.get_mut(&group).ok_or("it began a group before joining")?;
                 calls.upcoming = Some((step, moment));
+                let was_sent_back = seat.phase == Phase::Behind;
                 if seat.moment.is_none() {
                     seat.moment = Some(moment);
                     self.check_beginning(now, moment);
                 }
+                if was_sent_back {
+                    self.notify(rank, Notice::Astray(Fault::Astray { step }));
+                }
             }
             Request::Reached(moment) => seat.moment = Some(moment),
             Request::Sharing => seat.sharing = true,
-            Request::State { ticket, bookmark, bytes } => {
+            Request::State { ticket, mut bookmark, bytes } => {
+                bookmark.steps.retain(|&(group, step)| !self.is_open(group, step));
                 self.snapshots.saved(ticket, bookmark, bytes)
             }
         }

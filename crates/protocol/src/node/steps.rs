@@ -9,7 +9,7 @@ use crate::seat::{Call, Phase};
 use crate::team::Team;
 use crate::transfer::{Context, Contribution, Grain, Transfer};
 use crate::wire::{Heading, Message, TeamMessage, Verdict};
-use crate::{Fault, GroupId, Host, Memory, Step, Time};
+use crate::{Fault, GroupId, Host, Memory, Moment, Step, Time};
 
 impl<M: Memory> Node<M> {
     pub(super) fn hear_team(
@@ -38,7 +38,7 @@ impl<M: Memory> Node<M> {
                 let acks = self.ledgers.get_mut(&group).map(|ledger| ledger.hear(ack, served));
                 self.tell(now, group, acks.unwrap_or_default());
             }
-            TeamMessage::Void(step, fault) => self.void(now, group, step, *fault),
+            TeamMessage::Void(step, fault, moment) => self.void(now, group, step, *fault, moment),
             TeamMessage::Arrived(step, ranks) => {
                 return self.hear_arrivals(now, group, step, &ranks);
             }
@@ -171,16 +171,23 @@ impl<M: Memory> Node<M> {
         heading: Heading,
     ) -> Option<(&mut Transfer<M>, Context<'_, M>)> {
         let Heading { step, signature, moment, witness, grain } = heading;
+        let is_elsewhere = |known: &Heading| {
+            let places = (known.signature.place, signature.place);
+            known
+                .moment
+                .zip(moment)
+                .is_some_and(|(one, other)| one != other || places.0 != places.1)
+        };
         match self.transfers.get(group, step).map(|transfer| transfer.heading) {
-            Some(known) if known.moment.zip(moment).is_some_and(|(one, other)| one != other) => {
-                self.void(now, group, step, Fault::Astray { step });
+            Some(known) if is_elsewhere(&known) => {
+                self.void(now, group, step, Fault::Astray { step }, None);
                 return None;
             }
             Some(known) if known.signature == signature && known.grain == grain => {}
             Some(known) if known.signature == signature => self.settle_grain(now, group, heading),
             Some(known) => {
                 let (one, other) = ((known.witness, known.signature), (witness, signature));
-                self.void(now, group, step, Fault::Mismatch { step, one, other });
+                self.void(now, group, step, Fault::Mismatch { step, one, other }, moment);
                 return None;
             }
             None => self.open(now, group, heading),
@@ -229,7 +236,13 @@ impl<M: Memory> Node<M> {
             Ok(transfer) => self.transfers.insert(transfer),
             Err(_) => {
                 let signature = heading.signature;
-                self.void(now, group, step, Fault::OutOfMemory { step, rank, signature });
+                self.void(
+                    now,
+                    group,
+                    step,
+                    Fault::OutOfMemory { step, rank, signature },
+                    heading.moment,
+                );
             }
         }
     }
@@ -238,20 +251,27 @@ impl<M: Memory> Node<M> {
     ///
     /// This needs no agreement. A result has a part from every host, each made for the same call. So if two members
     /// differ, or a host will never send its part, nobody can hold a result of this step in this epoch.
-    fn void(&mut self, now: Time, group: GroupId, step: Step, fault: Fault) {
+    fn void(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        step: Step,
+        fault: Fault,
+        moment: Option<Moment>,
+    ) {
         let ledger = self.ledgers.get_mut(&group);
         let Some(ledger) = ledger.filter(|ledger| ledger.is_pending(step)) else { return };
         let Some(team) = ledger.working_team().cloned() else { return };
         tracing::debug!(step, %fault, "step is void");
-        ledger.hold(step, Record::skipped(fault.clone()));
+        ledger.hold(step, Record::skipped(fault.clone(), moment));
         self.transfers.remove(group, step);
         self.introduce(now, &team);
-        self.tell_neighbours(now, &team, &TeamMessage::Void(step, Box::new(fault)));
+        self.tell_neighbours(now, &team, &TeamMessage::Void(step, Box::new(fault), moment));
     }
 
     pub(super) fn is_void(&self, group: GroupId, step: Step) -> bool {
         let held = self.ledgers.get(&group).and_then(|ledger| ledger.held(step));
-        held.is_some_and(|record| matches!(record.verdict, Verdict::Skipped(_)))
+        held.is_some_and(|record| matches!(record.verdict, Verdict::Skipped(..)))
     }
 
     /// Passes on what a transfer has of its result: blocks to the ranks, and the whole, if so, to the ledger.

@@ -19,6 +19,8 @@ use crate::{Config, Fault, GroupId, Memory, Rank, Ranks, Step, Time};
 const LOOK: Duration = Duration::from_millis(100);
 /// A look that comes this late means that this host itself was stopped, and can't blame anyone for the time.
 const OVERSLEPT: Duration = Duration::from_secs(1);
+/// A rival for a step may get there only after the first claim.
+const CLAIM_AGAIN: Duration = Duration::from_secs(2);
 
 /// The oldest step of a group that has not completed.
 struct Wait {
@@ -27,6 +29,8 @@ struct Wait {
     gossip: Time,
     /// Since when most members have been known to be waiting.
     held_up: Option<Time>,
+    /// When the group's hosts were last told which iteration it is in.
+    claimed: Option<Time>,
 }
 
 pub(super) struct Watch {
@@ -209,14 +213,17 @@ impl<M: Memory> Node<M> {
             return false;
         }
         let Some(mut wait) = known else {
-            self.watch
-                .waits
-                .insert(group, Wait { step, gossip: now + self.watch.pace, held_up: None });
+            let gossip = now + self.watch.pace;
+            self.watch.waits.insert(group, Wait { step, gossip, held_up: None, claimed: None });
             return false;
         };
         match ledger.working_team().cloned() {
             Some(team) => self.count_arrivals(now, &team, &mut wait),
             None => wait.held_up = None,
+        }
+        let is_due = wait.claimed.is_none_or(|last| now >= last + CLAIM_AGAIN);
+        if is_due && self.claim_step(now, group, step) {
+            wait.claimed = Some(now);
         }
         self.watch.waits.insert(group, wait);
         true

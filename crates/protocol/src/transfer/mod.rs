@@ -197,7 +197,7 @@ impl<M: Memory> Transfer<M> {
                 epoch: self.team.stamp.epoch,
                 missing,
             },
-            false => Verdict::Skipped(Fault::Incomplete { step, signature, missing }),
+            false => Verdict::Skipped(Fault::Incomplete { step, signature, missing }, moment),
         })
     }
 
