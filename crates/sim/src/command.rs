@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
     log: Option<Level>,
 
-    /// Run these seeds.
+    /// Run these seeds. Those from 1_000_000_000 on are training loops.
     #[arg(long, value_name = "A..B", value_parser = range, default_value = "0..1000")]
     #[arg(conflicts_with_all = ["scenario", "seed"], help_heading = "Many seeds")]
     seeds: Range<u64>,

@@ -47,11 +47,24 @@ pub struct Halt {
     pub lost: bool,
 }
 
+/// The habits of a program that is a training loop.
+///
+/// Its round is its own count of iterations, and it calls at whatever steps the library gives it. Any other program is
+/// tied to steps: each has its round, and a newcomer makes up the rounds that one of its groups has missed.
+#[derive(Clone, Copy, Debug)]
+pub struct Training {
+    /// It leaves a block once all results are in, and not at the last call.
+    pub waits_in_block: bool,
+    /// It skips its compute if any of its groups lags, and not only if the world does.
+    pub reads_every_lag: bool,
+}
+
 /// What every rank runs.
 #[derive(Clone, Debug)]
 pub struct Program {
     /// The world comes first.
     pub groups: Vec<Group>,
+    pub training: Option<Training>,
     /// The groups that ranks no longer call.
     pub abandoned: BTreeSet<usize>,
     /// Where groups have stood still for lack of any member, and so may have missed rounds.

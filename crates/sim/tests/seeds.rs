@@ -2,16 +2,26 @@
 
 use std::num::NonZero;
 
-use driftsum_sim::faults::{Ending, run_seed, sweep};
+use driftsum_sim::faults::{Ending, FIRST_LOOP_SEED, run_seed, sweep};
 
 /// About a minute's work for one core.
 const SEEDS_PER_CORE: u64 = 320;
+const LOOPS_PER_CORE: u64 = 128;
 
 #[test]
 fn every_promise_holds() {
+    check(0, SEEDS_PER_CORE);
+}
+
+#[test]
+fn training_loops_keep_their_iterations_apart_and_come_back() {
+    check(FIRST_LOOP_SEED, LOOPS_PER_CORE);
+}
+
+fn check(first: u64, seeds_per_core: u64) {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let seeds = SEEDS_PER_CORE * cores as u64;
-    let total = sweep(0..seeds, cores, 1, |_, _| {});
+    let seeds = seeds_per_core * cores as u64;
+    let total = sweep(first..first + seeds, cores, 1, |_, _| {});
     if let Some((seed, violation)) = total.failures.first_key_value() {
         panic!(
             "\nbroken: {:?} in seed {seed}\n{violation}\nReplay it: driftsum sim --seed {seed}",
@@ -24,7 +34,7 @@ fn every_promise_holds() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_LOOP_SEED..FIRST_LOOP_SEED + 10) {
         assert_eq!(run_seed(seed, None), run_seed(seed, None), "seed {seed}");
     }
 }

@@ -3,6 +3,8 @@
 //! A seed that once failed makes a poor regression test: any change to a timer sends it elsewhere. These tests keep
 //! the circumstances, and leave the timing to chance. `mutations/` has a patch that undoes each fix.
 
+mod loops;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -22,8 +24,12 @@ fn visit(bend: impl Fn(&mut Case)) -> String {
 
 /// Every run must finish, or end in one of these ways.
 fn visit_allowing(excuses: &[Ending], bend: impl Fn(&mut Case)) -> String {
+    visit_from(0, excuses, bend)
+}
+
+fn visit_from(first_seed: u64, excuses: &[Ending], bend: impl Fn(&mut Case)) -> String {
     let mut marks = BTreeSet::new();
-    for seed in 0..SEEDS {
+    for seed in first_seed..first_seed + SEEDS {
         let run = run_bent(seed, None, &bend);
         marks.extend(run.marks.into_keys());
         let violation = match run.outcome {
@@ -37,7 +43,7 @@ fn visit_allowing(excuses: &[Ending], bend: impl Fn(&mut Case)) -> String {
 }
 
 fn strike(kind: Kind, trigger: Trigger, length: Option<Duration>) -> Strike {
-    Strike { kind, trigger, delay: Duration::from_micros(100), length, host: None }
+    Strike { kind, trigger, delay: Duration::from_micros(100), length, host: None, rank: None }
 }
 
 fn at_once(kind: Kind, host: u32, length: Option<Duration>) -> Strike {

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use driftsum_protocol::{Collective, DataType, Group, Host, Op, Place, Rank, Settings, Signature};
+use driftsum_protocol::{
+    Collective, DataType, Group, Host, Op, Place, Rank, Settings, Signature, Step,
+};
 
 use crate::dice::Dice;
 use crate::net::{Impairment, Wiring};
@@ -22,6 +24,8 @@ pub enum Trigger {
     /// The first call of this round.
     Round(u64),
     LastRound,
+    /// This rank calls this step of this group.
+    Call(Rank, usize, Step),
     /// The fault before it begins, or ends.
     PreviousBegins,
     PreviousEnds,
@@ -61,6 +65,8 @@ pub struct Strike {
     pub length: Option<Duration>,
     /// Nothing leaves it to the trigger, or to chance.
     pub host: Option<Host>,
+    /// Nothing leaves it to chance which of the host's ranks is struck.
+    pub rank: Option<Rank>,
 }
 
 /// All that a seed stands for.
@@ -80,7 +86,7 @@ impl Case {
     }
 }
 
-fn cluster(dice: &mut Dice) -> Cluster {
+pub fn cluster(dice: &mut Dice) -> Cluster {
     let count = match dice.below(100) {
         0..2 => 1,
         2..8 => 2,
@@ -137,7 +143,7 @@ fn cluster(dice: &mut Dice) -> Cluster {
     }
 }
 
-fn program(dice: &mut Dice, cluster: &Cluster) -> Program {
+pub fn program(dice: &mut Dice, cluster: &Cluster) -> Program {
     let world_size = cluster.settings.world_size;
     let mut groups = vec![Group::world(world_size)];
     for number in 0..dice.pick(&[0, 0, 0, 1, 2]) {
@@ -160,6 +166,7 @@ fn program(dice: &mut Dice, cluster: &Cluster) -> Program {
     let compute = dice.micros(1, 100_000);
     Program {
         groups,
+        training: None,
         cycle,
         rounds: u64::MAX,
         compute,
@@ -179,10 +186,10 @@ fn program(dice: &mut Dice, cluster: &Cluster) -> Program {
 
 /// What sort of calls a program makes.
 #[derive(Clone, Copy)]
-struct Taste {
-    most_bytes: u64,
-    variety: bool,
-    mistakes: bool,
+pub struct Taste {
+    pub most_bytes: u64,
+    pub variety: bool,
+    pub mistakes: bool,
 }
 
 fn round(dice: &mut Dice, groups: &[Group], taste: Taste) -> Round {
@@ -201,7 +208,7 @@ fn round(dice: &mut Dice, groups: &[Group], taste: Taste) -> Round {
     Round { calls: calls.collect(), is_iteration, window: dice.pick(&[1, 2, 8]) }
 }
 
-fn signature(dice: &mut Dice, ranks: u32, taste: Taste, place: Place) -> Signature {
+pub fn signature(dice: &mut Dice, ranks: u32, taste: Taste, place: Place) -> Signature {
     use DataType::*;
     let op = dice.pick(&[Op::Sum, Op::Sum, Op::Avg, Op::Min, Op::Max]);
     let dtype = dice.pick(&[F32, F32, F64, F16, Bf16, U8, I64]);
@@ -219,7 +226,7 @@ fn signature(dice: &mut Dice, ranks: u32, taste: Taste, place: Place) -> Signatu
     Signature { collective, dtype, count, place }
 }
 
-fn strikes(dice: &mut Dice, cluster: &Cluster) -> Vec<Strike> {
+pub fn strikes(dice: &mut Dice, cluster: &Cluster) -> Vec<Strike> {
     use Kind::*;
     let all = [
         SlowNic, SlowPath, Delay, Loss, DeadRail, DeadPath, Isolation, Isolation, Partition, Reset,
@@ -253,6 +260,7 @@ fn strikes(dice: &mut Dice, cluster: &Cluster) -> Vec<Strike> {
             delay: dice.micros(1, most_delay_us),
             length,
             host: None,
+            rank: None,
         }
     };
     (0..count).map(strike).collect()
@@ -264,14 +272,12 @@ impl Strike {
         use Kind::*;
         let kind = dice.pick(&[SlowNic, Delay, DeadPath, Isolation, Reset, PauseRank, PauseHost]);
         let (delay, length) = (dice.micros(1, 30_000), Some(dice.up_to(patience / 8)));
-        Strike { kind, trigger: Trigger::LastRound, delay, length, host: None }
+        Strike { kind, trigger: Trigger::LastRound, delay, length, host: None, rank: None }
     }
-}
 
-impl Kind {
-    /// A fault of this kind, at or around `host`.
-    pub fn at(self, host: Host, cluster: &Cluster, dice: &mut Dice) -> Trouble {
-        let rank = dice.pick(&cluster.hosts[host as usize]);
+    /// The fault, at or around `host`.
+    pub fn at(&self, host: Host, cluster: &Cluster, dice: &mut Dice) -> Trouble {
+        let rank = self.rank.unwrap_or_else(|| dice.pick(&cluster.hosts[host as usize]));
         let rail = dice.below(cluster.wiring.rails) as usize;
         let factor = dice.pick(&[0.5, 0.1, 0.1, 0.02]);
         let mut others: Vec<Host> =
@@ -280,7 +286,7 @@ impl Kind {
         let peer = others.first().copied().unwrap_or(host);
         let both_ways = dice.chance(70);
         let cut = |from, to, rail| Trouble::Network(Impairment::Cut { from, to, rail, both_ways });
-        match self {
+        match self.kind {
             Kind::SlowNic => {
                 let (inward, outward) = dice.pick(&[(true, true), (true, false), (false, true)]);
                 let rail = dice.chance(60).then_some(rail);
@@ -342,6 +348,13 @@ impl std::fmt::Display for Case {
         write!(f, "  {settings:?}, history {history_bytes}, state {state_bytes:?}")?;
         for (number, group) in self.program.groups.iter().enumerate() {
             write!(f, "\n  group {number} is {:?}: {:?}", group.id(), group.ranks)?;
+        }
+        if let Some(training) = self.program.training {
+            write!(f, "\n  {training:?}")?;
+            for Round { calls, window, .. } in &self.program.cycle {
+                let groups = Vec::from_iter(calls.iter().map(|call| call.group));
+                write!(f, "\n  a block calls the groups {groups:?}, {window} at a time")?;
+            }
         }
         Ok(())
     }

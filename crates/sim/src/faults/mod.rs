@@ -5,6 +5,8 @@ mod causes;
 mod corners;
 mod draw;
 mod endings;
+mod iterations;
+mod loops;
 mod promises;
 mod run;
 mod sweep;
@@ -12,6 +14,7 @@ mod sweep;
 use std::fmt;
 
 pub use endings::Ending;
+pub use loops::FIRST_LOOP_SEED;
 pub use run::{Run, run_seed};
 pub use sweep::{Sweep, sweep};
 
@@ -30,6 +33,8 @@ pub enum Rule {
     NeverPartial,
     /// A buffer passed by a rank that was catching up is never added in.
     NoJunk,
+    /// In a training loop, a step's inputs and callers are in one iteration, and so are a snapshot and its taker.
+    OneIteration,
     /// Nobody is dropped without cause.
     Cause,
     /// A step fails only for a true reason.

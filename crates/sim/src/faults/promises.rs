@@ -105,6 +105,7 @@ impl Promises {
                 self.completed(world, call, completed)?
             }
             Err(Fault::FellBehind { .. } | Fault::GroupLost { .. }) => return Ok(()),
+            Err(Fault::Astray { .. }) if world.program.training.is_some() => return Ok(()),
             Err(Fault::Astray { .. }) => return check_astray(world, call.rank, [call.group]),
             Err(fault) => {
                 require(self.justifies(call, fault), Rule::Errors, || {

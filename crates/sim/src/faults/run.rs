@@ -11,6 +11,8 @@ use tracing::Level;
 use super::causes::Causes;
 use super::draw::{Case, Strike, Trigger};
 use super::endings::{self, Ending};
+use super::iterations::Iterations;
+use super::loops::{self, FIRST_LOOP_SEED};
 use super::promises::{Promises, check_astray, check_state};
 use super::{Rule, Verdict, Violation, require};
 use crate::dice::Dice;
@@ -57,7 +59,8 @@ pub fn run_seed(seed: u64, level: Option<Level>) -> Run {
 pub(super) fn run_bent(seed: u64, level: Option<Level>, bend: impl Fn(&mut Case)) -> Run {
     let ((director, outcome), marks) = trace::record(level, || {
         let mut dice = Dice::new(seed);
-        let mut case = Case::draw(&mut dice);
+        let draw = if seed < FIRST_LOOP_SEED { Case::draw } else { loops::draw };
+        let mut case = draw(&mut dice);
         bend(&mut case);
         tracing::info!("seed {seed}: {case}");
         let mut director = Director::new(case, dice);
@@ -98,6 +101,8 @@ struct Director {
     world: World<Symbolic>,
     promises: Promises,
     causes: Causes,
+    /// Only for a training loop.
+    iterations: Option<Iterations>,
     dice: Dice,
     weather: Weather,
     strikes: Vec<Strike>,
@@ -120,6 +125,7 @@ struct Director {
 impl Director {
     fn new(case: Case, mut dice: Dice) -> Director {
         Director {
+            iterations: case.program.training.map(|_| Iterations::default()),
             world: World::new(case.cluster, case.program, dice.fork()),
             promises: Promises::default(),
             causes: Causes::default(),
@@ -153,6 +159,9 @@ impl Director {
 
     fn observe(&mut self, observation: Observation<Symbolic>) -> Verdict<Option<Ending>> {
         let now = self.world.now();
+        if let Some(iterations) = &mut self.iterations {
+            iterations.observe(&self.world, &observation)?;
+        }
         match observation {
             Observation::Alarm(id) => match self.alarms[id] {
                 Alarm::Begin(strike, host) => self.begin(strike, host),
@@ -163,6 +172,7 @@ impl Director {
             Observation::Called(call) => {
                 self.promises.called(call);
                 self.causes.called(now, call);
+                self.trigger_all(Trigger::Call(call.rank, call.group, call.step));
             }
             Observation::Filled(call) => self.causes.filled(now, call),
             Observation::Partial { call, attempt, result, bytes } => {
@@ -176,12 +186,14 @@ impl Director {
                     _ => {}
                 }
             }
-            Observation::Rejoined { rank, steps, state: Some(state) } => {
-                check_state(rank, &steps, &state, self.world.program.state_bytes.unwrap_or(0))?;
+            Observation::Rejoined { rank, state: Some((origin, state)) } => {
+                let bytes = self.world.program.state_bytes.unwrap_or(0);
+                check_state(rank, &origin.steps, &state, bytes)?;
             }
             Observation::Rejoined { .. } | Observation::Left { .. } => {}
             Observation::Stuck { rank, fault } => drop(self.complaints.insert(rank, fault)),
-            Observation::Astray { rank } => {
+            Observation::Astray { .. } if self.iterations.is_some() => {}
+            Observation::Astray { rank, .. } => {
                 check_astray(&self.world, rank, 0..self.world.program.groups.len())?;
             }
             Observation::Misplaced { rank, group, step } => {
@@ -250,10 +262,10 @@ impl Director {
         if self.weather != Weather::Storm && self.strikes[strike].trigger != Trigger::LastRound {
             return;
         }
-        let Strike { kind, length, host: named, .. } = self.strikes[strike];
+        let Strike { length, host: named, .. } = self.strikes[strike];
         let host =
             named.or(host).unwrap_or_else(|| self.dice.below(self.world.cluster.hosts.len()));
-        let trouble = kind.at(host, &self.world.cluster, &mut self.dice);
+        let trouble = self.strikes[strike].at(host, &self.world.cluster, &mut self.dice);
         self.promises.shortage |= matches!(trouble, Trouble::NoMemory(_));
         self.causes.began(&self.world, strike, &trouble);
         self.world.begin(strike, &trouble);
@@ -397,11 +409,11 @@ impl Director {
     }
 
     /// When the world goes on while a group has no member, the group's steps fall out of line with the world's. A real
-    /// application leaves such calls out while it catches up. The program here is tied to its steps, so it drops the
+    /// application leaves such calls out while it catches up. A program that is tied to its steps drops the
     /// group for good, and the ranks that may be blocked in it start afresh.
     fn abandon_groups(&mut self, view: &View) {
         let absent = view.members.iter().filter(|member| member.is_none()).count();
-        if absent > self.world.cluster.settings.max_missing as usize {
+        if absent > self.world.cluster.settings.max_missing as usize || self.iterations.is_some() {
             return;
         }
         for (at, group) in self.world.program.groups.clone().into_iter().enumerate().skip(1) {

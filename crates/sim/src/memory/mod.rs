@@ -18,6 +18,7 @@ pub struct Call {
     pub group: usize,
     pub step: Step,
     pub signature: Signature,
+    pub round: u64,
     /// The rank was catching up, and skipped its compute.
     pub junk: bool,
 }
@@ -34,9 +35,10 @@ impl fmt::Display for Call {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Origin {
     Call(Call),
-    /// The application's state, as of these steps.
+    /// The application's state, as of the start of this round and these steps.
     State {
         rank: Rank,
+        round: u64,
         steps: Rc<[(GroupId, Step)]>,
     },
 }

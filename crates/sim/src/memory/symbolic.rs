@@ -75,7 +75,7 @@ impl fmt::Display for Term {
                 let (junk, life) = (if call.junk { "JUNK:" } else { "" }, call.incarnation.0 as u8);
                 write!(f, "{junk}r{}.{life:02x}@g{}s{}", call.rank, call.group, call.step)
             }
-            Formula::Input(Origin::State { rank, steps }) => {
+            Formula::Input(Origin::State { rank, steps, .. }) => {
                 write!(f, "state of r{rank} {steps:?}")
             }
             Formula::Combine(_, _, left, right) => write!(f, "({left} + {right})"),

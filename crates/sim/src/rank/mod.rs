@@ -215,16 +215,18 @@ impl<M: Simulated> Process<M> {
             if self.is_running() && self.comeback.withdraw() {
                 self.request(Request::Withdraw);
             }
-            if matches!(self.phase, Phase::Idle | Phase::Calling) {
+            let unanswered: usize = self.seats.iter().map(|seat| seat.unanswered.len()).sum();
+            let is_through = self.to_call.is_empty() && unanswered == 0;
+            // The client saves only as it calls or waits, and a training loop's count depends on that.
+            let is_updating = is_through && program.training.is_some();
+            if matches!(self.phase, Phase::Idle | Phase::Calling) && !is_updating {
                 self.serve_state(program);
             }
-            let unanswered: usize = self.seats.iter().map(|seat| seat.unanswered.len()).sum();
             match self.phase {
                 Phase::Idle if self.round >= program.rounds => return self.close(),
+                Phase::Idle if program.training.is_some() => self.begin_iteration(now, program),
                 Phase::Idle => self.begin_round(now, program),
-                Phase::Calling if self.to_call.is_empty() && unanswered == 0 => {
-                    self.end_round(now);
-                }
+                Phase::Calling if is_through => self.end_round(now, program),
                 Phase::Calling if unanswered < program.round(self.round).window => {
                     let Some((seat, planned)) = self.to_call.pop_front() else { return };
                     self.call(now, seat, &planned, program);
@@ -238,6 +240,17 @@ impl<M: Simulated> Process<M> {
         tracing::debug!("closes");
         self.request(Request::Close);
         self.effects.push(Effect::Exit);
+    }
+
+    /// A training loop makes all of a round's calls to its groups, wherever they stand.
+    fn begin_iteration(&mut self, now: Time, program: &Program) {
+        self.check_clock(program);
+        for planned in &program.round(self.round).calls {
+            let seat = self.seats.iter().position(|seat| seat.group == planned.group);
+            self.to_call.extend(seat.map(|seat| (seat, planned.clone())));
+        }
+        self.comeback.open_block();
+        self.compute(now, program);
     }
 
     fn begin_round(&mut self, now: Time, program: &Program) {
@@ -270,7 +283,11 @@ impl<M: Simulated> Process<M> {
         if round.is_iteration {
             self.comeback.open_block();
         }
-        if self.decide_on_junk() || self.is_making_up_in_vain(program) {
+        self.compute(now, program);
+    }
+
+    fn compute(&mut self, now: Time, program: &Program) {
+        if self.decide_on_junk(program) || self.is_making_up_in_vain(program) {
             self.enter();
         } else {
             let compute = program.compute + self.dice.up_to(program.compute_jitter);
@@ -286,9 +303,11 @@ impl<M: Simulated> Process<M> {
     }
 
     /// The application skips an iteration's compute if the library says that it lags.
-    fn decide_on_junk(&mut self) -> bool {
+    fn decide_on_junk(&mut self, program: &Program) -> bool {
+        let reads_all = program.training.is_none_or(|training| training.reads_every_lag);
+        let seats = self.seats.iter().filter(|seat| reads_all || seat.id == GroupId::WORLD);
         *self.junk.get_or_insert_with(|| {
-            self.seats.iter().map(|seat| self.comeback.read_lag(seat.id)).sum::<u64>() > 0
+            seats.map(|seat| self.comeback.read_lag(seat.id)).sum::<u64>() > 0
         })
     }
 
@@ -297,9 +316,12 @@ impl<M: Simulated> Process<M> {
         self.observe(Observation::Entered { rank: self.rank, round: self.round });
     }
 
-    fn end_round(&mut self, now: Time) {
+    fn end_round(&mut self, now: Time, program: &Program) {
         if self.copied_at > now {
             return self.busy_until(Phase::CopyingOut, self.copied_at);
+        }
+        if program.training.is_some() && self.boundary.moment() == program.moment(self.round) {
+            self.close_block();
         }
         self.observe(Observation::Left { rank: self.rank, round: self.round });
         (self.phase, self.junk) = (Phase::Idle, None);
@@ -320,7 +342,7 @@ impl<M: Simulated> Process<M> {
     }
 
     fn call(&mut self, now: Time, seat: usize, planned: &Planned, program: &Program) {
-        let junk = self.decide_on_junk();
+        let junk = self.decide_on_junk(program);
         if !program.round(self.round).is_iteration {
             self.junk = None;
         }
@@ -332,9 +354,9 @@ impl<M: Simulated> Process<M> {
         }
         let deviation = planned.deviant.filter(|(rank, _)| *rank == self.rank);
         let signature = Signature { place, ..deviation.map_or(planned.signature, |(_, it)| it) };
-        let call =
-            Call { rank: self.rank, incarnation: self.incarnation, group, step, signature, junk };
-        tracing::debug!(group, step, junk, "calls {signature}");
+        let Process { rank, incarnation, round, .. } = *self;
+        let call = Call { rank, incarnation, group, step, signature, round, junk };
+        tracing::debug!(round, group, step, junk, "calls {signature}");
         let bytes = signature.input_bytes(index);
         let input = M::input(Origin::Call(call), bytes);
         self.seats[seat].unanswered.push_back(Unanswered {
@@ -348,7 +370,8 @@ impl<M: Simulated> Process<M> {
         M::set_valid(&input, filled);
         self.request(Request::Call { group: id, step, signature, input: input.clone(), filled });
         // As with asynchronous calls, the block is left before its answers have come.
-        if self.to_call.is_empty() && place != Place::Alone {
+        let waits = program.training.is_some_and(|training| training.waits_in_block);
+        if self.to_call.is_empty() && place != Place::Alone && !waits {
             self.close_block();
         }
         self.filling = Some(Filling { call, id, input, filled, bytes });
@@ -380,7 +403,8 @@ impl<M: Simulated> Process<M> {
             let (bookmark, size) = (self.boundary.bookmark(), program.state_bytes.unwrap_or(0));
             let steps = &bookmark.steps;
             tracing::debug!("gives its state as of {steps:?}");
-            let bytes = M::input(Origin::State { rank: self.rank, steps: steps[..].into() }, size);
+            let Process { rank, round, .. } = *self;
+            let bytes = M::input(Origin::State { rank, round, steps: steps[..].into() }, size);
             M::set_valid(&bytes, size);
             self.request(Request::State { ticket, bookmark, bytes });
         }

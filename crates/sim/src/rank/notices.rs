@@ -37,9 +37,8 @@ impl<M: Simulated> Process<M> {
                 let standings: Vec<_> = self.seats.iter().filter_map(standing).collect();
                 self.comeback.restart();
                 standings.into_iter().for_each(|(id, standing)| self.comeback.hear(id, standing));
-                let (origin, state) = state.unzip();
-                let steps = origin.as_ref().map(|origin| origin.steps.clone()).unwrap_or_default();
-                self.observe(Observation::Rejoined { rank: self.rank, steps, state });
+                let origin = state.as_ref().map(|(origin, _)| origin.clone());
+                self.observe(Observation::Rejoined { rank: self.rank, state });
                 self.take_place(program, origin);
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
@@ -47,10 +46,9 @@ impl<M: Simulated> Process<M> {
             // The rest may still be about the life that it has given up.
             _ if self.is_rejoining() => {}
             Notice::Located { group, at, found } => self.located(program, group, at, found),
-            Notice::Astray(_) => {
-                self.observe(Observation::Astray { rank: self.rank });
-                self.rejoin(program.state_bytes.is_some());
-            }
+            // The client doesn't listen for this until it has its place.
+            Notice::Astray(_) if self.phase == Phase::Locating && program.training.is_some() => {}
+            Notice::Astray(_) => self.rejoin(program.state_bytes.is_some()),
             Notice::WantState { ticket } => self.tickets.push(ticket),
             Notice::Partial { group, step, attempt, result, bytes } => {
                 self.copy_early(now, (group, step), attempt, result, bytes, program);

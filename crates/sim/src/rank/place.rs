@@ -53,8 +53,10 @@ impl<M: Simulated> Process<M> {
             self.comeback.start(id, step);
             self.boundary.start(id, step);
             self.request(Request::Begin { group: id, step, moment: origin.moment });
-            let round = program.locate(group, step).map_or(u64::MAX, |(round, _)| round);
-            self.round = self.round.min(round);
+            if program.training.is_none() {
+                let round = program.locate(group, step).map_or(u64::MAX, |(round, _)| round);
+                self.round = self.round.min(round);
+            }
         }
         tracing::debug!("goes on from {:?}", self.boundary.bookmark());
         self.abandon(program);
@@ -99,6 +101,17 @@ impl<M: Simulated> Process<M> {
             _ => self.confused(format!(
                 "in round {round} at {moment:?}, but elsewhere in group {group}"
             )),
+        }
+    }
+
+    /// A training loop relies only on the world's steps, from which one without state reads its iteration.
+    pub(super) fn check_clock(&mut self, program: &Program) {
+        let (round, moment) = (self.round, self.boundary.moment());
+        let step = self.comeback.next(GroupId::WORLD);
+        if step != program.first_step(0, round) {
+            self.observe(Observation::Misplaced { rank: self.rank, group: 0, step });
+        } else if moment != program.moment(round) {
+            self.confused(format!("in round {round} at {moment:?}"));
         }
     }
 

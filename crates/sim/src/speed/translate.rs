@@ -72,6 +72,7 @@ pub fn program(scenario: &Scenario, machines: &Machines) -> Program {
     Program {
         cycle: (0..scenario.bytes.values().len() as u64).map(round).collect(),
         groups,
+        training: None,
         rounds: scenario.steps,
         compute: milliseconds(scenario.compute_ms),
         compute_jitter: Duration::ZERO,

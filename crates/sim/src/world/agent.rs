@@ -108,8 +108,12 @@ impl<M: Simulated> World<M> {
                 self.admit(host);
             }
             Stimulus::Request(rank, request) if agent.clients.contains_key(&rank) => {
-                if matches!(request, Request::Close) {
-                    agent.clients.remove(&rank);
+                match request {
+                    Request::Close => drop(agent.clients.remove(&rank)),
+                    Request::Begin { moment, .. } | Request::Reached(moment) => {
+                        self.slots[rank as usize].reported = moment;
+                    }
+                    _ => {}
                 }
                 agent.node.request(now, rank, request);
             }
@@ -213,6 +217,14 @@ impl<M: Simulated> World<M> {
         }
         let due = self.now() + self.dice.up_to(self.cluster.local_delay);
         let slot = &mut self.slots[rank as usize];
+        if let (Notice::Astray(_), Some(process)) = (&notice, &slot.process) {
+            let round = process.round.min(self.program.round_at(slot.reported));
+            self.observations.push_back(Observation::Astray {
+                rank,
+                life: process.incarnation,
+                round,
+            });
+        }
         slot.notice_due = slot.notice_due.max(due);
         self.agenda.at(slot.notice_due, Event::Rank(rank, number, Box::new(Cue::Notice(notice))));
     }

@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use agent::{Agent, Stimulus};
-use driftsum_protocol::local::Completed;
+use driftsum_protocol::local::{Bookmark, Completed};
 use driftsum_protocol::view::View;
-use driftsum_protocol::{AgentId, Fault, GroupId, Host, Incarnation, Rank, Settings, Step, Time};
+use driftsum_protocol::{AgentId, Fault, Host, Incarnation, Moment, Rank, Settings, Step, Time};
 use lanes::{LaneEnd, Message};
 pub use trouble::Trouble;
 
@@ -77,16 +77,17 @@ pub enum Observation<M: Simulated> {
     },
     Rejoined {
         rank: Rank,
-        steps: Vec<(GroupId, Step)>,
-        state: Option<M::Buffer>,
+        state: Option<(Bookmark, M::Buffer)>,
     },
     Stuck {
         rank: Rank,
         fault: Fault,
     },
-    /// A rank was told that it is in another iteration than one of its groups.
+    /// An agent tells a rank that it is in the wrong iteration. It has not heard of the rank's leaving `round`.
     Astray {
         rank: Rank,
+        life: Incarnation,
+        round: u64,
     },
     /// A rank was told to start at a step that is in the middle of an iteration.
     Misplaced {
@@ -151,6 +152,8 @@ struct Slot<M: Simulated> {
     /// When the latest message in each direction arrives. Later ones may not pass it.
     request_due: Time,
     notice_due: Time,
+    /// The last moment that its agent has heard of its reaching.
+    reported: Moment,
 }
 
 /// The packets that a host has sent and received.
@@ -353,6 +356,7 @@ impl<M: Simulated> Slot<M> {
             held: Vec::new(),
             request_due: Time::ZERO,
             notice_due: Time::ZERO,
+            reported: Moment::default(),
         }
     }
 }
