@@ -113,6 +113,24 @@ class Trainer(Rank):
             results.append(self.finish(pending, pending.handle.wait))
         return results
 
+    def submit(self, pending: Pending) -> None:
+        """Makes a call again for as long as it finds no room, which must use no step."""
+        group = self.groups[pending.call.group]
+        while not pending.handle:
+            try:
+                pending.handle = self.log.timed("submit", self.method(pending, "_async"))
+            except STILL_BOUND as error:
+                own = [it.call.step for it in self.pending if it.call.group == pending.call.group]
+                room = {"oldest": min(own, default=pending.call.step), "next_step": group.step}
+                kept = pending.contents() == pending.before
+                self.log.error("error", error, salt=pending.salt, kept=kept, no_room=room)
+                if self.broken.is_set():
+                    raise
+            except driftsum.Error as error:
+                self.failed(pending, error)
+                raise
+        self.pending.append(pending)
+
     def await_last(self) -> None:
         *earlier, last = self.pending
         with contextlib.suppress(driftsum.Error):

@@ -207,7 +207,12 @@ class Checker:
         call = attempt.call
         if not event["kept"]:
             yield 9, f"{call.group} step {call.step}: the arrays changed, with {text}"
-        if error in STILL_BOUND | {"Incomplete"} and event["error_step"] != call.step:
+        # A call that found no room names one of those that take it up.
+        room = event.get("no_room", {"oldest": call.step, "next_step": call.step})
+        if room["next_step"] != call.step:
+            yield 35, f"{call.group} step {call.step} found no room, but used a step"
+        named = event["error_step"] in range(room["oldest"], call.step + 1)
+        if error in STILL_BOUND | {"Incomplete"} and not named:
             yield 10, f"{call.group} step {call.step} is not named by {text}"
         if error in ("TooManyMissing", "NoQuorum", "Incomplete") and not event["ranks"]:
             yield 10, f"no rank is named by {text}"
