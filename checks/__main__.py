@@ -10,9 +10,9 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from .ambush import AmbushJob, draw_ambush_job
+from .ambush import AmbushJob, EncoreJob, draw_ambush_job
 from .cluster import ISOLATE
-from .families import FAMILIES, STORMY, TRAINING
+from .families import ENCORE, FAMILIES, STORMY, TRAINING
 from .faults import Job, draw_job
 from .overlap import ShapedJob, draw_shaped_job
 from .storms import StormyJob, draw_stormy_job
@@ -23,6 +23,7 @@ from .verify import Checker, read
 JOBS = dict.fromkeys(FAMILIES, (draw_shaped_job, ShapedJob))
 JOBS |= dict.fromkeys(STORMY, (draw_stormy_job, StormyJob))
 JOBS |= dict.fromkeys(TRAINING, (draw_ambush_job, AmbushJob))
+JOBS |= dict.fromkeys(ENCORE, (draw_ambush_job, EncoreJob))
 
 
 def record(folder: Path, seed: int, seconds: float, max_ranks: int) -> None:
@@ -36,10 +37,16 @@ def record(folder: Path, seed: int, seconds: float, max_ranks: int) -> None:
 
 
 def judge(folder: Path) -> bool:
+    """A record of several jobs has a folder for each."""
+    verdicts = [judge_run(run, folder) for run in sorted(folder.glob("run-*")) or [folder]]
+    return all(verdicts)
+
+
+def judge_run(folder: Path, record: Path) -> bool:
     events = read(folder)
     checker = Checker(events)
     found = list(checker.violations())
-    output = folder / "output.txt"
+    output = record / "output.txt"
     if output.exists():
         found += [(16, line) for line in output.read_text().splitlines() if "panicked" in line]
     print(f"{folder}: {len(found)} violations; {json.dumps(dict(sorted(checker.counts.items())))}")

@@ -6,10 +6,11 @@ import itertools
 import random
 import time
 from collections.abc import Generator
+from functools import partial
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR1, SIGUSR2
 
-from .cluster import Machine
+from .cluster import Machine, send
 from .families import family_of
 from .faults import PATIENCE, TIMEOUT, Fault, Job
 from .overlap import CRASHES, ShapedJob
@@ -21,6 +22,7 @@ SHAPES = {
     "dawdling": ([4, 5], [3], [0.01, 1], [0.01, 4]),
     "havoc": ([5, 7], [3], [0.01, 1], [0.01, 4]),
     "wide": (range(33, 41), [1], [0.02, 0.5], [4]),
+    "encore": ([3, 5, 6], [1, 2], [0.1, 2], [0.01]),
     "flood": ([3, 5], [2], [0.3, 4], [0.01]),
     "rolling": ([3, 5, 6], [1, 2], [0.1, 2], [0.01, 8]),
 }
@@ -203,3 +205,54 @@ class AmbushJob(ShapedJob):
             yield from self.lurk(self.rng.choice(STAGES), ranks, 3)
             again = self.rng.sample(ranks, self.rng.randint(1, len(ranks)))
             yield from self.slay(again, self.moment() / 3)
+
+
+class EncoreJob(AmbushJob):
+    """One job after another by the same processes. Each has a folder, and is checked alone."""
+
+    def __init__(self, folder: Path, job: dict):
+        super().__init__(folder, job)
+        self.command[self.command.index("checks.trainer")] = "checks.encore"
+        self.folders = (folder / f"run-{number:03}" for number in itertools.count())
+        self.next_folder()
+
+    def next_folder(self) -> None:
+        self.folder = next(self.folders)
+        self.folder.mkdir()
+        self._log = (self.folder / "faults.jsonl").open("w", buffering=1)
+
+    def episode(self) -> None:
+        host, dice = self.rng.choice(self.expendable([])), self.rng.random()
+        if dice < 0.2:
+            self.play([self.ambush(host)], [0])
+        elif dice < 0.35:
+            self.harm("abort", [host])
+            send([process.pid for process in self.machines[host].ranks.values()], SIGUSR2)
+            time.sleep(0.5)
+        else:
+            self.encore(host)
+
+    def encore(self, host: int) -> None:
+        old = self.folder
+        self.next_folder()
+        spread = self.rng.choice([0, 0.05, 1])
+        delays = [self.rng.uniform(0, spread) for _ in range(self.world)]
+        delays[self.rng.randrange(self.world)] = self.duration()
+        faults = [self.ask_to_close(rank) for rank in range(self.world)]
+        harms = [self.pause, self.isolate, self.partial, self.slow_host]
+        faults.append(self.rng.choice([*harms, *[partial(self.orphan, old)] * 2])(host))
+        self.play(faults, [*delays, self.moment() / 3])
+
+    def ask_to_close(self, rank: int) -> Fault:
+        self.machines[self.host_of[rank]].ranks[rank].send_signal(SIGUSR1)
+        yield 0
+
+    def orphan(self, old: Path, host: int) -> Fault:
+        """Kills an agent whose ranks have closed, so that only they remember which job it was."""
+        paths = [max(old.glob(f"rank-{rank}-*")) for rank in self.layout[host]]
+        deadline = time.time() + TIMEOUT + 2 * PATIENCE
+        while time.time() < deadline:
+            yield 0.02
+            if all(b'"event": "closed"' in path.read_bytes()[-200:] for path in paths):
+                yield from self.kill_agent(host)
+                return

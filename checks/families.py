@@ -20,15 +20,19 @@ TRAINING = {
     25: "wide",
     26: "havoc",
 }
+# This runs the rank program of encore.py.
+ENCORE = {27: "encore"}
 
 
 def family_of(seed: int) -> str | None:
-    return (FAMILIES | STORMY | TRAINING).get(seed // 100)
+    return (FAMILIES | STORMY | TRAINING | ENCORE).get(seed // 100)
 
 
 def workload(seed: int, world: int, max_bytes: int) -> Workload:
     kinds = {None: Workload, "tiny": Tiny, "grid": Grid, "copying": Copying, "emptied": Pairs}
-    kinds |= dict.fromkeys(["few", "crowd", "leaving", "ambush", "rolling", "wide"], Workload)
+    kinds |= dict.fromkeys(
+        ["few", "crowd", "leaving", "ambush", "rolling", "wide", "encore"], Workload
+    )
     kinds |= {"mesh": Mesh, "flood": Flood, "dawdling": Dawdling, "havoc": Dawdling}
     return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
 
