@@ -35,7 +35,17 @@ handed over all their input about 45 ms after they call.
 quickened it. A frame waits for a thread at both ends, which looks like a queue to the node, and so its window stays small.
 
 **Fresh pages cost 20 times as much as filling them**: 270 ms for 280 MiB of shared memory against 12, and 110 ms to free
-them. So results' room is reused, and the first two steps are slow.
+them. So results' room is reused, and the first two steps were slow: a result is still in the history when the
+next one comes. Now, once the first is done, another thread touches the room for the second. Four runs each of `unshaped`, in turn, on
+16 cores of a machine whose load fell from 86 to 25 meanwhile:
+
+| ms | second step | median step | mean |
+|---|---|---|---|
+| before | 1,192, 764, 670, 509 | 500, 386, 375, 292 | 514, 401, 399, 308 |
+| with the spare | 461, 594, 561, 314 | 380, 421, 371, 280 | 383, 425, 389, 281 |
+
+The second step went from 1.7 to 2.4 times the median to 1.1 to 1.5. That is about 3% of a mean over 19 steps, which is less than
+these runs differ by, and nothing to a long job. A size that never recurs gets its spare too, so only results of 32 MiB to 1 GiB do.
 
 **Wrong guesses.**
 - Huge pages (`MADV_COLLAPSE`). They cut a reader's first pass from 40 ms to 11, but took anything from 94 to 686 ms to

@@ -32,8 +32,8 @@ both, and was not timed.
 - The peers, one run each on the machine of `e8b4b6d`: `healthy` took 548 ms (1.16) with Open MPI's ring and 606 (1.28) with Gloo;
   `small` 0.10 ms with Open MPI and 5.5 with Gloo; `unshaped` 573 ms with Open MPI and 694 with Gloo.
 - **`unshaped`** should take 0.7 of Open MPI's time, and took 0.65 to 0.80. The slowest run was that machine's first, and had one
-  step of 1.4 s. I suspect fresh pages, since the room for a second result is first touched in the first timed step.
-  Touching it sooner has not been tried; [fast-links.md](fast-links.md) has what has.
+  step of 1.4 s. The room for a second result was first touched in the first timed step, which took about twice as long as the
+  rest. It is [touched sooner](fast-links.md) now, which the table doesn't show yet.
 - The agent runs 5 steps less nice than its ranks where it may, as it did here. That was once worth 2% in `healthy`; with the
   paced copy, one run without it was no slower.
 - **Reaction**, as the lab measures it, has a median of 1 to 2 ms in `moving` and `moving-nics`, 6 ms at worst, and is 2 ms at

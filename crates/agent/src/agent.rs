@@ -226,6 +226,9 @@ impl Agent {
                     let notice = self.annotate(notice);
                     self.note_promise(&notice);
                     self.has_answered |= matches!(notice, Notice::Done { .. });
+                    if let Notice::Done { outcome: Ok(completed), .. } = &notice {
+                        self.node.memory().expect_another(&completed.result);
+                    }
                     self.ranks.notify(rank, notice);
                 }
                 Output::Knock(address) => self.network.knock(&self.poller, address),

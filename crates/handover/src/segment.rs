@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use memmap2::{MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{self, FallocateFlags, MemfdFlags, SealFlags};
 use rustix::mm::{self, MapFlags, ProtFlags};
 
@@ -88,6 +88,16 @@ impl Segment {
         // SAFETY: this replaces exactly our own mapping, by one of the same file, so no byte changes or goes away.
         unsafe { mm::mmap(self.as_ptr().cast(), self.map.len(), access, flags, file, 0) }?;
         Ok(())
+    }
+
+    /// Claims the creator's pages ahead of their use. A kernel before 5.14 refuses, and they are claimed when written.
+    pub fn touch(&self) {
+        // In parts, since nothing else can be mapped meanwhile.
+        const PART_BYTES: usize = 2 << 20;
+        for at in (0..self.map.len()).step_by(PART_BYTES) {
+            let len = PART_BYTES.min(self.map.len() - at);
+            let _ = self.map.advise_range(Advice::PopulateWrite, at, len);
+        }
     }
 
     /// Names some of the bytes.

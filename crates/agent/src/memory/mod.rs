@@ -68,6 +68,11 @@ impl HostMemory {
         std::mem::take(&mut self.results.retired)
     }
 
+    /// A rank has been given this result, and will probably ask for another like it.
+    pub fn expect_another(&mut self, result: &Buffer) {
+        self.results.make_spare_for(result);
+    }
+
     /// Frees what nobody has needed since the last sweep.
     pub fn sweep(&mut self) {
         self.results.sweep();

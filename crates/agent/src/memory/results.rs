@@ -1,5 +1,6 @@
 //! Room for results, in segments that ranks map. A fresh page costs far more than filling it, so room is reused.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use driftsum_handover::{Segment, SegmentId, Span};
@@ -14,6 +15,9 @@ const SMALLEST_SLOT_BYTES: u64 = 64;
 
 /// Idle room that is kept however little is in use.
 const SLACK_BYTES: u64 = 32 << 20;
+
+/// Results that get room for a second ahead of time. Smaller ones don't need it, and larger ones may never recur.
+const WORTH_A_SPARE_BYTES: RangeInclusive<u64> = 32 << 20..=1 << 30;
 
 /// A segment, cut into slots of one size.
 struct Slab {
@@ -88,6 +92,21 @@ impl Results {
         *last_used = self.allocations;
         let offset = lock(&slab.free_offsets).pop()?;
         Some(Buffer(Some(Arc::new(Slot { slab: slab.clone(), offset, len }))))
+    }
+
+    /// A result stays in the history during the next step, which so needs fresh pages too. This has another thread
+    /// claim them while the ranks compute.
+    pub fn make_spare_for(&mut self, result: &Buffer) {
+        let Some(bytes) = result.0.as_ref().map(|slot| slot.slab.slot_bytes) else { return };
+        let alike = self.slabs.iter().filter(|(slab, _)| slab.slot_bytes == bytes);
+        if WORTH_A_SPARE_BYTES.contains(&bytes)
+            && alike.count() == 1
+            && let Some(at) = self.add_slab(bytes)
+        {
+            self.slabs[at].1 = self.allocations;
+            let slab = self.slabs[at].0.clone();
+            let _ = std::thread::Builder::new().spawn(move || slab.segment.touch());
+        }
     }
 
     /// Frees the slabs that nobody has needed since the last sweep.
@@ -178,6 +197,18 @@ mod tests {
             drop(results.allocate(bytes).unwrap());
         }
         assert!(results.retired.is_empty());
+    }
+
+    #[test]
+    fn a_large_result_gets_one_spare_which_the_next_takes() {
+        let mut results = Results::default();
+        let (small, first) =
+            (results.allocate(1 << 20).unwrap(), results.allocate(32 << 20).unwrap());
+        [&small, &first, &first].into_iter().for_each(|result| results.make_spare_for(result));
+        assert_eq!(held_bytes(&results), SLAB_BYTES + (64 << 20));
+        let second = results.allocate(32 << 20).unwrap();
+        results.make_spare_for(&second);
+        assert_eq!(held_bytes(&results), SLAB_BYTES + (64 << 20));
     }
 
     #[test]
