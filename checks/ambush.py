@@ -23,10 +23,11 @@ SHAPES = {
     "havoc": ([5, 7], [3], [0.01, 1], [0.01, 4]),
     "wide": (range(33, 41), [1], [0.02, 0.5], [4]),
     "encore": ([3, 5, 6], [1, 2], [0.1, 2], [0.01]),
+    "sparse": ([3, 4, 5], [3], [0.01, 1], [0.01]),
     "flood": ([3, 5], [2], [0.3, 4], [0.01]),
     "rolling": ([3, 5, 6], [1, 2], [0.1, 2], [0.01, 8]),
 }
-MESHES = ("mesh", "dawdling")
+MESHES = ("mesh", "dawdling", "sparse")
 MIXES = {"wide": ["ambush", "ambush", "rolling"], "havoc": ["mesh", "ambush", "ambush", "rolling"]}
 # What a record shows at each stage of a comeback. A snapshot is saved by some other rank.
 SAVED, ADMITTED, PLACED = b'"event": "saved"', b'"event": "start"', b'"event": "joined"'

@@ -19,6 +19,7 @@ TRAINING = {
     24: "dawdling",
     25: "wide",
     26: "havoc",
+    28: "sparse",
 }
 # This runs the rank program of encore.py.
 ENCORE = {27: "encore"}
@@ -33,7 +34,13 @@ def workload(seed: int, world: int, max_bytes: int) -> Workload:
     kinds |= dict.fromkeys(
         ["few", "crowd", "leaving", "ambush", "rolling", "wide", "encore"], Workload
     )
-    kinds |= {"mesh": Mesh, "flood": Flood, "dawdling": Dawdling, "havoc": Dawdling}
+    kinds |= {
+        "mesh": Mesh,
+        "flood": Flood,
+        "dawdling": Dawdling,
+        "havoc": Dawdling,
+        "sparse": Sparse,
+    }
     return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
 
 
@@ -152,6 +159,18 @@ class Dawdling(Mesh):
     def __init__(self, seed: int, world: int, max_bytes: int):
         super().__init__(seed, world, max_bytes)
         self.alike = seed % 4 != 3
+
+
+class Sparse(Dawdling):
+    """Ranks with no call in most blocks or, with an odd seed, that rejoin without a snapshot."""
+
+    def __init__(self, seed: int, world: int, max_bytes: int):
+        super().__init__(seed, world, max_bytes)
+        for name in ("row1", "column1", "column2"):
+            del self.groups[name], self._starts[0][name]
+        self.snapshots = seed % 2 == 0
+        # Without a snapshot, only the world's step tells the iteration.
+        self.world_chance = 0.3 if self.snapshots else 1
 
 
 class Flood(Workload):
