@@ -133,7 +133,8 @@ class Rank:
 
     def iterate(self) -> None:
         calls = [call for call in self.work.calls(self.iteration) if call.group in self.groups]
-        alone = len(self.work.calls(self.iteration)) == 1
+        # Outside a block, a subgroup's call would belong to no iteration.
+        alone = [call.group for call in self.work.calls(self.iteration)] == ["world"]
         with contextlib.nullcontext() if alone else self.comm.iteration():
             lag = self.comm.lag
             if lag == 0 and self.work.compute_seconds:
