@@ -9,7 +9,7 @@ use crate::team::{self, Team};
 use crate::timeline::Timeline;
 use crate::view::View;
 use crate::wire::TeamMessage;
-use crate::{Card, Group, GroupId, Host, Step};
+use crate::{Card, Group, GroupId, Host, Place, Step};
 
 /// How many of a group's steps may be under way at once.
 pub(crate) const STEPS_IN_FLIGHT: Step = 64;
@@ -44,6 +44,8 @@ pub(crate) struct Ledger<B> {
     /// No step may run until a view lists the group.
     pub unlisted: bool,
     pub timeline: Timeline,
+    /// Some step has been part of an `iteration()` block, which ties the group to others.
+    pub has_iterations: bool,
     /// The results of this epoch that are not yet released.
     held: BTreeMap<Step, Record<B>>,
 }
@@ -63,6 +65,7 @@ impl<B> Ledger<B> {
             followers: BTreeSet::new(),
             unlisted: false,
             timeline: Timeline::default(),
+            has_iterations: false,
             held: BTreeMap::new(),
         };
         ledger.install(view, me, max_missing);
@@ -221,6 +224,7 @@ impl<B> Ledger<B> {
             let (step, record) = entry.remove_entry();
             self.completed = step + 1;
             self.resume = record.verdict.boundary(step);
+            self.has_iterations |= record.verdict.place() != Place::Alone;
             released.push((step, record));
         }
         released

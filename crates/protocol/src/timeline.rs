@@ -34,36 +34,47 @@ impl Moment {
 
 /// The moments at which each of a group's recent steps was the next one, as far as this host's ranks have shown.
 #[derive(Default)]
-pub(crate) struct Timeline(BTreeMap<Step, Range<Moment>>);
+pub(crate) struct Timeline {
+    steps: BTreeMap<Step, Range<Moment>>,
+    /// The last answer of [`Timeline::last_begun_by`], from which the next search goes on.
+    begun: Step,
+}
 
 impl Timeline {
     pub fn note(&mut self, step: Step, moments: Range<Moment>) {
         if moments.is_empty() {
             return;
         }
-        let known = self.0.entry(step).or_insert(moments.clone());
+        let known = self.steps.entry(step).or_insert(moments.clone());
         *known = known.start.min(moments.start)..known.end.max(moments.end);
-        if self.0.len() > MAX_RECORDS {
-            self.0.pop_first();
+        if self.steps.len() > MAX_RECORDS {
+            self.steps.pop_first();
         }
     }
 
     /// Where the group goes on from `moment`, unless steps before that have yet to complete.
     /// Lone calls share a moment, and those that are over are passed over.
     pub fn step_at(&self, moment: Moment, completed: Step) -> Option<Step> {
-        let found = self.0.range(..=completed).rev().find(|(_, it)| it.contains(&moment));
+        let found = self.steps.range(..=completed).rev().find(|(_, it)| it.contains(&moment));
         found.map(|(&step, _)| step)
     }
 
     /// The same for a moment that the group has passed, without a search through all that came before.
     pub fn recent_step_at(&self, moment: Moment, completed: Step) -> Option<Step> {
-        let mut recent = self.0.range(..=completed).rev().take_while(|(_, it)| it.end > moment);
+        let mut recent = self.steps.range(..=completed).rev().take_while(|(_, it)| it.end > moment);
         recent.find(|(_, it)| it.contains(&moment)).map(|(&step, _)| step)
+    }
+
+    /// The last step that was the next one at `moment` or earlier. It never goes back.
+    pub fn last_begun_by(&mut self, moment: Moment) -> Step {
+        let begun = self.steps.range(self.begun..).take_while(|(_, it)| it.start <= moment);
+        self.begun = begun.last().map_or(self.begun, |(&step, _)| step);
+        self.begun
     }
 
     /// Whether the group was seen after `moment`.
     pub fn has_passed(&self, moment: Moment) -> bool {
-        self.0.values().any(|moments| moments.start > moment)
+        self.steps.values().any(|moments| moments.start > moment)
     }
 }
 
@@ -81,5 +92,6 @@ mod tests {
         assert_eq!(timeline.step_at(at(6), 6), None, "step 6 may need the newcomer");
         assert_eq!((timeline.step_at(at(1), 7), timeline.has_passed(at(1))), (None, true));
         assert_eq!((timeline.step_at(at(7), 7), timeline.has_passed(at(7))), (None, false));
+        assert_eq!([1, 5, 9].map(|it| timeline.last_begun_by(at(it))), [0, 4, 7]);
     }
 }

@@ -144,6 +144,15 @@ impl<M: Memory> Node<M> {
         ledger.timeline.recent_step_at(moment, ledger.completed)
     }
 
+    /// The first of a subgroup's steps that a newcomer may be brought back to. Ranks of other groups may still be in any
+    /// iteration since the last one that the world has seen them all in.
+    pub(super) fn first_needed(&mut self, group: GroupId) -> Option<Step> {
+        let world = self.ledgers.get(&GroupId::WORLD).filter(|_| group != GroupId::WORLD)?;
+        let moment = Moment::at(world.resume);
+        let ledger = self.ledgers.get_mut(&group).filter(|ledger| ledger.has_iterations)?;
+        Some(ledger.timeline.last_begun_by(moment))
+    }
+
     /// What this host can say about a group.
     fn bearing(&mut self, now: Time, group: &Group, asked: Question) -> Bearing {
         let (id, Question { rank: asker, at, afresh }) = (group.id(), asked);

@@ -125,9 +125,9 @@ impl<M: Memory> Node<M> {
             self.answer(now, group);
             self.tell_followers(now, group);
             self.history.pin(group, self.earliest_bearing(group));
-            // Whoever is missing from a stalled job may be needed in an earlier iteration, and bring ranks back to it.
-            if let Some(served) = served.filter(|_| !self.is_stalled()) {
-                self.history.forget_served(group, served.min(after - 1));
+            if let Some(served) = served {
+                let needed = self.first_needed(group).unwrap_or(after);
+                self.history.forget_served(group, served.min(needed).min(after - 1));
             }
             self.history.trim(now);
             for step in before + STEPS_IN_FLIGHT..after + STEPS_IN_FLIGHT {
