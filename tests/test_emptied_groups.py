@@ -98,8 +98,15 @@ class LongerChain(Chain):
         self.stop = len(self.calls)
         self.calls += [*self.third * after, *own([1, 3], [0, 1])]
         super().rejoin()
-        comm.share_state(lambda: str(self.count).encode())
         MEMORY.chain = self
+
+    def share(self):
+        """Not at once: a rank can't save while it waits for the test's next order."""
+        self.comm.share_state(lambda: str(self.count).encode())
+
+    def train(self, count):
+        self.share()
+        return super().train(count)
 
     def rejoin(self):
         self.rejoins += 1
@@ -114,6 +121,7 @@ class LongerChain(Chain):
         self.call(self.calls[:calls])
 
     def resume(self, calls, count):
+        self.share()
         try:
             with MEMORY.block:
                 self.call(self.calls[calls:])
