@@ -55,8 +55,7 @@ impl<M: Memory> Node<M> {
         let is_stalled = self.is_stalled();
         let Some(seat) = self.seats.get_mut(&rank) else { return false };
         // While the job runs on, nobody waits for this rank, and it only needs a newer state.
-        seat.setbacks.note(moment);
-        if !is_stalled {
+        if !(seat.setbacks.note(moment) && is_stalled) {
             return false;
         }
         seat.setbacks = Setbacks::default();
