@@ -40,7 +40,8 @@ impl Outage {
 pub struct Causes {
     view: Option<Arc<View>>,
     outages: BTreeMap<usize, Outage>,
-    slowed: bool,
+    /// The hosts at either end of a link that has been slow.
+    slowed: BTreeSet<Host>,
     /// The hosts that have lost packets, or some of their rails.
     weakened: BTreeSet<Host>,
     /// When each step was called, in order of time.
@@ -71,7 +72,12 @@ impl Causes {
                 }
             }
             Trouble::Network(Impairment::Loss { host, .. }) => (Vec::from_iter(*host), true),
-            Trouble::Network(_) => return self.slowed = true,
+            Trouble::Network(Impairment::SlowPair { hosts, .. }) => {
+                return self.slowed.extend(hosts);
+            }
+            Trouble::Network(Impairment::Slow { host, .. } | Impairment::Delay { host, .. }) => {
+                return self.slowed.extend([host]);
+            }
             _ => return,
         };
         self.outages.insert(id, Outage { hosts, began: world.now(), ended: None, lossy });
@@ -167,7 +173,7 @@ impl Causes {
     fn was_slow(&self, world: &World<Symbolic>, host: Host) -> bool {
         let peers = world.cluster.hosts.len() - 1;
         let is_weak = self.weakened.contains(&host) || 2 * self.weakened.len() >= peers.max(1);
-        world.cluster.settings.max_slowdown.is_some() && (self.slowed || is_weak)
+        world.cluster.settings.max_slowdown.is_some() && (self.slowed.contains(&host) || is_weak)
     }
 
     /// Whether some step has waited for this life of the rank after half of its members had called.

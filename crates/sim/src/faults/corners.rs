@@ -316,6 +316,20 @@ fn a_host_that_was_cut_off_for_a_moment_is_not_slow() {
 }
 
 #[test]
+fn only_a_host_with_a_slow_link_steps_out() {
+    let marks = visit(|case| {
+        reshape(case, &[&[0], &[1], &[2], &[3]], 2);
+        case.cluster.wiring.nic_bytes_per_s.fill(1e7);
+        case.program.cycle[0].calls[0].signature.count = 200_000;
+        case.program.copy_chunk_bytes = 1 << 20;
+        case.cluster.settings.max_slowdown = Some(3.0);
+        case.cluster.settings.patience = Duration::from_secs(5);
+        case.strikes = vec![at_once(Kind::SlowNic, 1, ms(3000))];
+    });
+    assert!(marks.contains("out of patience"), "no host stepped out:\n{marks}");
+}
+
+#[test]
 fn every_rank_is_replaced_in_an_iteration_one_of_whose_results_is_gone() {
     visit(|case| {
         reshape(case, &[&[0, 1]], 0);
