@@ -13,7 +13,7 @@ pub(crate) struct Search {
     pub until: Time,
     pub turn: usize,
     /// It has failed to go through this iteration on the group's old steps, so it takes new ones.
-    pub afresh: bool,
+    afresh: bool,
     /// The hosts that can't tell, and how many steps each knows to have completed.
     unaware: BTreeMap<AgentId, Step>,
     /// How many steps the asker's host knew to have completed when the first of them answered.
@@ -73,13 +73,6 @@ impl Search {
         self.told = None;
     }
 
-    /// What a host has told of the group's steps holds no longer.
-    pub fn forget_old_steps(&mut self) {
-        if self.told.is_some() || std::mem::take(&mut self.passed) {
-            self.ask_again();
-        }
-    }
-
     pub fn has_heard(&self, host: AgentId) -> bool {
         self.unaware.contains_key(&host)
     }
@@ -131,8 +124,7 @@ impl Search {
             Bearing::At(_, step) if step < facts.floor && facts.is_restarting && !self.afresh => {
                 tracing::debug!("a newcomer takes new steps, since the old ones are gone");
                 self.afresh = true;
-                self.ask_again();
-                return Finding::Pending;
+                step
             }
             // Any other host may have started the group in another iteration, so all are heard.
             Bearing::At(_, step) if facts.is_restarting => {

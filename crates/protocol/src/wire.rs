@@ -213,8 +213,6 @@ pub(crate) enum PastMessage {
 pub(crate) struct Question {
     pub rank: Rank,
     pub at: Option<Moment>,
-    /// It can't go through that iteration on the group's old steps, so all newcomers have to take new ones.
-    pub afresh: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

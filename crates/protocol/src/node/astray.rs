@@ -89,31 +89,6 @@ impl<M: Memory> Node<M> {
         }
     }
 
-    /// A newcomer takes new steps in a group, so a rank that goes through the old ones would never meet it. Sends such
-    /// ranks back, and says whether none of their calls can count any more.
-    pub(super) fn begin_afresh(&mut self, group: GroupId, asker: Rank) -> bool {
-        let is_restarting = self.is_restarting(group);
-        let Some(ledger) = self.ledgers.get_mut(&group).filter(|_| is_restarting) else {
-            return true;
-        };
-        let step = ledger.completed;
-        ledger.forget_steps_before(step);
-        let mut placed = Vec::new();
-        for (&rank, seat) in self.seats.iter_mut().filter(|(rank, _)| **rank != asker) {
-            let Some(calls) = seat.groups.get_mut(&group) else { continue };
-            match &mut calls.search {
-                Some(search) => search.forget_old_steps(),
-                None if calls.tentative || seat.phase == Phase::Closed => {}
-                None if calls.sought.is_some() || calls.upcoming.is_some() => placed.push(rank),
-                None => {}
-            }
-        }
-        for &rank in &placed {
-            self.send_back(rank, group, step);
-        }
-        placed.is_empty()
-    }
-
     /// A rank has called a step that belongs to another iteration, for some other rank.
     pub(super) fn found_astray(&mut self, rank: Rank, group: GroupId, step: Step, at: Moment) {
         tracing::debug!(rank, step, "a call is in another iteration than its step");

@@ -62,7 +62,7 @@ impl<M: Memory> Node<M> {
         now: Time,
         from: AgentId,
         group: GroupId,
-        Question { rank, at, afresh }: Question,
+        Question { rank, at }: Question,
         bearing: Bearing,
     ) {
         // A host that has replaced another knows of no recent boundary by itself.
@@ -72,8 +72,7 @@ impl<M: Memory> Node<M> {
             ledger.hear_of_boundary(resume);
         }
         let Some(facts) = self.facts(group) else { return };
-        let is_answered = |search: &&mut Search| (search.at, search.afresh) == (at, afresh);
-        let Some(search) = self.open_search(rank, group).filter(is_answered) else {
+        let Some(search) = self.open_search(rank, group).filter(|search| search.at == at) else {
             return;
         };
         match search.hear(from, bearing, &facts) {
@@ -111,8 +110,8 @@ impl<M: Memory> Node<M> {
 
     fn search(&mut self, now: Time, rank: Rank, id: GroupId) {
         let Some(group) = self.ledgers.get(&id).map(|ledger| ledger.group.clone()) else { return };
-        let Some(&mut Search { at, afresh, .. }) = self.open_search(rank, id) else { return };
-        let asked = Question { rank, at, afresh };
+        let Some(at) = self.open_search(rank, id).map(|search| search.at) else { return };
+        let asked = Question { rank, at };
         let own = self.bearing(now, &group, asked);
         self.hear_bearing(now, self.config.me.id, id, asked, own);
 
@@ -155,10 +154,7 @@ impl<M: Memory> Node<M> {
 
     /// What this host can say about a group.
     fn bearing(&mut self, now: Time, group: &Group, asked: Question) -> Bearing {
-        let (id, Question { rank: asker, at, afresh }) = (group.id(), asked);
-        if afresh && !self.begin_afresh(id, asker) {
-            return Bearing::Later;
-        }
+        let (id, Question { rank: asker, at }) = (group.id(), asked);
         if let Some(objection) = at.and_then(|moment| self.give_way(id, asker, moment)) {
             return objection;
         }
