@@ -100,6 +100,15 @@ impl Linger {
         self.empty_since.is_none() || self.witness.is_some() && now < self.seen_at + STALE
     }
 
+    /// Whether the job is known to have a rank, and this agent's time is not up.
+    pub fn is_wanted(&self, now: Time) -> bool {
+        self.job_lives(now) && !self.has_expired(now)
+    }
+
+    fn has_expired(&self, now: Time) -> bool {
+        self.empty_since.is_some_and(|since| since.saturating_add(self.timeout) <= now)
+    }
+
     /// Whether this agent has no ranks.
     pub fn is_empty(&self) -> bool {
         self.empty_since.is_some()
@@ -107,9 +116,9 @@ impl Linger {
 
     /// Asks for news if that is due, and says whether the agent should end.
     pub fn poll(&mut self, now: Time, circle: impl FnOnce() -> Circle, out: &mut Outbox) -> bool {
-        let Some(empty_since) = self.empty_since.filter(|_| self.ask_at <= now) else {
+        if !self.is_empty() || now < self.ask_at {
             return false;
-        };
+        }
         // An agent that wasn't running itself has had no chance to hear anything.
         if self.ask_at + ASK_GAP < now {
             self.not_before = self.not_before.max(now + STALE);
@@ -124,8 +133,7 @@ impl Linger {
         let silent = living.len() - self.idle.len();
         let in_doubt = unknown || 2 * silent > living.len() + dead;
         let wait = if in_doubt { LONGEST_DOUBT } else { GONE };
-        let expired = empty_since.saturating_add(self.timeout) <= now;
-        expired || self.not_before.max(self.seen_at + wait) <= now
+        self.has_expired(now) || self.not_before.max(self.seen_at + wait) <= now
     }
 
     pub fn deadline(&self) -> Option<Time> {

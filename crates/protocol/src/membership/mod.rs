@@ -212,6 +212,11 @@ impl Membership {
         }
     }
 
+    /// Takes back [`Action::Exit`] if there has been news of a rank since, and says whether it did.
+    pub fn stays(&mut self, now: Time) -> bool {
+        self.local.linger.is_wanted(now) && std::mem::take(&mut self.leaving)
+    }
+
     /// A local rank's process has gone. One that left on purpose is dropped only once a step needs it.
     pub fn rank_left(&mut self, now: Time, rank: Rank, on_purpose: bool) {
         let Some(&life) = self.local.ranks.lives.get(&rank) else { return };

@@ -231,6 +231,10 @@ impl<M: Memory> Node<M> {
                 Command::Send(lane, packet, payload) => Output::Send(lane, packet, payload),
             });
         }
+        if self.leave_by.is_some() && self.membership.stays(now) {
+            tracing::debug!("stays after all");
+            self.leave_by = None;
+        }
         if self.leave_by.take_if(|by| now >= *by || self.links.drained()).is_some() {
             self.outputs.push_back(Output::Exit);
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use driftsum_protocol::{Group, Place, Rank};
 
 use super::{at_once, ms, reshape, round_of, some_time, visit_from};
-use crate::faults::FIRST_LOOP_SEED;
 use crate::faults::draw::{Case, Kind, Strike, Trigger};
+use crate::faults::FIRST_LOOP_SEED;
 use crate::program::Round;
 
 fn visit(bend: impl Fn(&mut Case)) -> String {
@@ -88,4 +88,16 @@ fn an_emptied_group_goes_on_while_one_of_its_hosts_is_out_of_reach() {
             at_once(Kind::KillRank, 0, ms(1500)),
         ];
     });
+}
+
+#[test]
+fn the_only_ranks_wake_up_while_an_agent_is_leaving() {
+    let marks = visit(|case| {
+        let pause = Some(Duration::from_millis(1500) + some_time(case, 400));
+        train(case, 5, 2, &[], &[&[0]]);
+        case.strikes = [1, 3].map(|host| at_once(Kind::PauseHost, host, pause)).into();
+        case.strikes.push(at_once(Kind::KillRank, 0, ms(5000)));
+        case.strikes.extend([2, 4].map(|host| at_once(Kind::KillRank, host, ms(1))));
+    });
+    assert!(marks.contains("stays after all"), "{marks}");
 }
