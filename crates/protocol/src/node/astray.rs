@@ -66,8 +66,10 @@ impl<M: Memory> Node<M> {
         let Some((moment, place)) = first.filter(|_| self.is_restarting(group)) else {
             return false;
         };
-        for host in self.hosts_of(group) {
-            self.tell_past(now, &host, PastMessage::Claim(group, step, moment, place), None);
+        self.hear_claim(group, step, moment, place);
+        let me = self.config.me.id;
+        for host in self.hosts_of(group).iter().filter(|host| host.id != me) {
+            self.tell_past(now, host, PastMessage::Claim(group, step, moment, place), None);
         }
         true
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use driftsum_protocol::{Group, Place, Rank};
 
 use super::{at_once, ms, reshape, round_of, some_time, visit_from};
-use crate::faults::draw::{Case, Kind, Strike, Trigger};
 use crate::faults::FIRST_LOOP_SEED;
+use crate::faults::draw::{Case, Kind, Strike, Trigger};
 use crate::program::Round;
 
 fn visit(bend: impl Fn(&mut Case)) -> String {
