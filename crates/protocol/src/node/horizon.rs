@@ -15,6 +15,8 @@ use crate::{Fault, GroupId, Memory, Moment, Rank, Time};
 
 /// A host tells all others of the same horizon at most this often.
 const REPEAT: Duration = Duration::from_secs(1);
+/// A rank that has been turned away this often is evidently not on its way to the earliest iteration.
+const FUTILE_REFUSALS: u32 = 8;
 
 /// No rank may be in an iteration before this moment.
 #[derive(Default)]
@@ -29,6 +31,8 @@ pub(crate) struct Setbacks {
     latest: Option<Moment>,
     /// It went back from there to this one, in vain.
     retreat: Option<Moment>,
+    /// How often a group was held up before the moment.
+    refusals: u32,
 }
 
 impl Setbacks {
@@ -39,6 +43,18 @@ impl Setbacks {
             self.retreat = Some(at);
         }
         self.latest = self.latest.max(Some(at));
+        has_circled
+    }
+
+    /// The same for a group that is held up before `at`. That sends the rank further back, so it is no retreat in vain,
+    /// unless the donors never lead there.
+    fn note_refusal(&mut self, at: Moment) -> bool {
+        let retreat = self.retreat;
+        let has_circled = self.note(at);
+        self.refusals = self.refusals.saturating_add(1);
+        if self.refusals < FUTILE_REFUSALS {
+            self.retreat = retreat;
+        }
         has_circled
     }
 
@@ -55,7 +71,7 @@ impl<M: Memory> Node<M> {
         let is_stalled = self.is_stalled();
         let Some(seat) = self.seats.get_mut(&rank) else { return false };
         // While the job runs on, nobody waits for this rank, and it only needs a newer state.
-        if !(seat.setbacks.note(moment) && is_stalled) {
+        if !(seat.setbacks.note_refusal(moment) && is_stalled) {
             return false;
         }
         seat.setbacks = Setbacks::default();
@@ -133,6 +149,13 @@ mod tests {
         assert_eq!(circles(&[5, 4, 4, 5]), [false, false, false, true]);
         assert_eq!(circles(&[1, 5, 5, 6]), [false; 4], "its state was merely old");
         assert_eq!(circles(&[5, 4, 3]), [false; 3], "it is still on its way back");
+    }
+
+    #[test]
+    fn being_turned_away_by_two_groups_in_turn_is_a_circle_only_if_it_goes_on() {
+        let mut setbacks = Setbacks::default();
+        let first = [5, 4].iter().cycle().position(|&it| setbacks.note_refusal(Moment::at(it)));
+        assert_eq!(first, Some(FUTILE_REFUSALS as usize));
     }
 
     #[test]
