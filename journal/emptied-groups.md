@@ -34,8 +34,8 @@ Each case has a test in `tests/test_emptied_groups.py` that was seen to fail on 
 
 **Why the simulator missed them.** Its program is tied to steps. A newcomer to a group that has had no member makes up the rounds that the
 group missed, so step 7 always holds round 7's array, whichever iteration the rank is in. And if the world goes on without such a group,
-the program drops that group and makes its ranks rejoin, which ends the deadlock. Both are still so. A corner now sees a
-newcomer give way, and the checker accepts that only in a subgroup that has had no member, but the simulator can't see a sum of two iterations.
+the program drops that group and makes its ranks rejoin, which ends the deadlock. It has since been given
+[training loops](training-loops.md), which do neither.
 
 **What is left.** A rank that is needed in one iteration has no right place if another of its groups has already completed steps without
 that iteration. It gets `FellBehind` again and again, and no wrong sum, until those that wait for it rejoin. A newcomer to an emptied group
