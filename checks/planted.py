@@ -68,6 +68,11 @@ class Forger:
         self.fail("GroupLost")
         self.events[-1]["at"] = end + 2
 
+    def stall(self) -> None:
+        """The job doesn't recover, and only later loses a group with good cause."""
+        self.lose("kill_host", self.world)
+        self.record["faults"].insert(0, {"event": "stuck", "at": 0, "seconds": 60})
+
     def rewrite_call(self, **fields) -> None:
         next(e for e in self.events if e.get("salt") == self.attempts[0].salt).update(fields)
 
@@ -99,6 +104,7 @@ PLANTED: dict[str, tuple[int, Callable[[Forger], None]]] = {
     "GroupLost, though no agent died": (10, lambda f: f.lose("kill_ranks", f.world)),
     "GroupLost, though a member lives": (10, lambda f: f.lose("kill_host", f.world - 1)),
     "a call hangs": (11, lambda f: f.add("waiting", what="a call", seconds=600)),
+    "no recovery, before a group is lost": (12, Forger.stall),
     "a snapshot of another time": (13, lambda f: f.add("loaded", iteration=1, chain="0")),
     "skipped compute is summed": (14, lambda f: f.rewrite_call(lag=1)),
     "an array changes after its error": (9, lambda f: f.add("touched", what="a call")),

@@ -70,7 +70,7 @@ class Checker:
         self.groups = workload(self.job["seed"], sum(map(len, self.job["layout"])), 1).groups
         self.lost = self.lost_groups()
         for event in self.faults:
-            if event["event"] == "stuck" and not self.lost:
+            if event["event"] == "stuck" and all(at > event["at"] for at in self.lost.values()):
                 yield 12, f"not whole {event['seconds']:.0f} s after every fault was repaired"
         for name, events in self.processes.items():
             for promise, text in self.check_process(name, events):
@@ -87,8 +87,8 @@ class Checker:
         if not self.counts["steps"]:
             yield 12, "no step completed"
 
-    def lost_groups(self) -> set[str]:
-        """Those that ended with a `GroupLost` for which the faults gave cause."""
+    def lost_groups(self) -> dict[str, float]:
+        """Those that ended with a `GroupLost` for which the faults gave cause, and when."""
         events = [event for events in self.processes.values() for event in events]
         groups = {e["salt"]: e["call"][0] for e in events if e["event"] == "call"}
         errors = [e for e in events if e.get("error") == "GroupLost"]
@@ -97,7 +97,11 @@ class Checker:
             groups.get(e.get("salt"), "world"): e["at"]
             for e in sorted(errors, key=lambda e: e["at"], reverse=True)
         }
-        return {it for it in first if may_be_lost(self.record, it, self.groups[it], first[it])}
+        return {
+            group: at
+            for group, at in first.items()
+            if may_be_lost(self.record, group, self.groups[group], at)
+        }
 
     def check_gaps(self) -> Iterator[Violation]:
         for (group, step), attempts in self.steps.items():
@@ -208,11 +212,11 @@ class Checker:
         if not event["kept"]:
             yield 9, f"{call.group} step {call.step}: the arrays changed, with {text}"
         # A call that found no room names one of those that take it up.
-        room = event.get("no_room", {"oldest": call.step, "next_step": call.step})
-        if room["next_step"] != call.step:
+        room = event.get("no_room")
+        if room and room["next_step"] != call.step:
             yield 35, f"{call.group} step {call.step} found no room, but used a step"
-        named = event["error_step"] in range(room["oldest"], call.step + 1)
-        if error in STILL_BOUND | {"Incomplete"} and not named:
+        due = range(room["oldest"], call.step) if room else [call.step]
+        if error in STILL_BOUND | {"Incomplete"} and event["error_step"] not in due:
             yield 10, f"{call.group} step {call.step} is not named by {text}"
         if error in ("TooManyMissing", "NoQuorum", "Incomplete") and not event["ranks"]:
             yield 10, f"no rank is named by {text}"
