@@ -1,5 +1,6 @@
 //! Room for results, in segments that ranks map. A fresh page costs far more than filling it, so room is reused.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
@@ -68,6 +69,8 @@ pub struct Results {
     allocations_at_sweep: u64,
     /// The most that was in use at once, as seen when slabs were added since the last sweep.
     peak_bytes: u64,
+    /// The sizes that have had their spare. With a second, several sizes would keep displacing each other's room.
+    spared: BTreeSet<u64>,
     /// Segments that are gone, which ranks have yet to be told of.
     pub retired: Vec<SegmentId>,
 }
@@ -100,6 +103,7 @@ impl Results {
         let Some(bytes) = result.0.as_ref().map(|slot| slot.slab.slot_bytes) else { return };
         let alike = self.slabs.iter().filter(|(slab, _)| slab.slot_bytes == bytes);
         if WORTH_A_SPARE_BYTES.contains(&bytes)
+            && self.spared.insert(bytes)
             && alike.count() == 1
             && let Some(at) = self.add_slab(bytes)
         {
@@ -209,6 +213,22 @@ mod tests {
         let second = results.allocate(32 << 20).unwrap();
         results.make_spare_for(&second);
         assert_eq!(held_bytes(&results), SLAB_BYTES + (64 << 20));
+    }
+
+    #[test]
+    fn spares_do_not_keep_displacing_each_other() {
+        let (mut results, mut history) = (Results::default(), None);
+        for (step, mib) in [80, 64, 48].repeat(8).into_iter().enumerate() {
+            let result = results.allocate(mib << 20).unwrap();
+            drop(history.replace(result.clone()));
+            results.make_spare_for(&result);
+            // Only the result's own slab stays busy, once the spare has been touched.
+            while results.slabs.iter().filter(|(slab, _)| !is_idle(slab)).count() > 1 {
+                std::thread::yield_now();
+            }
+            let retired = std::mem::take(&mut results.retired);
+            assert!(step < 12 || retired.is_empty(), "step {step} needed fresh pages");
+        }
     }
 
     #[test]
