@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -152,6 +153,27 @@ def test_a_new_agent_does_not_lead_back_into_a_closed_job(launch):
     assert job.run(step, [1, 2])[0].missing == [0]
     job[0].start_init(timeout=4)
     job[0].error(driftsum.Timeout)
+
+
+def test_a_rank_can_rejoin_after_its_process_has_closed_another(launch):
+    def start_both(_, settings):
+        with ThreadPoolExecutor() as pool:
+            MEMORY.closing, MEMORY.staying = pool.map(lambda it: driftsum.init(**it), settings)
+
+    job = launch([[0, 1, 2], [3, 4], [5, 6]], init=False, max_missing=3)
+    settings = [job[0].settings, job[1].settings]
+    job[0].start(lambda comm: start_both(comm, settings))
+    job.init(range(2, 7))
+    job[0].result()
+    job[0].run(lambda _: MEMORY.closing.close())
+    os.kill(job[0].run(lambda _: MEMORY.staying.agent_pid), signal.SIGKILL)
+    job[0].start(lambda _: step(MEMORY.staying))
+    job[2].start(step)
+    for rank in (0, 2):
+        job[rank].error(driftsum.AgentLost)
+    # So the new agent knows its run by the time that it is asked.
+    job[2].run(lambda comm: comm.rejoin())
+    job[0].run(lambda _: MEMORY.staying.rejoin())
 
 
 @pytest.mark.parametrize("end", ["abort", "exit"])

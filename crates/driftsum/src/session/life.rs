@@ -45,7 +45,7 @@ impl Session {
     }
 
     fn new(options: Resolved, deadline: Instant) -> Result<Arc<Session>> {
-        let (outbox, inbox) = connect(&options, deadline)?;
+        let (outbox, inbox) = connect(&options, closed_run(&options), deadline)?;
         let world = Queue::new(Group::world(options.agent.settings.world_size));
         let state = State {
             phase: Phase::Starting,
@@ -229,7 +229,9 @@ impl Session {
 
     fn reconnect(&self, state: &mut Locked<'_>, deadline: Instant) -> Result<()> {
         if let Phase::Lost(_) = state.phase {
-            let (outbox, inbox) = Locked::unlocked(state, || connect(&self.options, deadline))?;
+            // This rank is still open, whichever others its process has closed.
+            let connect = || connect(&self.options, None, deadline);
+            let (outbox, inbox) = Locked::unlocked(state, connect)?;
             if let Phase::Closed = state.phase {
                 return Err(closed());
             }
@@ -335,15 +337,18 @@ impl State {
     }
 }
 
-fn connect(options: &Resolved, deadline: Instant) -> Result<(Outbox, Inbox)> {
+fn connect(
+    options: &Resolved,
+    closed_run: Option<u64>,
+    deadline: Instant,
+) -> Result<(Outbox, Inbox)> {
     let Resolved { rank, agent, agent_command, interrupt } = options;
     let mut interrupted = None;
     let mut keep_waiting = || {
         interrupted = interrupted.take().or_else(|| interrupt.as_ref()?().err());
         interrupted.is_none() && Instant::now() < deadline
     };
-    let connection =
-        handover::connect(agent, *rank, closed_run(options), agent_command, &mut keep_waiting);
+    let connection = handover::connect(agent, *rank, closed_run, agent_command, &mut keep_waiting);
     match interrupted {
         Some(source) => Err(Error::interrupted(source)),
         None => connection.map(link::open).map_err(|fault| (*fault).into()),
