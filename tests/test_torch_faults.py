@@ -77,6 +77,7 @@ def test_an_error_leaves_the_tensor_unchanged(launch, device):
     def impatient(_):
         dist.group.WORLD._channel.timeout_s = 0.2
         fails((driftsum.Timeout, driftsum.TooManyMissing), COUNT)
+        dist.group.WORLD._channel.timeout_s = None
 
     job = launch(LAYOUT, init=False)
     start(job, range(4), device)
