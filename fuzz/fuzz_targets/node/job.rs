@@ -37,8 +37,8 @@ pub struct Job {
     nodes: Vec<Option<Node<HostMemory>>>,
     lanes: BTreeMap<LaneId, [usize; 2]>,
     serial: u64,
-    /// The next step of each rank that is there.
-    steps: BTreeMap<Rank, Step>,
+    /// Each rank that is there, and its next step in each group.
+    steps: BTreeMap<Rank, BTreeMap<GroupId, Step>>,
     pub flights: VecDeque<Flight>,
     pub liar: Option<Liar>,
     /// How many calls have been answered with a result.
@@ -82,7 +82,7 @@ impl Job {
             && node.welcomes(now, rank, Time::ZERO)
             && node.rank_joined(now, rank, life, &self.settings).is_ok()
         {
-            self.steps.insert(rank, 0);
+            self.steps.insert(rank, BTreeMap::new());
         }
         self.drive(home(rank));
     }
@@ -94,11 +94,23 @@ impl Job {
         }
     }
 
-    pub fn call(&mut self, rank: Rank, signature: Signature) {
-        let Some(next) = self.steps.get_mut(&rank) else { return };
+    pub fn rejoin(&mut self, rank: Rank) {
+        self.serial += 1;
+        let incarnation = Incarnation(self.serial);
+        self.request(rank, Request::Rejoin { incarnation, state_from: None });
+    }
+
+    pub fn begin(&mut self, rank: Rank, group: GroupId, step: Step, moment: Moment) {
+        self.steps.entry(rank).and_modify(|steps| _ = steps.insert(group, step));
+        self.request(rank, Request::Begin { group, step, moment });
+    }
+
+    pub fn call(&mut self, rank: Rank, group: GroupId, signature: Signature) {
+        let Some(steps) = self.steps.get_mut(&rank) else { return };
+        let next = steps.entry(group).or_default();
         let (step, filled) = (*next, signature.input_bytes(rank as usize));
         *next = step.wrapping_add(1);
-        let (group, input) = (GroupId::WORLD, INPUTS.span(0, filled));
+        let input = INPUTS.span(0, filled);
         self.request(rank, Request::Call { group, step, signature, input, filled });
     }
 
@@ -186,8 +198,10 @@ impl Job {
                 self.flights.push_back(flight);
             }
             Output::Notify(rank, Notice::Refused(_)) => drop(self.steps.remove(&rank)),
-            Output::Notify(rank, Notice::Standing { group: GroupId::WORLD, standing }) => {
-                self.steps.entry(rank).and_modify(|next| *next = standing.resume.max(*next));
+            Output::Notify(rank, Notice::Standing { group, standing }) => {
+                let Some(steps) = self.steps.get_mut(&rank) else { return };
+                let next = steps.entry(group).or_default();
+                *next = standing.resume.max(*next);
             }
             Output::Notify(_, Notice::Done { outcome: Ok(_), .. }) => self.results += 1,
             Output::Notify(..) => {}

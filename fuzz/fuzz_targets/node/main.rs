@@ -2,14 +2,16 @@
 //! for anything at all. Lying peers can spoil a sum, but no node may panic, hang or exhaust its memory.
 #![no_main]
 
+mod comebacks;
 mod job;
 mod liar;
 
 use std::time::Duration;
 
+use comebacks::Comeback;
 use driftsum_handover::Span;
 use driftsum_protocol::local::Request;
-use driftsum_protocol::{Collective, DataType, Group, Op, Place, Signature};
+use driftsum_protocol::{Collective, DataType, Group, GroupId, Op, Place, Signature};
 use job::{Job, RANKS};
 use liar::Liar;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
@@ -36,6 +38,7 @@ enum Move<'a> {
     Join {
         mask: u8,
     },
+    Comeback(Comeback),
     /// A rank sends whatever these bytes decode to.
     Request {
         rank: u8,
@@ -88,12 +91,13 @@ fn play(job: &mut Job, step: Move) {
             let dtype = if half { DataType::Bf16 } else { DataType::F32 };
             let count = u64::from(count / 16 * u16::from(collective != Collective::Barrier));
             let signature = Signature { collective, dtype, count: count * 4, place: Place::Alone };
-            ranks_in(!except).for_each(|rank| job.call(rank, signature));
+            ranks_in(!except).for_each(|rank| job.call(rank, GroupId::WORLD, signature));
         }
         Move::Join { mask } => {
             let group = Group { ranks: ranks_in(mask).collect(), name: "g".into() };
             ranks_in(mask).for_each(|rank| job.request(rank, Request::Join(group.clone())));
         }
+        Move::Comeback(step) => comebacks::play(job, step),
         Move::Request { rank: who, bytes } => {
             let request = postcard::from_bytes::<Request<Span>>(bytes);
             request.into_iter().for_each(|request| job.request(rank(who), request));
