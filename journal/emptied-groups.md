@@ -37,6 +37,6 @@ group missed, so step 7 always holds round 7's array, whichever iteration the ra
 the program drops that group and makes its ranks rejoin, which ends the deadlock. It has since been given
 [training loops](training-loops.md), which do neither.
 
-**What is left.** A rank that is needed in one iteration has no right place if another of its groups has already completed steps without
-that iteration. It gets `FellBehind` again and again, and no wrong sum, until those that wait for it rejoin. A newcomer to an emptied group
-also waits for every host of that group that is still in the view, even a silent one.
+**What was left.** A rank that was needed in one iteration had no right place if another of its groups had already completed steps without
+that iteration. The job now [gives that iteration up](giving-an-iteration-up.md). A newcomer to an emptied group still waits for every host of
+that group that is in the view, even a silent one.

@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import HANG_SECONDS, MEMORY, step, until
+from harness import HANG_SECONDS, MEMORY, pause, step, until
 
 import driftsum
 
@@ -167,6 +167,7 @@ def test_rejoin_raises_if_the_run_was_lost_with_every_agent(launch, load):
 def test_a_group_can_be_made_between_the_loss_of_the_agent_and_the_rejoin(launch):
     def make(comm):
         MEMORY.pair = comm.group([1, 2])
+        comm.share_state(bytes)
 
     job = launch([[0], [1], [2]])
     job.run(step)
@@ -221,3 +222,22 @@ def test_a_rank_that_wants_state_hears_at_once_that_the_world_is_lost(launch, is
     if not is_waiting:
         job[1].start(lambda comm: comm.rejoin(print))
     job[1].error(driftsum.GroupLost)
+
+
+def test_a_newcomer_that_gets_no_answer_has_its_group_and_must_rejoin(launch):
+    def make(comm):
+        MEMORY.pair = comm.group([1, 2])
+
+    job = launch([[0], [1], [2]])
+    job.run(step)
+    job[1].run(make)
+    job[2].kill()
+    job.restart(2, timeout="4s")
+    agent = job.agent(2)
+    pause(agent)
+    job[2].run(make)
+    job[2].start(step)
+    job[2].error(driftsum.FellBehind, "place was not found")
+    os.kill(agent, signal.SIGCONT)
+    job[2].run(lambda comm: comm.rejoin())
+    assert [it.step for it in job.run(lambda _: step(MEMORY.pair), [1, 2])] == [0, 0]

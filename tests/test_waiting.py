@@ -297,3 +297,22 @@ def test_a_call_that_finds_no_room_says_that_it_was_not_made(launch):
 
     job = launch([[0], [1]], timeout="3s")
     assert job[0].run(overfill) == (None, 0, 4096)
+
+
+def test_the_first_wait_after_a_freeze_does_not_blame_an_agent_that_is_back(launch):
+    def call(comm):
+        MEMORY.handle, ended = comm.barrier_async(), threading.Event()
+        MEMORY.handle.add_done_callback(lambda _: ended.set())
+        assert ended.wait(HANG_SECONDS)
+
+    job = launch([[0, 1]], init=False)
+    job[0].settings["timeout"] = "3s"
+    job.init()
+    agent = job.agent(0)
+    pause(agent)
+    job[0].run(call)
+    os.kill(agent, signal.SIGCONT)
+    job[1].run(lambda comm: comm.barrier())
+    # By the time that the agent answers this, it has told rank 0 too.
+    job[1].run(lambda comm: comm.group([1]).barrier())
+    assert job[0].run(lambda _: MEMORY.handle.wait().step) == 0

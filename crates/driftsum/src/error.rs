@@ -132,6 +132,11 @@ impl Error {
         self
     }
 
+    /// Whether a wait has run out, for whichever reason.
+    pub(crate) fn is_timeout(&self) -> bool {
+        matches!(self.kind(), ErrorKind::Timeout | ErrorKind::TooManyMissing | ErrorKind::NoQuorum)
+    }
+
     pub(crate) fn prefixed(mut self, text: &str) -> Self {
         self.0.message.insert_str(0, text);
         self

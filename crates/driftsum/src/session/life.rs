@@ -134,7 +134,8 @@ impl Session {
             || Error::argument("share_state() can't be called while the state is being saved");
         let _replaced = self.save.try_lock().ok_or_else(busy)?.replace(save);
         let mut state = self.state.lock();
-        state.check_connected()?;
+        // A rank without an agent hears so from its next call, and the next agent is told of this.
+        state.check_open()?;
         if !std::mem::replace(&mut state.sharing, true) && !matches!(state.phase, Phase::Starting) {
             state.outbox.push(Request::Sharing);
             state.flush();
@@ -171,9 +172,7 @@ impl Session {
                 load(&parts).map_err(Error::interrupted)
             })?;
         }
-        if let Phase::Closed = state.phase {
-            return Err(closed());
-        }
+        state.check_open()?;
         // A rank that lost its agent while it loaded, or was found to be astray, hears so from its next call.
         if state.life == life {
             state.phase = Phase::Running;
@@ -232,9 +231,7 @@ impl Session {
             // This rank is still open, whichever others its process has closed.
             let connect = || connect(&self.options, None, deadline);
             let (outbox, inbox) = Locked::unlocked(state, connect)?;
-            if let Phase::Closed = state.phase {
-                return Err(closed());
-            }
+            state.check_open()?;
             (state.outbox, state.inbox, state.phase) = (outbox, Some(inbox), Phase::Starting);
             state.queues.values_mut().for_each(|queue| queue.inquiry = None);
             state.comeback.restart();

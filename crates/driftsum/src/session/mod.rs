@@ -133,6 +133,10 @@ impl State {
         }
     }
 
+    fn check_open(&self) -> Result<()> {
+        if let Phase::Closed = self.phase { Err(closed()) } else { Ok(()) }
+    }
+
     /// Applies to be a member if the time has come, and sends what is queued.
     fn flush(&mut self) -> bool {
         let is_informed = matches!(self.phase, Phase::Running) && !self.reading;

@@ -52,10 +52,16 @@ impl Session {
         group: GroupId,
         deadline: Instant,
     ) -> Result<()> {
-        match self.first_step(state, group, deadline)? {
-            Some(step) => state.begin(group, step),
-            // The group is kept, so that the next rejoin takes it into account.
-            None => state.phase = Phase::Stranded(out_of_line(&state.queue(group).group)),
+        // After a failure the group is kept, so that the next rejoin takes it into account.
+        match self.first_step(state, group, deadline) {
+            Ok(Some(step)) => state.begin(group, step),
+            Ok(None) => state.phase = Phase::Stranded(out_of_line(&state.queue(group).group)),
+            Err(error) if error.is_timeout() && matches!(state.phase, Phase::Running) => {
+                let text =
+                    format!("a new group's place was not found. Call rejoin(). The cause: {error}");
+                state.phase = Phase::Stranded(Error::new(ErrorKind::FellBehind, text));
+            }
+            Err(error) => return Err(error),
         }
         state.flush();
         Ok(())

@@ -13,7 +13,7 @@ use crate::buffers::{Buffers, Input};
 use crate::call::{Call, Progress, Status};
 use crate::communicator::Seat;
 use crate::pace::Pace;
-use crate::{ErrorKind, RawCall, Region, Result};
+use crate::{RawCall, Region, Result};
 
 /// A rank has arrived only once its input is all there, so pacing may use up only this part of `patience` and `timeout`.
 const PACING_SHARE: u32 = 8;
@@ -99,13 +99,10 @@ impl Session {
             state.check_running()?;
             Ok((state.queue(group).calls.len() < MAX_CALLS_IN_FLIGHT).then_some(()))
         });
-        waited.map_err(|error| match (error.kind(), state.queue(group).calls.front()) {
-            (
-                ErrorKind::Timeout | ErrorKind::TooManyMissing | ErrorKind::NoQuorum,
-                Some(oldest),
-            ) => error.at(oldest.step).prefixed(&format!(
+        waited.map_err(|error| match state.queue(group).calls.front() {
+            Some(oldest) if error.is_timeout() => error.at(oldest.step).prefixed(&format!(
                 "this call was not made and has used no step, so make it again. It waited behind \
-                     {MAX_CALLS_IN_FLIGHT} others. As for the first of those: "
+                 {MAX_CALLS_IN_FLIGHT} others. As for the first of those: "
             )),
             _ => error,
         })

@@ -139,6 +139,10 @@ impl Session {
         // A callback that asks how its call ended must not begin another wait.
         let asking = background::is_current();
         let timeout = timeout.map(|timeout| timeout.min(crate::options::FOREVER));
+        // The background thread stops reading once it has given up, so its verdict may be out of date.
+        if !asking && matches!(call.progress.lock().status, Status::Parked { .. }) {
+            self.catch_up(&mut self.state.lock());
+        }
         if let Some(deadline) = self.resume(call, timeout, !asking) {
             let ended = |_: &mut State| Ok(call.progress.lock().status.outcome().map(drop));
             let waited =
