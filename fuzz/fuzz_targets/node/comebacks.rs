@@ -5,6 +5,7 @@ use driftsum_protocol::{Collective, DataType, Group, GroupId, Moment, Place, Ran
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
 use crate::job::Job;
+use crate::liar;
 
 const PAIR: [Rank; 2] = [1, 2];
 
@@ -19,12 +20,24 @@ pub struct Comeback {
 
 #[derive(Arbitrary, Debug)]
 enum Deed {
-    Call { offset: bool },
+    Call {
+        offset: bool,
+    },
     Reach,
     Rejoin,
-    Locate { knows_moment: bool },
-    Begin { step: u8 },
+    Locate {
+        knows_moment: bool,
+    },
+    Begin {
+        step: u8,
+    },
     Apply,
+    /// Its host hears something about the past, made of these numbers.
+    Hear {
+        kind: u8,
+        names_group: bool,
+        numbers: [u8; 8],
+    },
 }
 
 pub fn play(job: &mut Job, Comeback { mask, in_world, at, deed }: Comeback) {
@@ -46,6 +59,9 @@ pub fn play(job: &mut Job, Comeback { mask, in_world, at, deed }: Comeback) {
             }
             Deed::Begin { step } => job.begin(rank, group, (step % 4).into(), moment),
             Deed::Apply => job.request(rank, Request::Apply),
+            Deed::Hear { kind, names_group, numbers } => job.forge(rank, |run| {
+                liar::about_the_past(run, kind, names_group.then_some(group), numbers)
+            }),
         }
     }
     job.deliver(300);

@@ -130,6 +130,16 @@ impl Job {
         self.flights.get_mut(at)
     }
 
+    /// Sends a host a packet that no node wrote, over one of its lanes.
+    pub fn forge(&mut self, rank: Rank, packet: impl FnOnce(u64) -> Vec<u8>) {
+        let to = home(rank);
+        let view = self.nodes[to].as_ref().and_then(Node::view);
+        let lane = self.lanes.iter().find(|(_, ends)| ends.contains(&to));
+        if let Some((view, (&lane, _))) = view.zip(lane) {
+            self.flights.push_back(Flight { to, lane, packet: packet(view.run), payload: None });
+        }
+    }
+
     pub fn deliver(&mut self, most: usize) {
         for _ in 0..most {
             let Some(Flight { to, lane, packet, payload }) = self.flights.pop_front() else {
