@@ -92,6 +92,43 @@ Each fault below has a test that fails without its fix.
 
 ## Known, and left as it is
 
-- A slow NIC, path or delay anywhere still excuses every drop under `max_slowdown` in the simulator.
+- A slow NIC, path or delay anywhere still excuses every drop under `max_slowdown` in the simulator. (Since narrowed: see below.)
 - A rank that is stopped, or that can't get the GIL, early in a large blocking call holds the step up, since its input isn't
   all handed over yet. It then counts as late, like one that is stopped just before its call.
+
+# A third review
+
+A third reader who wrote none of it read the next round's changes to the protocol, the agent, the client and the PyTorch backend, and
+to every test and checker. It found no way to a wrong sum. The thread that touches a spare result's pages only asks the kernel for them, and
+can't change a byte.
+
+| what was wrong | now |
+|---|---|
+| A spare was made again whenever it had been freed. With results of 80, 64 and 48 MiB in turn, spares kept displacing each other's room, so healthy steps still needed fresh pages after four rounds. | Each size gets one spare, once. The new test fails on the old code. |
+| If a process had two ranks and closed one, the other's `rejoin` could wait for a new job after their agent died. | Only `init` minds what was closed. The new test fails on the old code. |
+| `docs/api.md` said that a given-up iteration's unfinished calls are in no sum. But another host may complete one before it hears. | It says that they may be. |
+| The fuzzer's ranks made only lone calls to the world. Even with blocks and rejoins, 90,000 inputs reached neither a claim nor a horizon. | It forges such letters too, and reaches both. It has yet to reach a claim that sends a rank back. |
+
+## Changes to fault tests and checkers
+
+| change | was the test wrong? | as strict? |
+|---|---|---|
+| The independent check accepts a `GroupLost` for which the faults gave cause. | Yes: `docs/safety.md` allows it. | No. It also excused a job that had been stuck *before*, and three families end every run by losing a group. Now the loss must come first, and a planted error shows it. No record of those families had a stuck job. |
+| A call that finds no room names another step. | Yes: it has none. | Not quite: it could still name its own. Now it can't. |
+| Every call that a step answers or adds must be of one iteration. | It was too lax. | Stricter. |
+| The recorder makes a lone call to a subgroup in a block. | Yes: outside one it belongs to no iteration. | Yes. Only a new family has such calls. |
+| It doesn't ask for an unchanged input where the output lies in it. | New workloads gather in place. | Yes. The old ones never do. |
+| A CUDA check uses a kernel that runs until told, not one that sleeps. | Yes: it could fail by chance. | Stricter, on paper. Neither has run. |
+| The simulator judges that a rank is astray when the agent says so, not when the rank reads it. | | Stricter: it also sees notices that a rank ignores. |
+| Its training loops copy in larger chunks, and a rank's round is what its agent had heard. | Yes: steps were completing when the events ran out, and an agent can't know more. | Yes. The limits are the same, and the old seeds still have small chunks. |
+| Only a slow link of its own excuses a host for stepping out. | It was too lax. | Stricter. |
+| A mutation went with the code that it undid. | | Yes. No test had noticed it. |
+| Newcomers in the test of a given-up iteration offer state only once they run. | Yes: an idle one can't save, so the test missed the case that it was to set up. | Yes. No assertion or fault changed. |
+| The second review's three narrowings: loss excuses only its host, a start in mid-iteration needs a step that was reached, and being astray needs an emptied subgroup. | They were too lax. | Stricter. Each only adds a condition. |
+| A void step that lacks only acknowledgements counts as held up. | No test changed. | It can't cost a rank its place: it applies only where all of the host's ranks have called. |
+
+## Known, and left as it is
+
+- The independent check tries at most 1,024 ways to explain a sum of unanswered calls, and then reports it. It did so once, for a
+  recorder that was rejoining without end after `GroupLost`. With no limit, that sum was right. The limit can't hide a wrong one.
+- The simulator's excuses for being astray or stepping out don't expire within a run.
