@@ -78,7 +78,7 @@ impl<M: Memory> Node<M> {
         // After any call, the next step is noted for the moment after, though it may be in the same iteration.
         let is_rival = |seat: &Seat<_>| {
             let upcoming = seat.groups.get(&group).and_then(|calls| calls.upcoming);
-            upcoming.is_some_and(|(next, since)| next == step && since > moment)
+            upcoming.is_some_and(|(next, since)| next <= step && since > moment)
                 && (place.offset() == 0 || seat.moment > Some(moment))
         };
         let rivals = self.seats.iter().filter(|(_, seat)| is_rival(seat)).map(|(&rank, _)| rank);
