@@ -28,12 +28,19 @@ then 32 of the next 50,000. Seeds are given less 1,000,000,000, and fail only on
 **Claims.** My first fix had a newcomer announce, in its question, that it would take new steps, and the hosts sent the others back.
 That can't reach a host which is out of the view just then. So a member that waits in an emptied group's first step now also tells the
 group's hosts which iteration it is in, every 2 s, and whoever has that step for a later one rejoins. A mutation that removed the
-announcement then broke no test, so I removed it too. My first claims never reached the claimant's own host (160518, 203498).
+announcement then broke no test, so I removed it too. That was hasty: it had also wiped what hosts remembered of the old steps, which
+then misled newcomers (86308), so a claim does that now. My first claims never reached the claimant's own host (160518, 203498), nor a
+rank that had been through their iteration on earlier steps (305586).
 
 **My own mistakes in the test.** Two seeds ran out of events because they copied 128 KiB in chunks meant for a smaller program. And the
 checker judged a paused rank by the round in which it read `Astray`, not the one that its agent knew of (51297).
 
-**What is left.** Seed 29655 still breaks `Errors`. A host frees a subgroup's results once all members have had them and a later iteration
-has begun, however large `history` is. If a rank then dies ahead of a partner that is stuck behind an earlier death, its replacement can't go
-back, and healthy ranks have to rejoin. Keeping every result since the world's last call should avoid that, at a cost in memory to jobs
-in which nothing fails. It was not tried.
+**Results that were freed too soon.** In 29655, healthy ranks had to rejoin though `history` was far from full: a host freed a subgroup's
+results once all members had had them and a later iteration had begun. They are now kept back to the world's last iteration.
+
+**What is left.** The first 320,000 loops were each run at some stage of these fixes, and two are known to fail still. Neither is a wrong sum.
+
+- 314417 breaks `Progress`. A rank that had been cut off waited in a group of its own, and so was admitted 37 iterations behind, as
+  [documented](../docs/api.md#coming-back). It computed them all while the others waited, and was 4 short when the 90 s were up.
+- 305861 breaks `Cause`. A rank was paused for 4 s, with a `patience` of 1.6 s, while all other hosts were paused too. Its agent gave up on it,
+  since silent hosts aren't counted among those who must be waiting, and it was dropped after it had called again. The checker counts them.

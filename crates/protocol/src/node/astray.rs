@@ -82,13 +82,15 @@ impl<M: Memory> Node<M> {
                 && (place.offset() == 0 || seat.moment > Some(moment))
         };
         let rivals = self.seats.iter().filter(|(_, seat)| is_rival(seat)).map(|(&rank, _)| rank);
-        for rank in Vec::from_iter(rivals) {
-            // Otherwise it might be sent through the same old steps again.
-            if place.offset() == 0 {
-                self.ledgers.entry(group).and_modify(|ledger| ledger.forget_steps_before(step));
+        let rivals = Vec::from_iter(rivals);
+        // What this host has seen of that iteration on older steps would only lead newcomers astray again.
+        if let Some(ledger) = self.ledgers.get_mut(&group).filter(|_| place.offset() == 0) {
+            let older = step.checked_sub(1).and_then(|last| ledger.timeline.step_at(moment, last));
+            if older.is_some() || !rivals.is_empty() {
+                ledger.forget_steps_before(step);
             }
-            self.send_back(rank, group, step);
         }
+        rivals.into_iter().for_each(|rank| self.send_back(rank, group, step));
     }
 
     /// A rank has called a step that belongs to another iteration, for some other rank.
