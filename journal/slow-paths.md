@@ -33,3 +33,10 @@ its relay, and taking one didn't count as use. So a frame could be written to su
 peer was forgotten, along with the record that the frame was in flight. If the frame then didn't arrive, nobody sent it
 again; a replay of the run showed that very leaf being forgotten. No sum could be wrong, but the step never ended. Now every letter that leaves makes an answer due, and a peer that
 owes one is kept. `links/tests.rs` has the case.
+
+## Coming back over a dead path
+
+At first only a step's letters took detours. I had reasoned that a fetch asks somebody else by itself. But a newcomer to a subgroup must
+hear from that group's hosts, and each missed result was first asked of the same unreachable one. An independent check killed ranks behind
+one dead path, and in 12 of 20 tries the job was not whole until the path was repaired. Those letters now name both ends, and go round a dead
+path too. They don't go round a slow one, where they would compete with the step. `tests/test_dead_paths.py` has the case.

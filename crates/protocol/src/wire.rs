@@ -7,7 +7,8 @@ use crate::health::inquiry;
 use crate::local::Bookmark;
 use crate::transfer::{Grain, Set};
 use crate::{
-    Epoch, Fault, Group, GroupId, Host, Moment, Place, Rank, Ranks, Signature, Step, membership,
+    AgentId, Epoch, Fault, Group, GroupId, Host, Moment, Place, Rank, Ranks, Signature, Step,
+    membership,
 };
 
 /// The longest encoded [`Packet`]. Only a whole view of a huge job comes near it.
@@ -104,8 +105,8 @@ pub(crate) enum Message {
     Membership(Box<membership::Message>),
     /// Delivered at least once, as long as its epoch lasts.
     Team(Stamp, TeamMessage),
-    /// Best effort: whoever wants something asks again.
-    Past { run: u64, message: Box<PastMessage> },
+    /// Best effort: whoever wants something asks again. It names both ends, since it may go round a dead path.
+    Past { run: u64, from: AgentId, to: AgentId, message: Box<PastMessage> },
     /// Best effort: whoever doesn't answer is reported as silent.
     Inquiry(Box<inquiry::Message>),
 }

@@ -110,12 +110,11 @@ impl<V: Clone> Peer<V> {
     fn recall(&mut self) {
         let flights = self.lanes.iter_mut().flat_map(|lane| &mut lane.flights);
         let stuck = flights.map(|flight| &mut flight.parcel).filter(|parcel| !parcel.settled);
-        let stuck = stuck.filter(|parcel| matches!(parcel.letter.message, Message::Team(..)));
+        let stuck = stuck
+            .filter(|it| matches!(it.letter.message, Message::Team(..) | Message::Past { .. }));
         for parcel in Vec::from_iter(stuck.map(Parcel::hand_over)) {
             self.enqueue(parcel);
         }
-        // A fetch asks somebody else by itself, and its pieces would block the frames behind them.
-        self.bulk.retain(|parcel| matches!(parcel.letter.message, Message::Team(..)));
         for parcel in self.control.iter_mut().chain(&mut self.bulk) {
             if let Some(detour) = &mut parcel.letter.detour {
                 detour.hops = detour.hops.min(MAX_HOPS - 1);
@@ -132,11 +131,14 @@ impl<V: Clone> Parcel<V> {
         copy
     }
 
-    /// Whether it may go around such a path. A slow one is worth one detour, and a dead one several.
+    /// Whether it may go around such a path. A dead one is worth several detours, and a slow one a single one, for a step.
     fn may_avoid(&self, path: Path) -> bool {
-        let most_hops = if path == Path::Slow { 1 } else { MAX_HOPS };
-        matches!(self.letter.message, Message::Team(..))
-            && self.letter.detour.is_none_or(|detour| detour.hops < most_hops)
+        let most_hops = match (&self.letter.message, path) {
+            (Message::Team(..), Path::Slow) => 1,
+            (Message::Team(..), _) | (Message::Past { .. }, Path::Dead(_)) => MAX_HOPS,
+            _ => 0,
+        };
+        self.letter.detour.map_or(0, |detour| detour.hops) < most_hops
     }
 
     /// The same letter, for a relay. One that was on a detour already keeps its destination.

@@ -55,7 +55,11 @@ pub(crate) struct Parcel<V> {
 
 impl<V> Parcel<V> {
     pub fn new(message: Message, payload: Option<V>, bytes: u64) -> Self {
-        Parcel { letter: Letter { message, detour: None }, payload, bytes, settled: false }
+        Parcel::carrying(Letter { message, detour: None }, payload, bytes)
+    }
+
+    pub fn carrying(letter: Letter, payload: Option<V>, bytes: u64) -> Self {
+        Parcel { letter, payload, bytes, settled: false }
     }
 
     pub fn control(message: Message) -> Self {

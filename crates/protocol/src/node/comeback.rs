@@ -3,6 +3,7 @@
 use super::Node;
 use crate::fetch::{Fetch, piece_of};
 use crate::history::Record;
+use crate::links::Parcel;
 use crate::membership::Bits;
 use crate::seat::{Phase, Seat};
 use crate::wire::{About, Content, Item, Message, PastMessage};
@@ -12,13 +13,24 @@ use crate::{Card, GroupId, Memory, Step, Time};
 const DONORS: usize = 16;
 
 impl<M: Memory> Node<M> {
-    pub(super) fn hear_past(
-        &mut self,
-        now: Time,
-        from: &Card,
-        message: PastMessage,
-        value: Option<M::Value>,
-    ) {
+    /// Acts on a letter about the past that `carrier` has brought, or passes it on.
+    pub(super) fn route_past(&mut self, now: Time, carrier: Card, parcel: Parcel<M::Value>) {
+        let Message::Past { run, from, to, .. } = parcel.letter.message else { return };
+        let Some(view) = self.view.as_ref().filter(|view| view.run == run) else { return };
+        if to != self.config.me.id {
+            if let Some(host) = view.host_of(to).filter(|_| parcel.letter.detour.is_some()) {
+                self.links.post_to(now, host, parcel);
+            }
+            return;
+        }
+        let voter = || view.agent(view.host_of(from)?).cloned();
+        let sender = if carrier.id == from { Some(carrier) } else { voter() };
+        if let (Some(sender), Message::Past { message, .. }) = (sender, parcel.letter.message) {
+            self.hear_past(now, &sender, *message, parcel.payload);
+        }
+    }
+
+    fn hear_past(&mut self, now: Time, from: &Card, message: PastMessage, value: Option<M::Value>) {
         match message {
             PastMessage::HowFar { group, newcomer, awaited } => {
                 if let Some(step) = awaited {
@@ -143,7 +155,8 @@ impl<M: Memory> Node<M> {
             return self.loopback.push_back((message, value));
         }
         if let Some(run) = self.view.as_ref().map(|view| view.run) {
-            let parcel = self.parcel(Message::Past { run, message: Box::new(message) }, value);
+            let (from, message) = (self.config.me.id, Box::new(message));
+            let parcel = self.parcel(Message::Past { run, from, to: to.id, message }, value);
             self.links.post(now, to, parcel);
         }
     }

@@ -33,7 +33,7 @@ use crate::membership::{Action, Membership};
 use crate::seat::{Phase, Seat};
 use crate::transfer::{Context, Supply, Transfers};
 use crate::view::View;
-use crate::wire::{Item, Letter, Message, Packet, PastMessage};
+use crate::wire::{Item, Message, Packet, PastMessage};
 use crate::{AgentId, Card, Config, Fault, Group, GroupId, Host, LaneId, Memory, Rail, Rank, Time};
 
 /// How long an agent that is no longer needed waits for its last letters to be acknowledged.
@@ -169,22 +169,17 @@ impl<M: Memory> Node<M> {
                 transfer.hear_load(host, load);
             }
         }
-        let Some(Letter { message, detour }) = delivery.letter else { return };
-        if let Message::Team(..) = message {
-            let mut parcel = Parcel::new(message, payload, bytes);
-            parcel.letter.detour = detour;
+        let Some(letter) = delivery.letter else { return };
+        let parcel = Parcel::carrying(letter, payload, bytes);
+        if let Message::Team(..) = parcel.letter.message {
             return self.route(now, parcel);
         }
         let Some(from) = self.links.card(delivery.from).cloned() else { return };
-        match message {
+        match parcel.letter.message {
             Message::Membership(message) => self.membership.receive(now, &from, *message),
             Message::Inquiry(message) => self.hear_inquiry(now, from.id, *message),
-            Message::Past { run, message }
-                if self.view.as_ref().is_some_and(|view| view.run == run) =>
-            {
-                self.hear_past(now, &from, *message, payload);
-            }
-            _ => {}
+            Message::Past { .. } => self.route_past(now, from, parcel),
+            Message::Ping | Message::Team(..) => {}
         }
     }
 
