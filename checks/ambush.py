@@ -24,6 +24,7 @@ SHAPES = {
     "wide": (range(33, 41), [1], [0.02, 0.5], [4]),
     "encore": ([3, 5, 6], [1, 2], [0.1, 2], [0.01]),
     "sparse": ([3, 4, 5], [3], [0.01, 1], [0.01]),
+    "detour": ([4, 5], [3], [0.01, 1], [0.01, 4]),
     "flood": ([3, 5], [2], [0.3, 4], [0.01]),
     "rolling": ([3, 5, 6], [1, 2], [0.1, 2], [0.01, 8]),
 }
@@ -85,6 +86,9 @@ class AmbushJob(ShapedJob):
         yield 4
 
     def episode(self) -> None:
+        if self.family == "detour":
+            self.play([self.detour()], [0])
+            return
         kind = self.rng.choice(MIXES.get(self.family, [self.family]))
         if kind in MESHES:
             faults = self.massacre()
@@ -162,6 +166,18 @@ class AmbushJob(ShapedJob):
             lost.append(victim)
             strikes = [AmbushJob.replace, Job.kill_ranks, Job.kill_agent, Job.pause, Job.isolate]
             yield from self.rng.choice(strikes)(self, victim)
+
+    def detour(self) -> Fault:
+        """Ranks must come back while the path from their host to one other is dead."""
+        host = self.rng.choice(self.expendable([]))
+        other = (host + self.rng.choice([-1, 1])) % len(self.hosts)
+        deaf = self.rng.sample([([host], [other]), ([other], [host])], self.rng.randint(1, 2))
+        self.harm("partial", [host], [], hears_nothing=deaf)
+        blockade = self.block("detour", deaf, self.moment())
+        yield next(blockade)
+        yield from self.rng.choice([self.kill_ranks, self.kill_agent, self.pause])(host)
+        self.recovers()
+        yield from blockade
 
     def roll(self) -> Fault:
         """Restarts most hosts, each as soon as the one before is part of the way back."""

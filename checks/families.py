@@ -20,6 +20,7 @@ TRAINING = {
     25: "wide",
     26: "havoc",
     28: "sparse",
+    29: "detour",
 }
 # This runs the rank program of encore.py.
 ENCORE = {27: "encore"}
@@ -30,17 +31,11 @@ def family_of(seed: int) -> str | None:
 
 
 def workload(seed: int, world: int, max_bytes: int) -> Workload:
-    kinds = {None: Workload, "tiny": Tiny, "grid": Grid, "copying": Copying, "emptied": Pairs}
-    kinds |= dict.fromkeys(
-        ["few", "crowd", "leaving", "ambush", "rolling", "wide", "encore"], Workload
-    )
-    kinds |= {
-        "mesh": Mesh,
-        "flood": Flood,
-        "dawdling": Dawdling,
-        "havoc": Dawdling,
-        "sparse": Sparse,
-    }
+    plain = [None, "few", "crowd", "leaving", "ambush", "rolling", "wide", "encore"]
+    kinds = dict.fromkeys(plain, Workload)
+    kinds |= {"tiny": Tiny, "grid": Grid, "copying": Copying, "emptied": Pairs, "flood": Flood}
+    kinds |= {"mesh": Mesh, "dawdling": Dawdling, "havoc": Dawdling, "sparse": Sparse}
+    kinds["detour"] = Workload if seed % 2 else Dawdling
     return kinds.get(family_of(seed), Buckets)(seed, world, max_bytes)
 
 
@@ -130,7 +125,7 @@ class Mesh(Workload):
         super().__init__(seed, world, max_bytes)
         rng, ranks = random.Random(f"mesh {seed}"), self.groups["world"]
         # Hosts have three ranks too, so a shifted row lies on two of them.
-        shift = rng.random() < 0.5 or family_of(seed) == "havoc"
+        shift = rng.random() < 0.5 or family_of(seed) in ("havoc", "detour")
         shifted = ranks[shift:] + ranks[:shift]
         self.groups = {"world": ranks}
         self.groups |= {f"row{i // 3}": sorted(shifted[i : i + 3]) for i in ranks[::3]}
