@@ -12,6 +12,8 @@ pub(crate) struct Search {
     pub at: Option<Moment>,
     pub until: Time,
     pub turn: usize,
+    /// The last host to say that its ranks are before that moment.
+    pub laggard: Option<AgentId>,
     /// It has failed to go through this iteration on the group's old steps, so it takes new ones.
     afresh: bool,
     /// The hosts that can't tell, and how many steps each knows to have completed.
@@ -79,6 +81,9 @@ impl Search {
 
     /// Takes in one host's answer.
     pub fn hear(&mut self, from: AgentId, bearing: Bearing, facts: &Facts) -> Finding {
+        if let Bearing::Later | Bearing::Stuck = bearing {
+            self.laggard = Some(from);
+        }
         match self.at {
             Some(moment) => self.hear_of_step(moment, from, bearing, facts),
             None => self.hear_of_moment(from, bearing, facts),

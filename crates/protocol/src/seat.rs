@@ -6,7 +6,7 @@ use std::ops::Range;
 use crate::local::{Role, Standing};
 use crate::node::Setbacks;
 use crate::search::Search;
-use crate::{Epoch, GroupId, Incarnation, Moment, Place, Signature, Step, Time};
+use crate::{AgentId, Epoch, GroupId, Incarnation, Moment, Place, Signature, Step, Time};
 
 pub(crate) struct Call<I> {
     pub step: Step,
@@ -92,6 +92,9 @@ pub(crate) struct Seat<I> {
     /// Since when nothing has kept it from making its next call.
     pub free_since: Time,
     pub setbacks: Setbacks,
+    /// A host whose ranks were before the moment at which this one tried to start. Its next try follows them, since
+    /// their group may have members further on too.
+    pub lead: Option<AgentId>,
     /// It has been a member, and was dropped.
     dropped: bool,
 }
@@ -109,6 +112,7 @@ impl<I> Seat<I> {
             moment: None,
             free_since: now,
             setbacks: Setbacks::default(),
+            lead: None,
             dropped: false,
         }
     }
@@ -126,6 +130,7 @@ impl<I> Seat<I> {
             sharing: self.sharing,
             benched: self.benched,
             setbacks: self.setbacks.after(self.unfinished()),
+            lead: self.lead,
             ..Seat::new(now, incarnation, Phase::Rejoining { state_from }, Role::Outsider)
         }
     }

@@ -112,6 +112,13 @@ impl<M: Memory> Node<M> {
         let Some(group) = self.ledgers.get(&id).map(|ledger| ledger.group.clone()) else { return };
         let Some(at) = self.open_search(rank, id).map(|search| search.at) else { return };
         let asked = Question { rank, at };
+        if at.is_none()
+            && let Some(lead) = self.take_lead(rank).filter(|it| it.id != self.config.me.id)
+        {
+            // The others are asked at the next look.
+            self.tell_past(now, &lead, PastMessage::Where(group, asked), None);
+            return self.watch.wake(now);
+        }
         let own = self.bearing(now, &group, asked);
         self.hear_bearing(now, self.config.me.id, id, asked, own);
 
@@ -202,7 +209,8 @@ impl<M: Memory> Node<M> {
         }
         let sought = |seat: &Seat<_>| seat.groups.get(&id)?.sought;
         let is_at_work = |seat: &Seat<_>| {
-            seat.role == Role::Member || seat.upcoming(id).is_some() || sought(seat).is_some()
+            let is_placed = seat.upcoming(id).is_some() || sought(seat).is_some();
+            seat.role == Role::Member || is_placed && seat.phase != Phase::Closed
         };
         let is_behind =
             |seat: &Seat<_>| seat.unfinished().or(sought(seat)).is_some_and(|it| it < moment);
@@ -238,14 +246,21 @@ impl<M: Memory> Node<M> {
         self.calls_mut(rank, group)?.search.as_mut()
     }
 
+    /// The host that a rank should follow first, once.
+    pub(super) fn take_lead(&mut self, rank: Rank) -> Option<Card> {
+        let (lead, view) = self.seats.get_mut(&rank)?.lead.take().zip(self.view.as_ref())?;
+        view.agent(view.host_of(lead)?).cloned()
+    }
+
     fn search_deadline(&self, now: Time) -> Time {
         now + self.config.settings.patience.max(LEAST_WAIT)
     }
 
     /// A group can't go on from where a rank wants to start. The rank looks elsewhere, unless it has done so in vain.
     fn turn_away(&mut self, now: Time, rank: Rank, group: GroupId) {
-        let at = self.open_search(rank, group).and_then(|search| search.at);
+        let Some(&mut Search { at, laggard, .. }) = self.open_search(rank, group) else { return };
         if !at.is_some_and(|moment| self.insist(now, rank, moment)) {
+            self.seats.entry(rank).and_modify(|seat| seat.lead = laggard);
             return self.end_search(rank, group, None);
         }
         let until = self.search_deadline(now);

@@ -92,7 +92,7 @@ impl<M: Memory> Node<M> {
         wish.until = now
             + self.config.settings.patience.max(KEEP).saturating_mul(1 << wish.slow_donors.min(8));
         let item = Item::State(group, wish.ticket);
-        let donor = self.state_donor(rank, group, turn);
+        let donor = self.take_lead(rank).or_else(|| self.state_donor(rank, group, turn));
         self.fetches.insert(item, Fetch::new(now, Vec::from_iter(donor)));
         None
     }
