@@ -24,6 +24,9 @@ then 32 of the next 50,000. Seeds are given less 1,000,000,000, and fail only on
 | 29681, 16610 | A member that had closed kept a newcomer waiting for ever. Another was brought back to life by an answer. | The first is dropped, and the second left alone. |
 | 8763, 228300 | Healthy ranks had to rejoin for nothing: after a fetch that found no memory, and after two refusals in a row. | Neither shows that an iteration is impossible. |
 | 156772 | An agent heard of ranks during its half second of farewell, voted, and still left. | It stays. |
+| 425669, 655357, 681169 | A group had members in two iterations. A newcomer was turned away by those behind, and took its state from one ahead again, for ever. | It next follows the host that was behind. |
+| 438281 | A rank closed while it was catching up, and counted as being at work in its group for good. | It doesn't. |
+| 494890 | The only host that had heard the word to start lost its rank, took the others for the next job, and told them nothing. | It answers agents that are in its view. |
 
 **Claims.** My first fix had a newcomer announce, in its question, that it would take new steps, and the hosts sent the others back.
 That can't reach a host which is out of the view just then. So a member that waits in an emptied group's first step now also tells the

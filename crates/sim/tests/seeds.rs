@@ -32,6 +32,22 @@ fn check(first: u64, seeds_per_core: u64) {
     assert!(total.endings[&Ending::Finished] > seeds * 3 / 4, "{total}");
 }
 
+/// Each of these is too rare for the ranges above. A change of timing may take one off its old path.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let loops = [
+        16_610, 29_655, 29_681, 35_962, 42_899, 59_542, 64_713, 75_395, 76_227, 86_308, 87_851,
+        88_877, 106_723, 156_772, 160_518, 203_498, 228_300, 305_586, 425_669, 438_281, 494_890,
+        655_357, 681_169,
+    ];
+    for seed in [181_534, 436_152, 507_672].into_iter().chain(loops.map(|it| FIRST_LOOP_SEED + it))
+    {
+        if let Err(violation) = run_seed(seed, None).outcome {
+            panic!("\nbroken: {:?} in seed {seed}\n{violation}", violation.rule);
+        }
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in (0..20).chain(FIRST_LOOP_SEED..FIRST_LOOP_SEED + 10) {

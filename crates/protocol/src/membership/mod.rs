@@ -412,7 +412,12 @@ impl Membership {
                 muster.run.map(Go)
             }
             // The newcomer may be the start of the next job, which must not be drawn into the end of this one.
-            (Stage::Running(_), _) if !linger.job_lives(now) => None,
+            // An agent that is in the view is no such newcomer: it has only missed the word to start.
+            (Stage::Running(run), _)
+                if !linger.job_lives(now) && run.view().host_of(from.id).is_none() =>
+            {
+                None
+            }
             (Stage::Running(run), Hello { .. } | Muster(_)) if !run.admitted => {
                 run.contact.clone().map(Ask)
             }
