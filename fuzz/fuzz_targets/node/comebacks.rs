@@ -59,8 +59,8 @@ pub fn play(job: &mut Job, Comeback { mask, in_world, at, deed }: Comeback) {
             }
             Deed::Begin { step } => job.begin(rank, group, (step % 4).into(), moment),
             Deed::Apply => job.request(rank, Request::Apply),
-            Deed::Hear { kind, names_group, numbers } => job.forge(rank, |run| {
-                liar::about_the_past(run, kind, names_group.then_some(group), numbers)
+            Deed::Hear { kind, names_group, numbers } => job.forge(rank, |run, to| {
+                liar::about_the_past(run, to, kind, names_group.then_some(group), numbers)
             }),
         }
     }

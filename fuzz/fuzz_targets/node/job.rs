@@ -130,13 +130,14 @@ impl Job {
         self.flights.get_mut(at)
     }
 
-    /// Sends a host a packet that no node wrote, over one of its lanes.
-    pub fn forge(&mut self, rank: Rank, packet: impl FnOnce(u64) -> Vec<u8>) {
+    /// Sends a host a packet that no node wrote, over one of its lanes. `packet` is given the run and that host's agent.
+    pub fn forge(&mut self, rank: Rank, packet: impl FnOnce(u64, AgentId) -> Vec<u8>) {
         let to = home(rank);
         let view = self.nodes[to].as_ref().and_then(Node::view);
         let lane = self.lanes.iter().find(|(_, ends)| ends.contains(&to));
         if let Some((view, (&lane, _))) = view.zip(lane) {
-            self.flights.push_back(Flight { to, lane, packet: packet(view.run), payload: None });
+            let packet = packet(view.run, card(to).id);
+            self.flights.push_back(Flight { to, lane, packet, payload: None });
         }
     }
 
