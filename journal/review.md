@@ -108,6 +108,7 @@ can't change a byte.
 | If a process had two ranks and closed one, the other's `rejoin` could wait for a new job after their agent died. | Only `init` minds what was closed. The new test fails on the old code. |
 | `docs/api.md` said that a given-up iteration's unfinished calls are in no sum. But another host may complete one before it hears. | It says that they may be. |
 | The fuzzer's ranks made only lone calls to the world. Even with blocks and rejoins, 90,000 inputs reached neither a claim nor a horizon. | It forges such letters too, and reaches both. It has yet to reach a claim that sends a rank back. |
+| Those letters then showed that a host which catches up believed a count of steps near 2^64, and counting on from it overflowed. | It is ignored, like such a cut. |
 
 ## Changes to fault tests and checkers
 

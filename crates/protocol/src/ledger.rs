@@ -9,7 +9,7 @@ use crate::team::{self, Team};
 use crate::timeline::Timeline;
 use crate::view::View;
 use crate::wire::TeamMessage;
-use crate::{Card, Group, GroupId, Host, Place, Step};
+use crate::{Card, Group, GroupId, Host, MAX_STEPS, Place, Step};
 
 /// How many of a group's steps may be under way at once.
 pub(crate) const STEPS_IN_FLIGHT: Step = 64;
@@ -181,7 +181,7 @@ impl<B> Ledger<B> {
 
     /// Another host has said how far the group has come.
     pub fn follow(&mut self, completed: Step, resume: Step) {
-        if self.term.is_none() {
+        if self.term.is_none() && completed <= MAX_STEPS {
             self.completed = self.completed.max(completed);
             self.adrift = false;
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::grid::Grid;
+use crate::ledger::Ledger;
 use crate::links::{Parcel, Rates};
 use crate::local::{Notice, Request};
 use crate::transfer::{Grain, Set};
@@ -121,4 +122,11 @@ fn a_rank_that_calls_a_step_hears_what_was_kept_for_it() {
     let is_mismatch = |it| matches!(it, Notice::Done { outcome: Err(Fault::Mismatch { .. }), .. });
     assert!(notices(&mut node).into_iter().any(is_mismatch));
     assert_eq!(node.memory().allocated, 8);
+}
+
+#[test]
+fn a_count_of_steps_that_no_group_can_reach_is_not_believed() {
+    let mut ledger = Ledger::<()>::new(Group::world(1), running_node().view().unwrap(), None, 0);
+    [7, Step::MAX].into_iter().for_each(|completed| ledger.follow(completed, 0));
+    assert_eq!(ledger.completed, 7);
 }
