@@ -76,7 +76,7 @@ Each on one core of a busy machine, at the lowest priority, with no sanitizer.
 | `local` | 5 | 7.6 million | nothing |
 | `node`, as it was documented | 10 | 164,000 | nothing; its inputs had grown to only 38 bytes |
 | `node`, with `-len_control=0 -max_len=1024` | about 110, in nine runs | 503,000 | the two below, in the first six runs |
-| `node`, with comebacks and [forged letters](review.md#a-third-review) | about 30, in eight runs | over 230,000 | an overflow, in two of the last four |
+| `node`, with comebacks and [forged letters](review.md#a-third-review) | about 40, in twelve runs | over 340,000 | an overflow, in two runs; nothing in the four after its fix |
 
 - A peer could name a cut near 2^64, and counting on from it overflowed. Reports, changes and views with a cut above 2^62 are
   refused now.
