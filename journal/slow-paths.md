@@ -40,3 +40,7 @@ At first only a step's letters took detours. I had reasoned that a fetch asks so
 hear from that group's hosts, and each missed result was first asked of the same unreachable one. An independent check killed ranks behind
 one dead path, and in 12 of 20 tries the job was not whole until the path was repaired. Those letters now name both ends, and go round a dead
 path too. They don't go round a slow one, where they would compete with the step. `tests/test_dead_paths.py` has the case.
+
+The same check then found a step that stalled with three dead paths at once. After a second, any host was allowed to relay, even one that had said
+that it was cut off too, and the first in order of ids got the frame. Two such hosts handed it to and fro for good. With six of one host's seven
+paths dead, four runs of four stalled. Such a relay is now the last resort, and four of four finish.

@@ -1,5 +1,6 @@
-"""Two hosts can't reach each other, and the path is never repaired."""
+"""Some hosts can't reach each other, and their paths are never repaired."""
 
+from lab_support import assert_passed, run_lab
 from launching import run_in_lab
 
 SCENARIO = """
@@ -42,3 +43,14 @@ def test_a_rank_comes_back_by_way_of_a_third_host(tmp_path):
     scenario = tmp_path / "dead-path.toml"
     scenario.write_text(SCENARIO)
     run_in_lab(scenario, "python", "-c", PROGRAM)
+
+
+def test_steps_find_the_one_host_that_reaches_another(tmp_path):
+    cuts = ", ".join(
+        f'{{ step = 1, kind = "dead_path", host = 0, peer = {it} }}' for it in range(1, 7)
+    )
+    scenario = tmp_path / "dead-paths.toml"
+    scenario.write_text(
+        f"hosts = 8\nrail_mbit = 1000\nsteps = 12\nbytes = 1000000\ncompute_ms = 200\nevents = [{cuts}]"
+    )
+    assert_passed(run_lab(scenario))

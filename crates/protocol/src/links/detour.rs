@@ -9,7 +9,7 @@ use crate::{AgentId, Host, Time};
 
 /// A path is dead once an answer is this much overdue. A wrong guess only costs some bytes.
 pub(super) const DEAD_AFTER: Duration = Duration::from_millis(400);
-/// After this long, even a host that is cut off from the peer too is worth a try: it may know one that isn't.
+/// After this long, any host may relay. One that is cut off from the peer too is the last resort: it may know one that isn't.
 const DESPERATE_AFTER: Duration = Duration::from_secs(1);
 /// A letter that has made this many hops rests until the next look at its path, so that it can't spin.
 const MAX_HOPS: u8 = 4;
@@ -96,12 +96,18 @@ impl<V: Clone> Links<V> {
     fn may_relay(&self, now: Time, via: &Peer<V>, peer: &Peer<V>) -> bool {
         let Some(to) = peer.host else { return false };
         let desperate = matches!(peer.path, Path::Dead(since) if now >= since + DESPERATE_AFTER);
+        let is_open =
+            |via: &Peer<V>| via.host.is_some() && via.path == Path::Good && !via.lanes.is_empty();
+        let is_hopeful = |via: &Peer<V>| is_open(via) && !via.troubled.contains(&to);
+        if !is_open(via) || self.lost.contains(&to) {
+            return false;
+        }
+        if desperate {
+            // Two hosts that are both cut off from the peer would otherwise hand its frames to and fro.
+            return is_hopeful(via) || !self.peers.values().any(is_hopeful);
+        }
         // Any other relay would have to dial, and in the end every host would have lanes to every other.
-        via.host.is_some_and(|via| desperate || self.grid.are_in_line(via, to))
-            && via.path == Path::Good
-            && !via.lanes.is_empty()
-            && !self.lost.contains(&to)
-            && (desperate || !via.troubled.contains(&to))
+        is_hopeful(via) && via.host.is_some_and(|via| self.grid.are_in_line(via, to))
     }
 }
 
