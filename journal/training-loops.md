@@ -27,6 +27,7 @@ then 32 of the next 50,000. Seeds are given less 1,000,000,000, and fail only on
 | 425669, 655357, 681169 | A group had members in two iterations. A newcomer was turned away by those behind, and took its state from one ahead again, for ever. | It next follows the host that was behind. |
 | 438281 | A rank closed while it was catching up, and counted as being at work in its group for good. | It doesn't. |
 | 494890 | The only host that had heard the word to start lost its rank, took the others for the next job, and told them nothing. | It answers agents that are in its view. |
+| 843298, 905133 | As in 75395, but one of the two had completed steps by then, so nobody claimed any more. | In a group without founders, a member that has waited 2 s tells its neighbours. |
 
 **Claims.** My first fix had a newcomer announce, in its question, that it would take new steps, and the hosts sent the others back.
 That can't reach a host which is out of the view just then. So a member that waits in an emptied group's first step now also tells the

@@ -51,6 +51,7 @@ def test_steps_find_the_one_host_that_reaches_another(tmp_path):
     )
     scenario = tmp_path / "dead-paths.toml"
     scenario.write_text(
-        f"hosts = 8\nrail_mbit = 1000\nsteps = 12\nbytes = 1000000\ncompute_ms = 200\nevents = [{cuts}]"
+        "hosts = 8\nrail_mbit = 1000\nsteps = 12\nbytes = 1000000\ncompute_ms = 200\n"
+        f"events = [{cuts}]"
     )
     assert_passed(run_lab(scenario))

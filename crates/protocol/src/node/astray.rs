@@ -56,37 +56,42 @@ impl<M: Memory> Node<M> {
         Some(Bearing::Later)
     }
 
-    /// Tells a restarting group's hosts which iteration a member here has called its step in. A rank that took its place
-    /// while this host was out of reach may have that step for a later one, and wait for this member elsewhere.
-    /// Says whether there was anything to tell.
-    pub(super) fn claim_step(&mut self, now: Time, group: GroupId, step: Step) -> bool {
+    /// Tells a subgroup's hosts which iteration a member here has called its step in. A rank that took its place while
+    /// this host was out of reach may have that step for a later one, and wait for this member elsewhere.
+    ///
+    /// Once a step has completed that is rare, so only neighbours are told, and only if the wait `is_long`.
+    pub(super) fn claim_step(&mut self, now: Time, group: GroupId, step: Step, is_long: bool) {
         let calls = self.seats.values().filter_map(|seat| seat.call(group, step));
         let in_blocks = calls.filter(|call| call.signature.place != Place::Alone);
         let first = in_blocks.map(|call| (call.moment, call.signature.place)).min_by_key(|it| it.0);
-        let Some((moment, place)) = first.filter(|_| self.is_restarting(group)) else {
-            return false;
+        let Some(((moment, place), view)) = first.zip(self.view.as_ref()) else { return };
+        let team = self.ledgers.get(&group).and_then(|ledger| ledger.working_team());
+        let hosts = match team.filter(|team| is_long && team.compares_moments(place)) {
+            _ if self.is_restarting(group) => self.hosts_of(group),
+            Some(team) => team.neighbours().filter_map(|it| view.agent(it).cloned()).collect(),
+            None => return,
         };
         self.hear_claim(group, step, moment, place);
         let me = self.config.me.id;
-        for host in self.hosts_of(group).iter().filter(|host| host.id != me) {
+        for host in hosts.iter().filter(|host| host.id != me) {
             self.tell_past(now, host, PastMessage::Claim(group, step, moment, place), None);
         }
-        true
     }
 
     pub(super) fn hear_claim(&mut self, group: GroupId, step: Step, moment: Moment, place: Place) {
+        let (is_opening, is_restarting) = (place.offset() == 0, self.is_restarting(group));
         // After any call, the next step is noted for the moment after, though it may be in the same iteration.
         let is_rival = |seat: &Seat<_>| {
             let upcoming = seat.groups.get(&group).and_then(|calls| calls.upcoming);
             upcoming.is_some_and(|(next, since)| next <= step && since > moment)
-                && (place.offset() == 0 || seat.moment > Some(moment))
+                && (is_opening || seat.moment > Some(moment))
         };
         let rivals = self.seats.iter().filter(|(_, seat)| is_rival(seat)).map(|(&rank, _)| rank);
         let rivals = Vec::from_iter(rivals);
         // What this host has seen of that iteration on older steps would only lead newcomers astray again.
-        if let Some(ledger) = self.ledgers.get_mut(&group).filter(|_| place.offset() == 0) {
+        if let Some(ledger) = self.ledgers.get_mut(&group).filter(|_| is_opening) {
             let older = step.checked_sub(1).and_then(|last| ledger.timeline.step_at(moment, last));
-            if older.is_some() || !rivals.is_empty() {
+            if older.is_some() && is_restarting || !rivals.is_empty() {
                 ledger.forget_steps_before(step);
             }
         }

@@ -29,7 +29,7 @@ struct Wait {
     gossip: Time,
     /// Since when most members have been known to be waiting.
     held_up: Option<Time>,
-    /// When the group's hosts were last told which iteration it is in.
+    /// When it was last time to tell the group's hosts which iteration it is in.
     claimed: Option<Time>,
 }
 
@@ -221,9 +221,8 @@ impl<M: Memory> Node<M> {
             Some(team) => self.count_arrivals(now, &team, &mut wait),
             None => wait.held_up = None,
         }
-        let is_due = wait.claimed.is_none_or(|last| now >= last + CLAIM_AGAIN);
-        if is_due && self.claim_step(now, group, step) {
-            wait.claimed = Some(now);
+        if wait.claimed.is_none_or(|last| now >= last + CLAIM_AGAIN) {
+            self.claim_step(now, group, step, wait.claimed.replace(now).is_some());
         }
         self.watch.waits.insert(group, wait);
         true
