@@ -130,3 +130,55 @@ Someone else reviewed both corrections: see [review.md](review.md).
 
 - Ranks went on interrupting themselves and rejoining while their recovery was timed, so 43 or 50 of them were never all in one step (1701, 1702).
 - It held a handle against promise 30 although the rank had never waited on it (1909).
+
+# The fourth round
+
+A fourth person, who had not read the implementation, added promises 31 to 37 and ten families (seeds 2000 to 2999). They aim second faults at
+a comeback and at the rank that gives the state, kill whole rows and columns, flood threads with calls, move hosts, and `close` and `init` again.
+The checker finds all 25 planted errors. Runs on one machine had faults for 30 to 45 s; in the last of them the load reached 100 on 32 cores.
+
+| commit | where | what | faults | steps | results | records with violations |
+|---|---|---|---|---|---|---|
+| `7f1b622` to `7f2196a`, as fixes came | one machine | 634 runs, mostly of the new families | 11,435 | 2,257,523 | 11,102,620 | 18, and 4 wrongly accused |
+| the same | 7 separate VMs | 10 workloads | | 216,112 | 2,374,312 | 0, and 1 documented `GroupLost` |
+| **`009698a`, after the last fix** | one machine | the 26 standard seeds, and 1800 to 1853 | 1,580 | 230,650 | 792,144 | 0 |
+| **`009698a`** | one machine | 98 fresh seeds, the 20 that had failed, and 24 more | 2,901 | 686,346 | 3,796,094 | 0 |
+| **`009698a`** | 7 separate VMs | 9 workloads | see below | 81,847 | 672,532 | 0 |
+
+The fresh seeds were 88 to 99 of the families 20, 22 to 24 and 27 to 29; 2590 to 2593; and 1590 to 1592, 1690 to 1692, 1790 and 1990 to 1992. The 24 were 2100 to 2111 and
+2600 to 2611. 34 of those runs met `GroupLost`, each only after its closing fault, which ends a group on purpose.
+
+The VMs had 2 cores and 200 Mbit/s each, and ran three jobs of 14 or 21 ranks at once, for 3 to 5 minutes: the workloads 1006, 1835, 1902, 2002, 2202, 2310, 2401, 2600 and
+2700. They met 8 power losses, 5 pauses of up to 30 s, 11 partitions (one-way, partial and three-way), and 4 spells of loss and delay at a tenth of the speed. Three times a host
+came back on another address, one VM was replaced, and in five of the jobs ranks were also killed every 17 to 29 s. All nine ended whole.
+
+## What it found
+
+No step gave wrong bits, a wrong member set, or more missing ranks than allowed. No agent panicked. All of the following are fixed, and the seeds that
+met them pass at `009698a`. A seed doesn't fix the timing, so 2, 4 and 6 were also tried with programs that had provoked them directly.
+
+1. **`group()` and `share_state()` raised errors outside the documented loop**, when the agent died or the host was cut off just after a restart. The rank
+   died, and the job was never whole again. Seed 2005 met it first. After a first fix, which covered only a dead agent in `group()`, ten more runs did (such as 2620 and 2629).
+2. **A call got the `Incomplete` of another iteration**, in a group that had lost all its members, and then a groundless `Mismatch` (2148). A sum was never handed out that way.
+3. **A lost group handed out an old step again**, to a call 47 iterations later, where `GroupLost` was due (2301). That too was an `Incomplete`.
+4. **A call that found no room among 4,096 in flight said to wait on its handle, but had none** (2207, 2208). It had not been made, and the error now says so.
+   And the first wait after an agent's pause could blame the agent, seconds after it had answered.
+5. **One dead path kept a restarted rank out until it was repaired**, and with `max_missing` 0 that stalled the job. Steps went round the path, but the comeback didn't.
+   Three of the seeds 2900 to 2903 fail before `7f2196a`, and none of 24 with it.
+6. **With three dead paths, a step or a comeback could still stall**: 2 of 73 aimed restarts waited 30 s, for the repair. At `009698a` all of 75 were whole within 7.2 s.
+   No family has several dead paths that last.
+
+The third round's endless `FellBehind` was not met again, in 92 runs of `emptied` after its fix. Nor did a process get back into a job that it had closed.
+
+What remains is documented. A group that lies on one host ends with that host, and so does the job: that was the `GroupLost` on the VMs. And a comeback
+can be slow: on the VMs, with two of its paths dead, a restarted host was out for 35 s.
+
+## What went wrong with the check itself
+
+- It objected to every `GroupLost`. Now it accepts one only if the faults gave the documented cause (promise 31), and the recorder stops there.
+- That rule's first form accused seed 2142, since a fault is written down a moment before it strikes. It also excused a job that had been stuck *before* a group
+  was lost, which a reviewer noticed. No record had been excused that way.
+- The first run of `rolling` (2301) lost a group with good cause, and its ranks then retried so often that the bounded search missed the calls that explain one
+  sum. All ranks had the same bits there, but that sum is not confirmed. The family now spares a host of every group.
+- `sparse` made a subgroup's lone call outside any block, where the documents tie it to no iteration, and objected to the `Mismatch` (2804, 2824, 2828).
+- Promise 27 looked only at `included` calls. It now holds all calls that a step adds or answers to one iteration.
