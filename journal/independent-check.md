@@ -179,6 +179,6 @@ can be slow: on the VMs, with two of its paths dead, a restarted host was out fo
 - That rule's first form accused seed 2142, since a fault is written down a moment before it strikes. It also excused a job that had been stuck *before* a group
   was lost, which a reviewer noticed. No record had been excused that way.
 - The first run of `rolling` (2301) lost a group with good cause, and its ranks then retried so often that the bounded search missed the calls that explain one
-  sum. All ranks had the same bits there, but that sum is not confirmed. The family now spares a host of every group.
+  sum. All ranks had the same bits there, and a reviewer who lifted the bound found the sum right. The family now spares a host of every group.
 - `sparse` made a subgroup's lone call outside any block, where the documents tie it to no iteration, and objected to the `Mismatch` (2804, 2824, 2828).
 - Promise 27 looked only at `included` calls. It now holds all calls that a step adds or answers to one iteration.

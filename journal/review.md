@@ -126,6 +126,8 @@ can't change a byte.
 | A mutation went with the code that it undid. | | Yes. No test had noticed it. |
 | Newcomers in the test of a given-up iteration offer state only once they run. | Yes: an idle one can't save, so the test missed the case that it was to set up. | Yes. No assertion or fault changed. |
 | The second review's three narrowings: loss excuses only its host, a start in mid-iteration needs a step that was reached, and being astray needs an emptied subgroup. | They were too lax. | Stricter. Each only adds a condition. |
+| The `rolling` family spares one host of every group. | Yes: it could lose every host with a member, which ends a group as documented. The record was deleted before this reading, so that is from the code. | The checks are, but the workload is narrower: no episode replaces every host of a group. |
+| The reviewer's own two changes: a stuck job is excused only by an earlier loss, and a test's short timeout is reset. | Yes. | Yes. Another reader checked them. |
 | A void step that lacks only acknowledgements counts as held up. | No test changed. | It can't cost a rank its place: it applies only where all of the host's ranks have called. |
 
 ## Known, and left as it is

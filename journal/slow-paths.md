@@ -44,3 +44,4 @@ path too. They don't go round a slow one, where they would compete with the step
 The same check then found a step that stalled with three dead paths at once. After a second, any host was allowed to relay, even one that had said
 that it was cut off too, and the first in order of ids got the frame. Two such hosts handed it to and fro for good. With six of one host's seven
 paths dead, four runs of four stalled. Such a relay is now the last resort, and four of four finish.
+A beacon doesn't tell a slow path from a dead one, so if the only relay's path is slow as well, the old choice applies and the stall may remain. That is untested.

@@ -1,12 +1,33 @@
 # The figures, against the baseline
 
-On 32-core machines that ran nothing else. Every result was checked, and none was wrong. The rows that have figures for the tag
-`baseline` (`d9944b3`) are from `f5a8309`, run alternately with it, both in the later commit's lab. The others are from `e8b4b6d`,
-which has the same data path but lacks the fix for [emptied groups](emptied-groups.md). One small change to recovery came after
-both, and was not timed.
+On 32-core machines that ran nothing else. Every result was checked, and none was wrong.
 
-    python benchmarks/table.py healthy slow-nic moving-nics moving late-rank slow-host slow-path small unshaped thousand-healthy:5 thousand
+    python benchmarks/table.py healthy moving late-rank slow-host thousand unshaped slow-nic moving-nics slow-path small
     python benchmarks/table.py --python BASELINE/.venv/bin/python healthy:15 moving:15 late-rank:10 slow-host:4 thousand:5
+
+## The last commit that changed the library
+
+`009698a` and the tag `baseline` (`d9944b3`) were run alternately, both in the later commit's lab. These are all the runs.
+
+| scenario | mean wait over floor | worst step | mean wait, ms | aim | `baseline`, fewer steps |
+|---|---|---|---|---|---|
+| `healthy` | 1.044, 1.045, 1.045 | 1.05 | 519, 520, 519 | 1.10 | 1.141, 1.148, 1.149 |
+| `moving` | 1.087, 1.088, 1.088 | 1.21 | 421, 422, 422 | 1.20 | 1.187, 1.187, 1.184 |
+| `late-rank` | 1.077, 1.080, 1.076 | 1.09 | 289, 290, 289 | 1.18 | 1.244, 1.203, 1.211 |
+| `slow-host` | 1.080, 1.080, 1.080 | 1.55 | 2,750, 2,750, 2,749 | 1.13 | 1.930, 1.918, 1.919 |
+| `thousand` | 1.100, 1.096, 1.103 | 1.18 | 5,428, 5,402, 5,441 | 1.25 | completed no step, 1.262, 1.249 |
+| `slow-nic` | 1.045, 1.045, 1.044 | 1.06 | 527, 527, 527 | 1.12 | |
+| `moving-nics` | 1.064, 1.067, 1.068 | 1.13 | 551, 552, 552 | 1.15 | |
+| `slow-path` | 1.140, 1.139, 1.142 | 1.16 | 458, 457, 459 | 1.28 | |
+| `small` | | | 0.39, 0.41, 0.37 | 1.4 ms | |
+| `unshaped` | | | 392, 371, 382 | 401 ms | |
+
+The work on comebacks since the table below has cost nothing that shows. `unshaped` met its aim in all three runs, but so did four of the six
+earlier ones, and Open MPI was not run again. The baseline again completed no step in its first run of `thousand`, and I still don't know why.
+
+## Earlier commits
+
+The rows that have figures for `baseline` are from `f5a8309`, run alternately with it. The others are from `e8b4b6d`, which has the same data path.
 
 | scenario | mean wait over floor | worst step | mean wait, ms | aim | `baseline`, fewer steps | at `98f6668`, worst of three |
 |---|---|---|---|---|---|---|
@@ -33,7 +54,7 @@ both, and was not timed.
   `small` 0.10 ms with Open MPI and 5.5 with Gloo; `unshaped` 573 ms with Open MPI and 694 with Gloo.
 - **`unshaped`** should take 0.7 of Open MPI's time, and took 0.65 to 0.80. The slowest run was that machine's first, and had one
   step of 1.4 s. The room for a second result was first touched in the first timed step, which took about twice as long as the
-  rest. It is [touched sooner](fast-links.md) now, which the table doesn't show yet.
+  rest. It is [touched sooner](fast-links.md) now.
 - The agent runs 5 steps less nice than its ranks where it may, as it did here. That was once worth 2% in `healthy`; with the
   paced copy, one run without it was no slower.
 - **Reaction**, as the lab measures it, has a median of 1 to 2 ms in `moving` and `moving-nics`, 6 ms at worst, and is 2 ms at
@@ -101,12 +122,14 @@ and gives `lossy` 1.14 floors to the lab's 1.11. Its figure for `groups` means n
 
 ## Thirty minutes of chaos
 
-`driftsum lab --chaos 2027 --duration 30m` at `98f6668`: 64 ranks on 16 hosts, on a machine whose load was 40 to 700. It went through
-156 kills of hosts, 155 of ranks, 149 pauses, 44 partitions, 170 dead paths, 146 dead rails, 201 bouts of resets, 167 of loss,
-594 slow links and 332 late ranks. The five promises held in all 287,830 results of 4,610 steps. The largest agent stayed
-between 265 and 540 MB, with the history that it kept, and between 75 and 114 descriptors, with no trend.
+`driftsum lab --chaos 2028 --duration 30m` at `009698a`: 64 ranks on 16 hosts, on a machine whose load was 40 to 150. It went through
+153 kills of hosts, 158 of ranks, 137 pauses, 48 partitions, 152 dead paths, 160 dead rails, 154 bouts of resets, 141 of loss,
+531 slow links and 367 late ranks. The five promises held in all 231,757 results of 3,703 steps. The largest agent stayed
+between 243 and 346 MB, with the history that it kept, and between 71 and 92 descriptors, with no trend. Seed 2027, at `98f6668`, went
+alike: 287,830 results, up to 540 MB and 114 descriptors.
 
 ## The gap that a fault leaves
 
-One run each at `afe7aa9`. Steps usually come 0.35 s apart, and `patience` is 2 s. The longest gap was 0.81 s in `crash`, against an
-aim of 1.7, and 2.69 s in `pause` and 2.65 s in `partition`, against 3.7.
+At `009698a`. Steps usually come 0.35 s apart, and `patience` is 2 s. The longest gap was 0.72 s in `crash`, against an aim of 1.7,
+and 2.66 s in `pause`, against 3.7: one run each. `partition` gave no output on that machine, and I had thrown its errors away; I suspect that
+`nftables` was missing. On another it passed three times, with gaps of 2.65, 2.69 and 2.69 s, against 3.7.

@@ -42,9 +42,14 @@ checker judged a paused rank by the round in which it read `Astray`, not the one
 **Results that were freed too soon.** In 29655, healthy ranks had to rejoin though `history` was far from full: a host freed a subgroup's
 results once all members had had them and a later iteration had begun. They are now kept back to the world's last iteration.
 
-**What is left.** The first 320,000 loops were each run at some stage of these fixes, and two are known to fail still. Neither is a wrong sum.
+**What is left.** Of [the first million loops](../docs/simulator.md#a-million-seeds), four fail at `009698a`. None is a wrong sum. Those seeds guided the
+fixes, so new ones will fail somewhat more often.
 
+- 497857 breaks `OneIteration`. Two hosts each gave a step up for lack of memory, so neither saw the other's moment.
 - 314417 breaks `Progress`. A rank that had been cut off waited in a group of its own, and so was admitted 37 iterations behind, as
   [documented](../docs/api.md#coming-back). It computed them all while the others waited, and was 4 short when the 90 s were up.
-- 305861 breaks `Cause`. A rank was paused for 4 s, with a `patience` of 1.6 s, while all other hosts were paused too. Its agent gave up on it,
+- 305861 breaks `Cause`, and 871470 looks alike. A rank was paused for 4 s, with a `patience` of 1.6 s, while all other hosts were paused too. Its agent gave up on it,
   since silent hosts aren't counted among those who must be waiting, and it was dropped after it had called again. The checker counts them.
+
+A last reading found three more gaps, which no seed has shown. A restarting group's first claim can come 2 s late. Later claims go only to
+neighbours, so in a subgroup of more than 32 hosts a rival may never hear. And a stale claim can cost a rank a needless `rejoin`.
