@@ -130,6 +130,7 @@ alike: 287,830 results, up to 540 MB and 114 descriptors.
 
 ## The gap that a fault leaves
 
-At `009698a`. Steps usually come 0.35 s apart, and `patience` is 2 s. The longest gap was 0.72 s in `crash`, against an aim of 1.7,
-and 2.66 s in `pause`, against 3.7: one run each. `partition` gave no output on that machine, and I had thrown its errors away; I suspect that
-`nftables` was missing. On another it passed three times, with gaps of 2.65, 2.69 and 2.69 s, against 3.7.
+At `009698a`. Steps usually come 0.35 s apart, and `patience` is 2 s. The longest gap was 0.72 s in `crash` and 2.66 s in `pause`, in one run each
+on the quiet machine. Three more of each, run side by side on another, gave 0.84, 0.71 and 0.80 s against an aim of 1.7, and 2.66, 2.68 and 2.69 s
+against 3.7. `partition` gave no output on the quiet machine, and I had thrown its errors away; I suspect that
+`nftables` was missing. On the other it passed three times, with gaps of 2.65, 2.69 and 2.69 s, against 3.7.
