@@ -53,9 +53,13 @@ plugins:
 
 nav:
   - Overview: README.md
+  - Tutorials:
+      - Find a slow cable: docs/tutorial-slow-cable.md
+      - Port a training script: docs/tutorial-porting.md
   - Using it:
       - The API: docs/api.md
       - PyTorch: docs/pytorch.md
+      - Slow NICs on NCCL: docs/rails.md
       - Training frameworks: docs/frameworks.md
       - C: docs/c.md
       - Launchers: docs/launchers.md

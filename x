@@ -128,7 +128,13 @@ task_frameworks() {
     echo "${packages[0]}" >"$own${packages[0]#"$VIRTUAL_ENV"}/base.pth"
     ln --symbolic --force "$VIRTUAL_ENV/bin/driftsum" "$own/bin/"
     PIP_CONSTRAINT='' step "$own/bin/pip" install --quiet --requirement packaging/requirements-frameworks.txt
-    step "$own/bin/python" -m pytest tests/frameworks/{recipes,under_torchft}.py "$@"
+    step "$own/bin/python" -m pytest tests/frameworks/{recipes,titan_replicas,under_torchft}.py "$@"
+}
+
+## gate [ROWS]    simulate the main job's scenarios, and fail if one has become slower; --record notes a change
+task_gate() {
+    task_install
+    step python benchmarks/gate.py "$@"
 }
 
 ## mutations      weaken each safety rule in turn, and check that the model or the simulator notices

@@ -69,13 +69,13 @@ def operation(name: str, part_bytes: int) -> Callable[[], object]:
 
 
 def received_bytes() -> int:
-    nics = os.environ["DRIFTSUM_NICS"].split(",")
+    nics = os.environ["LAB_NICS"].split(",")
     lines = map(str.split, Path("/proc/net/dev").read_text().replace(":", " ").splitlines())
     return sum(int(fields[1]) for fields in lines if fields[0] in nics)
 
 
 def rank_main(args: argparse.Namespace) -> None:
-    os.environ["GLOO_SOCKET_IFNAME"] = os.environ["DRIFTSUM_NICS"]
+    os.environ["GLOO_SOCKET_IFNAME"] = os.environ["LAB_NICS"]
     torch.set_num_threads(1)
     dist.init_process_group(args.as_rank)
     # Gloo has no all_gather of unequal sizes.

@@ -1,11 +1,12 @@
 """An iteration of TorchTitan and of torchft in the lab's network, on Driftsum and on Gloo.
 
     ./x frameworks --collect-only    # installs them
-    .venv/frameworks/bin/python benchmarks/frameworks.py [torchtitan] [torchft]
+    .venv/frameworks/bin/python benchmarks/frameworks.py [torchtitan] [torchft] [rails]
 
 Four hosts with four NICs each train healthy, and then with one NIC at a tenth. Gloo is given all
 NICs. TorchTitan runs 16 ranks of its debug model as PP x HSDP x TP, and torchft four replicas of
-105 MB. Use an idle machine with 32 cores.
+105 MB. `rails` is TorchTitan's HSDP x TP on Gloo with one rank on each of eight NICs, with and
+without `balance_rails`; give it `--rail-mbit 100`. Use an idle machine with 32 cores.
 """
 
 import argparse
@@ -23,7 +24,7 @@ from pathlib import Path
 from overlap import LAYERS, SCENARIO, WARMUPS, block
 
 HOSTS, LIGHTHOUSE_PORT = 4, 29510
-RANKS_PER_HOST = {"torchtitan": 4, "torchft": 1}
+RANKS_PER_HOST = {"torchtitan": 4, "torchft": 1, "rails": 8}
 
 
 def torchft_replica(backend: str, steps: int, slow_from: int) -> None:
@@ -79,16 +80,21 @@ def run_in_lab(framework: str, backend: str, args: argparse.Namespace) -> list[d
     slow_from, steps = WARMUPS + args.iterations + 1, WARMUPS + 2 * args.iterations
     with tempfile.TemporaryDirectory() as folder:
         scenario = Path(folder, "scenario.toml")
-        scenario.write_text(
-            SCENARIO.format(hosts=HOSTS, ranks_per_host=ranks, rail_mbit=args.rail_mbit)
-        )
+        text = SCENARIO.format(hosts=HOSTS, ranks_per_host=ranks, rail_mbit=args.rail_mbit)
+        nics = "$LAB_NICS"
         rank = [__file__, "--as-replica", backend, steps, slow_from]
         if framework == "torchtitan":
             rank = [Path(__file__).with_name("titan_on_cpu.py"), folder, f"--backend={backend}"]
             rank += ["--pp=2", "--replicate=2", "--tp=2", f"--steps={steps}"]
             rank += [f"--slow-from={slow_from}"]
+        elif framework == "rails":
+            text, nics = text.replace("rails = 4", f"rails = {ranks}"), "rail$LOCAL_RANK"
+            rank = [Path(__file__).with_name("titan_on_cpu.py"), folder, "--backend=gloo"]
+            rank += ["--replicate=2", f"--tp={ranks}", f"--steps={steps}"]
+            rank += [f"--slow-from={slow_from}", *["--balance-rails"] * (backend == "driftsum")]
+        scenario.write_text(text)
         lab = [Path(sys.executable).with_name("driftsum"), "lab", scenario, "--"]
-        lab += ["sh", "-c", 'GLOO_SOCKET_IFNAME=$DRIFTSUM_NICS exec "$@"', "-", sys.executable]
+        lab += ["sh", "-c", f'GLOO_SOCKET_IFNAME={nics} exec "$@"', "-", sys.executable]
         done = subprocess.run(list(map(str, lab + rank)), capture_output=True, text=True)
     if done.returncode:
         sys.exit(done.stdout + done.stderr)
@@ -98,7 +104,7 @@ def run_in_lab(framework: str, backend: str, args: argparse.Namespace) -> list[d
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("frameworks", nargs="*", default=list(RANKS_PER_HOST))
+    parser.add_argument("frameworks", nargs="*", default=["torchtitan", "torchft"])
     parser.add_argument("--rail-mbit", type=int, default=1000)
     parser.add_argument("--iterations", type=int, default=6, help="of each phase")
     parser.add_argument("--as-replica", nargs=3, help=argparse.SUPPRESS)
@@ -106,15 +112,20 @@ def main() -> None:
     if args.as_replica:
         return torchft_replica(args.as_replica[0], *map(int, args.as_replica[1:]))
     for framework in args.frameworks:
+        losses = []
         for backend in ("driftsum", "gloo"):
             steps = run_in_lab(framework, backend, args)
+            losses.append([step["loss"] for step in steps])
             seconds = [step["seconds"] for step in steps[WARMUPS:]]
             healthy = statistics.mean(seconds[: args.iterations])
             slow = statistics.mean(seconds[args.iterations :])
             times = f"healthy {healthy:.3f} s, one NIC at a tenth {slow:.3f} s"
+            times += f" ({' '.join(f'{it:.2f}' for it in seconds[args.iterations :])})"
             print(
                 f"{framework} on {backend}: {times}, last loss {steps[-1]['loss']:.6f}", flush=True
             )
+        most = max(abs(ours - theirs) for ours, theirs in zip(*losses, strict=True))
+        print(f"{framework}: the {len(steps)} losses differ by at most {most:.1e}")
 
 
 if __name__ == "__main__":

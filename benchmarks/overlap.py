@@ -48,7 +48,7 @@ SLOW_GLOO_ITERATIONS = 3
 
 
 def rank_main(backend: str, parallelism: str, args: argparse.Namespace) -> None:
-    os.environ["GLOO_SOCKET_IFNAME"] = os.environ["DRIFTSUM_NICS"]
+    os.environ["GLOO_SOCKET_IFNAME"] = os.environ["LAB_NICS"]
     torch.set_num_threads(1)
     dist.init_process_group("gloo" if backend.startswith("gloo") else "driftsum")
     iterate = training(backend, parallelism, args)
@@ -110,7 +110,7 @@ def shard(model: nn.Module, parallelism: str, replicas: int) -> None:
 
 def rail_groups() -> list[dist.ProcessGroup]:
     groups = []
-    for nic in os.environ["DRIFTSUM_NICS"].split(","):
+    for nic in os.environ["LAB_NICS"].split(","):
         os.environ["GLOO_SOCKET_IFNAME"] = nic
         groups.append(dist.new_group())
     return groups

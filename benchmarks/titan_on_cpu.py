@@ -121,6 +121,8 @@ def with_torchft(args: argparse.Namespace):
         group_size=2,
         min_replica_size=2,
         process_group_timeout_ms=60_000,
+        # Otherwise a thread reads the model for a heal during a forward, and so reshards it.
+        use_async_quorum=False,
     )
     return config
 
@@ -151,6 +153,7 @@ def main() -> None:
     for name in ("--pp", "--replicate", "--tp"):
         parser.add_argument(name, type=int, default=1, help="ranks that are left over shard")
     parser.add_argument("--steps", type=int, default=6)
+    parser.add_argument("--balance-rails", action="store_true", help="with --backend gloo")
     parser.add_argument("--checkpoint-every", type=int)
     parser.add_argument("--resume-from", type=int, default=-1)
     parser.add_argument("--slow-from", type=int, help="the step that starts the lab's events")
@@ -170,6 +173,10 @@ def main() -> None:
         for part in trainer.engine.model_parts if args.backend == "gloo" else ():
             for module in filter(lambda it: isinstance(it, FSDPModule), part.modules()):
                 module.set_force_sum_reduction_for_comms(True)
+        if args.balance_rails:
+            import driftsum.torch
+
+            driftsum.torch.balance_rails(trainer.engine.model_parts)
         report_steps(trainer, args)
         trainer.train()
         trainer.close()

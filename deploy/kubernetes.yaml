@@ -3,6 +3,9 @@
 #   kubectl create secret generic driftsum --from-literal=token="$(openssl rand -hex 16)"
 #   kubectl apply -f deploy/kubernetes.yaml
 #
+# The job uses every NIC of a pod that reaches the other pods. A pod has only one, unless you give it
+# further networks, or hostNetwork. DRIFTSUM_NICS narrows the choice.
+#
 # An indexed Job gives each pod a stable name, which a pod that replaces it takes over.
 apiVersion: v1
 kind: Service

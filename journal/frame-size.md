@@ -79,3 +79,41 @@ classes, and all go by the least in their group. "The smallest wins" stays, for 
 
 Considered and not built: fixed stripes that each sender cuts up as it likes. That needs no agreement at all, but a stripe of 512 KiB for
 each owner means that nothing completes until megabytes have been copied in, and every duty becomes a set of byte ranges.
+
+## Measuring what a frame costs
+
+The rule then assumed that a host manages 5,000 frames a second, so 512 hosts of 8 x 25 Gbit/s got frames of 512 KiB. Every lane may have one in flight, which is 127 MB of a call of 280.
+Simulated, that took 129 and 132 ms on 32 cores, where the aim was 125, and 3.0 and 2.7 floors with agents that take no time.
+
+The figures are from steps with stragglers, one run each. *A row* is `simulated/ranks-256`, and *all* is `simulated/ranks-4096`.
+
+| | a row, free: floors | a row, charged: ms | all, free | all, charged |
+|---|---|---|---|---|
+| 512 KiB | 1.70 | 111 | 3.0, 2.7 | 135, 132 |
+| 320 to 350 KiB | 1.52 | 109 | | 118, 115 |
+| 66 KiB, which suits the network | 1.15 | 319 | 1.39, 1.32 | |
+| 512 KiB, at most 8 or 12 frames a NIC, the oldest slice first across all peers | 1.59 to 1.82 | 111 to 115 | | 128, 126 |
+| **the least that keeps the deciding thread at most half busy** | 1.15 | 111 | **1.33, 1.38** | **111, 119**; in a later build **110, 123** |
+| the same, at most 0.4 busy | | | | 123, 133 |
+
+I had hoped that a limit for the whole NIC would make large frames harmless. It doesn't: an owner has only 17 slices, and a hop takes a frame's time on a slow NIC however short the queues.
+
+So each agent reads its deciding thread's processor clock every 1,024 frames, and advertises the least frame that it can afford. The simulator reports the time that it has charged.
+
+- **The gain with free processors is no real agent's.** Their clock stands still, so they get the frames of [the option that we removed](the-gate.md#an-option-that-we-removed). That figure measures the scheduler. The charged one describes a job.
+- **The old bound stays as a cap.** Without workers, the thread's time includes the bytes. Larger frames would then cost more each, and so ask for still larger ones.
+- **Jobs with few lanes keep the old bound.** Applied to all, the rule halved the frames of `fast`, and cost it 0.018 when charged. It also took a sharded first step from 671 to 844 ms, since those calls get
+  their size while the measured rate is still low. What large frames cost is the bytes that one on every lane puts in flight, and `ALL_LANES_BYTES` already says how many are harmless. So frames shrink only to that. With that limit, 512 hosts took 1.34 and 1.36 free, 110 and 123 ms charged, and 417 and 436 ms sharded.
+- **Hosts in different rows may disagree**, since each goes by its own neighbours, and the step then starts again. We take that to be why the 0.4 run moved 1.11 times the ideal bytes, but did not trace it.
+- Few fault seeds move enough frames to measure. `speed/unequal_threads.rs` checks the sums of hosts whose threads differ.
+
+No lab job has that many lanes and such fast NICs, so the final rule has not changed a frame on real processes. The first form, for all jobs, changed little. On a quiet 32-core AMD EPYC (Zen 3), in turn, with equal digests:
+
+| floors | before | after |
+|---|---|---|
+| `fast:10` | 1.269, 1.286 | 1.285, 1.292 |
+| `fast-moving:12` | 1.339, 1.335 | 1.337, 1.322 |
+| `late-rank:10` | 1.068 | 1.077 |
+| `late-rank:8` at 4,000 Mbit/s | 1.398, 1.413 | 1.353, 1.361 |
+| `healthy:8` at 500 Mbit/s a NIC | 1.257, 1.215 | 1.190, 1.211 |
+| the same at 1,000, where the machine is full | 1.917 | 2.017 |

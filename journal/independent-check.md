@@ -269,3 +269,95 @@ An independent review agreed to both corrections, and each has new planted error
 - It bounded all of entering, where the documents bound each wait (1353). The same bound now starts again when the others' attempts show the rank admitted, or dropped after that.
 - It assumed that a fault strikes within 0.25 s of being written down. At a load of 240 one took 0.9 s (3357). A kill now counts against every process born before it.
 - On the VMs, the first 20 kills of single ranks matched no process, and did nothing. They are not counted above, and working ones began after 10 minutes.
+
+# The seventh round
+
+Another independent check listed what has been promised since `f7d8a68`, and wrote [four workloads](../testing/checks/README.md#four-more-workloads) for it from the documents.
+It then repeated everything on the round's final commit, `0e56bf3`. **There it found no violation by the library.**
+
+| promised, beside the five promises and [the older list](../testing/checks/promises.md) | checked by |
+|---|---|
+| Under `Replica`, weights are those of one process. `Batches` gives the same batch after an abort or a restart. Logging and evaluation work while another replica is out | `habits`: one process replays the record, bit for bit |
+| A wait after a timeout, `close` or `abort` gives its own step's sum, or leaves the array alone. A forked child's writes stay its own | `callers`: each sum says which calls are in it |
+| Freed groups and tags never mix calls. A rank that hangs with a receive posted is dropped | `callers`, which only counts the drops |
+| By default a job uses the NICs that reach its peers | all four. `terrain` adds NICs that lead nowhere |
+| Moving owners and top rows, relays and numbered acks change no bits, also under kills and resets | `terrain`, on up to 35 hosts; the unshaped families; `callers` with calls of 48 MB |
+| The failure detector drops nobody needlessly, and the job goes on | promises 12, 15 and 17, in the families and `terrain` |
+| `RailGroup` never deadlocks or gives a wrong element. Inside `Replica`, the five promises hold | `switches`; `habits` 6xx, with equal bits in all replicas, and weights whose sum of squares is within 1e-9 of one process's |
+
+All runs were on one shared machine of 32 cores, mostly with faults for 25 to 45 s. The load reached 550 before the final commit, and 210 on it.
+
+| commit | what | runs | faults | steps | results | failed runs |
+|---|---|---|---|---|---|---|
+| `c46d29d` to `eb56dcd`, as changes came | every family, and the four workloads | 175 | 2,536 | 276,812 | 1,581,857 | 14, and 4 stalls that passed then |
+| **`0e56bf3`** | every family: 89 fresh seeds, 27 of them in racks, and 3842 | 90 | 1,100 | 320,640 | 1,544,194 | 0 |
+| **`0e56bf3`** | `terrain` | 16 | 199 | 32,053 | 106,338 | 0 |
+| **`0e56bf3`** | `callers`, with 1,011 forks and 13,904 timeouts | 18 | 171 | 17,676 | 199,123 | 0 |
+| **`0e56bf3`** | `habits`, with 3,510 commits that lacked a replica | 20 | 240 | 6,851 | 47,440 | 1, the check's own fault |
+| **`0e56bf3`** | `switches`, with 87 changes of the slow rails | 12 | 373 | 9,251 | 85,154 | 0 |
+| **`0e56bf3`** | `driftsum lab --chaos 9071 --duration 10m`, beside those | 1 | 638 | 1,640 | 101,636 | 0 |
+| `d157ca0`, a later fix to the native path's Python | `switches`, and `habits` 6xx | 7 | 114 | 2,934 | 28,825 | 0 |
+
+The checkers can fail. The three new verifiers must notice forgeries of every record that passes. And on `f7d8a68`, `callers` finds wrong sums within 20 s (seeds 1 and 3).
+One run of `terrain` was logged, to see that it reaches its aim: hosts passed slices to another top row 847 times.
+
+## What it found
+
+No step gave wrong bits, a wrong member set, or more missing ranks than allowed. No agent panicked.
+
+1. **A replacement trained with dropout that the script had turned off** (`habits` 201). It didn't get the modules' modes. The replicas stayed identical, so nothing raised. Fixed in `ef4bf59`.
+2. **With `balance_rails`, a reset connection stalled the job for 60 s**, while native groups were made anew (4 of 11 runs). The first fix, `599da51`, was not enough. After `33662a1` the limit
+   for a stall only ever doubled, so resets cost 5, 10 and then 20 s. Since `fc8e818` it shrinks again: on the final commit, 32 spells of resets left no gap above 5.3 s.
+3. **Between loops, a collective raises if the rank's own replica breaks**, although the documents said "whoever is out" (11, 604, 607). They were narrowed, and the code stays.
+4. **An unused parameter's gradient is zeros while the script clips**, which changes the norm's last bits (0). That is now documented, and the oracle does the same.
+
+## What this doesn't show
+
+- Nothing ran on separate machines, or used RDMA, NCCL, a GPU or encryption. No host had a slow management NIC.
+- `Diverged`, what `Replica` refuses, checkpoints and `GradScaler` were not provoked. The check shows only that correct scripts don't meet those errors.
+- On the final commit, 15 of 21 hung ranks were dropped within twice `patience`. `max_missing` or a moving state may excuse the others, but they were not traced.
+- No workload routes a dimension *within* a replica, so none meets the hang that `d157ca0` fixes.
+- Real slow NICs cause few switches of route: about seven a run. `tests/test_rails.py` forces more.
+
+## What went wrong with the check itself
+
+[failed-runs.md](failed-runs.md) has each case. One was corrected only in the next round: `trial.py` could miss a rank that it had just started when it killed a host.
+
+# The eighth round
+
+Another independent check aimed at what had changed since `681f780`, and then repeated everything on the final commit, `210f713`.
+**There it found no violation by the library.**
+
+| promised, beside the five promises and the older lists | checked by |
+|---|---|
+| A fault in the middle of a change of route gives no wrong element or weight | `switches` and `habits` 6xx with a new route at every report. `switches` then ends with a kill or resets, and `habits` also has FSDP2 on Gloo inside replicas of two hosts |
+| No place is counted twice, and no rank of an old run is summed with a new one | seven launchers, three of them spares, under up to three faults at once: cuts of UDP, TCP or both, pauses of a launcher or its ranks or both, kills, drains, and hosts that sleep through a restart. Each sum says which attempts and runs are in it |
+| Relays, a job's end, pages that are prepared early and TCP's shorter timeout weaken no promise | the families, `terrain` and `callers` |
+
+The first two were one-off scripts, and are not in the repository. All runs were on 8 cores of a shared machine, at loads of 30 to 160. Most had faults for 20 to 45 s.
+
+| commit | what | runs | faults | steps | results | failed runs |
+|---|---|---|---|---|---|---|
+| `614c552` and `5d4d2d2` | those scripts, and some families | 46 | 806 | 102,440 | 571,674 | 0; the findings are below |
+| `d558e15` | every family, plain and transactional, the four workloads, and the scripts | 129 | 1,967 | 344,554 | 1,710,297 | 1, the check's own fault |
+| `d558e15` | `driftsum lab --chaos 9182 --duration 6m` | 1 | 375 | 1,199 | 74,286 | 0 |
+| **`210f713`** | as the second row, with fresh seeds and mostly for 20 s | 55 | 635 | 99,509 | 617,560 | 0 |
+| **`210f713`** | `driftsum lab --chaos 9183 --duration 3m` | 1 | 208 | 535 | 33,219 | 0 |
+
+Over all commits, the launchers met 361 faults and restarted the job 65 times. It was always whole within 8 s of the last repair, with a `--host-timeout` of 3 s
+and launchers that had exited started again.
+
+## What it found
+
+No step gave wrong bits, a wrong member set, or more missing ranks than allowed. [failed-runs.md](failed-runs.md) has each case.
+
+1. **`Replica.run` could deadlock a replica that has Gloo inside**, and with it the job, also without `balance_rails`. Two small programs provoked it on their first runs.
+   Since `d558e15` that replica raises. With three replicas both programs then finish. With two they get `StateLost`, since the other replica is the one that was killed.
+2. **Launchers that are cut off during a whole restart give up early**, although the majority goes on. The documents were narrowed.
+3. **After a reset at one end, a `RailGroup`'s peer can wait for Gloo's whole timeout.** The documents were narrowed.
+
+## What this doesn't show
+
+- Nothing ran on separate machines, or used RDMA, NCCL, a GPU, encryption or `driftsum.torch.titan`. The forced switches in plain jobs were not repeated on `210f713`.
+- Promise 28 fails no run, and was missed in five episodes of two of the six runs of `slowdown` (seeds 1391 and 1362): a slow host was kept. That was not traced,
+  and didn't recur in one more run of each.

@@ -252,3 +252,87 @@ can't change a byte.
 | Five mutations' hints name what catches them now. | No. | Yes: only hints change. |
 | A regression case and a mutation for a silent host that blocks an admission, and seven seeds that once failed. | No. | Yes: they are additions. The fixes for accused hosts are guarded only by seeds. |
 | Two regression cases are added, for two mutations that a newer rule had masked. | No: the old cases stay. | Yes, said an independent reader: the same mutated lines, and the new cases ask for more. |
+| Four checks are as strict as they once were: entering has one bound, a job ends whoever is out of touch, the RDMA tests share a process, and a hasty lighthouse must get all replicas. | The concessions were. | Yes. The reader refused a first form that excused any rank that was out for missing the job's end. Its host must really have been out of touch. |
+| The case of a missed end cuts its host off in both directions. | Yes: a cut in one direction doesn't reach its branch. | Yes. The reader refused to ask for the branch in only half of the runs. The older case no longer catches `undo-not-waiting-for-the-stale`, also without the new excuse. The new case does. |
+| The independent check fails a run for a long gap, a slow comeback, or a drop with no warning. | It was too lax. | Stricter, said an independent reader. [What it still misses](bounds-on-time.md#what-it-still-misses). |
+
+# A reading of the round's library changes
+
+Seven lines of work changed the library at once, so a reader who had written none of it went through every changed line of `crates/` and `python/` since f7d8a68, tests aside.
+The order of search was: wrong answers, hangs and panics on a peer's input; unsound `unsafe`; changes that meet; style. It found no wrong sum and no unsound block.
+
+| found | by | what was done |
+|---|---|---|
+| The proof that `max_slowdown` waits for gave every NIC the same weight. Where rails differ in speed, every host has a standing warning, and one fast and three slow NICs "proved" a third of full speed on a healthy host. | an independent check (seed 1300) saw the warnings | Each NIC counts by its rail's rate, and falls short only of that. The warning stays, since a rail that is slow everywhere may be a bad switch. |
+| The same mean met the new default of using every NIC. An unused or management NIC counted as a healthy half, so a host whose only real NIC ran at a tenth could not step out. | reading | The same fix. Both unit tests fail on the old code. |
+| A replacement didn't get the modules' `train()` and `eval()` modes, and so trained with dropout that the script had turned off. The replicas stayed identical, so nothing raised. | an independent check | The modes travel with the state. |
+| With `balance_rails` under `Replica`, each native sum waits for all ranks of its block. Two stages of a pipeline on one host, with three buckets and one, hung until the timeout. | reading | The block compares its numbers of large sums before it leaves the agent. Numbers that begin to differ later, as when one stage thaws a layer, can still hang. |
+| After a TCP reset, ranks sat for 60 s in the making of a Gloo group, although another rank had aborted the attempt. The thread that watches for that asked `is_aborted`, and nothing reads from the agent while no call waits. (A first guess, that Gloo holds the GIL, was wrong.) | an independent check; traced with `faulthandler` | It asks `poll_aborted`, which reads first. |
+
+Two claims in pytorch.md were narrowed, and a second reader agreed to both.
+
+| claim | why the code stays |
+|---|---|
+| Collectives work between loops "whoever is out". They raise if the rank's own replica breaks there. | The alternative is made-up data. After the last loop, that would let a script save NaNs over its model and exit with 0. A new test shows that a script which catches the error comes back. |
+| Weights are one process's, bit for bit. A parameter that no replica used has zeros for a gradient during the body, which can change the last bits of a clipped norm. | `None` was tried. It fails an existing test that reads those zeros. And with another library inside a replica, an abort that reaches only some shards would leave them with different lists of gradients, and so with unmatched calls. |
+
+Suspicions that the code answered:
+- Can a view forget a group while a host that didn't report still holds one of its results? No: a group has participants only while all its replicas are present, and then all their hosts are awaited.
+- Can a step be skipped for lack of memory after somebody holds its result? No: the host has yet to contribute.
+- Does anything need a lane's frames in order? No: several rails and relays reordered them already, and reports carry a serial number.
+
+Left as it is: `collective/mod.rs` and `node/mod.rs` are still over 500 lines. Each is one object, and spreading its `impl` over files would not make it two.
+
+## Second readings of the round after f7d8a68
+
+Each was by reading only.
+
+| what changed | verdict | concern that remains |
+|---|---|---|
+| Models and mutations ported to the new failure detector; simulated TCP breaks after 2 s like the agent's; eviction promises restated | Agreed | Three promises are weaker (3/4 of patience, not 7/8; a late rank behind silent hosts goes after two patiences; eviction while a minority waits). Simulated TCP no longer delays a message beyond 2 s. Ported mutations had not yet been run. |
+| The lab runs with default NIC selection; test addresses gain a field whose default is the old behaviour | Agreed | No seeded or modelled run uses the new pairing of rails. |
+| Three checks restored: one deadline for entering, whole sums under torchft's hasty lighthouse, RDMA tests in one process; the RDMA burst test follows the memory fix | Agreed | The hasty torchft case depends on speed, so may fail on a loaded machine. |
+| Simulated ranks say that they wait, and leave groups; the oracle counts lateness for an aborted attempt; mutations ported | Refused | The oracle's new excuse was wider than the documented rule. |
+| Automatically chosen NICs that never reach anyone, or are slow on all hosts from the start, are not listed as slow | Agreed | A NIC dead from the start on one host shows only in the status' NIC lines and one log line. |
+| The oracle counts lateness for a step of an earlier view only if half had passed by that view's end and the rank made no move | Agreed | The new excuse also covers calls outside iterations; a mutation pins its limit. |
+| Simulator: a standstill needs a cause, 30 s of grace (was 90), slowness needs a warning and a size; a spell with all others paused no longer resets a silence; one-way cuts lose acks; a slow host returns on a timer | Agreed | Two loosenings, both argued from the model. A very slow NIC taken for silence (seed 10050118732) is documented, not fixed. The standstill rule is off while any link is slow or lossy. |
+| The simulated job again ends without waiting for ranks that are out; the oracle accepts a lost-quorum verdict for such ranks | Refused | A reachable rank that was never told of the end would have passed. |
+| The donor-killing test arms only when state is saved for a heal | Agreed | None. |
+| A type annotation, and two mutations' hints | Agreed | None. |
+| As above, but the lost-quorum verdict is accepted only for a rank that was out and really out of touch | Agreed | Such a rank gets NoQuorum, not Closed. One mutation is now caught by the new case, not its old one. |
+| The node fuzzer gains a shape of six hosts in racks, and twice the inputs; mutations gain a third judge | Agreed | The fuzzer copies the link report's layout by hand. |
+| A new regression case would need its branch in half of its runs, not all | Refused | The cause given excused only one-way cuts. The case now cuts both ways, and asserts its branch in every run. |
+| Regression cases must reach named marks; four corrections of the oracle and harness; a member of an absent replica would stop counting as a survivor | Refused in part | Redefining a survivor weakens promise 1 where the system can be fixed. The rest was agreed, with the old workloads kept. The harness avoids a replacement that arrives as the job ends. |
+| The independent check now fails a run for an overlong gap, a slow comeback, or a drop under max_slowdown without a warning, and keeps its record | Agreed | The bounds are generous (real waits reach 0.54 of them), and widen with load. |
+| Frame-size expectations follow a new rule; random speed scenarios draw more; simulated nodes would assume that frames cost nothing | Refused in part | Fault seeds would have run frame sizes that no real agent has. The option has since been removed. |
+| An input that the agent can't map must now fail only its step, on every rank, and work later | Agreed | None. |
+| The simulated agent reports the bytes that TCP has resent | Agreed | The simulator counts a loss at once, where Linux counts it at the resend. |
+| Two tests ported to acks that name single messages; four new cases | Agreed, with one correction | The burst test again pairs each packet with its payload. Real lanes may reorder, and simulated ones don't, as the documents say. |
+| As the earlier proposal on survivors, but the protocol is fixed and promise 1 stands; old workloads kept; the connectivity oracle made faster | Agreed | An untraced standstill is tolerated in the test of the open slow-NIC fault. A doubt about forgotten groups was answered, with a new case. |
+| A new test of hung replicas sleeps in every attempt after the first, not only once a rank is missing | Agreed | Attempts are only a proxy for patiences. |
+| Two statements on Replica narrowed: collectives between loops fail if a rank's own replica is hit; an unused parameter's gradient is zeros until the update | Agreed | With unused parameters and clipping, Replica may differ from one process in the last bits. |
+| The independent check's README describes four new workloads | Agreed | Only the description was read, not the new workloads. |
+| A rank that closed counts as lost only once a step needs it; a slow path counts among a host's degraded peers; stepping out needs two other hosts | Agreed, with one narrowing | A host may step out when half of its peers are degraded, though its own NICs are sound. |
+| A call between iterations may fail if a replica mate outside its group was lost meanwhile | Agreed, with one narrowing | None: the excuse is now bounded in time. |
+| A closed rank is not missed by a step that it has already called; a lone slow path excuses nothing | Agreed | None. |
+| The Replica workload catches a loss in its own replica between loops; a comeback over 30 s fails a run | Agreed, with one narrowing | The catch needs a logged fault. The stalls of 58 s are recorded, with fixes. |
+| A loader's workers fork as in an ordinary script; a rank may crash if a fault has just killed its workers | Agreed | None. |
+| A rank that has closed and was dropped first exits, and doesn't rejoin | Agreed | None. |
+| Four batches of the slowest regression cases run on four threads | Agreed | None. |
+| The long form of the native path's kills gets as many restarts as kills | Agreed | It was run again with the same seed. The failed run's log shows one restart for each kill. |
+| Five tests and a count of resent bytes go with the smaller frames for shallow queues | Agreed | None: no oracle is touched. |
+| A storm of messages fails a seed; a closed rank's successor gets 3 s; a host may step out when all of its peers are slowed | Refused in part, then agreed | The last excuse had no magnitude. It now has one. |
+| The family of cuts may end in errors in up to 5 runs | Refused | A quota excuses any cause. One cause is excused instead. |
+| The fuzzers print a failure's panic and input; regression cases are split by subject; the mutations copy the scenarios | Agreed | None. |
+| The differential test gains float16 for FSDP2 and HSDP | Agreed | None. |
+| The simulator tells a node its thread's charged time | Agreed | With free processors that gives frames that no real agent gets, so those figures improve for nothing. |
+| The lab and the simulator can make one NIC lose packets | Agreed | None. |
+| The status tests ignore a true notice of a slow start, and accept exit code 3 for the text form | Agreed | Two other tests could trip over that notice. |
+| The independent check waits until a rank is in its namespace, and retries `init` while a woken twin holds the rank | Agreed | None. |
+| TorchTitan with torchft uses the synchronous quorum | Agreed | Its default is no longer covered, and Gloo was not shown to fail with it. |
+| Beside another library, an error is dropped only if all ranks raised on one line | Refused | It mispaired an `on_commit` on some ranks only, and lost the state for harmless errors. |
+| The same, comparing counts of calls | Agreed | A Gloo pipeline of over two stages restarts after any dropped error. The branch for NCCL has never run. |
+| A cut-off launcher may give up early; Gloo misses a hang-up on a half-open connection | Agreed | The first conflicts with another promised bound, and the second is Gloo's own. |
+| A path is named if its queue is a half longer, not a quarter | Agreed | The margin is thin, and from one scenario. |
+| The tutorial's test accepts either end of a slow cable (5d4d2d2, read only after its commit) | Refused | It would pass if only the healthy end were named. The old patterns are back, and passed 80 of 80 runs. |
+| Three copies of one function in the native path's tests become one | Agreed | None. |

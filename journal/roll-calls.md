@@ -1,5 +1,7 @@
 # Who is silent: pings, then a roll call
 
+**Replaced by [silence-in-rounds](silence-in-rounds.md).**
+
 **The problem.** A host that is merely slow, or that one accuser can't reach, must stay. A paused one must go within
 `patience` and half a second. An idle job must cost nothing, and a machine short of processor time must not make the
 detector work harder.

@@ -15,10 +15,43 @@ python benchmarks/waits.py --mbit 200 *.log                           # with the
 
 Steps are 32 MiB, the first is not timed, and runs are short: 1 to 4 timed steps, unless said otherwise. Every rank checks
 every element of every answer against the reported members. **None was wrong in any run, and no two ranks reported
-different members.** The figures are from the data path of fd368a8. Gloo is Debian's, of May 2022, with one rank a host. Open MPI was not
+different members.** Gloo is Debian's, of May 2022, with one rank a host. Open MPI was not
 run, because these VMs allow no remote shell.
 
-## Healthy
+## At fb50016
+
+One sitting on 64 VMs (AMD EPYC), with the default settings, 16 ranks a host and three timed steps a run. The runs on 8 and 16 used two sets of the same VMs, side by side.
+Two later commits changed the least size of frames (8c5fe4a and 0e56bf3), and were not run here.
+
+| 64 hosts | mean wait, s | over the floor | aim | f7d8a68: mean wait, s | over the floor |
+|---|---|---|---|---|---|
+| healthy | 2.94, 3.02, 2.93 | 1.151, 1.181, 1.147 | **1.15, missed in two runs** | 3.04, 3.03, 3.03 | 1.18, 1.19, 1.18 |
+| 0.3% of ranks 3 s late | 2.26, 1.87, 1.96 | 1.29, 1.37, 1.43 | **1.25, missed** | 2.31, 2.06, 1.98 | 1.32, 1.53, 1.45 |
+| sharded, 5% of ranks 3 s late | 1.00, 0.82, 1.04 | 1.43, 1.46, 1.57 | **1.35, missed** | 1.12, 0.91, 1.23 | 1.58, 1.63, 1.86 |
+| sharded, 0.3% of ranks 3 s late | 1.14, 0.23, 0.23 | 1.34, 2.08, 1.79 | **1.35, missed** | -, 0.26, - | -, 2.61, - |
+
+| healthy | mean wait, s | over the floor | Gloo, s | aim: within 3% of Gloo |
+|---|---|---|---|---|
+| 8 hosts | 2.52, 2.54, 2.60 | 1.09, 1.10, 1.13 | 2.47, 2.53, 2.51 | 2.1% behind on average; **the worst run 4.1%** |
+| 16 hosts | 2.71, 2.71, 2.83 | 1.11, 1.11, 1.16 | 2.66, 2.68, 2.67 | 3.0% behind on average; **the worst run 5.9%** |
+
+- The runs have `--seed` 1 to 3, so both commits met the same late ranks. With seed 1 and 0.3%, one of the three steps has no late rank, which flatters that run's ratio.
+- The two commits took turns only in the first runs. Then came all the others of fb50016, and then those of f7d8a68. Gloo and we took turns throughout.
+- Sharded is `--replicas 8 --bytes 2MiB`, which is 32 MiB a host. The layout of the [earlier run that took 2.55](the-round-measured.md#on-separate-vms) was not written down, so compare with f7d8a68 here, and not with that figure.
+- With few late ranks, a sharded step's floor is about 0.12 s, and we take 0.11 s more. These clocks agree only within tens of milliseconds, so that row is rough.
+- Every run on 64 hosts was faster than its match at f7d8a68, by 0.4 to 15%. But f7d8a68's healthy runs took 0.04 floors more here than bf9f021's [on other VMs](the-round-measured.md#on-separate-vms), and the healthy gain is smaller than that.
+
+**A power loss, a partition and a pause**, in one run of 13 steps on 64 hosts, with `DRIFTSUM_MAX_MISSING=64`. A healthy step took 2.9 s. All 13,184 answers were right, and every launcher that was not killed exited with 0.
+
+| fault | that step's wait | what the ranks that were hit saw |
+|---|---|---|
+| One host lost power as a step began, and was started again after 6 s. | 3.7 s, without its 16 ranks | They were in the next step's sum. |
+| Three hosts, the hostfile's first among them, were cut off for 18 s. | 15.1 s, of which 10 are `patience` | Their 48 calls raised `FellBehind` once the network healed. They missed two steps, and were in the third. |
+| One host's processes were frozen for 15 s. | 15.9 s, of which 10 are `patience` | Their 16 calls raised `FellBehind` when they woke, and they were in the next step. |
+
+## Healthy, at fd368a8
+
+![Mean wait on 8 to 128 VMs](../docs/pictures/separate-machines.svg)
 
 Mean wait in seconds, and over the floor. Raw figures: [separate-machines.csv](../docs/data/separate-machines.csv).
 *Before* is 65a73c2 on the same VMs. `baseline` ran earlier, on other VMs. Those two and Gloo are one run each.
@@ -39,7 +72,7 @@ return, and so call again, at scattered times, which lowers its floor: compare s
 
 **Start-up** of 1,024 ranks on 128 hosts at ec05c96, from the last launcher's start to the first step's last return: 0.39, 0.32, 0.34 s.
 
-## Faults, on 64 hosts x 16 ranks
+## Faults at fd368a8, on 64 hosts x 16 ranks
 
 Raw figures: [separate-machines-faults.csv](../docs/data/separate-machines-faults.csv). Each run with late ranks has its own `--seed`, 1 to 3.
 

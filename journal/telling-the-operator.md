@@ -1,5 +1,7 @@
 # Verdicts that an operator can act on
 
+The rule for NICs has since been replaced: see [naming-a-slow-nic](naming-a-slow-nic.md).
+
 Routing judges links every few milliseconds, and a wrong guess costs it a frame. An operator who is told the same would
 be sent to the wrong rack. So `health/` samples the same measurements every 10 ms, counts them in windows of 16, and
 changes a verdict only after several windows in a row. Samples are counted rather than weighed by time, so that a long

@@ -52,3 +52,19 @@ name give a wrong sum. So the name uses all that is equal on every rank, and `DR
 A restart now starts new agents while the old ones still linger, for 1.4 s. With a fixed `DRIFTSUM_PORT` they would collide, so an
 agent tries a taken port for 5 s. Jobs that are started by hand, with nothing to tell them apart, still can't be: docs/settings.md
 lists the cases.
+
+## After torchrun is launched again
+
+An independent check killed one node's torchrun, whose worker lived on, and launched the same command again. Both launches had one name, so
+the new rank 0 was taken for a replacement, and **its call 0 was summed with the orphan's call 115**. We had documented that, and thought it enough.
+
+| option | outcome |
+|---|---|
+| Agree on a random name in torchrun's store, as the backend does. | It needs PyTorch in a NumPy program, and does nothing for Rust and C. |
+| A worker ends when its parent does. | Wrapper scripts hide the parent, and a frozen worker checks nothing. |
+| Raise on joining late. | A job also runs for 1.4 s after its last rank, so an ordinary restart could fail. |
+| Never join late under torchrun; leave that run for good, and wait for it to end. | Chosen. It needs only a flag that the agent already sends. |
+
+Our first version still failed the relaunch: the orphan's own node refused the new rank 1, since two processes claimed it. That refusal now has a
+type, and under torchrun the new worker waits there too. The orphan's next step needs the rank that has left, and fails; it exits, and the
+new job starts. An orphan that makes no call holds the launch up until `timeout`, with a message. An orphan can't `rejoin` the new job either.

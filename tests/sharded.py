@@ -9,7 +9,9 @@ import json
 import logging
 import os
 import signal
+import sys
 import time
+import traceback
 from pathlib import Path
 
 import torch
@@ -23,6 +25,7 @@ import driftsum.torch
 
 REPLICAS, SHARDS, TP, WIDTH, BLOCKS = 3, 2, 2, 64, 2
 SIZE = SHARDS * TP
+ENTER = driftsum.Iteration.__enter__.__code__
 
 
 class Block(nn.Module):
@@ -114,13 +117,15 @@ def assert_replays(folder, log, ranks=range(REPLICAS * SIZE)):
 
 
 class Saboteur:
-    """Shared state whose `state_dict` runs only in a donor, and kills the first that does."""
+    """Shared state that kills the first donor which saves it for a newcomer."""
 
     def __init__(self, marker):
         self.marker = marker
 
     def state_dict(self):
-        if self.marker and is_first_to_claim(self.marker):
+        # `Replica` also reads the state to compare it. Entering an iteration saves only to heal.
+        is_heal = any(it.f_code is ENTER for it, _ in traceback.walk_stack(sys._getframe()))
+        if self.marker and is_heal and is_first_to_claim(self.marker):
             # By then its pieces are on their way, or the newcomer is waiting for them.
             signal.setitimer(signal.ITIMER_REAL, 0.002)
 

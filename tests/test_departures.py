@@ -11,9 +11,10 @@ import time
 import numpy as np
 import pytest
 import training
-from harness import MEMORY, step, until
+from harness import MEMORY, pause, step, until
 from launching import free_ports, run_together
 from test_launchers import needs_torch
+from test_status import ask
 
 import driftsum
 
@@ -143,3 +144,37 @@ def test_an_iteration_is_entered_again_once_the_ranks_that_left_are_replaced(lau
 
     job.run(keep_trying)
     assert training.assert_same_state(job) == [[]] * 4
+
+
+@pytest.mark.parametrize("waits_for", ["a step", "a call", "its vote"])
+def test_a_host_that_wakes_after_the_job_has_ended_does_not_wait_for_it(launch, waits_for):
+    size, work = (None, step) if waits_for == "a step" else (1, training.iterate)
+    job = launch([[0], [1], [2]], replica_size=size, max_missing=1, patience="2s", timeout="1h")
+    if size:
+        job.run(training.start([None] if waits_for == "a call" else []))
+    agent = job.agent(1)
+    pause(agent)
+    job.run(work, [0, 2])
+    job.run(lambda comm: comm.close(), [0, 2])
+    until(lambda: job.agents() == [agent])
+    os.kill(agent, signal.SIGCONT)
+    for _ in range(2):
+        job[1].start(work)
+        assert job[1].error(driftsum.NoQuorum, "has finished").ranks == [0, 2]
+
+
+def test_a_replacement_does_not_wait_for_a_job_that_has_ended_without_a_quorum(launch):
+    job = launch([[0, 1, 2], [3], [4]], replica_size=1, max_missing=2, **NEVER)
+    job.run(training.start())
+    survivor, *others = (job.agent(rank) for rank in (0, 3, 4))
+    for rank in (3, 4):
+        job[rank].kill()
+    job.run(lambda _: MEMORY.trainer.train(2), [0, 1, 2])
+    for agent in others:
+        os.kill(agent, signal.SIGKILL)
+    until(lambda: job.agents() == [survivor])
+    replacement = job.spawn(job[4].settings)
+    replacement.start_init()
+    until(lambda: "has not admitted" in ask(job, 2).stdout)
+    job.run(lambda comm: comm.close(), [0, 1, 2])
+    replacement.error(driftsum.NoQuorum, "has finished")

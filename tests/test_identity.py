@@ -1,11 +1,15 @@
 """Two jobs that share a token, or have none, must stay apart, and both must work."""
 
+import os
 import shlex
+import signal
 
 import pytest
 from harness import step, until
 from launching import free_ports, run_together
 from test_launchers import needs, needs_torch, slurm  # noqa: F401
+
+import driftsum
 
 TORCHRUN = ["python", "-m", "torch.distributed.run", "--nproc-per-node=2"]
 
@@ -113,3 +117,75 @@ def test_each_attempt_of_torchrun_is_a_new_job(how, tmp_path):
     finally:
         (tmp_path / "over").touch()
     assert output.count("attempt 1 began at step 0.") == 2, output
+
+
+def as_under_torchrun(rank):
+    rank.run(lambda _: os.environ.update(TORCHELASTIC_RUN_ID="none"))
+    return rank
+
+
+def launch_as_torchrun(launch, layout, **settings):
+    job = launch(layout, init=False, **settings)
+    for worker in job:
+        as_under_torchrun(worker)
+    job.init()
+    job.run(step)
+    return job
+
+
+@pytest.mark.parametrize("layout", [[[0, 1]], [[0], [1]]])
+def test_a_relaunched_worker_waits_for_the_orphans_of_an_earlier_torchrun(launch, layout):
+    job = launch_as_torchrun(launch, layout)
+    job[0].kill()
+    job[1].start(step)
+    new = [as_under_torchrun(job.spawn(job[rank].settings)) for rank in range(2)]
+    new[1].start_init()
+    new[0].start_init(timeout=5)
+    new[0].error(driftsum.Timeout, "earlier torchrun")
+    job[1].error(driftsum.TooManyMissing)
+
+    new[0].start_init()
+    job[1].exit()
+    for worker in new:
+        worker.result()
+        worker.start(step)
+    assert [worker.result().step for worker in new] == [0, 0]
+
+
+def test_a_worker_of_torchrun_may_return_to_its_own_job(launch):
+    job = launch_as_torchrun(launch, [[0], [1]])
+    job[0].run(lambda comm: comm.abort())
+    job.init([0])
+    assert [report.step for report in job.run(step)] == [1, 1]
+
+
+def test_a_worker_of_torchrun_does_not_wait_for_the_rank_that_it_holds_itself(launch):
+    job = launch_as_torchrun(launch, [[0, 1]], timeout="1h")
+    job[0].start_init()
+    job[0].error(driftsum.ConfigError, "two processes claim rank 0")
+
+
+def test_a_job_that_has_been_given_a_name_takes_replacements_from_another_torchrun(launch):
+    job = launch_as_torchrun(launch, [[0], [1]], job="named")
+    job[0].kill()
+    replacement = as_under_torchrun(job.spawn(job[0].settings))
+    replacement.start_init()
+    replacement.result()
+    job[1].start(step)
+    assert replacement.run(step).step == job[1].result().step == 1
+
+
+def test_an_orphan_of_torchrun_cannot_rejoin_a_later_launch(launch):
+    job = launch_as_torchrun(launch, [[0, 1]])
+    orphan = job[1]
+    job[0].kill()
+    os.kill(job.agent(1), signal.SIGKILL)
+    new = [as_under_torchrun(job.spawn(job[rank].settings)) for rank in range(2)]
+    for worker in new:
+        worker.start_init()
+    for worker in new:
+        worker.result()
+    new[1].run(lambda comm: comm.abort())
+    new[0].run(lambda comm: comm.group([0]).barrier())
+    orphan.start(lambda comm: comm.rejoin())
+    orphan.error(driftsum.ConfigError, "outlived its torchrun")

@@ -10,7 +10,7 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 
-from testing.checks.__main__ import judge, record
+from testing.checks.__main__ import check, record
 from testing.checks.audit import checker_for
 from testing.checks.cluster import ISOLATE
 from testing.checks.planted import PLANTED, PLANTED_IN_ITERATIONS, Forger, IterationForger
@@ -35,8 +35,7 @@ def needs_namespaces():
 
 @pytest.mark.parametrize("seed", [1, 6, 7], ids=["subgroups", "none_missing", "plain"])
 def test_the_promises_hold_under_faults(tmp_path, seed):
-    record(tmp_path / "record", seed, seconds=12, max_ranks=10)
-    assert judge(tmp_path / "record")
+    assert check(tmp_path / "record", seed, seconds=12, max_ranks=10)
 
 
 @pytest.mark.parametrize(

@@ -86,6 +86,30 @@ def test_the_slurm_script(slurm, tmp_path):
     assert (tmp_path / "output").read_text().count(SUMMED) == 4
 
 
+@needs("sbatch", "slurmd", "slurmctld", "ip")
+def test_status_finds_the_slurm_scripts_job_which_has_a_spare(slurm, tmp_path):
+    rank = f"""if True:
+        import os, time, driftsum
+        with driftsum.init():
+            open("{tmp_path}/started", "a")
+            while not os.path.exists("{tmp_path}/asked"):
+                time.sleep(0.1)
+    """
+    script = """set -e
+        RANKS_PER_NODE=2 SPARES=1 sbatch --wait --nodes=2 --output="$HOME/output" "$@" &
+        until [ -e "$HOME/started" ]; do sleep 0.1; done
+        env -u DRIFTSUM_TOKEN driftsum status || true
+        stat --format='mode %a' "$HOME"/.driftsum/*
+        touch "$HOME/asked"
+        wait $!
+    """
+    home = ["env", f"HOME={tmp_path}", f"TMPDIR={tmp_path}"]
+    job = ["deploy/slurm.sbatch", "python", "-c", rank]
+    output = run_together([*slurm, *home, "sh", "-c", script, "sh", *job])
+    assert "2 of 2 ranks" in output and "mode 600" in output, output
+    assert not list(tmp_path.glob(".driftsum/*"))
+
+
 def test_every_example_is_run_by_some_test():
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))
     examples = [path for path in (ROOT / "examples").rglob("*") if path.suffix in (".py", ".c")]

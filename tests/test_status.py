@@ -134,9 +134,11 @@ exec {prefix} {sys.executable} "$@"
     python.chmod(0o755)
     scenario = SCENARIOS / f"{name}.toml"
     assert_passed(run_lab(scenario, "--python", python, "--logs", logs, *arguments))
+    lines = [line for log in logs.iterdir() for line in log.read_text().splitlines()]
     seen = Seen(
         [json.loads(line) for line in answers.read_text().split("\n")[:-1]],
-        [line for log in logs.iterdir() for line in log.read_text().splitlines()],
+        # On a busy machine the ranks take many seconds to start, and agents rightly say so.
+        [line for line in lines if "start_report: still starting after" not in line],
     )
     assert any(it["steps"] and all(host["name"] for host in it["hosts"]) for it in seen.answers)
     return seen
@@ -161,6 +163,15 @@ def test_it_names_a_slow_nic(tmp_path: Path) -> None:
     assert 12 < nic["mbit_s"] < 50, "it was slowed to 25 Mbit/s"
     (line,) = seen.log
     assert re.search(f"host 5 .* NIC {nic['nic']} is slow", line)
+
+
+def test_it_names_a_lossy_nic_and_a_mildly_slow_one_with_their_addresses(tmp_path: Path) -> None:
+    seen = watch(tmp_path, "nic-lossy")
+    assert seen.names()[0] == {(2, 1), (4, 3)}
+    lossy = [nic for nic in seen.all("slow_nics") if nic["loss_percent"]]
+    assert {nic["host"] for nic in lossy} == {2}
+    assert re.fullmatch("(..:){5}..", lossy[0]["mac"])
+    assert any(f"(MAC {lossy[0]['mac']})" in line for line in seen.log)
 
 
 def test_it_names_a_slow_path(tmp_path: Path) -> None:

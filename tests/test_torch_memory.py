@@ -57,6 +57,22 @@ def plain():
     ddp = torch.nn.parallel.DistributedDataParallel(layer(), gradient_as_bucket_view=True)
     for _ in range(3):
         backward(ddp)
+    borrowing()
+
+
+def borrowing():
+    """A result for separate tensors goes straight to them, and they stay the caller's own."""
+    from driftsum.torch._channel import Channel
+
+    mine = torch.full((4, 6), dist.get_rank() + 1.0)
+    parts = [torch.empty_like(mine) for _ in range(2)]
+    with mock.patch.object(Channel, "_call", autospec=True, side_effect=Channel._call) as call:
+        dist.all_gather(parts, mine)
+        dist.all_reduce(mine[:, ::2])
+        dist.all_reduce(mine[0])
+    assert [it.args[1].is_meta for it in call.call_args_list] == [True, True, False]
+    assert parts[0].eq(1).all() and parts[1].add_(1).eq(3).all()
+    assert mine[1].tolist() == [3, dist.get_rank() + 1] * 3 and mine[0].tolist() == [6, 3] * 3
 
 
 def under_replica(size):

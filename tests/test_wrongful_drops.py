@@ -7,7 +7,7 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 
-from testing.checks.drops import replica_size, wrongful_drops
+from testing.checks.drops import replica_size, slow_nics, wrongful_drops
 
 JOB = {"layout": [[0], [1], [2], [3], [4]], "rails": 2}
 
@@ -113,3 +113,30 @@ def test_a_drop_without_cause_is_found(name):
 @pytest.mark.parametrize("name", RIGHT)
 def test_a_drop_with_cause_is_accepted(name):
     assert list(wrongful_drops(RIGHT[name], JOB)) == []
+
+
+def news(second, host, text):
+    return f"1970-01-01T00:00:{second:09.6f}Z  WARN health: host {host} (vm): NIC rail0 {text}\n"
+
+
+SLOW, RECOVERED = "is slow: 98 of 1014 Mbit/s", "has recovered after 2.0s"
+
+
+@pytest.mark.parametrize(
+    ("log", "max_slowdown", "is_right"),
+    [
+        (news(12, 0, SLOW), "3", True),
+        (news(2, 0, SLOW), "3", True),
+        ("", "3", False),
+        (news(14, 0, SLOW), "3", False),
+        (news(12, 1, SLOW), "3", False),
+        (news(2, 0, SLOW) + news(4, 0, RECOVERED), "3", False),
+        (news(12, 0, SLOW), "off", False),
+    ],
+    ids=["warned", "still slow", "no warning", "too late", "another host", "recovered", "off"],
+)
+def test_a_slow_host_is_dropped_only_after_a_warning(log, max_slowdown, is_right):
+    slow = record(fault("slow_host", 0, [0]))
+    slow["rank-1-1"].insert(0, event("start", 0, layout=JOB["layout"]))
+    job = JOB | {"max_slowdown": max_slowdown}
+    assert (not list(wrongful_drops(slow, job, slow_nics(log)))) == is_right

@@ -66,6 +66,10 @@ class Mismatch(Error):
     """Ranks disagree on a call or on their settings. The next call works."""
 
 
+class Diverged(Mismatch):
+    """Replicas differ in their state. The text names the first tensor or setting that does."""
+
+
 class Incomplete(Error):
     """A collective that needs certain ranks lacked one. The step is used up."""
 

@@ -5,8 +5,10 @@ from __future__ import annotations
 import argparse
 import json
 import os
+import shutil
 import subprocess
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,13 +16,13 @@ from pathlib import Path
 from .ambush import AmbushJob, EncoreJob, draw_ambush_job
 from .audit import checker_for
 from .cluster import ISOLATE
-from .drops import wrongful_drops
+from .drops import slow_nics, wrongful_drops
 from .families import ENCORE, FAMILIES, SHARDED, STORMY, TRAINING, family_of, workload
 from .faults import Job, draw_job
 from .outages import KINDS, draw_outage_job
 from .overlap import ShapedJob, draw_shaped_job
 from .storms import StormyJob, draw_stormy_job
-from .timing import observations
+from .timing import Timing
 from .verify import read
 
 # How a job is drawn and run, by its seed's hundreds.
@@ -31,6 +33,8 @@ JOBS |= dict.fromkeys(ENCORE, (draw_ambush_job, EncoreJob))
 JOBS |= {family: (draw_outage_job, KINDS[name]) for family, name in SHARDED.items()}
 
 PROGRAM = [sys.executable, "-m", "testing.checks"]
+# No task empties this folder. A seed doesn't fix the timing, so its record is the only evidence.
+FAILED_RECORDS = Path(__file__).parents[2] / "target" / "failed-records"
 
 
 def record(folder: Path, seed: int, seconds: float, max_ranks: int, rack_size: int = 0) -> None:
@@ -54,27 +58,39 @@ def judge_run(folder: Path, record: Path) -> bool:
     checker = checker_for(events)
     found = list(checker.violations())
     job = json.loads(path.read_text()) if (path := record / "job.json").exists() else {}
-    # PyTorch's own calls aren't recorded, so nothing shows whether a rank was late with them.
-    is_judged = job and family_of(job["seed"]) != "pytorch"
-    drops = list(wrongful_drops(events, job)) if is_judged else []
-    # Under `max_slowdown`, a host that lacks processor time is slow too, and no record shows that.
-    if job.get("max_slowdown", "off") == "off":
-        found, drops = [*found, *((15, text) for text in drops)], []
-    output = record / "output.txt"
-    if output.exists():
-        found += [(16, line) for line in output.read_text().splitlines() if "panicked" in line]
+    output = path.read_text(errors="replace") if (path := record / "output.txt").exists() else ""
+    found += [(16, line) for line in output.splitlines() if "panicked" in line]
+    remarks = []
+    if job and checker.starts:
+        warnings = slow_nics(output)
+        timing = Timing(events, job, warnings)
+        found, remarks = [*found, *timing.overdue()], list(timing.remarks())
+        # PyTorch's own calls aren't recorded, so nothing shows whether a rank was late with them.
+        if family_of(job["seed"]) != "pytorch":
+            found += [(15, text) for text in wrongful_drops(events, job, warnings)]
     print(f"{folder}: {len(found)} violations; {json.dumps(dict(sorted(checker.counts.items())))}")
     shown: Counter[int] = Counter()
     for promise, text in found:
         shown[promise] += 1
         if shown[promise] <= 3:
             print(f"  promise {promise}: {text}")
-    for text in drops:
-        print(f"  timing: promise 15: {text}")
-    if checker.starts:
-        for text in observations(events, checker.job["max_missing"]):
-            print(f"  timing: {text}")
+    for text in remarks:
+        print(f"  timing: {text}")
     return not found
+
+
+def check(folder: Path, seed: int, seconds: float, max_ranks: int, rack_size: int = 0) -> bool:
+    """Records and judges a run. Unless it passes, a copy of its record is kept."""
+    has_passed = False
+    try:
+        record(folder, seed, seconds, max_ranks, rack_size)
+        has_passed = judge(folder)
+    finally:
+        if not has_passed and folder.exists():
+            kept = FAILED_RECORDS / f"seed-{seed}-{time.time_ns()}"
+            shutil.copytree(folder, kept, ignore=shutil.ignore_patterns("*.socket"))
+            print(f"  Its record is kept in {kept}")
+    return has_passed
 
 
 def first_seeds() -> list[int]:
@@ -146,8 +162,9 @@ def main() -> int:
     else:
         for seed in options.seeds:
             folder = options.folder / f"seed-{seed}"
-            record(folder, seed, options.seconds, options.max_ranks, options.rack_size)
-            passed.append(judge(folder))
+            passed.append(
+                check(folder, seed, options.seconds, options.max_ranks, options.rack_size)
+            )
     return 0 if all(passed) else 1
 
 

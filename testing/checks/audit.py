@@ -154,10 +154,29 @@ class Audit(Ledger):
         replicas = {rank // self.size for rank in ranks}
         stayed = {gap.rank for gap in gaps if gap.stayed and not gap.forbids([])}
         needed = {rank for rank in self.groups["world"] if rank // self.size in replicas}
+        if failed:
+            # A rank's mate needn't be in the call, so it may enter the next block and be killed
+            # there. That takes their replica out while the call is still under way.
+            mates = [gap for gap in gaps if gap.rank in needed.difference(ranks)]
+            stayed -= {gap.rank for gap in mates if self.was_lost_before(gap, failed[0])}
         if failed and results:
             yield 38, f"it returned for some, but the survivor {failed[0]} got no result"
         elif failed and needed <= stayed:
             yield 38, f"no rank was out, but it failed: {failed[0]}"
+
+    def was_lost_before(self, gap: Gap, failed: Attempt) -> bool:
+        """Whether a fault ended the gap's process after the gap began, and before a call failed."""
+        if any(it.process == gap.process for it in self.gaps.get(gap.event["known"] + 1, [])):
+            return False
+        events = self.processes[failed.process]
+        failed_at = max(it["at"] for it in events if it.get("salt") == failed.salt)
+        over = {it["began"]: it["at"] for it in self.faults if it["event"] == "over"}
+        # A kill is written down up to a second before it strikes.
+        return any(
+            it["at"] < failed_at and gap.event["at"] < over.get(it["at"], it["at"] + 1)
+            for it in self.faults
+            if it["event"] == "fault" and gap.rank in it["ranks"]
+        )
 
     def check_ends(self, voters: set[Block]) -> Iterator[Violation]:
         yield from super().check_ends(voters)

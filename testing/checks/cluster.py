@@ -110,3 +110,14 @@ def send(pids: list[int], signal: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal)
+
+
+def run_queue_seconds() -> dict[str, float]:
+    """For each thread in this PID namespace, how long it has waited for a processor so far."""
+    waits = {}
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, IndexError):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                with open(f"/proc/{pid}/task/{thread}/schedstat", "rb", buffering=0) as file:
+                    waits[thread] = int(file.read().split()[1]) / 1e9
+    return waits

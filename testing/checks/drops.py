@@ -2,14 +2,18 @@
 
 A busy machine can make a healthy rank absent, and then dropping it is right. So each excuse here is
 something that the record shows, and a drop without one fails the run, however busy the machine.
+Under `max_slowdown` slowness is an excuse too, but only once the host has warned of a slow NIC.
 """
 
 from __future__ import annotations
 
 import itertools
 import math
+import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from datetime import datetime
 
 from .faults import PATIENCE
 from .losses import GIVING_UP, Record, is_final
@@ -22,9 +26,31 @@ FIRST_TIMEOUT_SECONDS = 0.2
 # What the others wait for a rank to do, and how it shows that it has stopped waiting.
 MOVES = {"call", "entering", "voted", "exchanging"}
 RETURNS = {"entered", "left", "unwound", "refused", "exchanged"}
+# The lines of the agents' log, as operating.md shows them, after the time in UTC.
+NIC_NEWS = re.compile(r"(\d{4}-[\d-]+T[\d:.]+)Z .*host (\d+) .*: NIC (\S+) (is slow|has recovered)")
 
 
-def wrongful_drops(record: Record, job: dict) -> Iterator[str]:
+@dataclass
+class SlowNic:
+    """A warning, and how long it stood. `host` is a position in the layout that ranks are told."""
+
+    host: int
+    since: float
+    until: float = math.inf
+
+
+def slow_nics(log: str) -> list[SlowNic]:
+    spells, latest = [], {}
+    for stamp, host, nic, news in NIC_NEWS.findall(log):
+        at = datetime.fromisoformat(f"{stamp}+00:00").timestamp()
+        if ended := latest.pop((host, nic), None):
+            ended.until = at
+        if news == "is slow":
+            spells.append(latest.setdefault((host, nic), SlowNic(int(host), at)))
+    return spells
+
+
+def wrongful_drops(record: Record, job: dict, warnings: Sequence[SlowNic] = ()) -> Iterator[str]:
     """Looks at each episode, from one step that lacked nobody to the next."""
     faults = record.get("faults", [])
     steps = first_results(record)
@@ -35,7 +61,7 @@ def wrongful_drops(record: Record, job: dict) -> Iterator[str]:
             if begin < step["at"] < end:
                 dropped = dict.fromkeys(step["missing"], step["at"]) | dropped
         for rank, at in sorted(dropped.items()):
-            episode = Episode(record, job, begin, at)
+            episode = Episode(record, job, warnings, begin, at)
             if not any(map(episode.excuses, replica_of(rank, record))):
                 kinds = [(fault["kind"], fault["hosts"]) for fault in episode.faults]
                 yield f"rank {rank} was dropped at {at:.1f} without cause, during {kinds}"
@@ -65,8 +91,11 @@ def first_results(record: Record) -> list[dict]:
 class Episode:
     """What happened from when the job was last whole until a rank was first missed."""
 
-    def __init__(self, record: Record, job: dict, begin: float, end: float):
+    def __init__(
+        self, record: Record, job: dict, warnings: Sequence[SlowNic], begin: float, end: float
+    ):
         self.record, self.job, self.begin, self.end = record, job, begin, end
+        self.warnings = warnings if job.get("max_slowdown", "off") != "off" else []
         self.log = record["faults"]
         self.repairs = {e["began"]: e["at"] for e in self.log if e["event"] == "over"}
         faults = [e for e in self.log if e["event"] == "fault" and e["at"] < end]
@@ -84,10 +113,12 @@ class Episode:
     def excuses(self, rank: int) -> bool:
         host = next(host for host, ranks in enumerate(self.job["layout"]) if rank in ranks)
         harm = [fault for fault in self.faults if rank in fault["ranks"]]
+        harm = [fault for fault in harm if fault["kind"] != "slow_host"]
         harmed_seconds = sum(self.ends(fault) - fault["at"] for fault in harm)
         return (
             harmed_seconds + self.stalled_seconds() >= ABSENT_SECONDS
             or self.gave_up(rank)
+            or self.was_named_slow(rank)
             or self.was_cut_off(host)
             or self.was_late(rank)
         )
@@ -106,6 +137,13 @@ class Episode:
             self.begin - PATIENCE < event["at"] < self.end and event["event"] in GIVING_UP
             for event in self.events_of(rank)
         )
+
+    def was_named_slow(self, rank: int) -> bool:
+        """Whether a warning about its host stood in this episode, before the drop showed."""
+        starts = (e for events in self.record.values() for e in events if e["event"] == "start")
+        start = next(starts, {})
+        stood = (it for it in self.warnings if it.since < self.end and it.until > self.begin)
+        return any(rank in start["layout"][it.host] for it in stood)
 
     def was_cut_off(self, host: int) -> bool:
         """Whether the faults of others, taken together, left it no way to reach most hosts."""

@@ -19,13 +19,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from .cluster import Machine, address, make_switches, send
+from .cluster import Machine, address, make_switches, run_queue_seconds, send
 from .families import workload
 from .losses import is_final
 
 PATIENCE, TIMEOUT = 2.0, 6.0
 RECOVERY_SECONDS = 60
-STALL_SECONDS = 0.2
+STALL_SECONDS, SAMPLE_SECONDS = 0.2, 0.5
 Fault = Iterator[float]
 
 
@@ -60,6 +60,7 @@ class Job:
         self.work = workload(job["seed"], self.world, 1)
         self.groups = self.work.groups.values()
         self._log = (folder / "faults.jsonl").open("w", buffering=1)
+        self._sampling, self._sample = threading.Lock(), ({}, time.time())
         self._numbers = itertools.count(len(self.layout))
         make_switches(self.rails)
         self.machines = [Machine(number, self.rails) for number in range(len(self.layout))]
@@ -92,8 +93,21 @@ class Job:
             if (seconds := time.time() - before) > STALL_SECONDS:
                 self.log("stalled", seconds=seconds)
 
+    def note_starvation(self) -> None:
+        """Writes down the longest that any thread has waited for a processor since last time."""
+        with self._sampling:
+            (before, since), after = self._sample, run_queue_seconds()
+            waits = (seconds - before.get(thread, 0) for thread, seconds in after.items())
+            self._sample = after, self.log("starved", since=since, seconds=max(waits, default=0))
+
     def watch_for_stalls(self) -> None:
-        threading.Thread(target=self.note_stalls, daemon=True).start()
+        def sample() -> None:
+            while True:
+                time.sleep(SAMPLE_SECONDS)
+                self.note_starvation()
+
+        for watch in (self.note_stalls, sample):
+            threading.Thread(target=watch, daemon=True).start()
 
     def run(self, seconds: float) -> None:
         self.watch_for_stalls()
@@ -112,6 +126,7 @@ class Job:
             time.sleep(0.1)
             waiting = [rank for rank in waiting if not self.saw_whole_step(rank, since)]
         self.log("stuck" if waiting else "whole", ranks=waiting, seconds=time.time() - since)
+        self.note_starvation()
         return not waiting
 
     def saw_whole_step(self, rank: int, since: float) -> bool:

@@ -48,11 +48,23 @@ def local(tensor):
     return (tensor.to_local() if hasattr(tensor, "to_local") else tensor).detach().clone().numpy()
 
 
+def join(limits: dict, log: Log):
+    """A frozen host may wake before its replacement has started, and keeps its ranks meanwhile."""
+    while True:
+        try:
+            return driftsum.torch.init_process_group(**limits)
+        except driftsum.ConfigError as error:
+            if " is taken" not in str(error):
+                raise
+            log("taken", text=repr(error))
+            time.sleep(0.5)
+
+
 def train(options, log: Log) -> None:
     world = int(os.environ["DRIFTSUM_WORLD_SIZE"])
     size = workload(options.seed, world, 1).replica_size
     limits = {"replica_size": size, "max_missing": options.max_missing, "timeout": options.timeout}
-    comm = driftsum.torch.init_process_group(**limits)
+    comm = join(limits, log)
     log("start", seed=options.seed, **limits)
     bare = model = Model(comm.replica)
     if size > 1:

@@ -89,29 +89,6 @@ class Ledger(Checker):
                 self.final_errors.append((name, event))
         yield from super().check_process(name, events)
 
-    def is_overdue(self, name: str, waiting: dict) -> bool:
-        """`timeout` bounds each wait of entering. Only a record with one clock shows a new one."""
-        is_overdue = super().is_overdue(name, waiting)
-        if not (is_overdue and waiting["what"] == "enter" and self.faults):
-            return is_overdue
-        past = [event for event in self.processes[name] if event["at"] < waiting["at"]]
-        began = max((e["at"] for e in past if e["event"] == "entering"), default=waiting["at"])
-        turn = self.last_turn(int(name.split("-")[1]), began, waiting["at"])
-        ticks = [e["seconds"] for e in past if e["event"] == "waiting" and began < e["at"] < turn]
-        return super().is_overdue(name, {"seconds": waiting["seconds"] - max(ticks, default=0)})
-
-    def last_turn(self, rank: int, began: float, now: float) -> float:
-        """When the others' attempts last showed it admitted, or dropped again, since `began`."""
-        entries = [e for es in self.processes.values() for e in es if e["event"] == "entered"]
-        entries.sort(key=lambda entry: (entry["number"], entry["at"]))
-        turns = [
-            (after["at"], rank in after["members"])
-            for before, after in itertools.pairwise(entries)
-            if began < after["at"] < now
-            and (rank in before["members"]) != (rank in after["members"])
-        ]
-        return max(turns)[0] if any(is_in for _, is_in in turns) else began
-
     def check_state(self, shard: int, event: dict) -> Iterator[Violation]:
         """A state's hash covers the previous hash and the results, so all ranks' must agree."""
         self.counts["states loaded"] += event["event"] == "loaded"

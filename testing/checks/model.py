@@ -56,11 +56,20 @@ class Replay:
             for event in events:
                 if event["event"] == "applied":
                     commits[event["number"]].append(event | {"rank": int(name.split("-")[1])})
-                elif event["event"] == "crash":
+                elif event["event"] == "crash" or (
+                    event["event"] == "taken" and not self.has_a_twin(name, event["at"])
+                ):
                     yield 10, f"{name}: {event['text']}"
         if self.starts:
             self.job = self.starts[0]
             yield from self.replay(commits)
+
+    def has_a_twin(self, name: str, moment: float) -> bool:
+        """Whether the fault `twin` has struck this rank since the job was last whole."""
+        past = [event for event in self.faults if event["at"] < moment]
+        since = max((event["at"] for event in past if event["event"] == "whole"), default=0)
+        twins = [event for event in past if event.get("kind") == "twin" and event["at"] > since]
+        return any(int(name.split("-")[1]) in event["ranks"] for event in twins)
 
     def replay(self, commits: dict[int, list[dict]]) -> Iterator[Violation]:
         size, weights = self.job["replica_size"], first_weights(0)

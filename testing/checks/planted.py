@@ -223,7 +223,7 @@ PLANTED_IN_ITERATIONS: dict[str, tuple[int, Callable[[IterationForger], None]]] 
     "peers take a commit away with them": (30, IterationForger.abandon),
     "entering hangs": (11, lambda f: f.wait_to_enter([1, 12], [False])),
     "entering hangs, with a drop": (11, lambda f: f.wait_to_enter([1, 12], [True, False])),
-    "entering hangs once admitted": (11, lambda f: f.wait_to_enter([1, 13], [False, True])),
+    "entering hangs once admitted": (11, lambda f: f.wait_to_enter([1, 12], [False, True])),
     "a commit without a member's vote": (33, IterationForger.never_vote),
     "a commit for some members only": (33, IterationForger.miss_commit),
     "update runs twice": (33, lambda f: f.events.append(dict(f.block.applied))),

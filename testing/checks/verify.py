@@ -154,7 +154,7 @@ class Checker:
                 yield from self.check_layouts(event["layouts"])
             elif kind in ("joined", "entered"):
                 handed.clear()
-            elif kind == "waiting" and self.is_overdue(name, event):
+            elif kind == "waiting" and event["seconds"] > self.timeout + SLACK_SECONDS:
                 yield 11, f"{event['what']} has waited {event['seconds']} s"
             elif kind == "bad loan":
                 yield 45, f"a borrowed result {event['what']}"
@@ -169,9 +169,6 @@ class Checker:
                 self.counts[kind] += 1
             elif kind == "crash":
                 yield 10, f"an error that is no driftsum.Error: {event['text']}"
-
-    def is_overdue(self, name: str, waiting: dict) -> bool:
-        return waiting["seconds"] > self.timeout + SLACK_SECONDS
 
     def check_call(self, attempt: Attempt, event: dict) -> Iterator[Violation]:
         call = attempt.call

@@ -94,6 +94,5 @@ def titan_with_torchft(folder, across):
 
 def test_torchtitan_with_torchft_gives_gloos_losses(tmp_path):
     ours = titan_with_torchft(tmp_path / "ours", "driftsum")
-    # The first loss is half the true one, since a replica that heals contributes zeros.
     assert len(ours) == 2 * 2 * 6 and ours[1, 1, 6] < ours[1, 1, 2] - 0.5
     assert ours == titan_with_torchft(tmp_path / "gloo", "gloo")

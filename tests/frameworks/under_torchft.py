@@ -22,8 +22,8 @@ from driftsum.torch.ft import ProcessGroupDriftsum
 
 class Replicas:
     def __init__(self, folder, transport, is_hasty):
-        """A hasty lighthouse leaves out whoever is 100 ms late, so most steps have a new quorum."""
-        self.folder, self.transport, self.is_hasty = folder, transport, is_hasty
+        """A hasty lighthouse leaves out whoever is 100 ms late, as after a slow `configure`."""
+        self.folder, self.transport = folder, transport
         self.processes = {}
         self.lighthouse = LighthouseServer(
             "127.0.0.1:0", min_replicas=2, join_timeout_ms=100 if is_hasty else 60_000
@@ -43,15 +43,11 @@ class Replicas:
         return [json.loads(line) for line in re.findall(r"committed (\{.*\})\n", text)]
 
     def wait_for(self, live):
-        """Until each commits five more sums of all `live`; if hasty, of itself and some."""
-
-        def counts(commit, index):
-            members = {it for it in range(3) if commit["probe"][0] // 10**it % 10}
-            return index in members and members <= live if self.is_hasty else members == live
-
+        """Until each commits five more sums of all `live`."""
+        whole = [sum(10**index for index in live)]
         deadline = time.monotonic() + LIMIT_S
         for index, seen in [(index, len(self.commits(index))) for index in live]:
-            while sum(counts(commit, index) for commit in self.commits(index)[seen:]) < 5:
+            while sum(commit["probe"] == whole for commit in self.commits(index)[seen:]) < 5:
                 is_going = time.monotonic() < deadline and self.processes[index].poll() is None
                 assert is_going, (self.folder / f"{index}.log").read_text()[-4000:]
                 time.sleep(0.1)

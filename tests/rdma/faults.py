@@ -253,11 +253,7 @@ def test_the_rust_tests_that_need_a_device(guests):
     tests = re.findall(r'"executable":"(.*?)"', built.stdout)[-1]
     guest = Guest(len(guests), guests[0].shared)
     guest.boot(cores=4)
-    names = re.findall(r"(\S+): test", guest.run(f"{tests} --ignored --list rdma"))
-    assert len(names) == 3
-    # A process keeps freed buffers for reuse, and the guest has no room for those of all three.
-    for name in names:
-        assert "1 passed" in guest.run(f"{tests} --ignored --exact {name}")
+    assert "3 passed" in guest.run(f"{tests} --ignored rdma")
     received = guest.run("cat /sys/class/infiniband/rxe*/ports/1/hw_counters/rcvd_pkts")
     guest.power_off()
     # The hosts have exchanged 250 MB, in packets of 4 KiB.

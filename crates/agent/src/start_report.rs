@@ -1,11 +1,11 @@
-//! Logs what a slow start-up is waiting for, long before it times out.
+//! Logs what a slow start-up is waiting for, long before it times out, and in the end which NICs were chosen.
 
 use std::time::Duration;
 
 use driftsum_ipc::{Options, REPORT_START_AFTER};
 use driftsum_protocol::{Fault, Time};
 
-use crate::net::Diagnosis;
+use crate::net::{Diagnosis, NetworkSetup};
 
 /// Each report comes this many times later than the last, so that a long wait doesn't fill the log.
 const BACKOFF: u32 = 4;
@@ -15,11 +15,29 @@ pub struct StartReport {
     began: Time,
     /// When the next report is due, counted from `began`. Nothing once the job runs.
     after: Option<Duration>,
+    /// The chosen NICs in words, until they have been logged.
+    nics: Option<String>,
 }
 
 impl StartReport {
-    pub fn new(now: Time, options: &Options) -> StartReport {
-        StartReport { job: options.token.job().into(), began: now, after: Some(REPORT_START_AFTER) }
+    pub fn new(now: Time, options: &Options, setup: &NetworkSetup) -> StartReport {
+        let rails = setup.names.nics.iter().zip(setup.me.rails.iter());
+        let rails =
+            Vec::from_iter(rails.map(|(name, address)| format!("{name} ({})", address.ip())));
+        let nics = Some(format!("{} uses the NICs {}", setup.names.host, rails.join(", ")));
+        StartReport {
+            job: options.token.job().into(),
+            began: now,
+            after: Some(REPORT_START_AFTER),
+            nics,
+        }
+    }
+
+    /// Logs the chosen NICs, once. When they are chosen no rank is connected yet, so the line would be lost.
+    pub fn log_nics(&mut self) {
+        if let Some(nics) = self.nics.take() {
+            tracing::info!("{nics}");
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -10,7 +10,7 @@ enum { COUNT = 1 << 20 };
 
 int main(void) {
     static int32_t named[COUNT];
-    const char *slowed = strrchr(getenv("DRIFTSUM_NICS"), ',') + 1;
+    const char *slowed = strrchr(getenv("LAB_NICS"), ',') + 1;
     driftsum_comm *comm;
     driftsum_report report = {0};
     assert(driftsum_init(NULL, 0, &comm) == DRIFTSUM_OK);

@@ -3,22 +3,24 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use driftsum_ipc::headroom::Reservations;
 use driftsum_ipc::{
-    BusyPoll, Connection, LastCall, Receiver, Segment, SegmentId, Sender, Span, ToAgent, ToRank,
+    BusyPoll, Connection, LastCall, MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Span,
+    ToAgent, ToRank,
 };
 use driftsum_protocol::local::{Notice, Request};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Resource, getrlimit};
 
-use crate::Region;
 use crate::fork::{NotInherited, Process};
 use crate::staging::Exported;
+use crate::{Error, ErrorKind, Region, Result};
 
 /// Counts dropped [`Export`]s, so that a sender can check cheaply whether it has any to detach.
 static EXPORTS_DROPPED: AtomicU64 = AtomicU64::new(0);
@@ -26,6 +28,10 @@ static EXPORTS_DROPPED: AtomicU64 = AtomicU64::new(0);
 /// Released results are reported to the agent as soon as they total this many bytes, so that it reuses the same few
 /// pages. Fewer bytes are not worth a message of their own.
 const PROMPT_RETURN_BYTES: u64 = 1 << 20;
+
+/// Each export keeps a descriptor open. This many are left, since a rank that can't receive the descriptor of a result's
+/// segment loses its connection.
+const SPARE_DESCRIPTORS: u64 = 16;
 
 /// Held by each call that wants `Partial` notices. The agent sends them for all calls while any such handle exists.
 #[derive(Clone, Debug, Default)]
@@ -38,8 +44,15 @@ pub(crate) struct Export {
 }
 
 impl Export {
-    pub fn create(bytes: usize) -> io::Result<Arc<Export>> {
-        Ok(Arc::new(Export { segment: Segment::create(bytes as u64)? }))
+    pub fn new(segment: Segment) -> io::Result<Arc<Export>> {
+        // Descriptors are numbered from the lowest that is free, so this many are in use at least.
+        let open = segment.file_at(segment.as_ptr()).map_or(0, |(file, _)| file.as_raw_fd() as u64);
+        if getrlimit(Resource::Nofile).current.is_some_and(|most| open + SPARE_DESCRIPTORS > most) {
+            return Err(io::Error::other(format!(
+                "{open} files are open, and `ulimit -n` is near"
+            )));
+        }
+        Ok(Arc::new(Export { segment }))
     }
 }
 
@@ -60,10 +73,12 @@ struct Lease {
 }
 
 pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentReceiver)> {
-    let Connection { sender, receiver, agent_pid } = connection;
+    let Connection { mut sender, receiver, agent_pid } = connection;
     let ((reader, writer), busy_poll) = (io::pipe()?, BusyPoll::default());
     let (returns, process) = (Mutex::default(), Process::current());
     let lease = Arc::new(Lease { returns, _pipe: writer.into(), process });
+    // Every result is a loan, also one that is only copied, and that copy may run after the connection has ended.
+    sender.push_descriptor(&ToAgent::Lease, Arc::new(reader.into()));
     let to_agent = AgentSender {
         _not_inherited: NotInherited::new(receiver.as_fd()),
         sender,
@@ -72,7 +87,6 @@ pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentRece
         interest: Interest::default(),
         gets_partials: true,
         lease: Arc::downgrade(&lease),
-        unsent_lease: Some(reader.into()),
         last_call: busy_poll.calls.clone(),
         agent_pid,
     };
@@ -92,27 +106,33 @@ pub(crate) struct AgentSender {
     interest: Interest,
     gets_partials: bool,
     lease: Weak<Lease>,
-    unsent_lease: Option<OwnedFd>,
     last_call: LastCall,
     pub agent_pid: u32,
 }
 
 impl AgentSender {
     /// The span by which the agent knows these bytes. Their segment is attached first if need be.
-    pub fn attach(&mut self, bytes: &Exported) -> Span {
+    pub fn attach(&mut self, bytes: &Exported) -> Result<Span> {
         let segment = &bytes.export.segment;
-        self.attached.entry(segment.id()).or_insert_with(|| {
+        if !self.attached.contains_key(&segment.id()) {
+            // Detach first, so that segments which have been dropped don't count against the limit.
+            self.give_back();
+            if self.attached.len() >= MAX_SEGMENTS {
+                let text = format!(
+                    "this rank's shared arrays and copies of inputs take {MAX_SEGMENTS} blocks of \
+                     shared memory, which is the limit. Wait for earlier calls, or drop some arrays"
+                );
+                return Err(Error::new(ErrorKind::OutOfMemory, text));
+            }
             self.sender.push_segment(&ToAgent::Attach(segment.id()), segment);
-            Arc::downgrade(&bytes.export)
-        });
-        bytes.span()
+            self.attached.insert(segment.id(), Arc::downgrade(&bytes.export));
+        }
+        Ok(bytes.span())
     }
 
-    /// Sends the lease pipe, after which borrowed results stay valid even if the connection ends.
-    pub fn attach_lease(&mut self) {
-        if let Some(pipe) = self.unsent_lease.take() {
-            self.sender.push_descriptor(&ToAgent::Lease, pipe.into());
-        }
+    /// Queues a [`ToAgent::Expect`].
+    pub fn expect(&mut self, bytes: u64) {
+        self.sender.push(&ToAgent::Expect(bytes));
     }
 
     /// Called before each call. Turns `Partial` notices on if this call or an unfinished one wants them, and otherwise

@@ -112,6 +112,7 @@ impl Buffers {
         let most = self.pace.map_or(usize::MAX, |pace| pace.chunk_bytes).min(MAX_CHUNK_BYTES);
         let chunk = self.filled.max(FIRST_CHUNK_BYTES).min(most);
         let bytes = self.filled..copy.len.min(self.filled + chunk);
+        copy.prepare(bytes.clone());
         // SAFETY: `new`'s caller vouched for the source, and the agent reads none of the copy beyond `filled`.
         unsafe { self.copier.copy(self.source, copy.region(), bytes.clone()) };
         self.filled = bytes.end;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftsum_protocol::Step;
 use parking_lot::Mutex;
 
-use crate::call::{Call, Status};
+use crate::call::{Call, Status, Told};
 use crate::session::Session;
 use crate::{Element, Error, Region, Report, Result};
 
@@ -78,6 +78,15 @@ impl Handle {
         self.0.session.is_done(&self.0.call)
     }
 
+    /// For a binding that waits for every call on a thread of its own: whether the program itself is waiting too.
+    ///
+    /// A rank isn't dropped for lateness while its program waits, and by default any wait counts as that.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        if !self.0.session.is_forked() {
+            self.0.call.progress.lock().is_awaited = is_awaited;
+        }
+    }
+
     /// Calls `callback` once, with the result or with the error that a wait would give, also if nobody waits.
     ///
     /// It runs on a background thread, in step order, or here and now if the call is done. It should be brief.
@@ -105,7 +114,7 @@ impl Handle {
         if session.is_forked() {
             return;
         }
-        session.park(call, Error::argument("the call's buffer was taken back"), true);
+        session.park(call, Error::argument("the call's buffer was taken back"), Told::TheError);
         if let Some(buffers) = call.buffers.lock().as_mut().filter(|_| call.output_bytes > 0) {
             // SAFETY: no region is given.
             unsafe { buffers.redirect(None, [None, None]) };

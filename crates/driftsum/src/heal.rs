@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::sync::Arc;
+use std::time::Instant;
 
 use driftsum_protocol::{Collective, DataType};
 use parking_lot::Mutex;
@@ -44,6 +45,9 @@ pub(crate) struct Transfer<'a> {
     pub member: GroupMember,
     /// The donor's number in that group.
     pub root: u32,
+    /// When entering times out. Each piece that arrives postpones it by the time that the piece took, so a state of any
+    /// size gets through, while waits that bring nothing add up to one `timeout`.
+    pub deadline: &'a Mutex<Instant>,
 }
 
 impl Transfer<'_> {
@@ -55,8 +59,9 @@ impl Transfer<'_> {
         let count = parts.map_or(NO_STATE, |parts| parts.len() as u64);
 
         let header = [count, total as u64].map(u64::to_le_bytes);
-        self.broadcast(2 * WORD, |piece| piece.copy_from_slice(header.as_flattened()), |_| Ok(()))?;
-        self.broadcast(total, |piece| gather(&mut stream, piece), |_| Ok(()))
+        let fill = |piece: &mut [u8]| piece.copy_from_slice(header.as_flattened());
+        self.broadcast(2 * WORD, fill, |_| Ok(()))?;
+        self.stream(total, |piece| gather(&mut stream, piece), |_| Ok(()))
     }
 
     pub fn receive(&self) -> Result<Option<Vec<Vec<u8>>>> {
@@ -67,9 +72,24 @@ impl Transfer<'_> {
             return Ok(None);
         }
         let mut parts = Assembly::new(count as usize);
-        self.broadcast(total as usize, |_| {}, |piece| parts.extend(piece))?;
+        self.stream(total as usize, |_| {}, |piece| parts.extend(piece))?;
         let broken = || Error::config("the donor's state is not as long as it had announced");
         parts.finish().ok_or_else(broken).map(Some)
+    }
+
+    /// Broadcasts the state itself, which alone postpones the deadline.
+    fn stream(
+        &self,
+        total: usize,
+        fill: impl FnMut(&mut [u8]),
+        mut take: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let mut since = Instant::now();
+        self.broadcast(total, fill, |piece| {
+            let now = Instant::now();
+            *self.deadline.lock() += now - std::mem::replace(&mut since, now);
+            take(piece)
+        })
     }
 
     /// Moves `total` bytes, piece by piece: the donor's `fill` writes each, and a newcomer's `take` reads it.
@@ -81,7 +101,8 @@ impl Transfer<'_> {
     ) -> Result<()> {
         let mut window = VecDeque::<(Arc<Call>, Piece, usize)>::new();
         let mut finish = |(call, piece, len): (Arc<Call>, Piece, usize)| -> Result<Piece> {
-            self.session.wait_in_attempt(&call)?;
+            let left = self.deadline.lock().saturating_duration_since(Instant::now());
+            self.session.wait_in_attempt(&call, Some(left))?;
             take(&piece.lock()[..len]).map_err(|cause| {
                 Error::new(ErrorKind::OutOfMemory, format!("no room for the job's state: {cause}"))
             })?;

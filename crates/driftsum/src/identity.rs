@@ -5,6 +5,11 @@
 
 use driftsum_ipc::fingerprint;
 
+/// Whether the launcher starts all of a job's ranks together, and never replaces one by itself.
+pub(crate) fn never_replaces_ranks(variable: &dyn Fn(&str) -> Option<String>) -> bool {
+    variable("TORCHELASTIC_RUN_ID").is_some()
+}
+
 /// Empty if no launcher is recognised.
 pub(crate) fn from_launcher(variable: &dyn Fn(&str) -> Option<String>) -> String {
     let mut parts = Vec::new();

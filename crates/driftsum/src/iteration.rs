@@ -2,14 +2,15 @@
 
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use driftsum_protocol::iteration::{Entry, Heal};
 use driftsum_protocol::{Rank, Step};
+use parking_lot::Mutex;
 
 use crate::communicator::GroupMember;
 use crate::heal::{Sharing, Transfer};
-use crate::session::{BlockId, Session};
+use crate::session::{BlockId, Entered, Session};
 use crate::{BoxError, Communicator, Error, Part, Result};
 
 impl Communicator {
@@ -52,7 +53,8 @@ impl Communicator {
     ///
     /// It waits until this rank's replica is present, starts another agent if that has died, and gives or takes the
     /// state if a rank has come back. It fails with `Closed` if the job has finished, and with `StateLost` if no copy
-    /// of some shard is left.
+    /// of some shard is left. All of it must end within `timeout`, not counting the time in which pieces of the state
+    /// arrive.
     ///
     /// ```no_run
     /// # use driftsum::Op;
@@ -75,6 +77,7 @@ impl Communicator {
             if !iteration.is_aborted() {
                 return Ok(iteration);
             }
+            self.session().enter_by(*iteration.enter_by.lock());
         }
     }
 
@@ -82,24 +85,43 @@ impl Communicator {
     ///
     /// They must all be in one attempt, or their calls there would pair wrongly. So each waits here for about `limit`,
     /// and then they compare [`Iteration::id`]s through that library. If all have the same one, they go on to
-    /// [`Iteration::heal`]. Otherwise those that have entered [`Iteration::step_back`], and all try again.
+    /// [`Iteration::heal`]. Otherwise those that have entered [`Iteration::step_back`], and all try again. These tries
+    /// share one `timeout`.
     pub fn try_enter(&self, limit: Duration) -> Result<Option<Iteration>> {
+        self.session().tie_to_replica();
         self.enter(Some(limit))
+    }
+
+    /// Starts the `timeout` of the next entering now, for a binding that first waits for an earlier vote's outcome.
+    #[doc(hidden)]
+    pub fn begin_entering(&self) -> Result<()> {
+        let session = self.session();
+        session.check_process()?;
+        session.enter_by(Instant::now() + session.options.agent.timeout);
+        Ok(())
+    }
+
+    /// Has `driftsum status` name this rank's NIC as slow for another library, in which it is on this rail; or no longer.
+    #[doc(hidden)]
+    pub fn note_slow_rail(&self, rail: Option<u32>) {
+        self.session().note_slow_rail(rail);
     }
 
     /// Tells `driftsum run --restart` that when one rank of this replica fails, it must restart all of them. They need
     /// that if they also talk through another library, which can't take a new process in.
     pub fn restart_with_replica(&self) {
-        self.session().options.restart_dir.tie(self.replica_size().unwrap_or(1));
+        self.session().tie_to_replica();
+        self.session().options.restart_dir.tie();
     }
 
     fn enter(&self, limit: Option<Duration>) -> Result<Option<Iteration>> {
         let entered = self.session().enter(limit)?;
-        Ok(entered.map(|(block_id, entry, run)| Iteration {
+        Ok(entered.map(|Entered { block_id, entry, run, deadline }| Iteration {
             comm: self.clone(),
             block_id,
             entry,
             run,
+            enter_by: deadline.into(),
         }))
     }
 }
@@ -111,6 +133,8 @@ pub struct Iteration {
     block_id: BlockId,
     entry: Entry,
     run: u64,
+    /// The deadline of the entering that led here. If no body runs in this attempt, the next one inherits it.
+    enter_by: Mutex<Instant>,
 }
 
 impl Iteration {
@@ -137,9 +161,22 @@ impl Iteration {
         (hasher.finish() >> 2) + 1
     }
 
+    /// The number of the view that the attempt is in. If two commits have the same, no rank came, left or was healed
+    /// between them.
+    pub fn epoch(&self) -> u64 {
+        self.entry.attempt.epoch.into()
+    }
+
     /// Whether this rank held the job's state on entering.
     pub fn had_state(&self) -> bool {
         self.entry.heal.as_ref().is_none_or(|heal| heal.donor == self.session().options.rank)
+    }
+
+    /// Asks the same as [`Iteration::is_aborted`], but first reads what the agent has said. Nothing else does that
+    /// while no call is waiting, so use this to end a wait in another library.
+    pub fn poll_aborted(&self) -> bool {
+        self.session().read_news();
+        self.is_aborted()
     }
 
     /// Whether the attempt is over, or known not to commit.
@@ -170,13 +207,19 @@ impl Iteration {
             session.healed(block_id);
             return Ok(());
         };
-        self.abort(&error.to_string());
+        // Newcomers run out of time one by one, and their aborts would add up to `TooManyAborts`. A crash isn't
+        // counted, and costs nothing to a rank without the state.
+        match error.is_timeout() && !self.had_state() {
+            true => session.resign(block_id),
+            false => self.abort(&error.to_string()),
+        }
         if error.ends_attempt() { Ok(()) } else { Err(error) }
     }
 
     /// Leaves an attempt in which no body has run, without aborting it: see [`Communicator::try_enter`].
     pub fn step_back(&self) {
         self.session().step_back(self.block_id);
+        self.session().enter_by(*self.enter_by.lock());
     }
 
     /// Waits for the attempt's calls, votes, and waits for the outcome. Only if the iteration has committed does it
@@ -208,9 +251,10 @@ impl Iteration {
         let (session, Heal { group, donor }) = (self.session(), heal);
         let index = |rank| group.index_of(rank).expect("a transfer's group has its ranks");
         let (ranks, attempt) = (group.ranks.clone(), Some(self.entry.attempt));
-        let member =
-            GroupMember { group: group.id(), ranks, index: index(session.options.rank), attempt };
-        let transfer = Transfer { session, member, root: index(*donor) as u32 };
+        let me = index(session.options.rank);
+        let member = GroupMember { group: group.id(), ranks, index: me, attempt, _token: None };
+        let transfer =
+            Transfer { session, member, root: index(*donor) as u32, deadline: &self.enter_by };
         session.open_heal_group(group);
         let mut sharing = session.sharing.lock();
         if self.had_state() {

@@ -35,6 +35,7 @@ mod handle;
 mod heal;
 mod identity;
 mod iteration;
+mod mistakes;
 mod nodelist;
 mod options;
 mod pace;

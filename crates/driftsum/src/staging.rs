@@ -1,11 +1,12 @@
 //! Shared memory into which inputs are copied, reused from step to step.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
 use std::time::{Duration, Instant};
 
-use driftsum_ipc::Span;
+use driftsum_ipc::{Segment, Span};
 
 use crate::agent_channel::Export;
 use crate::{Error, ErrorKind, Region, Result};
@@ -22,11 +23,22 @@ pub(crate) struct Exported {
     pub export: Arc<Export>,
     pub offset: usize,
     pub len: usize,
+    /// From here on, the bytes have never been written, and so their pages aren't mapped yet.
+    pub fresh_from: usize,
 }
 
 impl Exported {
     pub fn span(&self) -> Span {
         self.export.segment.span(self.offset as u64, self.len as u64)
+    }
+
+    /// Maps those pages of `bytes` that are fresh, since they are about to be written.
+    pub fn prepare(&self, bytes: Range<usize>) {
+        let [start, end] =
+            [bytes.start.max(self.fresh_from), bytes.end].map(|at| (self.offset + at) as u64);
+        if start < end {
+            self.export.segment.populate_small(start..end);
+        }
     }
 
     pub fn region(&self) -> Region {
@@ -39,6 +51,8 @@ impl Exported {
 struct Slab {
     export: Arc<Export>,
     top: usize,
+    /// The highest that `top` has been.
+    extent: usize,
     last_used: Instant,
 }
 
@@ -72,8 +86,10 @@ impl Staging {
             None => self.grow(len, now).map_err(|error| no_memory(len, &error))?,
         };
         let slab = &mut self.slabs[index];
-        let exported = Exported { export: slab.export.clone(), offset: slab.top, len };
+        let (offset, fresh_from) = (slab.top, slab.extent - slab.top);
+        let exported = Exported { export: slab.export.clone(), offset, len, fresh_from };
         (slab.top, slab.last_used) = ((slab.top + len).next_multiple_of(ALIGNMENT), now);
+        slab.extent = slab.extent.max(slab.top);
         Ok(exported)
     }
 
@@ -82,8 +98,12 @@ impl Staging {
         let busy = self.slabs.iter().map(Slab::bytes).sum::<usize>();
         // Round up, so that slowly growing calls don't need a new slab at every step.
         let rounded = len.next_multiple_of((len.next_power_of_two() / 16).max(MIN_SLAB_BYTES));
-        let export = Export::create(rounded.max(busy.min(MAX_DOUBLING_BYTES)))?;
-        self.slabs.push(Slab { export, top: 0, last_used: now });
+        let segment = match busy.min(MAX_DOUBLING_BYTES) {
+            // Later calls will fill the rest, when memory may have run out.
+            doubled if doubled > rounded => Segment::create(doubled as u64),
+            _ => Segment::create_to_fill(rounded as u64),
+        };
+        self.slabs.push(Slab { export: Export::new(segment?)?, top: 0, extent: 0, last_used: now });
         Ok(self.slabs.len() - 1)
     }
 }

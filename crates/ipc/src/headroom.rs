@@ -15,7 +15,7 @@ use crate::Segment;
 pub const SHARE: u64 = 64;
 
 /// The margin left free for frames and sockets is `min(buffer bytes, this)`.
-const MARGIN_BYTES: u64 = 128 << 20;
+pub const MARGIN_BYTES: u64 = 128 << 20;
 
 /// The reservations of the agent to which this process last connected.
 static AGENTS_RESERVATIONS: Mutex<Weak<Reservations>> = Mutex::new(Weak::new());
@@ -77,10 +77,14 @@ pub fn is_strict() -> bool {
     number(Path::new("/proc/sys/vm/overcommit_memory")) == Some(2)
 }
 
-/// Whether a segment may be far larger than the part of it that is used.
-pub fn may_overcommit() -> bool {
-    let limits = [Resource::As, Resource::Fsize].map(|resource| getrlimit(resource).current);
-    !is_strict() && limits == [None; 2]
+/// How many more addresses this process may map. `None` if unused ones cost nothing, so that a segment may be far larger
+/// than the part of it that is used.
+pub fn available_addresses() -> Option<u64> {
+    let Some(limit) = getrlimit(Resource::As).current else {
+        return (is_strict() || getrlimit(Resource::Fsize).current.is_some()).then_some(u64::MAX);
+    };
+    let mapped_kib = field(Path::new("/proc/self/status"), "VmSize:").unwrap_or(0);
+    Some(limit.saturating_sub(mapped_kib << 10))
 }
 
 fn left_in_hierarchy(line: &str) -> Option<u64> {

@@ -8,6 +8,7 @@ pub mod auth;
 mod busy_poll;
 mod channel;
 mod copy;
+mod daemon;
 pub mod headroom;
 mod launch;
 mod mapping;
@@ -22,10 +23,10 @@ pub use channel::{Receiver, Sender, split};
 pub use copy::copy_part;
 pub use launch::{Connection, PriorRuns, connect, inherit, socket_address};
 pub use mapping::HUGE_PAGE_BYTES;
-pub use message::{SegmentId, Span, ToAgent, ToRank};
+pub use message::{MAX_SEGMENTS, SegmentId, Span, ToAgent, ToRank};
 pub use options::{
-    DEFAULT_PORT, FALLBACK_PORTS, MAX_JOB_NAME_BYTES, Options, REPORT_START_AFTER, Token,
-    Transport, fingerprint,
+    DEFAULT_PORT, FALLBACK_PORTS, MAX_JOB_NAME_BYTES, Options, REPORT_START_AFTER, RUN_VARIABLE,
+    Token, Transport, fingerprint, job_in_run, job_without_run,
 };
 pub use restart_dir::{RESTART_DIR_VARIABLE, RankState, RestartDir};
 pub use segment::{Attachment, Segment};

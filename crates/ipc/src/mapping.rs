@@ -69,18 +69,24 @@ impl Mapping {
     /// Pre-faults pages that are about to be written, as one huge page if possible. No byte changes. If the kernel
     /// refuses, they fault in one by one.
     pub fn populate(&self, bytes: Range<usize>) {
-        assert!(bytes.start < bytes.end && bytes.end <= self.len, "the pages lie in the mapping");
+        // The kernel makes no huge page of a range that is wholly empty.
+        self.populate_small(bytes.start..bytes.start + 1);
+        assert!(bytes.end <= self.len, "the pages lie in the mapping");
         let start = self.start().wrapping_add(bytes.start).cast();
-        // SAFETY: the range is mapped, and neither kind of advice changes what it holds.
-        unsafe {
-            // The kernel makes no huge page of a range that is wholly empty.
-            let _ = mm::madvise(start, 1, Advice::LinuxPopulateWrite);
-            if bytes.len() < HUGE_PAGE_BYTES
-                || libc::madvise(start, bytes.len(), MADV_COLLAPSE) != 0
-            {
-                let _ = mm::madvise(start, bytes.len(), Advice::LinuxPopulateWrite);
-            }
+        // SAFETY: the range is mapped, and the advice doesn't change what it holds.
+        let collapse = || unsafe { libc::madvise(start, bytes.len(), MADV_COLLAPSE) == 0 };
+        if bytes.len() < HUGE_PAGE_BYTES || !collapse() {
+            self.populate_small(bytes);
         }
+    }
+
+    /// The same with small pages, for any range.
+    pub fn populate_small(&self, bytes: Range<usize>) {
+        assert!(bytes.start < bytes.end && bytes.end <= self.len, "the pages lie in the mapping");
+        let first = bytes.start - bytes.start % rustix::param::page_size();
+        let start = self.start().wrapping_add(first).cast();
+        // SAFETY: the range is mapped, and the advice doesn't change what it holds.
+        let _ = unsafe { mm::madvise(start, bytes.end - first, Advice::LinuxPopulateWrite) };
     }
 }
 

@@ -3,6 +3,9 @@
 use driftsum_protocol::local::{Notice, Request};
 use serde::{Deserialize, Serialize};
 
+/// How many segments a rank may have attached at once. Linux lets a process have 65,530 mappings, which covers 8 ranks.
+pub const MAX_SEGMENTS: usize = 7500;
+
 /// Names a segment among those of the process that created it. Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId(pub u64);
@@ -40,6 +43,8 @@ pub enum ToAgent {
     Lease,
     /// Whether the rank wants `Partial` notices, as it does at first. Each one wakes it.
     Partials(bool),
+    /// A hint that a result of this many bytes is likely to be needed, so that the agent can get its pages ready.
+    Expect(u64),
 }
 
 /// From an agent to one of its ranks.

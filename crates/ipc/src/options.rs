@@ -80,6 +80,23 @@ pub fn fingerprint(text: &str) -> String {
     blake3::hash(text.as_bytes()).to_hex()[..16].to_owned()
 }
 
+/// The variable in which `driftsum run` counts how often it has started the whole job again.
+pub const RUN_VARIABLE: &str = "DRIFTSUM_RUN";
+
+/// The name of a job in one of its runs. Each run has its own, so that a rank which has outlived one never joins the next.
+pub fn job_in_run(job: &str, run: u32) -> String {
+    match run {
+        0 => job.to_owned(),
+        _ if job.len() > MAX_JOB_NAME_BYTES - 16 => format!("{}#{run}", fingerprint(job)),
+        _ => format!("{job}#{run}"),
+    }
+}
+
+/// Undoes [`job_in_run`].
+pub fn job_without_run(name: &str) -> &str {
+    name.rsplit_once('#').filter(|(_, run)| run.parse::<u32>().is_ok()).map_or(name, |(job, _)| job)
+}
+
 /// What carries payloads between hosts. Hosts need not agree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transport {
@@ -97,7 +114,7 @@ pub struct Options {
     pub token: Token,
     /// `DRIFTSUM_SEEDS`, each a name or an address with an optional port. None means this machine.
     pub seeds: Vec<String>,
-    /// `DRIFTSUM_NICS`, in rail order. None means those that reach the seeds.
+    /// `DRIFTSUM_NICS`, split at its commas. None means all that reach other hosts.
     pub nics: Vec<String>,
     /// `DRIFTSUM_PORT`, which is also that of seeds that name none.
     pub port: Option<u16>,

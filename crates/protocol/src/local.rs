@@ -3,6 +3,7 @@
 //! `I` stands for bytes that the rank hands over, and `B` for bytes that the agent hands back.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,9 @@ use crate::{Fault, Group, GroupId, Incarnation, Rank, Ranks, Signature, Splits, 
 
 /// The most calls that a rank may have unanswered in one group. A client holds back any more.
 pub const MAX_CALLS_IN_FLIGHT: usize = 4096;
+
+/// How often a rank sends [`Request::Waiting`] while its program waits.
+pub const WAITING_EVERY: Duration = Duration::from_millis(100);
 
 /// From a rank to its agent. Only `Explain`, `NoReplacements` and `Close` may come before [`Notice::Ready`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,8 +42,18 @@ pub enum Request<I> {
     Close,
     /// Nobody will restart a rank of this job, so one that dies has left for good.
     NoReplacements,
-    /// A call to this group has waited a while. Answered by [`Notice::Stuck`] only with a [`Fault::Departed`].
+    /// A call to this group has waited a while. Answered by [`Notice::Stuck`] only with a [`Fault::Departed`],
+    /// a [`Fault::QuorumLost`], or both in that order.
     Probe { group: GroupId },
+    /// The rank's program is waiting for an answer, and so is not to blame for the steps that it has yet to call.
+    /// An unanswered call alone doesn't show that: the rank may have posted it ahead, and then have frozen.
+    Waiting,
+    /// The rank also waits for the rest of its replica in another library, where the agent can't see it.
+    TiedToReplica,
+    /// Undoes `Join`. The rank has no unanswered call to this group, and may join it again.
+    Leave(GroupId),
+    /// The rail on which the rank's groups of another library have found its own NIC slow, if any. Only a status uses it.
+    SlowRail(Option<u32>),
 }
 
 /// From an agent to one of its ranks.

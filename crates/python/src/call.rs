@@ -101,6 +101,10 @@ impl Handle {
         waited(py, &self.1, wait)
     }
 
+    fn set_awaited(&self, py: Python<'_>, is_awaited: bool) {
+        py.detach(|| self.0.set_awaited(is_awaited));
+    }
+
     fn done(&self, py: Python<'_>) -> bool {
         let is_done = py.detach(|| self.0.is_done());
         release_dropped(py);

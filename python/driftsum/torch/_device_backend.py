@@ -22,7 +22,7 @@ _FORWARDED = (
     *("allgather", "allgather_coalesced", "all_gather_single", "all_gather_single_coalesced"),
     *("reduce_scatter", "reduce_scatter_single", "reduce_scatter_single_coalesced"),
     *("gather", "gather_single", "alltoall", "all_to_all_single"),
-    *("send", "recv", "recv_anysource", "set_timeout", "shutdown", "abort"),
+    *("send", "recv", "recv_anysource", "set_timeout", "abort"),
     *("supports_tensor_alloc", "allocate_tensor", "_get_sequence_number_for_group"),
 )
 
@@ -36,7 +36,7 @@ class DeviceBackend(Backend):
     def __init__(self, group: ProcessGroup) -> None:
         super().__init__(group.rank(), group.size())
         self.group = group
-        group._context.keep(self)
+        group._context.backends.add(self)
 
     @property
     def options(self) -> "Backend.Options":
@@ -46,9 +46,15 @@ class DeviceBackend(Backend):
         """Every rank of this group calls it, but only those in `ranks` get a backend."""
         if self.rank() not in ranks:
             return None
-        group = self.group.subgroup(ranks, opts.group_name)
-        group.configure(getattr(opts, "group_desc", "undefined"), opts._timeout)
+        description = getattr(opts, "group_desc", "undefined")
+        group = self.group.subgroup(ranks, opts.group_name, description)
+        group.configure(description, opts._timeout)
         return DeviceBackend(group)
+
+    def shutdown(self) -> None:
+        """`destroy_process_group` calls this. The group is freed once its operations have ended."""
+        self.group.shutdown()
+        self.group._context.backends.discard(self)
 
     def allreduce_sparse(self, tensors: Any, opts: Any) -> Any:
         return self.group.allreduce(tensors, opts)

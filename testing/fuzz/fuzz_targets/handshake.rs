@@ -13,7 +13,12 @@ fn well_formed(body: &[u8]) -> Vec<u8> {
 }
 
 fn address(id: u64) -> PeerAddress {
-    PeerAddress { id: AgentId(id), rack: None, rails: [([127, 0, 0, 1], 1).into()].into() }
+    PeerAddress {
+        id: AgentId(id),
+        rack: None,
+        order: Default::default(),
+        rails: [([127, 0, 0, 1], 1).into()].into(),
+    }
 }
 
 /// Feeds a stream to one side, and returns whether that side has accepted its peer.

@@ -23,7 +23,18 @@ struct Scene {
 }
 
 const SCENES: [Scene; 4] = [
-    Scene { title: "Nothing is wrong", keys: "steps = 5", needs_shaping: false },
+    Scene {
+        title: "One of a host's four NICs drops to a tenth of its speed, in the middle of a step",
+        keys: "steps = 6\nevents = [
+            { step = 0, after_ms = 100, kind = 'slow_rail', host = 2, rail = 1, factor = 0.1 },
+        ]",
+        needs_shaping: true,
+    },
+    Scene {
+        title: "Nothing is wrong, so a ring is as good as can be, and Driftsum gains nothing",
+        keys: "steps = 5",
+        needs_shaping: false,
+    },
     Scene {
         title: "A rank is late, a different one each step, and nobody is told which",
         keys: "steps = 5\nevents = [
@@ -33,13 +44,6 @@ const SCENES: [Scene; 4] = [
             { step = 4, kind = 'late', ranks = [7], delay_ms = 500, for_steps = 1 },
         ]",
         needs_shaping: false,
-    },
-    Scene {
-        title: "One of a host's four NICs drops to a tenth of its speed, in the middle of a step",
-        keys: "steps = 6\nevents = [
-            { step = 0, after_ms = 100, kind = 'slow_rail', host = 2, rail = 1, factor = 0.1 },
-        ]",
-        needs_shaping: true,
     },
     Scene {
         title: "Rank 5 is killed in the middle of a step, and started again 1.5 s later",
@@ -62,6 +66,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let python = args.python.unwrap_or_else(python::find);
     say("12 ranks on 6 hosts, all on this machine, sum 8 MB of gradients a step.")?;
     say("A step's wait runs from the last rank's call to the slowest rank's return.")?;
+    say(
+        "The floor is the least wait that the links allow. The ring is an ideal one, with no overhead.",
+    )?;
     let (mut shaped, mut results) = (true, 0);
     for scene in &SCENES {
         if scene.needs_shaping && !shaped {
@@ -77,6 +84,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
                     "\n{why}\nGoing on without shaped links, and so without a slow one.\n"
                 ))?;
                 shaped = false;
+                if scene.needs_shaping {
+                    continue;
+                }
                 job.run_on_loopback()
             }
             Some(outcome) => outcome,

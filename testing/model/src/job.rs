@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use driftsum_protocol::commit::Ack;
-use driftsum_protocol::membership::Round;
+use driftsum_protocol::membership::{Bits, Round};
 use driftsum_protocol::view::View;
 use driftsum_protocol::{Epoch, GroupId, Host, Step};
 use stateright::{Model, Property};
@@ -21,7 +21,7 @@ pub struct Job {
     views: Shared<Vec<Arc<View>>>,
     /// Every acknowledgement ever sent, and to which place. Each may arrive at any time, again and again.
     acks: BTreeSet<(Epoch, u32, Ack)>,
-    straggler: Option<(Epoch, Shared<Round>)>,
+    straggler: Option<(Epoch, Shared<Round>, Bits)>,
     pass_overs: u32,
     /// Some host learned of a view that differs from the one in `views`.
     split: bool,
@@ -46,6 +46,8 @@ pub enum Turn {
     SendStraggler,
     /// That message arrives.
     HearStraggler,
+    /// It no longer finds anybody silent.
+    Relent,
     /// It gives up on the proposer.
     PassOver,
     /// It is told of this view.
@@ -88,6 +90,7 @@ impl Model for Scenario {
             let straggler = job.straggler.as_ref();
             may(Turn::SendStraggler, agrees && self.straggler && straggler.is_none());
             may(Turn::HearStraggler, agrees && straggler.is_some_and(|s| s.0 == node.epoch));
+            may(Turn::Relent, agrees && self.relents);
             may(Turn::PassOver, agrees && job.pass_overs < self.pass_overs);
             (node.epoch + 1..job.views.len() as Epoch).for_each(|e| may(Turn::Learn(e), true));
         }
@@ -132,12 +135,20 @@ impl Job {
             Turn::Wedge => {
                 node.wedge(&self.views[epoch as usize], &scenario.changes[epoch as usize][me]);
             }
-            Turn::Hear(_) => node.hear(heard?.agreement.as_ref()?.round())?,
-            Turn::SendStraggler => {
-                let round = node.agreement.as_ref()?.round().clone();
-                self.straggler = Some((epoch, Shared::new(round)));
+            Turn::Hear(_) => {
+                let theirs = heard.as_ref()?.agreement.as_ref()?;
+                node.hear(theirs.round(), theirs.silent())?;
             }
-            Turn::HearStraggler => node.hear(&self.straggler.as_ref()?.1)?,
+            Turn::SendStraggler => {
+                let mine = node.agreement.as_ref()?;
+                self.straggler =
+                    Some((epoch, Shared::new(mine.round().clone()), mine.silent().clone()));
+            }
+            Turn::HearStraggler => {
+                let (_, round, silent) = self.straggler.as_ref()?;
+                node.hear(round, silent)?;
+            }
+            Turn::Relent => drop(node.agreement.as_mut()?.edit().set_silent(Bits::default())),
             Turn::PassOver => {
                 node.agreement.as_mut()?.edit().pass_over_proposer();
                 self.pass_overs += 1;
@@ -146,7 +157,10 @@ impl Job {
         }
         node.release();
         self.acks.extend(acks.into_iter().map(|(place, ack)| (epoch, place, ack)));
-        if matches!(turn, Turn::Wedge | Turn::Hear(_) | Turn::HearStraggler | Turn::PassOver) {
+        if matches!(
+            turn,
+            Turn::Wedge | Turn::Hear(_) | Turn::HearStraggler | Turn::Relent | Turn::PassOver
+        ) {
             self.conclude(me);
         }
         Some(())
@@ -189,7 +203,7 @@ impl Job {
         let newest = self.views.len() as Epoch - 1;
         let oldest = self.nodes.iter().map(|node| node.epoch).min().unwrap_or(newest);
         self.acks.retain(|&(epoch, ..)| epoch >= oldest);
-        self.straggler.take_if(|(epoch, _)| *epoch < oldest);
+        self.straggler.take_if(|(epoch, ..)| *epoch < oldest);
         for node in self.nodes.iter_mut().filter(|node| node.epoch < newest && !scenario.rivals) {
             if node.agreement.is_some() {
                 node.edit().agreement = None;

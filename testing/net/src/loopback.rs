@@ -6,13 +6,13 @@ use std::time::Duration;
 use driftsum_protocol::local::Notice;
 use driftsum_protocol::wire::Packet;
 use driftsum_protocol::{
-    AgentId, Config, LaneId, Memory, Node, Output, PeerAddress, Rail, Rank, Settings, Time,
+    AgentId, Config, LaneId, Memory, Node, Output, PeerAddress, Rack, Rail, Rank, Settings, Time,
 };
 
 /// One node for each host. Host 0 is the seed.
 pub struct Loopback<M: Memory> {
     pub now: Time,
-    rails: usize,
+    addresses: Vec<PeerAddress>,
     /// `None` once a node has exited.
     nodes: Vec<Option<Node<M>>>,
     /// By lane id: the host that dialled, and the one that accepted. `None` once the lane has closed.
@@ -37,15 +37,27 @@ pub enum Polled<M: Memory> {
 impl<M: Memory + Default> Loopback<M> {
     /// `timeout` is the nodes' limit on start-up.
     pub fn new(hosts: usize, rails: usize, settings: &Settings, timeout: Duration) -> Self {
-        let node = |host| {
-            let (me, seeds) = (address(host, rails), vec![address(0, rails).rails[0]]);
+        Self::in_racks(&vec![None; hosts], rails, settings, timeout)
+    }
+
+    /// The same, with each host's rack.
+    pub fn in_racks(
+        racks: &[Option<Rack>],
+        rails: usize,
+        settings: &Settings,
+        timeout: Duration,
+    ) -> Self {
+        let addresses = racks.iter().enumerate().map(|(host, &rack)| address(host, rack, rails));
+        let addresses = Vec::from_iter(addresses);
+        let node = |me: &PeerAddress| {
+            let (me, seeds) = (me.clone(), vec![addresses[0].rails[0]]);
             let config = Config { me, seeds, settings: settings.clone(), timeout };
             Some(Node::new(Time::ZERO, config, M::default()))
         };
         Loopback {
             now: Time::ZERO,
-            rails,
-            nodes: (0..hosts).map(node).collect(),
+            nodes: addresses.iter().map(node).collect(),
+            addresses,
             lanes: Vec::new(),
         }
     }
@@ -70,7 +82,7 @@ impl<M: Memory + Default> Loopback<M> {
             Output::Notify(rank, notice) => return Some(Polled::Notify(rank, notice)),
             Output::ProbeSeed(_) => {
                 for (finder, found) in [(host, 0), (0, host)] {
-                    let found = address(found, self.rails);
+                    let found = self.addresses[found].clone();
                     self.with_node(finder, |node, now| node.handle_peer_found(now, found));
                 }
             }
@@ -109,20 +121,28 @@ impl<M: Memory + Default> Loopback<M> {
 
     fn dial(&mut self, host: usize, peer: AgentId, rail: Rail) {
         let to = peer.0 as usize;
-        if rail >= self.rails || to == host || !matches!(self.nodes.get(to), Some(Some(_))) {
+        if rail >= self.addresses[host].rails.len()
+            || to == host
+            || !matches!(self.nodes.get(to), Some(Some(_)))
+        {
             self.with_node(host, |node, now| node.handle_dial_failed(now, peer, rail, true));
             return;
         }
         let lane = LaneId(self.lanes.len() as u64);
         self.lanes.push(Some([host, to]));
         for (end, other) in [(host, to), (to, host)] {
-            let other = address(other, self.rails);
+            let other = self.addresses[other].clone();
             self.with_node(end, |node, now| node.handle_lane_up(now, lane, other, rail));
         }
     }
 }
 
-fn address(host: usize, rails: usize) -> PeerAddress {
+fn address(host: usize, rack: Option<Rack>, rails: usize) -> PeerAddress {
     let on_rail = |rail| SocketAddr::from(([127, 0, 0, 1 + rail as u8], host as u16));
-    PeerAddress { id: AgentId(host as u64), rack: None, rails: (0..rails).map(on_rail).collect() }
+    PeerAddress {
+        id: AgentId(host as u64),
+        rack,
+        order: Default::default(),
+        rails: (0..rails).map(on_rail).collect(),
+    }
 }

@@ -23,17 +23,21 @@ pub struct Processors {
     costs: Costs,
     decider: Time,
     cores: Vec<Time>,
+    /// The time that the protocol thread has been charged so far.
+    pub thread_time: Duration,
 }
 
 impl Processors {
     pub fn new(costs: Costs) -> Self {
-        Processors { costs, decider: Time::ZERO, cores: vec![Time::ZERO; costs.cores] }
+        let cores = vec![Time::ZERO; costs.cores];
+        Processors { costs, decider: Time::ZERO, cores, thread_time: Duration::ZERO }
     }
 
     /// Queues a message for processing, and returns when that will be finished.
     pub fn charge(&mut self, now: Time, bytes: u32) -> Time {
         let work = Duration::from_secs_f64(f64::from(bytes) * self.costs.byte_s);
         let core = self.cores.iter_mut().min().expect("a host has a core");
+        self.thread_time += self.costs.message;
         self.decider = self.decider.max(now) + self.costs.message;
         *core = self.decider.max(*core + self.costs.message) + work;
         *core

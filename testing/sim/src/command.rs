@@ -10,8 +10,8 @@ use driftsum_lab::scenario::{Each, Scenario, generate};
 use indicatif::ProgressBar;
 use tracing::Level;
 
-use crate::faults::{run_seed, sweep};
-use crate::speed::{Machines, Timed, run_scenario};
+use crate::faults::{Family, run_seed, sweep};
+use crate::speed::{Machines, Timed, run_apart, run_scenario};
 use crate::trace::say;
 
 /// The command's arguments.
@@ -30,7 +30,11 @@ pub struct Args {
     #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
     log: Option<Level>,
 
-    /// Run these seeds. Those from 1_000_000_000 on are training loops, and those from 9_000_000_000 on also exchange.
+    /// Which kind of job to draw. The seeds are then counted from this family's first.
+    #[arg(long, value_enum, default_value = "plain")]
+    #[arg(conflicts_with_all = ["timed", "seed"], help_heading = "Many seeds")]
+    family: Family,
+    /// Run these seeds.
     #[arg(long, value_name = "A..B", value_parser = range, default_value = "0..1000")]
     #[arg(conflicts_with_all = ["timed", "seed"], help_heading = "Many seeds")]
     seeds: Range<u64>,
@@ -57,8 +61,20 @@ pub struct Args {
     #[arg(long, requires = "timed", help_heading = "A scenario")]
     #[arg(value_parser = clap::value_parser!(u16).range(..=16384))]
     hosts: Option<u16>,
+    /// Simulate a sharded job's independent sets of hosts each by itself, on all cores.
+    #[arg(long, requires = "timed", conflicts_with_all = ["account", "log"], help_heading = "A scenario")]
+    apart: bool,
+    /// Also show how busy each host was through this step's wait.
+    #[arg(long, value_name = "STEP", requires = "account", help_heading = "A scenario")]
+    timeline: Option<u64>,
     #[command(flatten, next_help_heading = "A scenario")]
     machines: Machines,
+}
+
+impl Args {
+    fn cores(&self) -> usize {
+        self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get)
+    }
 }
 
 pub(crate) fn range(text: &str) -> Result<Range<u64>, String> {
@@ -78,7 +94,7 @@ pub fn main(args: Args) -> Result<ExitCode, driftsum_lab::Error> {
                     "the simulator times only plain jobs. Use `driftsum lab` for `transactions`";
                 return Err(driftsum_lab::Error::Scenario(why.into()));
             }
-            time(scenario, &args)
+            time(scenario, &args).map_err(|why| driftsum_lab::Error::Scenario(why.into()))?
         }
         (None, Some(seed)) => replay(seed, args.log.unwrap_or(Level::DEBUG)),
         (None, None) => search(&args),
@@ -86,7 +102,7 @@ pub fn main(args: Args) -> Result<ExitCode, driftsum_lab::Error> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn time(mut scenario: Scenario, args: &Args) -> bool {
+fn time(mut scenario: Scenario, args: &Args) -> Result<bool, &'static str> {
     scenario.steps = scenario.steps.min(args.steps.unwrap_or(u64::MAX));
     if let Some(mbit) = args.rail_mbit {
         scenario.rail_mbit = Each::Same(mbit.get().into());
@@ -96,9 +112,24 @@ fn time(mut scenario: Scenario, args: &Args) -> bool {
     }
     say(Timed::HEADING);
     let seed = args.seed.unwrap_or(scenario.seed);
-    let report = run_scenario(&scenario, &args.machines, seed, args.log, |step| say(step));
+    let show = |step: &Timed| {
+        say(step);
+        if let Some(account) = &step.account {
+            say(account);
+            if args.timeline == Some(step.step) {
+                say(account.timeline());
+            }
+        }
+    };
+    let report = if args.apart {
+        let report = run_apart(&scenario, &args.machines, seed, args.cores())?;
+        report.steps.iter().for_each(show);
+        report
+    } else {
+        run_scenario(&scenario, &args.machines, seed, args.log, show)
+    };
     say(&report);
-    report.stopped.is_none()
+    Ok(report.stopped.is_none())
 }
 
 fn replay(seed: u64, level: Level) -> bool {
@@ -112,10 +143,10 @@ fn replay(seed: u64, level: Level) -> bool {
 }
 
 fn search(args: &Args) -> bool {
-    let cores = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let cores = args.cores();
     let bar = ProgressBar::new(args.seeds.end.saturating_sub(args.seeds.start));
-    let started = Instant::now();
-    let total = sweep(args.seeds.clone(), cores, args.most_failures, |seed, run| {
+    let (started, seeds) = (Instant::now(), args.family.seeds(args.seeds.clone()));
+    let total = sweep(seeds, cores, args.most_failures, |seed, run| {
         bar.inc(1);
         if let Err(violation) = &run.outcome {
             let text = violation.to_string();

@@ -1,6 +1,6 @@
 //! The application that the simulated ranks run: rounds of computing and calling, over and over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -88,6 +88,11 @@ pub struct Program {
     /// The upper limit of a random addition to `compute`.
     pub compute_jitter: Duration,
     pub lateness: BTreeMap<usize, Lateness>,
+    /// A rank makes its calls to these groups first in each round, and goes on without their answers, as a pipeline
+    /// posts its receives.
+    pub posted_ahead: BTreeSet<(Rank, usize)>,
+    /// Ranks join a group for a call, and leave it whenever it has none in flight, as they do for a message's tag.
+    pub leaves_groups: bool,
     /// How fast a rank copies to and from shared memory.
     pub copy_bytes_per_s: f64,
     /// How much input a rank copies before it tells its agent.

@@ -21,12 +21,14 @@ pub enum Actor {
     Rank(Rank),
 }
 
-/// How often each of the protocol's log statements ran, by its file and message.
+/// How often each of the protocol's log statements ran, by its file and message, and each [`mark`] was made.
 pub type Marks = BTreeMap<String, u64>;
 
 thread_local! {
     static SCENE: Cell<(Time, Actor)> = const { Cell::new((Time::ZERO, Actor::Experiment)) };
     static PROTOCOL_LOGGED: Cell<bool> = const { Cell::new(false) };
+    static OWN_MARKS: RefCell<Marks> = RefCell::default();
+    static WARNINGS: RefCell<Vec<(Host, String)>> = RefCell::default();
     static MARKS: RefCell<HashMap<Identifier, (String, u64)>> = RefCell::default();
 }
 
@@ -40,6 +42,21 @@ pub fn take_protocol_logged() -> bool {
     PROTOCOL_LOGGED.replace(false)
 }
 
+/// Makes a mark for something that the simulator has seen itself.
+pub fn mark(name: String) {
+    OWN_MARKS.with_borrow_mut(|marks| *marks.entry(format!("sim: {name}")).or_default() += 1);
+}
+
+/// A host has a new agent, which has warned of nothing yet.
+pub fn forget_warnings(host: Host) {
+    WARNINGS.with_borrow_mut(|all| all.retain(|(by, _)| *by != host));
+}
+
+/// Whether a host's agent has logged a warning that `matches`.
+pub fn has_warned(host: Host, matches: impl Fn(&str) -> bool) -> bool {
+    WARNINGS.with_borrow(|all| all.iter().any(|(by, text)| *by == host && matches(text)))
+}
+
 /// Prints a line. A reader that has seen enough, such as `head`, is no reason to panic.
 pub fn say(line: impl fmt::Display) {
     let _ = writeln!(std::io::stdout(), "{line}");
@@ -48,9 +65,10 @@ pub fn say(line: impl fmt::Display) {
 /// Runs `work`, prints what it logs at `level` or above, and counts its marks.
 pub fn record<T>(level: Option<Level>, work: impl FnOnce() -> T) -> (T, Marks) {
     PROTOCOL_LOGGED.set(false);
+    WARNINGS.take();
     enter(Time::ZERO, Actor::Experiment);
     let result = tracing::subscriber::with_default(Recorder { level }, work);
-    let mut marks = Marks::new();
+    let mut marks = OWN_MARKS.take();
     for (name, count) in MARKS.take().into_values() {
         *marks.entry(name).or_default() += count;
     }
@@ -87,6 +105,9 @@ impl Subscriber for Recorder {
             MARKS.with_borrow_mut(|marks| {
                 marks.entry(metadata.callsite()).or_insert_with(|| (mark_name(event), 0)).1 += 1;
             });
+        }
+        if let (Level::WARN, (_, Actor::Agent(host))) = (*metadata.level(), SCENE.get()) {
+            WARNINGS.with_borrow_mut(|all| all.push((host, text(event).0)));
         }
         if self.prints(metadata) {
             let (now, actor) = SCENE.get();

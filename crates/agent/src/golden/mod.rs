@@ -48,9 +48,8 @@ fn encodings() -> String {
     all.add_type::<handshake::Challenge>("agent handshake 1");
     all.add_type::<handshake::Introduction>("agent handshake 2");
     all.add_type::<handshake::Welcome>("agent handshake 3");
-    all.add("frame: without a payload", &frame_head(None, None));
-    all.add("frame: with a payload", &frame_head(Some(b"payload"), None));
-    all.add("frame: numbered", &frame_head(Some(b"payload"), Some(0x0102_0304)));
+    all.add("frame: without a payload", &frame_head(None));
+    all.add("frame: with a payload", &frame_head(Some(b"payload")));
     all.add("frame: encrypted", &encrypted_frames());
     all.add_type::<Option<crate::net::rdma::Endpoint>>("queue pair");
     all.add_type::<Packet>("packet");
@@ -67,11 +66,11 @@ fn encodings() -> String {
     all.lines
 }
 
-fn frame_head(payload: Option<&[u8]>, number: Option<u32>) -> Vec<u8> {
-    let (payload_bytes, is_numbered) = (payload.map(<[u8]>::len), number.is_some());
-    let shape = Shape { format: Format::Clear, packet_bytes: 3, payload_bytes, is_numbered };
+fn frame_head(payload: Option<&[u8]>) -> Vec<u8> {
+    let payload_bytes = payload.map(<[u8]>::len);
+    let shape = Shape { format: Format::Clear, packet_bytes: 3, payload_bytes };
     let mut head = vec![0xab; shape.head_bytes()];
-    shape.write(&mut head, number.unwrap_or(0));
+    shape.write(&mut head);
     HeadMac::new([7; 32])
         .sign(&mut head, payload.map(|it| Value::from(Block::copy_of(it)).checksum()));
     head
@@ -81,11 +80,11 @@ fn frame_head(payload: Option<&[u8]>, number: Option<u32>) -> Vec<u8> {
 fn encrypted_frames() -> Vec<u8> {
     let (format, mut stream) = (Format::Encrypted, Vec::new());
     let mut protection = Protection::new(format, [7; 32]);
-    for number in [1, 2] {
+    for _ in 0..2 {
         let mut payload = Value::from(Block::copy_of(b"payload"));
-        let shape = Shape { format, packet_bytes: 3, payload_bytes: Some(7), is_numbered: true };
+        let shape = Shape { format, packet_bytes: 3, payload_bytes: Some(7) };
         let mut head = vec![0xab; shape.head_bytes()];
-        shape.write(&mut head, number);
+        shape.write(&mut head);
         protection.seal(&mut head, Some(&mut payload));
         stream.extend(head.iter().chain(payload.bytes()));
     }

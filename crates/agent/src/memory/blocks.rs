@@ -1,6 +1,7 @@
 //! A pool of payload buffers. `malloc` would return large blocks to the kernel, and then fault them in again.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use driftsum_ipc::Attachment;
@@ -11,6 +12,9 @@ use crate::lock;
 /// One free list for each power of two.
 static FREE_LISTS: [Mutex<FreeList>; usize::BITS as usize] =
     [const { Mutex::new(FreeList { free: Vec::new(), untouched: 0 }) }; _];
+
+/// The size of all pooled blocks, free or in use.
+static POOL_BYTES: AtomicU64 = AtomicU64::new(0);
 
 struct FreeList {
     /// A stack, so that the next block is the one most likely to be in the cache.
@@ -53,7 +57,11 @@ impl Block {
         let room = list.free.pop();
         list.untouched = list.untouched.min(list.free.len());
         drop(list);
-        Block { room: room.unwrap_or_else(|| Room::new(size)), len, ticket: None }
+        let room = room.unwrap_or_else(|| {
+            POOL_BYTES.fetch_add(size as u64, Ordering::Relaxed);
+            Room::new(size)
+        });
+        Block { room, len, ticket: None }
     }
 
     /// A copy of `bytes`.
@@ -99,11 +107,26 @@ impl DerefMut for Block {
     }
 }
 
+/// How much memory the pool has taken.
+pub fn pool_bytes() -> u64 {
+    POOL_BYTES.load(Ordering::Relaxed)
+}
+
 /// Frees the blocks that nobody has needed since the last sweep.
 pub fn sweep() {
+    free(|list| list.untouched);
+}
+
+/// Frees every block that is not in use.
+pub fn shrink() {
+    free(|list| list.free.len());
+}
+
+fn free(how_many: fn(&FreeList) -> usize) {
     for list in &FREE_LISTS {
         let list = &mut *lock(list);
-        list.free.drain(..list.untouched);
+        let freed = list.free.drain(..how_many(list)).map(|room| room.bytes.len() as u64);
+        POOL_BYTES.fetch_sub(freed.sum(), Ordering::Relaxed);
         list.untouched = list.free.len();
     }
 }

@@ -34,7 +34,7 @@ impl Job {
             let to = buffer.prepare(offset, bytes.len());
             // SAFETY: `prepare` has checked the bounds, and `buffer` keeps our writable mapping alive. Each part is
             // stored once, and nobody reads it before this has run, so the source lies elsewhere too.
-            unsafe { copy_part(bytes.as_ptr(), to, bytes.len(), buffer.span().len as usize) };
+            unsafe { copy_part(bytes.as_ptr(), to, bytes.len(), buffer.cycle_bytes() as usize) };
         }
     }
 }

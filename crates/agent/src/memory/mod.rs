@@ -16,14 +16,17 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 pub use arena::use_huge_pages_on_this_thread;
-pub use blocks::Block;
-use driftsum_ipc::{Attachment, Segment, SegmentId, Span};
+pub use blocks::{Block, shrink as free_idle_blocks};
+use driftsum_ipc::{Attachment, Segment, SegmentId, Span, headroom};
 use driftsum_protocol::{Memory, Reduction};
 pub use job::Job;
 pub use results::Buffer;
 use results::Results;
 pub use value::Value;
 use value::{LazySum, WeakSum};
+
+/// What is left of memory is read again each time that the pool of frames has grown by this much.
+const POOL_GROWTH_BYTES: u64 = headroom::MARGIN_BYTES / 16;
 
 /// A rank's input to a call, in shared memory.
 #[derive(Clone)]
@@ -40,6 +43,11 @@ impl Input {
         }
         segment?.locate(span)?;
         Some(Input { segment: segment.cloned(), span })
+    }
+
+    /// Stands for the bytes that `span` names, in a segment that the agent can't map. Its call will fail.
+    pub fn unmapped(span: Span) -> Input {
+        Input { segment: None, span }
     }
 
     fn address(&self, offset: u64, len: usize) -> *mut u8 {
@@ -79,6 +87,8 @@ pub struct HostMemory {
     pub put_off: bool,
     stores: Vec<Job>,
     sums: Vec<WeakSum>,
+    /// The size of the pool of frames when there was last found to be room for more.
+    checked_pool_bytes: u64,
 }
 
 impl HostMemory {
@@ -104,10 +114,26 @@ impl HostMemory {
         self.results.unwritten_bytes()
     }
 
+    /// Gets the pages for a result of this size ready on another thread, if memory is ample. Otherwise the first call
+    /// would wait for the kernel to clear them, which takes about as long as a fast network needs to fill them.
+    pub fn expect(&mut self, bytes: u64) {
+        if let Some(populate) = self.results.expect(bytes) {
+            // If the thread can't start, the call gets its pages as usual.
+            let _ = std::thread::Builder::new().name("driftsum-pages".into()).spawn(populate);
+        }
+    }
+
     /// Frees what nobody has needed since the last sweep.
     pub fn sweep(&mut self) {
         self.results.sweep();
         blocks::sweep();
+    }
+
+    /// Whether as much is left as the pool of frames has taken, or else the whole margin.
+    fn pool_leaves_margin(&self) -> bool {
+        let bytes = headroom::available_bytes().saturating_sub(self.unwritten_bytes());
+        let left = bytes.min(headroom::available_addresses().unwrap_or(u64::MAX));
+        left >= blocks::pool_bytes().min(headroom::MARGIN_BYTES)
     }
 
     fn sum(&mut self, lazy_sum: LazySum) -> Value {
@@ -125,6 +151,24 @@ impl Memory for HostMemory {
 
     fn allocate(&mut self, bytes: u64) -> Option<Buffer> {
         self.results.allocate(bytes)
+    }
+
+    fn has_room_for_frames(&mut self) -> bool {
+        let pool_bytes = blocks::pool_bytes();
+        self.checked_pool_bytes = self.checked_pool_bytes.min(pool_bytes);
+        if pool_bytes < self.checked_pool_bytes + POOL_GROWTH_BYTES {
+            return true;
+        }
+        let has_room = self.pool_leaves_margin() || {
+            blocks::shrink();
+            self.pool_leaves_margin()
+        };
+        self.checked_pool_bytes = if has_room { pool_bytes } else { 0 };
+        has_room
+    }
+
+    fn is_readable(&self, input: &Input) -> bool {
+        input.segment.is_some() || input.span.len == 0
     }
 
     fn input_bytes(&self, input: &Input) -> u64 {

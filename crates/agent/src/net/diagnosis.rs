@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
+use driftsum_protocol::AgentId;
+
 use super::NetworkSetup;
 use super::search::Found;
 
@@ -19,8 +21,10 @@ pub struct Diagnosis {
     failures: BTreeMap<SocketAddr, Found>,
     /// Machines where an agent of this job has been found. Failures at their other ports are ignored.
     settled: BTreeSet<IpAddr>,
-    /// The last address that an agent of this job gave as its own, and that could not be dialled.
-    undialable: Option<SocketAddr>,
+    /// The last agent of this job that could not be dialled on any rail, and an address that it gave as its own.
+    undialable: Option<(AgentId, SocketAddr)>,
+    /// The agents to which a lane has been open. That their other rails fail is no reason for a slow start.
+    reached: BTreeSet<AgentId>,
     /// The last machine with an agent of this job that had the opposite `DRIFTSUM_ENCRYPT`.
     other_encryption: Option<IpAddr>,
 }
@@ -54,6 +58,7 @@ impl Diagnosis {
             failures,
             settled,
             undialable: None,
+            reached: BTreeSet::new(),
             other_encryption: None,
         }
     }
@@ -79,12 +84,15 @@ impl Diagnosis {
         }
     }
 
-    pub fn dial_failed(&mut self, address: SocketAddr) {
-        self.undialable = Some(address);
+    pub fn dial_failed(&mut self, agent: AgentId, address: SocketAddr) {
+        if !self.reached.contains(&agent) {
+            self.undialable = Some((agent, address));
+        }
     }
 
-    pub fn lane_opened(&mut self, address: SocketAddr) {
-        self.undialable.take_if(|failed| *failed == address);
+    pub fn lane_opened(&mut self, agent: AgentId) {
+        self.reached.insert(agent);
+        self.undialable.take_if(|(failed, _)| *failed == agent);
     }
 
     /// The likely causes, with the most telling first.
@@ -98,7 +106,7 @@ impl Diagnosis {
         let open =
             self.failures.iter().filter(|(address, _)| !self.settled.contains(&address.ip()));
         let mut clues = Vec::from_iter(open.map(|(address, found)| clue(*address, found)));
-        clues.extend(self.undialable.map(|address| {
+        clues.extend(self.undialable.map(|(_, address)| {
             let text = format!(
                 "an agent of this job gave {address} as its address, which does not answer from \
                  here (check DRIFTSUM_NICS on both hosts, and firewalls)"

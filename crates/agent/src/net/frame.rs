@@ -3,10 +3,9 @@
 //! | field | bytes if clear | bytes if encrypted |
 //! |---|---|---|
 //! | the head's tag | 8 | 16 |
-//! | the packet's length (25 bits); the payload's plus one, or 0 if there is none (22); whether it is numbered (1) | 6 | 6 |
+//! | the packet's length (25 bits); the payload's plus one, or 0 if there is none (23) | 6 | 6 |
 //! | a checksum of those, so that a corrupt length doesn't leave the reader waiting | 2 | 2 |
 //! | the payload's check, if there is a payload | 4 | 16 |
-//! | the packet's number in its lane, unless it follows the previous one on this connection (or is the first, and 0) | 4 | 4 |
 //! | the packet, which ends the *head* | | |
 //! | the payload | | |
 //!
@@ -22,10 +21,9 @@ use crate::memory::{Block, Value};
 const TAG_BYTES: usize = 8;
 const LENGTHS_BYTES: usize = 8;
 const CRC_BYTES: usize = 4;
-const NUMBER_BYTES: usize = 4;
 const PACKET_LENGTH_BITS: u32 = 25;
-const NUMBERED: u64 = 1 << 47;
-const _: () = assert!((MAX_PAYLOAD_BYTES as u64 + 1) << PACKET_LENGTH_BITS < NUMBERED);
+const LENGTHS_BITS: u32 = 48;
+const _: () = assert!((MAX_PAYLOAD_BYTES as u64 + 1) << PACKET_LENGTH_BITS < 1 << LENGTHS_BITS);
 
 /// The part of a clear head that says how long the rest is.
 pub const PREFIX_BYTES: usize = Format::Clear.prefix_bytes();
@@ -67,36 +65,25 @@ pub struct Shape {
     pub format: Format,
     pub packet_bytes: usize,
     pub payload_bytes: Option<usize>,
-    pub is_numbered: bool,
 }
 
 impl Shape {
     /// Reads the start of a head. Returns `None` if that is corrupt or too short.
     pub fn read(format: Format, head: &[u8]) -> Option<Shape> {
         let word = u64::from_le_bytes(*head.get(..format.prefix_bytes())?.last_chunk()?);
-        let lengths = word & (NUMBERED - 1);
+        let lengths = word & ((1 << LENGTHS_BITS) - 1);
         let shape = Shape {
             format,
             packet_bytes: (lengths & ((1 << PACKET_LENGTH_BITS) - 1)) as usize,
             payload_bytes: ((lengths >> PACKET_LENGTH_BITS) as usize).checked_sub(1),
-            is_numbered: word & NUMBERED != 0,
         };
         (shape.is_allowed() && shape.word() == word).then_some(shape)
     }
 
-    /// Fills in the lengths of a head, and its number if it shows one.
-    pub fn write(self, head: &mut [u8], number: u32) {
+    /// Fills in the lengths of a head.
+    pub fn write(self, head: &mut [u8]) {
         let end = self.format.prefix_bytes();
         head[end - LENGTHS_BYTES..end].copy_from_slice(&self.word().to_le_bytes());
-        if self.is_numbered {
-            head[self.number_start()..][..NUMBER_BYTES].copy_from_slice(&number.to_le_bytes());
-        }
-    }
-
-    /// The number that a head shows, if any.
-    pub fn number(self, head: &[u8]) -> Option<u32> {
-        let bytes = head[self.number_start()..].first_chunk().filter(|_| self.is_numbered)?;
-        Some(u32::from_le_bytes(*bytes))
     }
 
     pub fn is_allowed(self) -> bool {
@@ -105,23 +92,18 @@ impl Shape {
 
     /// Where the packet starts.
     pub fn framing_bytes(self) -> usize {
-        self.number_start() + if self.is_numbered { NUMBER_BYTES } else { 0 }
+        self.format.prefix_bytes()
+            + self.payload_bytes.map_or(0, |_| self.format.payload_check_bytes())
     }
 
     pub fn head_bytes(self) -> usize {
         self.framing_bytes() + self.packet_bytes
     }
 
-    fn number_start(self) -> usize {
-        self.format.prefix_bytes()
-            + self.payload_bytes.map_or(0, |_| self.format.payload_check_bytes())
-    }
-
     fn word(self) -> u64 {
         let payload = self.payload_bytes.map_or(0, |bytes| bytes as u64 + 1);
-        let flag = if self.is_numbered { NUMBERED } else { 0 };
-        let lengths = self.packet_bytes as u64 | payload << PACKET_LENGTH_BITS | flag;
-        lengths | u64::from(checksum(&lengths.to_le_bytes())) << 48
+        let lengths = self.packet_bytes as u64 | payload << PACKET_LENGTH_BITS;
+        lengths | u64::from(checksum(&lengths.to_le_bytes())) << LENGTHS_BITS
     }
 }
 
@@ -187,7 +169,7 @@ impl Protection {
             }
         }
         let mut check = PayloadCheck::default();
-        let stated = &head[shape.format.prefix_bytes()..shape.number_start()];
+        let stated = &head[shape.format.prefix_bytes()..shape.framing_bytes()];
         check.0[..stated.len()].copy_from_slice(stated);
         Some(check)
     }

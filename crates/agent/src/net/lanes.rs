@@ -12,7 +12,7 @@ use super::connector::Dial;
 use super::handshake::{Keys, LaneName};
 use super::lane::{Lane, PrimaryConnection};
 use super::rdma::{Rdma, setup};
-use super::transport::{Arrivals, Frame};
+use super::transport::Arrivals;
 use crate::memory::Value;
 use crate::poller::{Ready, Registry};
 use crate::workers::{Pool, Workers};
@@ -27,15 +27,13 @@ pub struct Lanes {
     /// The lanes that have something to write in this turn.
     due: Vec<LaneId>,
     arrivals: Arc<Arrivals>,
-    /// A second buffer that is swapped with `arrivals`, so that its lock is not held while frames are processed.
-    arrived: Vec<(LaneId, Frame)>,
 }
 
 impl Lanes {
     pub fn new(registry: Arc<Registry>, pool: Arc<Pool>, mut rdma: Rdma) -> Lanes {
-        let (open, by_name, due, arrivals, arrived) = Default::default();
+        let (open, by_name, due, arrivals) = Default::default();
         rdma.start(&pool, &arrivals);
-        Lanes { registry, pool, rdma, open, by_name, due, arrivals, arrived }
+        Lanes { registry, pool, rdma, open, by_name, due, arrivals }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -84,6 +82,16 @@ impl Lanes {
         events.extend(self.open.iter().filter_map(timed));
     }
 
+    /// See [`Lane::resent_bytes`].
+    pub fn resent_bytes(&self, id: LaneId) -> u64 {
+        self.open.get(&id).map_or(0, Lane::resent_bytes)
+    }
+
+    /// See [`Lane::backlog`].
+    pub fn backlog(&self, id: LaneId) -> Option<u64> {
+        self.open.get(&id)?.backlog()
+    }
+
     /// Closes a lane, after writing whatever queued frames fit in the socket's buffer.
     pub fn hang_up(&mut self, id: LaneId) {
         self.remove(id).into_iter().for_each(|mut lane| lane.flush(&self.registry));
@@ -104,12 +112,7 @@ impl Lanes {
 
     /// Takes in what the workers have read.
     pub fn collect(&mut self, events: &mut Vec<Event>) {
-        self.arrivals.swap(&mut self.arrived);
-        for (id, frame) in self.arrived.drain(..) {
-            if let Some(lane) = self.open.get_mut(&id) {
-                lane.accept(frame, events);
-            }
-        }
+        self.arrivals.collect(events);
     }
 
     /// Queues a frame, to be written at the end of the turn. It is dropped if the lane is down.

@@ -5,11 +5,12 @@ mod connector;
 mod diagnosis;
 pub(crate) mod frame;
 pub mod handshake;
+mod hardware;
 mod lane;
 mod lanes;
+mod nics;
 pub(crate) mod rdma;
 mod reader;
-mod reorder;
 mod search;
 pub(crate) mod seeds;
 mod sendfile;
@@ -65,7 +66,7 @@ pub(crate) enum Event {
 
 /// An agent's side of the network.
 pub(crate) struct Network {
-    me: AgentId,
+    me: PeerAddress,
     connector: Connector,
     pub search: Search,
     pub diagnosis: Diagnosis,
@@ -82,7 +83,7 @@ impl Network {
         token: Token,
     ) -> io::Result<Network> {
         Ok(Network {
-            me: setup.me.id,
+            me: setup.me.clone(),
             diagnosis: Diagnosis::new(&setup),
             connector: Connector::new(poller, setup.listener, token, setup.me)?,
             search: Search::new(setup.seeds, setup.lookups, setup.own_addresses),
@@ -97,7 +98,8 @@ impl Network {
     }
 
     pub fn dial(&mut self, poller: &Poller, peer: &PeerAddress, rail: Rail) {
-        let Some(&address) = peer.rails.get(rail) else {
+        let far = self.me.pair_rails(peer).get(rail).copied().flatten();
+        let Some(address) = far.map(|far| peer.rails[far]) else {
             return self.events.push(Event::DialFailed { peer: peer.id, rail, refused: false });
         };
         self.connector.start(poller, Dial { address, purpose: Purpose::Lane(peer.id, rail) });
@@ -188,7 +190,7 @@ impl Network {
                 Err(_) => dial.into_iter().for_each(|_| self.lanes.pair_failed(lane)),
             };
         }
-        let found = if peer.id == self.me { Found::Myself } else { Found::Peer };
+        let found = if peer.id == self.me.id { Found::Myself } else { Found::Peer };
         if found == Found::Peer {
             self.search.met_peer();
         }
@@ -196,11 +198,17 @@ impl Network {
             dial.into_iter().for_each(|dial| self.probed(dial.address, found.clone()));
             return self.events.push(Event::Met(peer));
         };
-        self.diagnosis.lane_opened(peer.rails[rail]);
+        // The purpose names the dialler's rail.
+        let paired = "the handshake has checked that the rail has a partner";
+        let (rail, far) = match dial {
+            Some(_) => (rail, self.me.pair_rails(&peer)[rail].expect(paired)),
+            None => (peer.pair_rails(&self.me)[rail].expect(paired), rail),
+        };
+        let address = peer.rails[far];
+        self.diagnosis.lane_opened(peer.id);
         match poller.registry.change(&socket, Source::Lane(id), Interest::READ) {
             Ok(()) => {
                 let least_rtt = socket::least_rtt(&socket);
-                let address = peer.rails[rail];
                 self.lanes.open(
                     PrimaryConnection { id: LaneId(id), socket, peer: peer.id, address, rail },
                     keys,
@@ -223,7 +231,7 @@ impl Network {
             return self.lanes.pair_failed(lane);
         }
         if let Purpose::Lane(peer, rail) = purpose {
-            self.diagnosis.dial_failed(address);
+            self.diagnosis.dial_failed(peer, address);
             let refused =
                 matches!(error, DialError::Refused | DialError::Handshake(Failure::WrongAgent));
             return self.events.push(Event::DialFailed { peer, rail, refused });

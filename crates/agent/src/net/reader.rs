@@ -6,10 +6,12 @@
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut, Read};
 
+use driftsum_protocol::LaneId;
 use driftsum_protocol::wire::Packet;
 
+use super::Event;
 use super::frame::{Format, PayloadCheck, Protection, Shape};
-use super::transport::{Frame, Numbered};
+use super::transport::Frame;
 use crate::memory::Block;
 
 const SCRATCH_BYTES: usize = 64 << 10;
@@ -29,8 +31,6 @@ thread_local! {
 /// Turns a lane's bytes into intact frames.
 pub struct FrameReader {
     protection: Protection,
-    /// The number of the next frame, unless its head gives another.
-    next_number: u32,
     /// The start of a head whose rest has not come.
     head: Vec<u8>,
     unfinished: Option<Unfinished>,
@@ -40,7 +40,7 @@ pub struct FrameReader {
 }
 
 struct Unfinished {
-    packet: Numbered,
+    packet: Packet,
     check: PayloadCheck,
     payload: Block,
     filled: usize,
@@ -52,7 +52,6 @@ impl FrameReader {
         let (head, frames) = (Vec::new(), Vec::new());
         FrameReader {
             protection: Protection::new(format, key),
-            next_number: 0,
             head,
             unfinished: None,
             expects_large: false,
@@ -83,6 +82,11 @@ impl FrameReader {
             }
             Ok(total)
         })
+    }
+
+    /// Takes the frames that have arrived, as events of their lane.
+    pub(crate) fn take_events(&mut self, lane: LaneId) -> impl Iterator<Item = Event> {
+        self.frames.drain(..).map(move |(packet, payload)| Event::Frame(lane, packet, payload))
     }
 
     /// How many bytes of a partly received payload are still missing.
@@ -133,8 +137,6 @@ impl FrameReader {
         let check = self.protection.open_head(shape, head).ok_or_else(|| damaged("packet"))?;
         let packet =
             Packet::decode(&head[shape.framing_bytes()..]).ok_or_else(|| damaged("packet"))?;
-        let packet = Numbered::new(shape.number(head).unwrap_or(self.next_number), packet);
-        self.next_number = packet.number.wrapping_add(1);
         let Some(len) = shape.payload_bytes else {
             self.frames.push((packet, None));
             return Ok(());

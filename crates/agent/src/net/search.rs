@@ -21,6 +21,10 @@ const MAX_GAP_ELSEWHERE: u16 = 4;
 /// The node knows nothing of seeds whose names resolved late, so they are probed on a timer of our own.
 const PROBE_LATE_SEEDS_EVERY: Duration = Duration::from_millis(500);
 
+/// Agents that are launched together begin to listen within milliseconds of each other, and the node repeats a probe only
+/// after 50 ms or more. So while this agent is younger than this, a seed that refuses is tried again on a timer of our own.
+const YOUTH: Duration = Duration::from_millis(250);
+
 /// What a seed probe found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
@@ -45,6 +49,9 @@ pub struct Search {
     lookups: Option<Lookups>,
     late_seeds: Vec<Seed>,
     next_late_probe: Time,
+    /// The seeds that have refused since the last retry. See [`YOUTH`].
+    refused: BTreeSet<SocketAddr>,
+    next_retry: Time,
     /// The probes in progress. The value is the number of closed ports that the walk has just passed, or `None` if no
     /// walk continues from this probe.
     under_way: BTreeMap<SocketAddr, Option<u16>>,
@@ -64,6 +71,8 @@ impl Search {
             lookups: Some(lookups),
             late_seeds: Vec::new(),
             next_late_probe: Time::ZERO,
+            refused: BTreeSet::new(),
+            next_retry: Time::ZERO,
             under_way: BTreeMap::new(),
             rejections: BTreeSet::new(),
             other_versions: BTreeMap::new(),
@@ -91,6 +100,9 @@ impl Search {
             Found::OtherVersion(theirs) => drop(self.other_versions.insert(address, theirs)),
             Found::OtherEncryption => self.other_encryption = Some(address),
             Found::Peer => self.late_seeds.retain(|seed| seed.address.ip() != address.ip()),
+            Found::ClosedPort if self.seeds.iter().any(|seed| seed.address == address) => {
+                self.refused.insert(address);
+            }
             _ => {}
         }
         let Some(gap) = self.under_way.remove(&address).flatten() else { return };
@@ -114,11 +126,20 @@ impl Search {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        (self.lookups.is_some() || !self.late_seeds.is_empty()).then_some(self.next_late_probe)
+        let retry = (!self.refused.is_empty()).then_some(self.next_retry);
+        retry.into_iter().chain(self.has_late_seeds().then_some(self.next_late_probe)).min()
     }
 
+    /// `now` is the agent's age.
     pub fn expire(&mut self, now: Time) {
-        if self.deadline().is_none_or(|deadline| now < deadline) {
+        if now >= YOUTH || self.has_found_job {
+            self.refused.clear();
+        }
+        if now >= self.next_retry && !self.refused.is_empty() {
+            self.next_retry = now + (now / 2).max(Duration::from_millis(1));
+            std::mem::take(&mut self.refused).into_iter().for_each(|seed| self.visit(seed, None));
+        }
+        if !self.has_late_seeds() || now < self.next_late_probe {
             return;
         }
         self.next_late_probe = now + PROBE_LATE_SEEDS_EVERY;
@@ -158,12 +179,16 @@ impl Search {
             !roams
                 && (self.rejections.contains(address) || self.other_versions.contains_key(address))
         };
-        if self.has_found_job || self.deadline().is_some() || !self.seeds.iter().all(is_taken) {
+        if self.has_found_job || self.has_late_seeds() || !self.seeds.iter().all(is_taken) {
             return None;
         }
         let version = self.other_versions.first_key_value();
         let version = version.map(|(&address, &theirs)| versions_differ(address, theirs));
         version.map(Fault::Config).or_else(|| self.wrong_token())
+    }
+
+    fn has_late_seeds(&self) -> bool {
+        self.lookups.is_some() || !self.late_seeds.is_empty()
     }
 
     fn note_rejection(&mut self, address: SocketAddr) {

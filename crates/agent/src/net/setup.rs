@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 
 use driftsum_ipc::{Options, Transport, random};
 use driftsum_protocol::health::Names;
-use driftsum_protocol::{AgentId, Fault, MAX_RAILS, PeerAddress, Rack};
-use if_addrs::Interface;
+use driftsum_protocol::{AgentId, Fault, PeerAddress, Rack, RailOrder};
 use socket2::Socket;
 
 use super::rdma::{Ports, Rdma};
 use super::seeds::{self, Lookups, Seed};
-use super::socket;
+use super::{nics, socket};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
@@ -42,33 +41,36 @@ impl NetworkSetup {
         let mut interfaces = if_addrs::get_if_addrs()
             .map_err(|error| config(format!("cannot list this host's NICs: {error}")))?;
         interfaces.retain(|nic| nic.ip().is_ipv4() || !nic.is_link_local());
-        let own_addresses: Vec<_> = interfaces.iter().map(Interface::ip).collect();
+        let all = Vec::from_iter(interfaces.into_iter().map(|nic| (nic.ip(), nic.name)));
+        let own_addresses = Vec::from_iter(all.iter().map(|(ip, _)| *ip));
         let ports = (options.transport == Transport::Rdma).then(|| Ports::list("/sys".as_ref()));
         let is_nic = |name: &&String| ports.as_ref().is_none_or(|it| it.named(name).is_none());
-        let chosen = options.nics.iter().filter(is_nic).map(|name| address_of(name, &interfaces));
-        let mut rails = chosen.collect::<Result<Vec<_>, _>>()?;
+        let items = Vec::from_iter(options.nics.iter().filter(is_nic).cloned());
+        // A name that is wrong is reported before the wait for a name server.
+        let named = nics::are_named(&items).then(|| nics::choose(&items, &all, &[]));
+        let named = named.transpose().map_err(config)?.unwrap_or((Vec::new(), RailOrder::Any)).0;
         let (mut seeds, lookups) = seeds::resolve(options)?;
 
         let is_here = |ip: IpAddr| ip.is_loopback() || own_addresses.contains(&ip);
         let all_here = seeds.iter().all(|seed| is_here(seed.address.ip()));
-        if options.token.is_empty() && !(all_here && rails.iter().all(IpAddr::is_loopback)) {
+        if options.token.is_empty() && !(all_here && named.iter().all(|nic| nic.0.is_loopback())) {
             return Err(config(
                 "this job reaches beyond loopback, so it needs a secret. Set DRIFTSUM_TOKEN to the \
                  same random string on every host",
             ));
         }
-        if rails.is_empty() {
-            rails = match options.token.is_empty() {
-                true => vec![LOOPBACK],
-                false => facing(&seeds, &own_addresses)?,
+        let facing = facing(&seeds);
+        let (mut rails, mut order) =
+            match named.is_empty() && (options.token.is_empty() || is_confined(&seeds, &facing)?) {
+                true => (Vec::new(), RailOrder::Any),
+                false => nics::choose(&items, &all, &facing).map_err(config)?,
             };
+        if rails.is_empty() {
+            (rails, order) = (vec![(LOOPBACK, "lo".into())], RailOrder::Given);
         }
-        if rails.len() > MAX_RAILS {
-            return Err(config(format!("DRIFTSUM_NICS may name at most {MAX_RAILS} NICs")));
-        }
-        let loopback_only = rails.iter().all(IpAddr::is_loopback);
+        let loopback_only = rails.iter().all(|(ip, _)| ip.is_loopback());
         if loopback_only {
-            rails.fill(LOOPBACK);
+            rails.iter_mut().for_each(|(ip, _)| *ip = LOOPBACK);
             let local = seeds.iter_mut().filter(|seed| is_here(seed.address.ip()));
             local.for_each(|seed| seed.address.set_ip(LOOPBACK));
         }
@@ -77,14 +79,15 @@ impl NetworkSetup {
         let listener = listen(loopback_only, options).map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
         let port = address.as_socket().map_or(0, |address| address.port());
-        let mut rails = Vec::from_iter(rails.into_iter().map(|ip| (ip, name_of(ip, &interfaces))));
-        let rdma = ports.map(|it| Rdma::open(&it, &options.nics, &mut rails)).unwrap_or_default();
+        let rdma = ports.map(|it| Rdma::open(&it, &options.nics, &mut rails, &mut order));
+        let rdma = rdma.unwrap_or_default();
         let nics = rails.iter().map(|(_, name)| name.clone()).collect();
+        let hardware = rails.iter().map(|(_, name)| super::hardware::find(name)).collect();
         let rails = rails.into_iter().map(|(ip, _)| SocketAddr::new(ip, port)).collect();
         let machine = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let names = Names { host: options.host.clone().unwrap_or_else(machine), nics };
+        let names = Names { host: options.host.clone().unwrap_or_else(machine), nics, hardware };
         let rack = options.rack.as_deref().map(Rack::named);
-        let me = PeerAddress { id: AgentId(u64::from_le_bytes(random())), rack, rails };
+        let me = PeerAddress { id: AgentId(u64::from_le_bytes(random())), rack, rails, order };
         Ok(NetworkSetup { me, names, listener, rdma, seeds, lookups, own_addresses })
     }
 }
@@ -101,34 +104,16 @@ fn listen(loopback_only: bool, options: &Options) -> io::Result<Socket> {
     }
 }
 
-fn name_of(ip: IpAddr, interfaces: &[Interface]) -> String {
-    let nic = interfaces.iter().find(|nic| nic.ip() == ip);
-    nic.map_or_else(|| ip.to_string(), |nic| nic.name.clone())
+/// The local addresses that route to the seeds, in the seeds' order.
+fn facing(seeds: &[Seed]) -> Vec<IpAddr> {
+    let sources = seeds.iter().filter_map(|seed| source_for(seed.address).ok());
+    sources.filter(|ip| !ip.is_loopback()).collect()
 }
 
-fn address_of(name: &str, interfaces: &[Interface]) -> Result<IpAddr, Box<Fault>> {
-    let addresses = interfaces.iter().filter(|nic| nic.name == name).map(Interface::ip);
-    addresses.min_by_key(IpAddr::is_ipv6).ok_or_else(|| {
-        let mut known: Vec<_> = interfaces.iter().map(|nic| nic.name.as_str()).collect();
-        known.sort_unstable();
-        known.dedup();
-        config(format!(
-            "DRIFTSUM_NICS names {name:?}, but this host has no such NIC with an address. It has: {}",
-            known.join(", ")
-        ))
-    })
-}
-
-/// The local addresses that route to the seeds. They are in the seeds' order, so rails are numbered alike on every host.
-fn facing(seeds: &[Seed], own_addresses: &[IpAddr]) -> Result<Vec<IpAddr>, Box<Fault>> {
-    let mut rails = Vec::new();
-    for ip in seeds.iter().filter_map(|seed| source_for(seed.address).ok()) {
-        if !ip.is_loopback() && !rails.contains(&ip) && rails.len() < MAX_RAILS {
-            rails.push(ip);
-        }
-    }
-    if !rails.is_empty() {
-        return Ok(rails);
+/// Whether the seeds confine the job to this machine. It is an error if no seed can be reached at all.
+fn is_confined(seeds: &[Seed], facing: &[IpAddr]) -> Result<bool, Box<Fault>> {
+    if !facing.is_empty() {
+        return Ok(false);
     }
     let Some(local) = seeds.iter().find(|seed| seed.address.ip().is_loopback()) else {
         let seeds: Vec<_> = seeds.iter().map(|seed| seed.address.to_string()).collect();
@@ -136,8 +121,7 @@ fn facing(seeds: &[Seed], own_addresses: &[IpAddr]) -> Result<Vec<IpAddr>, Box<F
         return Err(Fault::NoSeed { seeds }.into());
     };
     // Debian resolves a host's own name to loopback, but other hosts will dial its real address.
-    let outward = own_addresses.iter().filter(|ip| local.named && !ip.is_loopback());
-    Ok(vec![outward.copied().min_by_key(IpAddr::is_ipv6).unwrap_or(LOOPBACK)])
+    Ok(!local.named)
 }
 
 /// Asks the routing table. Connecting a UDP socket sends nothing.

@@ -15,6 +15,12 @@ use socket2::{Domain, Socket, Type};
 /// handshake when it resumes.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// TCP's least retransmission timeout. Where a switch's queue overflows, a probe or a repair may be lost too, and the
+/// default of 200 ms would then hold up the step. The kernel adds the measured RTT, so long paths get longer timeouts.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(20);
+/// From Linux 6.15 on. Older kernels refuse it, and keep their default.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+
 const BACKLOG: i32 = 4096;
 
 /// Listens on `port`, or else on the first free one of the default range. If that is full, any port will do: others
@@ -50,27 +56,56 @@ pub fn connect(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
     }
 }
 
-/// The kernel's minimum RTT over the last five minutes. Unlike our own samples, it includes no scheduling delay.
-pub fn least_rtt(socket: &Socket) -> Option<Duration> {
+/// The kernel's figures for a connection. Each is 0 if the call fails, or the kernel is too old to have it.
+fn tcp_info(socket: &Socket) -> libc::tcp_info {
     let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the structure is all integers, and the call writes at most `len` bytes of it.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         let (fd, room) = (socket.as_raw_fd(), (&raw mut info).cast());
         libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, room, &raw mut len);
         info
-    };
-    // It is still 0 if the call failed or the kernel has no such figure, and all ones before the first sample.
-    let micros = Some(info.tcpi_min_rtt).filter(|micros| (1..u32::MAX).contains(micros))?;
+    }
+}
+
+/// The kernel's minimum RTT over the last five minutes. Unlike our own samples, it includes no scheduling delay.
+pub fn least_rtt(socket: &Socket) -> Option<Duration> {
+    // It is all ones before the first sample.
+    let micros = Some(tcp_info(socket).tcpi_min_rtt).filter(|it| (1..u32::MAX).contains(it))?;
     Some(Duration::from_micros(micros.into()))
+}
+
+/// The bytes that have been written, and that the far kernel has yet to acknowledge.
+pub fn backlog(socket: &Socket) -> Option<u64> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the call writes one integer.
+    let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes.try_into().ok().filter(|_| status == 0)
+}
+
+/// The bytes that the kernel has sent again, without those that the far end turned out to have already.
+pub fn resent_bytes(socket: &Socket) -> u64 {
+    let info = tcp_info(socket);
+    let needless = u64::from(info.tcpi_dsack_dups) * u64::from(info.tcpi_snd_mss);
+    info.tcpi_bytes_retrans.saturating_sub(needless)
 }
 
 /// Makes the socket count as readable only once it has this many bytes, or has ended.
 pub fn set_low_water(socket: &Socket, bytes: usize) -> io::Result<()> {
-    let (bytes, len) = (bytes as libc::c_int, size_of::<libc::c_int>() as libc::socklen_t);
-    let (fd, value) = (socket.as_raw_fd(), (&raw const bytes).cast());
-    // SAFETY: the call reads `len` bytes, which is all of `bytes`.
-    let status = unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, len) };
+    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as libc::c_int)
+}
+
+fn set_option(
+    socket: &Socket,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let len = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the call reads `len` bytes, which is all of `value`.
+    let status = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), len)
+    };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
@@ -91,6 +126,8 @@ fn new(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    let micros = MIN_RETRANSMISSION_TIMEOUT.as_micros() as libc::c_int;
+    let _ = set_option(&socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, micros);
     // BBR paces by an estimate of its own, which lags behind the node's. Where CUBIC is not allowed, the default stays.
     let _ = socket.set_tcp_congestion(b"cubic");
     Ok(socket)

@@ -65,6 +65,18 @@ impl Stripes {
         Ok(key)
     }
 
+    /// The sum of their [`socket::backlog`]s.
+    pub fn backlog(&self) -> Option<u64> {
+        let stripes = self.stripes.read().unwrap_or_else(PoisonError::into_inner);
+        stripes.iter().map(|stripe| socket::backlog(&stripe.socket)).sum()
+    }
+
+    /// The sum of their [`socket::resent_bytes`].
+    pub fn resent_bytes(&self) -> u64 {
+        let stripes = self.stripes.read().unwrap_or_else(PoisonError::into_inner);
+        stripes.iter().map(|stripe| socket::resent_bytes(&stripe.socket)).sum()
+    }
+
     /// Picks, round-robin, a stripe that is unlocked and has no backlog. If there is none, it picks the next anyway.
     fn choose(&self) -> Arc<Outgoing> {
         let stripes = self.stripes.read().unwrap_or_else(PoisonError::into_inner);
@@ -90,7 +102,8 @@ impl Transport for Stripes {
         let stripe = self.choose();
         let writer = &mut *lock(&stripe.writer);
         let had_room = writer.is_empty();
-        let pushed = frames.into_iter().try_for_each(|frame| writer.push_frame(frame));
+        let pushed =
+            frames.into_iter().try_for_each(|(packet, payload)| writer.push(&packet, payload));
         let sendfile = SendfileWriter { socket: &stripe.socket, results: &results };
         let written = pushed.and_then(|()| writer.flush(sendfile));
         stripe.primary.check(written.and_then(|()| match had_room && !writer.is_empty() {
@@ -139,7 +152,7 @@ impl Incoming {
     fn read(&self, pool: &Pool) -> io::Result<()> {
         let (reader, low_water) = &mut *lock(&self.reader);
         let read = reader.fill(Stream(&self.socket));
-        self.arrivals.deliver(pool, self.primary.id, reader.frames.drain(..));
+        self.arrivals.deliver(pool, reader.take_events(self.primary.id));
         // Set the low-water mark to the rest of the payload, so that it causes one wake-up instead of one for each TCP
         // segment.
         let wanted = read.map(|_| reader.lacking_bytes().max(1))?;

@@ -152,7 +152,12 @@ fn encrypted_payloads_cannot_change_places() {
 type Verdict = Result<Option<Authenticated>, Failure>;
 
 fn addr(id: u64) -> PeerAddress {
-    PeerAddress { id: AgentId(id), rack: None, rails: ["127.0.0.1:1".parse().unwrap(); 2].into() }
+    PeerAddress {
+        id: AgentId(id),
+        rack: None,
+        order: Default::default(),
+        rails: ["127.0.0.1:1".parse().unwrap(); 2].into(),
+    }
 }
 
 fn dialler(token: &str) -> Handshake {

@@ -5,14 +5,13 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-use driftsum_ipc::{Receiver, Segment, SegmentId, Sender, Span, ToAgent, ToRank, split};
+use driftsum_ipc::{
+    MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Span, ToAgent, ToRank, headroom, split,
+};
 use driftsum_protocol::local::{Completed, Notice, Request};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::memory::{Buffer, Input};
-
-/// Well below what Linux lets a process map, even with 8 ranks at the limit.
-const MAX_SEGMENTS: usize = 7000;
+use crate::memory::{Buffer, Input, free_idle_blocks};
 
 /// Translates between the spans that a rank names and the memory that the node uses.
 pub struct RankConnection {
@@ -21,11 +20,15 @@ pub struct RankConnection {
     /// Reads messages from the rank.
     pub receiver: Receiver,
     theirs: BTreeMap<SegmentId, Arc<Segment>>,
+    /// The rank's segments for which there were no addresses. Each call that names one tries again.
+    unmapped: BTreeMap<SegmentId, OwnedFd>,
     ours: BTreeSet<SegmentId>,
     /// The results lent to the rank: one buffer for each loan of the span that has not been released.
     loans: BTreeMap<Span, Vec<Buffer>>,
     lease: Option<OwnedFd>,
     wants_partials: bool,
+    /// Output: the largest [`ToAgent::Expect`] since the caller last took this.
+    pub expected_bytes: Option<u64>,
 }
 
 /// Keeps a closed connection's results alive while the rank may still read them: see [`ToAgent::Lease`].
@@ -45,8 +48,20 @@ impl Lease {
 impl RankConnection {
     /// A connection on a connected socket.
     pub fn new(socket: OwnedFd) -> RankConnection {
-        let ((sender, receiver), (theirs, ours, loans)) = (split(socket), Default::default());
-        RankConnection { sender, receiver, theirs, ours, loans, lease: None, wants_partials: true }
+        let ((sender, receiver), (theirs, unmapped, ours, loans)) =
+            (split(socket), Default::default());
+        let (lease, wants_partials) = (None, true);
+        RankConnection {
+            sender,
+            receiver,
+            theirs,
+            unmapped,
+            ours,
+            loans,
+            lease,
+            wants_partials,
+            expected_bytes: None,
+        }
     }
 
     /// Ends the connection. Its loans last for as long as the returned value.
@@ -59,18 +74,31 @@ impl RankConnection {
     pub fn next_request(&mut self) -> io::Result<Option<Request<Input>>> {
         while let Some(message) = self.receiver.buffered()? {
             match message {
-                ToAgent::Attach(_) if self.theirs.len() >= MAX_SEGMENTS => {
+                ToAgent::Attach(_) if self.theirs.len() + self.unmapped.len() >= MAX_SEGMENTS => {
                     return Err(invalid("too many buffers are shared at once"));
                 }
                 ToAgent::Attach(id) => {
-                    self.theirs.insert(id, self.receiver.take_segment(id)?.into());
+                    let file = self.receiver.take_descriptor()?;
+                    self.map(id, file)?;
                 }
-                ToAgent::Detach(id) => drop(self.theirs.remove(&id)),
+                ToAgent::Detach(id) => drop((self.theirs.remove(&id), self.unmapped.remove(&id))),
                 ToAgent::Release(span) => self.release(span),
                 ToAgent::Lease => self.lease = Some(self.receiver.take_descriptor()?),
                 ToAgent::Partials(wanted) => self.wants_partials = wanted,
+                ToAgent::Expect(bytes) => {
+                    self.expected_bytes = self.expected_bytes.max(Some(bytes))
+                }
                 ToAgent::Request(request) => {
-                    let find = |span: Span| Input::new(self.theirs.get(&span.segment), span);
+                    if let Request::Call { input, .. } = &request
+                        && let Some(file) = self.unmapped.remove(&input.segment)
+                    {
+                        free_idle_blocks();
+                        self.map(input.segment, file)?;
+                    }
+                    let find = |span: Span| match self.unmapped.contains_key(&span.segment) {
+                        true => Some(Input::unmapped(span)),
+                        false => Input::new(self.theirs.get(&span.segment), span),
+                    };
                     let outside = || invalid("a buffer lies outside the shared memory");
                     return resolve(request, find).ok_or_else(outside).map(Some);
                 }
@@ -119,6 +147,18 @@ impl RankConnection {
         }
     }
 
+    fn map(&mut self, id: SegmentId, file: OwnedFd) -> io::Result<()> {
+        match Segment::open(id, file.try_clone()?).and_then(leaving_addresses) {
+            Ok(segment) => drop(self.theirs.insert(id, segment.into())),
+            Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {
+                tracing::warn!("no addresses for a rank's input");
+                self.unmapped.insert(id, file);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     fn show(&mut self, buffer: &Buffer) -> Span {
         if let Some(segment) = buffer.segment().filter(|segment| self.ours.insert(segment.id())) {
             self.sender.push_segment(&ToRank::Attach(segment.id()), segment);
@@ -159,7 +199,19 @@ pub fn resolve(
         Request::Close => Request::Close,
         Request::NoReplacements => Request::NoReplacements,
         Request::Probe { group } => Request::Probe { group },
+        Request::Waiting => Request::Waiting,
+        Request::TiedToReplica => Request::TiedToReplica,
+        Request::SlowRail(rail) => Request::SlowRail(rail),
+        Request::Leave(group) => Request::Leave(group),
     })
+}
+
+/// Refuses a segment that has taken the agent's last addresses. It is better to fail a call than the agent's
+/// next allocation. Inputs may use most of the margin that results leave.
+fn leaving_addresses(segment: Segment) -> io::Result<Segment> {
+    let is_short =
+        headroom::available_addresses().is_some_and(|left| left < headroom::MARGIN_BYTES / 4);
+    if is_short { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(segment) }
 }
 
 fn invalid(what: &str) -> io::Error {

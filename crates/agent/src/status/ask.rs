@@ -86,7 +86,8 @@ pub fn ask(address: SocketAddr, token: &Token, scope: Scope) -> Result<Status, A
 }
 
 fn shake_hands(socket: &mut TcpStream, token: &Token, scope: Scope) -> Result<Keys, AskError> {
-    let nobody = PeerAddress { id: AgentId(0), rack: None, rails: [].into() };
+    let nobody =
+        PeerAddress { id: AgentId(0), rack: None, order: Default::default(), rails: [].into() };
     let mut handshake = Handshake::dial(token, nobody, Purpose::Status(scope));
     loop {
         let mut bytes = vec![0; handshake.wanted_bytes()];

@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-use driftsum_ipc::Token;
+use driftsum_ipc::{Token, job_without_run};
 use driftsum_protocol::PeerAddress;
 use driftsum_protocol::health::{Scope, Status, WaitingFor};
 use prometheus_client::metrics::counter::Counter;
@@ -15,6 +15,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use super::costs::Costs;
 use crate::net::socket;
 
 const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -29,13 +30,14 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 type Labels = Vec<(&'static str, String)>;
 
 /// Serves the metrics of agent `me` for as long as the process lives. A port that is taken doesn't stop the job.
-pub fn serve(port: u16, me: &PeerAddress, token: Token) -> io::Result<()> {
+pub fn serve(port: u16, me: &PeerAddress, token: Token, costs: Costs) -> io::Result<()> {
     let loopback_only = me.rails.iter().all(|rail| rail.ip().is_loopback());
     let agent = SocketAddr::from((Ipv4Addr::LOCALHOST, me.rails[0].port()));
     let work = move || {
         for tries in 1.. {
             let listener = socket::listen(loopback_only, Some(port)).map(TcpListener::from);
-            if let Err(error) = listener.and_then(|listener| attend(&listener, agent, &token))
+            if let Err(error) =
+                listener.and_then(|listener| attend(&listener, agent, &token, &costs))
                 && tries == TRIES_BEFORE_WARNING
             {
                 tracing::warn!("no metrics on port {port}: {error}. Check DRIFTSUM_METRICS_PORT");
@@ -46,15 +48,25 @@ pub fn serve(port: u16, me: &PeerAddress, token: Token) -> io::Result<()> {
     std::thread::Builder::new().name("metrics".into()).spawn(work).map(drop)
 }
 
-fn attend(listener: &TcpListener, agent: SocketAddr, token: &Token) -> io::Result<()> {
+fn attend(
+    listener: &TcpListener,
+    agent: SocketAddr,
+    token: &Token,
+    costs: &Costs,
+) -> io::Result<()> {
     listener.set_nonblocking(false)?;
     loop {
         // An error on one connection must not stop the server.
-        let _ = respond(listener.accept()?.0, agent, token);
+        let _ = respond(listener.accept()?.0, agent, token, costs);
     }
 }
 
-fn respond(mut stream: TcpStream, agent: SocketAddr, token: &Token) -> io::Result<()> {
+fn respond(
+    mut stream: TcpStream,
+    agent: SocketAddr,
+    token: &Token,
+    costs: &Costs,
+) -> io::Result<()> {
     stream.set_read_timeout(Some(REQUEST_TIME))?;
     stream.set_write_timeout(Some(REQUEST_TIME))?;
     let Some(path) = read_get(&mut stream) else { return Ok(()) };
@@ -64,7 +76,7 @@ fn respond(mut stream: TcpStream, agent: SocketAddr, token: &Token) -> io::Resul
         _ => None,
     };
     let (code, kind, body) = match scope.map(|scope| super::ask(agent, token, scope)) {
-        Some(Ok(status)) => ("200 OK", CONTENT_TYPE, render(&status)),
+        Some(Ok(status)) => ("200 OK", CONTENT_TYPE, render(token.job(), &status, costs)),
         Some(Err(error)) => ("503 Service Unavailable", "text/plain", format!("{error}\n")),
         None => ("404 Not Found", "text/plain", "Try /metrics or /metrics/job.\n".to_owned()),
     };
@@ -88,9 +100,18 @@ fn read_get(mut stream: impl Read) -> Option<String> {
     None
 }
 
-fn render(status: &Status) -> String {
-    let mut page = Page(Registry::with_prefix("driftsum"));
+fn render(run: &str, status: &Status, costs: &Costs) -> String {
+    // `driftsum run` numbers a job's restarts in its name, but a job's series must go on across them.
+    let job = job_without_run(run);
+    let restarts = run[job.len()..].trim_start_matches('#').parse().unwrap_or(0);
+    // Prometheus keeps the label `job` for itself.
+    let name = (!job.is_empty()).then(|| ("job_name".into(), label(job).into()));
+    let mut page = Page(Registry::with_prefix_and_labels("driftsum", name.into_iter()));
+    let restarts = std::iter::once((Labels::new(), restarts));
+    page.counter("job_restarts", "How often the whole job has been started again", restarts);
+    costs.register(&mut page.0);
     page.members(status);
+    page.replicas(status);
     page.nics(status);
     page.paths(status);
     page.steps(status);
@@ -118,12 +139,29 @@ impl Page {
         let silent = status.hosts.iter().filter(|host| host.silent);
         let silent = silent.map(|host| (vec![("host", host.host.to_string())], 1.0));
         self.gauge("host_silent", "1 for each host that does not answer", silent);
+        let down = status.hosts.iter().filter(|host| host.name.is_none()).map(|host| {
+            let labels = vec![
+                ("host", host.host.to_string()),
+                ("name", label(host.last_name.as_deref().unwrap_or_default())),
+                ("address", host.last_address.map(|it| it.ip().to_string()).unwrap_or_default()),
+            ];
+            (labels, 1.0)
+        });
+        self.gauge("host_down", "1 for each host that is silent or has gone", down);
         let late = || status.late_ranks.iter();
         let by = late().map(|late| (rank(late.rank), f64::from(late.median_ms) / 1e3));
         self.gauge("rank_late_seconds", "By how much a rank that is often late is so", by);
         let share =
             late().map(|late| (rank(late.rank), late.late_steps as f64 / late.steps as f64));
         self.gauge("rank_late_ratio", "The share of its latest steps that it was late for", share);
+    }
+
+    fn replicas(&mut self, status: &Status) {
+        let Some(replicas) = &status.replicas else { return };
+        let plain = |value: usize| [(Labels::new(), value as f64)];
+        let (present, absent) = (replicas.present.len(), replicas.absent.len());
+        self.gauge("replicas", "Copies of the model in the whole job", plain(present + absent));
+        self.gauge("replicas_present", "Replicas that have all their ranks", plain(present));
     }
 
     fn nics(&mut self, status: &Status) {
@@ -148,6 +186,8 @@ impl Page {
         self.counter("nic_sent_bytes", "Bytes of frames delivered", sent);
         let spells = all().map(|(labels, nic, _)| (labels, nic.slow_spells));
         self.counter("nic_slow_spells", "How often the NIC has been found slow", spells);
+        let used = all().map(|(labels, nic, _)| (labels, f64::from(nic.in_use)));
+        self.gauge("nic_in_use", "0 for a NIC that has yet to reach another host", used);
         let flags = all().map(|(labels, _, slow)| (labels, f64::from(slow.is_some())));
         self.gauge("nic_slow", "1 while the NIC is slow or dead", flags);
         let ages = slow().map(|(labels, slow)| (labels, slow.spell.began_s_ago));
@@ -156,6 +196,25 @@ impl Page {
         self.gauge("nic_slow_bytes_per_second", "What a slow NIC moves", rates);
         let expected = slow().map(|(labels, slow)| (labels, slow.expected_mbit_s * 125e3));
         self.gauge("nic_expected_bytes_per_second", "What a slow NIC should move", expected);
+        let lost = slow().filter_map(|(labels, slow)| Some((labels, slow.loss_percent? / 100.0)));
+        self.gauge("nic_loss_ratio", "The share of its packets that a slow NIC loses", lost);
+        let hardware = all().map(|(mut labels, nic, _)| {
+            let addresses = [("mac", &nic.hardware.mac), ("pci", &nic.hardware.pci)];
+            labels.extend(addresses.map(|(key, it)| (key, label(it.as_deref().unwrap_or("")))));
+            (labels, 1.0)
+        });
+        self.gauge("nic_info", "1 for each NIC, with its MAC and PCI addresses", hardware);
+        let rails = status.slow_rails.iter().map(|slow| {
+            let host = status.hosts.iter().find(|host| host.host == slow.host);
+            let labels = vec![
+                ("host", slow.host.to_string()),
+                ("name", label(host.and_then(|host| host.name.as_deref()).unwrap_or_default())),
+                ("rail", slow.rail.to_string()),
+                ("rank", slow.rank.to_string()),
+            ];
+            (labels, 1.0)
+        });
+        self.gauge("rail_slow", "1 for each NIC that is slow for NCCL or Gloo", rails);
     }
 
     fn paths(&mut self, status: &Status) {
@@ -203,7 +262,107 @@ fn label(name: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use driftsum_protocol::health::{
+        HostStatus, LateRank, Nic, ReplicaStatus, SlowInterval, SlowNic, SlowPath, SlowRail,
+        StepStatus,
+    };
+
     use super::*;
+
+    /// A metric appears only while it has a sample, and no real job has every fault at once.
+    fn every_fault() -> Status {
+        let (spell, hardware) =
+            (SlowInterval { began_s_ago: 1.0, ended_s_ago: None }, Default::default);
+        let nic = Nic {
+            name: "eth0".into(),
+            hardware: hardware(),
+            in_use: true,
+            received_bytes: 0,
+            sent_bytes: 0,
+            slow_spells: 1,
+        };
+        let dead = HostStatus {
+            host: 1,
+            name: None,
+            address: None,
+            last_name: None,
+            last_address: None,
+            silent: true,
+            ranks: vec![1],
+            nics: vec![],
+        };
+        Status {
+            missing: vec![1],
+            replicas: Some(ReplicaStatus {
+                size: 1,
+                present: vec![0],
+                absent: vec![1],
+                stalled: true,
+                finished: false,
+                failure: None,
+            }),
+            hosts: vec![
+                HostStatus {
+                    host: 0,
+                    name: Some("a".into()),
+                    silent: false,
+                    nics: vec![nic],
+                    ..dead.clone()
+                },
+                dead,
+            ],
+            slow_nics: vec![SlowNic {
+                host: 0,
+                rail: 0,
+                nic: "eth0".into(),
+                hardware: hardware(),
+                mbit_s: 1.0,
+                expected_mbit_s: 9.0,
+                loss_percent: Some(3.0),
+                spell,
+            }],
+            slow_paths: vec![SlowPath {
+                hosts: [0, 1],
+                dead: true,
+                mbit_s: None,
+                others_mbit_s: None,
+                spell,
+            }],
+            slow_rails: vec![SlowRail { host: 0, rail: 0, rank: 0 }],
+            late_ranks: vec![LateRank {
+                rank: 0,
+                late_steps: 3,
+                steps: 4,
+                median_ms: 90,
+                worst_ms: 99,
+            }],
+            steps: vec![StepStatus {
+                group: "world".into(),
+                step: 0,
+                waited_s: 0.0,
+                waiting_for: WaitingFor::FirstCall,
+            }],
+            ..Status::default()
+        }
+    }
+
+    #[test]
+    fn every_metric_that_the_alerts_and_the_dashboard_use_is_exported() {
+        let page = render("llama", &every_fault(), &crate::status::Ledger::new(0).costs());
+        for file in ["alerts.yml", "dashboard.json"] {
+            let path = format!("{}/../../deploy/monitoring/{file}", env!("CARGO_MANIFEST_DIR"));
+            let text = std::fs::read_to_string(path).unwrap();
+            let words = text.split(|c: char| !c.is_alphanumeric() && c != '_');
+            let used = Vec::from_iter(words.filter(|word| word.starts_with("driftsum_")));
+            assert!(!used.is_empty());
+            for name in used {
+                assert!(
+                    page.contains(&format!("\n{name}{{job_name=\"llama\"")),
+                    "{file} uses {name}"
+                );
+            }
+        }
+    }
 
     #[test]
     fn a_request_is_read_in_pieces_but_only_up_to_its_limit() {

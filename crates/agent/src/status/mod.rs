@@ -4,6 +4,7 @@
 //! always encrypted, and then its tag. The client turns that into a report, which keeps the work out of the agent.
 
 mod ask;
+mod costs;
 pub(crate) mod metrics;
 
 use std::io::{self, Write};
@@ -11,6 +12,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 pub use ask::{AskError, ask, find};
+pub(crate) use costs::Ledger;
 use driftsum_protocol::health::{Census, Scope};
 use driftsum_protocol::{Memory, Node, Time};
 

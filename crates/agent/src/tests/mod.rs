@@ -1,6 +1,7 @@
 //! Whole agents, on threads of this process, whose every connection passes through a proxy that damages it.
 
 mod on_path;
+mod swallowed;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};

@@ -12,6 +12,8 @@ pub struct Host {
     pub address: String,
     /// How many ranks run there.
     pub ranks: u32,
+    /// Whether the line says so. If not, `-n` does.
+    pub has_slots: bool,
 }
 
 impl Host {
@@ -72,7 +74,7 @@ fn parse(text: &str, default_ranks: u32) -> anyhow::Result<Vec<Host>> {
             hosts.iter().all(|host| host.address != address),
             "line {number} repeats {address}"
         );
-        hosts.push(Host { address: address.to_owned(), ranks });
+        hosts.push(Host { address: address.to_owned(), ranks, has_slots: words.len() > 1 });
     }
     ensure!(!hosts.is_empty(), "it lists no hosts");
     Ok(hosts)

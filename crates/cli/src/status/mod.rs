@@ -1,33 +1,41 @@
 //! `driftsum status`: asks one host about its whole job.
 
+mod known_jobs;
 mod text;
+mod verdict;
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use driftsum_ipc::Token;
+use driftsum_ipc::{Token, job_without_run};
 
+use self::known_jobs::KnownJob;
 use crate::warn;
+use driftsum_agent::status::{AskError, find};
 use driftsum_protocol::health::Status;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
+const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 /// How many of the seeds are tried, in turn, when no host is named.
 const MAX_SEEDS: usize = 4;
 
+/// The exit code for a job with something wrong. 1 means that no host answered, and 2 a mistake in the arguments.
+const UNHEALTHY: u8 = 3;
+
 /// The options of `driftsum status`.
 #[derive(clap::Args)]
 #[command(
-    after_help = "DRIFTSUM_TOKEN must be the job's. So must DRIFTSUM_PORT, if it has one. DRIFTSUM_JOB chooses among jobs that share a token."
+    after_help = "It finds your jobs of `driftsum run` on this machine, and those of the Slurm recipe. For any other, set the job's DRIFTSUM_TOKEN, and DRIFTSUM_PORT if it has one. DRIFTSUM_JOB chooses among jobs."
 )]
 pub struct Args {
     /// Any host of the job, as `addr[:port]` [default: this machine, or else DRIFTSUM_SEEDS]
     #[arg(value_name = "ADDR")]
     address: Option<String>,
 
-    /// Print one line of JSON.
+    /// Print one line of JSON, and exit with 0 whatever it says. Its field `wrong` has the verdict.
     #[arg(long)]
     json: bool,
 
@@ -36,10 +44,10 @@ pub struct Args {
     watch: bool,
 }
 
-/// Succeeds if a host answered, whatever it said.
+/// Fails if something is wrong with the job, except with `--json`, whose reader judges for itself.
 pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
     let mut status = ask(args)?;
-    while print(args, &status).is_ok() && args.watch {
+    while print(args, &mut status).is_ok() && args.watch {
         status = loop {
             std::thread::sleep(WATCH_EVERY);
             match ask(args) {
@@ -48,18 +56,38 @@ pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
             }
         };
     }
-    Ok(ExitCode::SUCCESS)
+    let is_fine = args.json || args.watch || verdict::wrong(&status).is_empty();
+    Ok(if is_fine { ExitCode::SUCCESS } else { UNHEALTHY.into() })
 }
 
+/// Asks the job that the environment describes, or else the newest of this user's that answers.
 fn ask(args: &Args) -> anyhow::Result<Status> {
-    let variable = |name| std::env::var(name).ok().filter(|text| !text.is_empty());
+    ask_job(args, &KnownJob::default()).or_else(|error| {
+        let jobs = known_jobs::find();
+        let answer = jobs.iter().find_map(|job| Some((job, ask_job(args, job).ok()?)));
+        let (job, status) = answer.ok_or(error)?;
+        if jobs.len() > 1 && !args.watch {
+            let name = job.variable("DRIFTSUM_JOB").unwrap_or_default();
+            warn(format_args!("driftsum: this is the job {name}. DRIFTSUM_JOB chooses another"));
+        }
+        Ok(status)
+    })
+}
+
+fn ask_job(args: &Args, job: &KnownJob) -> anyhow::Result<Status> {
+    let variable = |name| job.variable(name);
     let token = Token::new(variable("DRIFTSUM_TOKEN").unwrap_or_default())
         .for_job(variable("DRIFTSUM_JOB").unwrap_or_default());
     let port = variable("DRIFTSUM_PORT").map(|text| text.parse()).transpose();
     let port = port.context("DRIFTSUM_PORT is not a port")?;
     let at = |place: &str| {
-        driftsum_agent::status::find(place, port, &token)
-            .with_context(|| format!("cannot ask {place}"))
+        let outcome = match find(place, port, &token) {
+            Err(AskError::OtherJob(name)) if job_without_run(&name) == token.job() => {
+                find(place, port, &token.clone().for_job(name))
+            }
+            outcome => outcome,
+        };
+        outcome.with_context(|| format!("cannot ask {place}"))
     };
     if let Some(address) = &args.address {
         return at(address);
@@ -69,10 +97,36 @@ fn ask(args: &Args) -> anyhow::Result<Status> {
     seeds.take(MAX_SEEDS).fold(at("localhost"), |outcome, seed| outcome.or_else(|_| at(seed)))
 }
 
-fn print(args: &Args, status: &Status) -> io::Result<()> {
+/// Asks DNS for the names of the dead hosts that the agent knows only by their addresses.
+fn look_up_names(status: &mut Status) {
+    let hosts = status.hosts.iter_mut().filter(|it| it.name.is_none() && it.last_name.is_none());
+    let lookups = Vec::from_iter(hosts.filter_map(|host| {
+        let (ip, (sender, receiver)) = (host.last_address?.ip(), std::sync::mpsc::channel());
+        // A lookup can't be cancelled, so it gets a thread that can be left behind.
+        std::thread::Builder::new()
+            .spawn(move || sender.send(dns_lookup::lookup_addr(&ip)))
+            .ok()?;
+        Some((host, receiver))
+    }));
+    let deadline = Instant::now() + LOOKUP_TIME;
+    for (host, receiver) in lookups {
+        let answer = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        host.last_name = answer.ok().and_then(Result::ok);
+    }
+}
+
+fn print(args: &Args, status: &mut Status) -> io::Result<()> {
+    #[derive(serde::Serialize)]
+    struct Line<'a> {
+        #[serde(flatten)]
+        status: &'a Status,
+        wrong: Vec<&'static str>,
+    }
+    look_up_names(status);
     let mut out = io::stdout().lock();
     if args.json {
-        return writeln!(out, "{}", serde_json::to_string(status)?);
+        let line = Line { status, wrong: verdict::wrong(status) };
+        return writeln!(out, "{}", serde_json::to_string(&line)?);
     }
     let (before, after) = match args.watch {
         true if out.is_terminal() => (CLEAR_SCREEN, ""),

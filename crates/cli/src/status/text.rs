@@ -3,7 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use driftsum_protocol::health::{
-    LateRank, SlowInterval, SlowNic, SlowPath, Status, StepStatus, WaitingFor,
+    LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, SlowRail, Status, StepStatus,
+    WaitingFor,
 };
 use driftsum_protocol::{Host, Ranks};
 
@@ -29,15 +30,37 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     }));
     let mut steps = Vec::from_iter(&status.steps);
     steps.sort_by(|a, b| b.waited_s.total_cmp(&a.waited_s));
+    let rails = status.slow_rails.iter().map(|rail| text.rail(rail));
+    let nics = rails.chain(status.slow_nics.iter().map(|nic| text.nic(nic)));
+    let wrong = super::verdict::wrong(status);
     [
         section("members", vec![summary]),
+        status.replicas.as_ref().map(|it| section("replicas", replicas(it))).unwrap_or_default(),
         section("hosts", hosts),
+        section("NICs", text.nics_in_use()),
         section("steps", steps.into_iter().map(|step| text.step(step)).collect()),
-        section("slow NICs", status.slow_nics.iter().map(|nic| text.nic(nic)).collect()),
+        section("slow NICs", nics.collect()),
         section("slow paths", status.slow_paths.iter().map(|path| text.path(path)).collect()),
         section("late ranks", status.late_ranks.iter().map(|late| text.late(late)).collect()),
+        section("wrong", vec![if wrong.is_empty() { "nothing".into() } else { wrong.join(", ") }]),
     ]
     .concat()
+}
+
+fn replicas(replicas: &ReplicaStatus) -> Vec<String> {
+    let ReplicaStatus { size, present, absent, stalled, finished, failure } = replicas;
+    let summary = format!("{} of {} present", present.len(), present.len() + absent.len());
+    let state = match failure {
+        Some(failure) => format!("; {failure}"),
+        None if *finished => "; the job has finished".to_owned(),
+        None if *stalled => "; that is too few, so no iteration can run".to_owned(),
+        None => String::new(),
+    };
+    let absent = absent.iter().map(|replica| {
+        let ranks = Ranks::from_iter(replica * size..(replica + 1) * size);
+        format!("replica {replica} is absent, with {ranks}")
+    });
+    [summary + &state].into_iter().chain(absent).collect()
 }
 
 fn section(title: &str, mut lines: Vec<String>) -> String {
@@ -58,11 +81,12 @@ struct Text<'a> {
 impl Text<'_> {
     fn host(&self, host: Host) -> String {
         let known = self.status.hosts.get(host as usize);
-        let ip = known.and_then(|host| Some(host.address?.ip()));
-        match (known.and_then(|host| host.name.as_ref()), ip) {
+        let ip = known.and_then(|host| Some(host.last_address?.ip()));
+        match (known.and_then(|host| host.name.as_ref().or(host.last_name.as_ref())), ip) {
             (Some(name), Some(ip)) => format!("host {host} ({name}, {ip})"),
             (None, Some(ip)) => format!("host {host} ({ip})"),
-            (_, None) => format!("host {host}"),
+            (Some(name), None) => format!("host {host} ({name})"),
+            (None, None) => format!("host {host}"),
         }
     }
 
@@ -91,10 +115,41 @@ impl Text<'_> {
         format!("{group}: step {step}, called {} ago, waits for {what}", span(*waited_s))
     }
 
+    /// A line for each name of a NIC, over all the hosts that have one of that name.
+    fn nics_in_use(&self) -> Vec<String> {
+        let hosts = self.status.hosts.iter();
+        let all = Vec::from_iter(hosts.flat_map(|it| it.nics.iter().map(|nic| (it.host, nic))));
+        let total: u64 = all.iter().map(|(_, nic)| nic.sent_bytes).sum();
+        let mut names = Vec::from_iter(all.iter().map(|(_, nic)| &nic.name));
+        names.sort_by_key(|name| (name.len(), *name));
+        names.dedup();
+        let describe = |name: &String| {
+            let named = || all.iter().filter(|(_, nic)| nic.name == *name);
+            let unused = Vec::from_iter(named().filter(|it| !it.1.in_use).map(|it| it.0));
+            let sent: u64 = named().map(|(_, nic)| nic.sent_bytes).sum();
+            let share = 100.0 * sent as f64 / total.max(1) as f64;
+            let (used, count) = (named().count() - unused.len(), named().count());
+            let line =
+                format!("{name}: in use on {used} of {count} hosts, {share:.0}% of the bytes");
+            match (used, unused.len()) {
+                (0, _) => format!("{name}: reaches no other host"),
+                (_, 0) => line,
+                _ => format!("{line}; reaches no other host from {}", self.hosts(&unused)),
+            }
+        };
+        names.into_iter().map(describe).collect()
+    }
+
     fn nic(&self, slow: &SlowNic) -> String {
-        let SlowNic { host, nic, mbit_s, expected_mbit_s, spell, .. } = slow;
+        let SlowNic { host, nic, hardware, mbit_s, expected_mbit_s, spell, .. } = slow;
         let (host, when) = (self.host(*host), self.when(spell));
-        format!("{nic} of {host}: {mbit_s:.0} of {expected_mbit_s:.0} Mbit/s {when}")
+        let loss = slow.loss_percent.map(|it| format!(", losing {it}% of its packets,"));
+        let rate = format!("{mbit_s:.0} of {expected_mbit_s:.0} Mbit/s");
+        format!("{nic} of {host}: {rate}{} {when}{hardware}", loss.unwrap_or_default())
+    }
+
+    fn rail(&self, &SlowRail { host, rail, rank }: &SlowRail) -> String {
+        format!("rail {rail} of {}, which rank {rank} uses for NCCL or Gloo", self.host(host))
     }
 
     fn path(&self, path: &SlowPath) -> String {

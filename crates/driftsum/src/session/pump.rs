@@ -4,14 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use driftsum_ipc::Span;
+use driftsum_ipc::{RankState, Span};
 use driftsum_protocol::health::Trouble;
 use driftsum_protocol::local::{Completed, Notice};
 use driftsum_protocol::{Fault, GroupId, Step};
 
 use super::{JoinState, Locked, Session, State};
 use crate::agent_channel::AgentReceiver;
-use crate::call::{Answer, Call, Status};
+use crate::call::{Answer, Call, Status, Told};
 use crate::{Error, ErrorKind, Report};
 
 impl Session {
@@ -91,6 +91,9 @@ impl Session {
                 }
             }
             Notice::Done { group, step, outcome } => {
+                if let Err(Fault::StateLost { .. }) = outcome {
+                    self.options.restart_dir.write(RankState::Failed);
+                }
                 let answer = state.answer(
                     group,
                     step,
@@ -103,12 +106,22 @@ impl Session {
                     self.finish(&call, answer);
                 }
             }
-            Notice::Stuck { group, fault: fault @ Fault::Departed { .. } } => {
+            Notice::Stuck {
+                group,
+                fault: fault @ (Fault::Departed { .. } | Fault::QuorumLost { .. }),
+            } => {
+                if let Fault::QuorumLost { .. } = fault {
+                    state.hopeless = Some((group, fault.clone()));
+                    if state.is_transactional {
+                        // A restarted rank would find no job, and wait for one.
+                        self.options.restart_dir.write(RankState::Failed);
+                    }
+                }
                 let calls = state.queues.get(&group).map(|queue| queue.calls.clone());
                 let error = state.error(group, fault);
                 drop(state);
                 for call in calls.iter().flatten() {
-                    self.park(call, error.clone(), false);
+                    self.park(call, error.clone(), Told::Nothing);
                 }
             }
             Notice::Stuck { group, fault } => {

@@ -10,6 +10,8 @@ pub(crate) trait Calls<I> {
     fn call(&self, rank: Rank, group: GroupId, step: Step) -> Option<&Call<I>>;
     /// The most unanswered calls that any one rank has in a group.
     fn depth(&self, group: GroupId) -> usize;
+    /// Whether any rank has joined a group, or has unanswered calls to it.
+    fn is_in_use(&self, group: GroupId) -> bool;
 }
 
 /// One unanswered call.

@@ -1,16 +1,34 @@
 //! The answer to an operator's question.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{HostReport, Names};
-use crate::Rail;
+use super::roster::LastSeen;
+use super::{Hardware, HostReport, Names};
 use crate::view::View;
+use crate::{Host, Rail};
 
 impl Names {
     pub(super) fn nic(&self, rail: Rail) -> &str {
         self.nics.get(rail).map_or("?", String::as_str)
+    }
+
+    pub(super) fn hardware(&self, rail: Rail) -> Hardware {
+        self.hardware.get(rail).cloned().unwrap_or_default()
+    }
+}
+
+/// As a remark to end a line with, or nothing if there is no address.
+impl std::fmt::Display for Hardware {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match (&self.mac, &self.pci) {
+            (Some(mac), Some(pci)) => write!(f, " (MAC {mac}, PCI {pci})"),
+            (Some(mac), None) => write!(f, " (MAC {mac})"),
+            (None, Some(pci)) => write!(f, " (PCI {pci})"),
+            (None, None) => Ok(()),
+        }
     }
 }
 
@@ -31,4 +49,6 @@ pub struct Census {
     /// Why this host is not in a running job, if it isn't.
     pub(crate) problem: Option<String>,
     pub(crate) reports: Vec<HostReport>,
+    /// What this host remembers of those that sent no report.
+    pub(crate) absent: BTreeMap<Host, LastSeen>,
 }

@@ -46,6 +46,10 @@ impl Waits {
         (*updated, record.next) = (now, step + 1);
     }
 
+    pub fn retain(&mut self, is_known: impl Fn(GroupId) -> bool) {
+        self.0.retain(|&(_, group), _| is_known(group));
+    }
+
     pub fn latest(&self) -> Vec<WaitRecord> {
         let mut records = Vec::from_iter(self.0.values());
         records.sort_by_key(|(updated, _)| std::cmp::Reverse(*updated));

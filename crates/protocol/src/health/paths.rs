@@ -14,7 +14,7 @@ use crate::wire::status::{PathFinding, SlowInterval};
 use crate::{Host, Time};
 
 /// How many windows in a row it takes to change the verdict on a path.
-const WINDOWS: u32 = 6;
+const WINDOWS: f32 = 6.0;
 /// A rate is smoothed over about this many samples.
 const SMOOTHING: f32 = 16.0;
 /// How long a path is unanswered before it is reported dead. By then, if the far host itself is stopped or cut off, its
@@ -66,14 +66,11 @@ impl Paths {
         self.dead.retain(|&peer, _| !gone(peer));
     }
 
-    /// Compares each path's quickest lane with the quickest NIC of each end, which is `usual_here` at this one.
-    pub(super) fn sample(
-        &mut self,
-        now: Time,
-        who: Who,
-        usual_here: Duration,
-        lanes: &[LaneReading],
-    ) {
+    /// Compares each path's quickest lane with the quickest NIC of each end.
+    pub(super) fn sample(&mut self, now: Time, who: Who, lanes: &[LaneReading]) {
+        let usual_on = |rail| median(lanes.iter().filter(|it| it.rail == rail).map(|it| it.queued));
+        let rails = BTreeSet::from_iter(lanes.iter().map(|lane| lane.rail));
+        let Some(usual_here) = rails.into_iter().filter_map(usual_on).min() else { return };
         let rates = self.paths.values().map(|path| path.rate as u64);
         let others =
             median(rates.filter(|&rate| rate > 0).map(Reverse)).map_or(0.0, |it| it.0 as f32);
@@ -81,8 +78,9 @@ impl Paths {
             let there = lanes.iter().filter_map(|lane| lane.usual_there).min();
             let queued = lanes.iter().map(|lane| lane.queued).min();
             let Some((there, queued)) = there.zip(queued) else { continue };
-            // Only a quarter longer, since waiting for a processor adds as much to the others' queues as to this one.
-            let (peer, lingers) = (lanes[0].host, queued / 5 > usual_here.max(there) / 4);
+            // Half as long again. A healthy path between two busy relays crosses two full queues, and takes a third longer
+            // than their others. A higher bar would miss slow paths on hosts where waiting for a processor adds to all.
+            let (peer, lingers) = (lanes[0].host, queued / 3 > usual_here.max(there) / 2);
             let path = self.paths.entry(peer).or_default();
             // Not their sum, since lanes that happen to be idle would make the path look slow.
             let Some(best) = lanes.iter().filter_map(|lane| lane.rate).reduce(f32::max) else {
@@ -99,7 +97,8 @@ impl Paths {
                 Some(_) => window.is_mostly_clear(),
                 None => window.is_mostly_suspect(),
             };
-            if let Some(change) = path.verdict.update(window, contradicts, WINDOWS) {
+            let evidence = if contradicts { 1.0 / WINDOWS } else { -1.0 };
+            if let Some(change) = path.verdict.update(window.began, evidence) {
                 let finding = PathFinding { peer, rates: Some(path.rates) };
                 self.announce(who, finding, change);
             }

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 
-use super::{Census, HostReport, LateRank, Progress, Scope, SlowInterval, lateness};
-use crate::view::View;
+use super::roster::LastSeen;
+use super::{Census, Hardware, HostReport, LateRank, Progress, Scope, SlowInterval, lateness};
+use crate::view::{Ending, View};
 use crate::{Epoch, GroupId, Host, Rail, Rank, Step};
 
 /// How a job is doing. Ranks and hosts are numbered across the job.
@@ -20,16 +21,37 @@ pub struct Status {
     pub members: Vec<Rank>,
     /// The others.
     pub missing: Vec<Rank>,
+    /// Nothing unless the job has a `replica_size`.
+    pub replicas: Option<ReplicaStatus>,
     /// The hosts that were asked about, ascending.
     pub hosts: Vec<HostStatus>,
     /// The NICs that are slow, and then those that were lately, the latest first.
     pub slow_nics: Vec<SlowNic>,
     /// The same for paths.
     pub slow_paths: Vec<SlowPath>,
+    /// The NICs that NCCL's or Gloo's traffic has shown to be slow now.
+    pub slow_rails: Vec<SlowRail>,
     /// The ranks that are often late, the costliest first.
     pub late_ranks: Vec<LateRank>,
     /// The oldest step that has not completed, of each group.
     pub steps: Vec<StepStatus>,
+}
+
+/// The copies of the model.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReplicaStatus {
+    /// The ranks in each.
+    pub size: u32,
+    /// Those that have all their ranks.
+    pub present: Vec<u32>,
+    /// The others. Their remaining ranks are idle.
+    pub absent: Vec<u32>,
+    /// No iteration can run: too many replicas are absent, or the run has ended.
+    pub stalled: bool,
+    /// The ranks have begun to leave on purpose, and no more iterations will run.
+    pub finished: bool,
+    /// Why the run has ended, if it has failed.
+    pub failure: Option<String>,
 }
 
 /// One position in the job's layout.
@@ -41,6 +63,10 @@ pub struct HostStatus {
     pub name: Option<String>,
     /// Nothing if the job has gone on without its agent.
     pub address: Option<SocketAddr>,
+    /// If it did not answer: its name when it last answered the host that was asked, if it ever has.
+    pub last_name: Option<String>,
+    /// Its address, or else the one that it had, if the host that was asked was in the job then.
+    pub last_address: Option<SocketAddr>,
     /// It is still in the job, but did not answer.
     pub silent: bool,
     pub ranks: Vec<Rank>,
@@ -52,6 +78,10 @@ pub struct HostStatus {
 #[allow(missing_docs)]
 pub struct Nic {
     pub name: String,
+    #[serde(flatten)]
+    pub hardware: Hardware,
+    /// False if the agent chose it, and it has yet to reach another host.
+    pub in_use: bool,
     pub received_bytes: u64,
     pub sent_bytes: u64,
     pub slow_spells: u64,
@@ -64,12 +94,26 @@ pub struct SlowNic {
     pub host: Host,
     pub rail: Rail,
     pub nic: String,
+    #[serde(flatten)]
+    pub hardware: Hardware,
     /// What it moved while it had frames in flight.
     pub mbit_s: f64,
     /// What others like it have reached.
     pub expected_mbit_s: f64,
+    /// The share of its packets that it loses, if that is far more than its host's other NICs do.
+    pub loss_percent: Option<f64>,
     #[serde(flatten)]
     pub spell: SlowInterval,
+}
+
+/// A slow NIC of another library. The agent knows it only by the rank that uses it.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct SlowRail {
+    pub host: Host,
+    /// The rank's number in its `RailGroup`'s group `within`.
+    pub rail: u32,
+    pub rank: Rank,
 }
 
 /// A path that is or was slow or dead, on all rails.
@@ -91,7 +135,7 @@ pub struct SlowPath {
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs)]
 pub struct StepStatus {
-    /// `world`, or else a subgroup's name and a digest of its ranks.
+    /// `world`, or else a subgroup's name and a digest of its ranks. The name ends before any remark in parentheses.
     pub group: String,
     pub step: Step,
     /// How long ago it was first called. 0 if nobody has yet.
@@ -119,18 +163,20 @@ pub enum WaitingFor {
 }
 
 impl From<Census> for Status {
-    fn from(Census { scope, view, problem, reports }: Census) -> Status {
+    fn from(Census { scope, view, problem, reports, absent }: Census) -> Status {
         let Some(view) = view else { return Status { problem, ..Status::default() } };
         let (members, missing) = (0..view.members.len() as Rank).partition(|&rank| view.has(rank));
-        let hosts = hosts(scope, &view, &reports);
+        let hosts = hosts(scope, &view, &reports, &absent);
         let waits = Vec::from_iter(reports.iter().flat_map(|report| &report.waits));
         Status {
             problem,
             epoch: view.epoch,
             members,
             missing,
+            replicas: replicas(&view),
             slow_nics: slow_nics(&reports),
             slow_paths: slow_paths(&reports, &hosts),
+            slow_rails: reports.iter().flat_map(slow_rails).collect(),
             late_ranks: if scope == Scope::Job { lateness::often_late(&waits) } else { Vec::new() },
             steps: steps(&view, &reports, &hosts),
             hosts,
@@ -138,28 +184,53 @@ impl From<Census> for Status {
     }
 }
 
-fn hosts(scope: Scope, view: &View, reports: &[HostReport]) -> Vec<HostStatus> {
+fn replicas(view: &View) -> Option<ReplicaStatus> {
+    let replicas = view.replicas.as_ref()?;
+    let (size, finished) = (replicas.size(), replicas.ending() == Some(&Ending::Finished));
+    let all = 0..(view.members.len() as u32).checked_div(size)?;
+    let (present, absent) = all.partition(|replica| replicas.is_present(replica * size));
+    let failure = replicas.fault(view.commits()).filter(|_| !finished).map(|it| it.to_string());
+    Some(ReplicaStatus { size, present, absent, stalled: replicas.is_stalled(), finished, failure })
+}
+
+fn hosts(
+    scope: Scope,
+    view: &View,
+    reports: &[HostReport],
+    absent: &BTreeMap<Host, LastSeen>,
+) -> Vec<HostStatus> {
     let reports = BTreeMap::from_iter(reports.iter().map(|report| (report.host, report)));
     let describe = |(host, ranks): (Host, &Vec<Rank>)| {
         let report = reports.get(&host);
         let address = view.agent(host).and_then(|addr| addr.rails.first().copied());
         let nics = report.iter().flat_map(|report| report.names.nics.iter().zip(&report.counts));
-        let nics = nics.map(|(name, &([received_bytes, sent_bytes], slow_spells))| Nic {
-            name: name.clone(),
-            received_bytes,
-            sent_bytes,
-            slow_spells,
-        });
+        let nics =
+            nics.enumerate().map(|(rail, (name, &([received_bytes, sent_bytes], slow_spells)))| {
+                Nic {
+                    name: name.clone(),
+                    hardware: report.map(|it| it.names.hardware(rail)).unwrap_or_default(),
+                    in_use: report.is_some_and(|report| !report.unused_nics.contains(&rail)),
+                    received_bytes,
+                    sent_bytes,
+                    slow_spells,
+                }
+            });
         (scope == Scope::Job || report.is_some()).then(|| HostStatus {
             host,
             name: report.map(|report| report.names.host.clone()),
             address,
+            last_name: absent.get(&host).and_then(|seen| seen.name.clone()),
+            last_address: address.or_else(|| absent.get(&host)?.address),
             silent: address.is_some() && report.is_none(),
             ranks: ranks.clone(),
             nics: nics.collect(),
         })
     };
     (0..).zip(view.layout.hosts()).filter_map(describe).collect()
+}
+
+fn slow_rails(report: &HostReport) -> impl Iterator<Item = SlowRail> {
+    report.slow_rails.iter().map(|&(rank, rail)| SlowRail { host: report.host, rail, rank })
 }
 
 fn mbit_s(bytes_s: f32) -> f64 {
@@ -176,8 +247,10 @@ fn slow_nics(reports: &[HostReport]) -> Vec<SlowNic> {
             host: report.host,
             rail: finding.rail,
             nic: report.names.nic(finding.rail).to_owned(),
+            hardware: report.names.hardware(finding.rail),
             mbit_s: mbit_s(finding.rate),
             expected_mbit_s: mbit_s(finding.expected),
+            loss_percent: finding.lost_per_mille.map(|it| f64::from(it) / 10.0),
             spell,
         })
     }));
@@ -234,13 +307,18 @@ fn steps(view: &View, reports: &[HostReport], hosts: &[HostStatus]) -> Vec<StepS
         let group = match id.base() {
             GroupId::WORLD => "world".to_owned(),
             GroupId::COMMITS => "iterations".to_owned(),
-            _ => format!("{}#{:08x}", ahead.name, id.base().0 >> 32),
+            _ => format!("{}#{:08x}", without_remark(&ahead.name), id.base().0 >> 32),
         };
         let group = if id.is_provisional() { format!("{group}, in an iteration") } else { group };
         let waited_s = waited.unwrap_or_default().as_secs_f64();
         Some(StepStatus { group, step, waited_s, waiting_for })
     };
     groups.into_iter().filter_map(describe).collect()
+}
+
+/// Such as `dp_replicate` for `dp_replicate (torch 9)#1`. The remark only makes the name unique, as the digest does.
+fn without_remark(name: &str) -> &str {
+    name.split_once(" (").map_or(name, |(name, _)| name)
 }
 
 fn obstacle(step: Step, progresses: &[(&HostReport, &Progress)], silent: Vec<Host>) -> WaitingFor {

@@ -7,6 +7,8 @@ use crate::wire::status::SlowInterval;
 
 /// Samples are counted, not weighed by time, so that one long wait for a processor is only one sample.
 const WINDOW_SAMPLES: u32 = 16;
+/// So that six sixths make a whole.
+const ROUNDING: f32 = 1e-4;
 /// How many slow intervals that have ended are remembered, for a host's NICs and for its paths.
 const PAST_INTERVALS: usize = 16;
 
@@ -20,7 +22,7 @@ impl SlowInterval {
 /// A run of samples.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Samples {
-    began: Time,
+    pub began: Time,
     samples: u32,
     suspect: u32,
 }
@@ -55,19 +57,18 @@ pub(super) enum Change {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Verdict {
     pub slow_since: Option<Time>,
-    /// The start and the length of the present run of windows that say otherwise.
-    doubt: Option<(Time, u32)>,
+    /// Since when the evidence has said otherwise, and its sum.
+    doubt: Option<(Time, f32)>,
 }
 
 impl Verdict {
-    /// The verdict changes once `needed` windows in a row contradict it.
-    pub fn update(&mut self, window: Samples, contradicts: bool, needed: u32) -> Option<Change> {
-        let (since, windows) = self.doubt.take().unwrap_or((window.began, 0));
-        if !contradicts {
-            return None;
-        }
-        if windows + 1 < needed {
-            self.doubt = Some((since, windows + 1));
+    /// Adds the evidence against the verdict from a window that `began` then, which is negative if it bears the verdict
+    /// out. The verdict changes once the sum reaches 1. The sum never falls below 0, as in a CUSUM test.
+    pub fn update(&mut self, began: Time, evidence: f32) -> Option<Change> {
+        let (since, sum) = self.doubt.take().unwrap_or((began, 0.0));
+        let sum = sum + evidence;
+        if sum < 1.0 - ROUNDING {
+            self.doubt = (sum > 0.0).then_some((since, sum));
             return None;
         }
         Some(match self.slow_since.take() {
@@ -114,13 +115,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_unbroken_run_of_windows_changes_the_verdict() {
+    fn evidence_adds_up_until_it_is_contradicted() {
         let mut verdict = Verdict::default();
         let mut changes = Vec::new();
         for (second, sign) in (0..).zip("..xx.xx.xxxx..x...".chars()) {
-            let window = Samples { began: Time::from_secs(second), ..Samples::default() };
             let contradicts = (sign == 'x') != verdict.slow_since.is_some();
-            changes.extend(verdict.update(window, contradicts, 3));
+            let evidence = if contradicts { 1.0 / 3.0 } else { -1.0 };
+            changes.extend(verdict.update(Time::from_secs(second), evidence));
         }
         let (began, ended) = (Time::from_secs(8), Time::from_secs(15));
         assert_eq!(changes, [Change::Degraded, Change::Recovered { began, ended }]);

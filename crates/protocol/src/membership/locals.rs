@@ -17,9 +17,8 @@ pub(super) struct Locals {
     pub finished: BTreeSet<Rank>,
     /// Members to drop if `max_missing` allows.
     pub late: Vec<Rank>,
-    /// For how many milliseconds the first of those has done nothing.
-    pub idle_ms: u32,
     pub abort: Option<Abort>,
+    pub sweep: bool,
 }
 
 impl Locals {
@@ -33,7 +32,7 @@ impl Locals {
 
     pub fn installed(&mut self, view: &View) {
         self.late.clear();
-        self.abort = None;
+        (self.abort, self.sweep) = (None, false);
         let member =
             |rank: &Rank| view.members[*rank as usize] == self.incarnations.get(rank).copied();
         self.applied.retain(|rank| !member(rank));
@@ -68,8 +67,7 @@ impl Locals {
         if !requests.late.is_empty() && !voters.can_afford(&missing()) {
             requests.late.clear();
         }
-        let idlest = self.late.first().filter(|rank| requests.late.contains(rank));
-        ChangeRequests { idlest: idlest.map(|&rank| (self.idle_ms, rank)), ..requests }
+        ChangeRequests { sweep: self.sweep, ..requests }
     }
 
     /// Whether this host has done its part in a transactional job, and ranks that are out may be waiting to hear so.

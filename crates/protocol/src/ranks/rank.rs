@@ -1,11 +1,11 @@
 //! A local rank, as its agent sees it: one incarnation, and the calls that it is waiting on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::collective::Call;
 use crate::iteration::Gate;
-use crate::local::MAX_CALLS_IN_FLIGHT;
+use crate::local::{MAX_CALLS_IN_FLIGHT, WAITING_EVERY};
 use crate::{GroupId, Incarnation, Step, Time};
 
 /// A rank that is dropped again before it has been in this many commits has to wait before it comes back.
@@ -13,6 +13,9 @@ const PROBATION_COMMITS: u32 = 3;
 /// The first such wait, which doubles each time, and the longest.
 const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
 const MAX_BACK_OFF: Duration = Duration::from_secs(64);
+
+/// For how long a rank's word that it is waiting holds. A busy machine may delay several such messages in a row.
+pub(crate) const WAITING_LEASE: Duration = WAITING_EVERY.saturating_mul(10);
 
 /// How far an incarnation has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,14 +61,39 @@ pub(crate) struct LocalRank<I> {
     pub back_off: RejoinBackOff,
     /// Since when the rank has been free to make its next call. Time before that doesn't count as lateness.
     pub free_since: Time,
+    /// When its program last asked for something, or said that it was waiting.
+    pub heard: Time,
+    /// It may be waiting for its replica in another library.
+    pub is_tied: bool,
+    /// See [`Request::SlowRail`](crate::local::Request::SlowRail).
+    pub slow_rail: Option<u32>,
+    /// The groups that it has joined and not left.
+    pub groups: BTreeSet<GroupId>,
     /// Each group's unanswered calls. They are for consecutive steps, from the group's first that isn't committed.
     pub calls: BTreeMap<GroupId, VecDeque<Call<I>>>,
 }
 
 impl<I> LocalRank<I> {
     pub fn new(now: Time, incarnation: Incarnation, state: RankState) -> Self {
-        let (gate, back_off, calls) = Default::default();
-        LocalRank { incarnation, state, is_member: false, gate, back_off, free_since: now, calls }
+        LocalRank {
+            incarnation,
+            state,
+            is_member: false,
+            gate: Gate::default(),
+            back_off: RejoinBackOff::default(),
+            free_since: now,
+            heard: now,
+            is_tied: false,
+            slow_rail: None,
+            groups: BTreeSet::new(),
+            calls: BTreeMap::new(),
+        }
+    }
+
+    /// A call has ended. The rank was kept by it until now, unless it had stopped waiting.
+    pub fn set_free(&mut self, now: Time) {
+        let was_waiting = now < self.heard + WAITING_LEASE;
+        self.free_since = if was_waiting { now } else { self.free_since.max(self.heard) };
     }
 
     /// Binds a call to its group's next step, given how many are `completed`. Fails if the call is out of turn.
@@ -106,7 +134,7 @@ impl<I> LocalRank<I> {
         self.call(group, step).is_some_and(|call| call.unfilled == 0)
     }
 
-    /// Whether it has done its part in something, and waits for others.
+    /// Whether it has done its part in something that others have yet to finish. It may not be waiting for that.
     pub fn is_blocked(&self) -> bool {
         self.gate.is_waiting()
             || self.calls.values().any(|calls| calls.front().is_some_and(|it| it.unfilled == 0))

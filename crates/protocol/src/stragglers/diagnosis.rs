@@ -116,6 +116,18 @@ impl<M: Memory> Snapshot<'_, M> {
         (!ranks.0.is_empty()).then_some(Fault::Departed { step, ranks })
     }
 
+    /// The error for a rank's wait, if that needs a new view, and too many agents are dead to choose one.
+    pub fn needs_lost_quorum(&self, now: Time, rank: Rank, group: GroupId) -> Option<Fault> {
+        let (ranks, local) = (self.membership.lost_quorum(now)?, self.ranks.get(rank)?);
+        // Steps go on if none of the lost hosts was in the sum.
+        let misses_one =
+            |view: &View| ranks.0.iter().any(|&it| view.is_at_work(view.layout.home(it)));
+        let is_stuck = local.waits_for_view() || misses_one(self.collectives.view()?);
+        let completed = self.collectives.logs().get(&group).map_or(0, |log| log.completed);
+        let step = local.oldest(group).map_or(completed, |call| call.step);
+        is_stuck.then_some(Fault::QuorumLost { step, ranks })
+    }
+
     /// The error for a rank that waits to enter an iteration, if the job is stalled for ranks that have left for good.
     pub fn entry_denial(&self, now: Time, rank: Rank) -> Option<Fault> {
         // A rank without the state may only have missed the end of the job, and will hear of that once all have left.

@@ -13,6 +13,8 @@ const CLASSES_PER_OCTAVE: f32 = 2.0;
 pub(crate) struct Rates {
     pub nic: f32,
     pub host: f32,
+    /// The least frame, in bytes, that the deciding thread can afford at that rate, or 0 if that isn't known yet.
+    pub least_frame: f32,
 }
 
 impl Rates {
@@ -37,7 +39,7 @@ impl Rates {
 impl RateClass {
     /// Follows measured rates with a hysteresis of one class, so that noise changes nothing.
     pub fn follow(&mut self, rates: Rates) {
-        for (class, rate) in self.0.iter_mut().zip([rates.nic, rates.host]) {
+        for (class, rate) in self.0.iter_mut().zip([rates.nic, rates.host, rates.least_frame]) {
             let exact = rate.max(1.0).log2() * CLASSES_PER_OCTAVE;
             if (exact - f32::from(*class)).abs() >= 1.0 {
                 *class = exact.round() as u8;
@@ -45,15 +47,17 @@ impl RateClass {
         }
     }
 
-    /// The lower of two, of those that are known.
-    pub fn least(self, other: RateClass) -> RateClass {
+    /// The lower rates and the larger frame of two, of those that are known.
+    pub fn worse(self, RateClass(other): RateClass) -> RateClass {
         let known = |a: u8, b: u8| if a == 0 || b == 0 { a.max(b) } else { a.min(b) };
-        RateClass([0, 1].map(|at| known(self.0[at], other.0[at])))
+        let [nic, host, frame] = self.0;
+        RateClass([known(nic, other[0]), known(host, other[1]), frame.max(other[2])])
     }
 
     pub fn rates(self) -> Rates {
         let rate = |class| (f32::from(class) / CLASSES_PER_OCTAVE).exp2().min(1e15).floor();
-        let [nic, host] = self.0.map(|class| if class == 0 { 0.0 } else { rate(class) });
-        Rates { nic, host }
+        let [nic, host, least_frame] =
+            self.0.map(|class| if class == 0 { 0.0 } else { rate(class) });
+        Rates { nic, host, least_frame }
     }
 }

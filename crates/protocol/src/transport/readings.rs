@@ -13,6 +13,10 @@ pub(crate) struct NicReading {
     pub moved: [u64; 2],
     /// What NICs of its rail can do, in bytes a second, or 0 if that isn't known yet.
     pub line: f32,
+    /// The most that they have ever done.
+    pub best_line: f32,
+    /// The user has listed it, or it has reached another host.
+    pub is_used: bool,
 }
 
 /// The way to one neighbour on one rail. Times leave out the round trip with empty queues.
@@ -26,11 +30,59 @@ pub(crate) struct LaneReading {
     pub usual_there: Option<Duration>,
     /// The bytes a second that its frames in flight make, by Little's law. Nothing if it has none.
     pub rate: Option<f32>,
+    /// The round trip with empty queues.
+    pub base_rtt: Duration,
+    pub totals: LaneTotals,
+    /// In the worse direction, if it has carried enough to tell.
+    pub lost_per_mille: Option<u8>,
+}
+
+impl LaneReading {
+    pub fn is_down(&self) -> bool {
+        self.queued == Duration::MAX
+    }
+}
+
+/// What a lane has done since it opened. Only frames count.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LaneTotals {
+    /// The bytes that have been acknowledged.
+    pub delivered: u64,
+    /// The integral over time of the bytes in flight.
+    pub byte_seconds: f64,
+}
+
+impl LaneTotals {
+    /// What has been added to `earlier`, unless those were the totals of a lane that this one has replaced.
+    pub fn since(self, earlier: LaneTotals) -> LaneTotals {
+        if self.delivered < earlier.delivered || self.byte_seconds < earlier.byte_seconds {
+            return self;
+        }
+        LaneTotals {
+            delivered: self.delivered - earlier.delivered,
+            byte_seconds: self.byte_seconds - earlier.byte_seconds,
+        }
+    }
+
+    pub fn add(&mut self, more: LaneTotals) {
+        self.delivered += more.delivered;
+        self.byte_seconds += more.byte_seconds;
+    }
+
+    /// The mean round trip, if anything was in flight. It is infinite if nothing was delivered.
+    pub fn round_trip_s(self) -> Option<f64> {
+        (self.byte_seconds > 0.0).then(|| self.byte_seconds / self.delivered as f64)
+    }
 }
 
 impl<V> Transport<V> {
     pub fn nic_readings(&self) -> impl Iterator<Item = NicReading> {
-        self.nics.iter().map(|nic| NicReading { moved: nic.total, line: nic.line })
+        self.nics.iter().map(|nic| NicReading {
+            moved: nic.total,
+            line: nic.line,
+            best_line: nic.best_line,
+            is_used: nic.is_used,
+        })
     }
 
     /// Neighbour by neighbour, without those that don't answer and the lanes that have yet to carry a frame.
@@ -38,7 +90,7 @@ impl<V> Transport<V> {
         let alive = self.peers.values().filter(|peer| !matches!(peer.path, Path::Dead(_)));
         let measured = alive.filter(|peer| peer.lanes.iter().any(|lane| lane.is_measured()));
         measured.flat_map(move |peer| {
-            (0..peer.dials.len()).filter_map(move |rail| {
+            peer.proven.iter().filter_map(move |&rail| {
                 let lane = peer.lanes.iter().rfind(|lane| lane.rail == rail);
                 let queued = |rtt: Duration| rtt.saturating_sub(peer.base_rtt.get());
                 let usual_there = lane.map(|lane| lane.far_nic.usual).filter(|rtt| !rtt.is_zero());
@@ -53,6 +105,9 @@ impl<V> Transport<V> {
                                 / lane.delay(now).as_secs_f32().max(f32::EPSILON)
                         },
                     ),
+                    base_rtt: peer.base_rtt.get(),
+                    totals: lane.map(|lane| lane.totals(now)).unwrap_or_default(),
+                    lost_per_mille: lane.and_then(|lane| lane.loss.share()),
                 })
             })
         })

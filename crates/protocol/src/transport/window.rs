@@ -50,7 +50,10 @@ pub(super) fn budget(queue: Queue, rails: usize, rates: Rates, base_rtt: Duratio
     let frame_bytes = queue.frame_bytes as f32;
     let workers_a_nic = frame_bytes / tuning::WORKER_BYTES / rails as f32;
     let keeps_busy = tuning::FEW_FRAMES * workers_a_nic.max(1.0) * frame_bytes;
-    of_remaining.max(keeps_busy).min(rates.queue_bytes(base_rtt) as f32)
+    // A long path has jitter, however little is left to send. The bound keeps a very long one from overflowing its queue.
+    let jitter = tuning::QUEUE_RTTS * base_rtt.as_secs_f32() * rates.nic;
+    let covers_jitter = jitter.min(rates.queue_bytes(Duration::ZERO) as f32);
+    of_remaining.max(keeps_busy).max(covers_jitter).min(rates.queue_bytes(base_rtt) as f32)
 }
 
 /// One lane's window.

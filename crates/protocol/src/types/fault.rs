@@ -152,8 +152,8 @@ pub enum Fault {
     Incomplete { step: Step, signature: Signature, missing: Ranks },
 
     #[error(
-        "step {step} was skipped: the host of rank {rank} has no memory for the result of \
-         {signature}. Use smaller buffers"
+        "step {step} was skipped: the host of rank {rank} has no memory for {signature}. Use \
+         smaller buffers or fewer calls at once, or raise its limits, such as `ulimit -v`"
     )]
     OutOfMemory { step: Step, rank: Rank, signature: Signature },
 
@@ -192,6 +192,19 @@ pub enum Fault {
     /// [`Fault::NeverCame`] or [`Fault::NoSeed`], to which the agent has added the likely cause.
     #[error("{text}")]
     NotStarted { text: String, absent: Ranks },
+
+    #[error(
+        "two processes claim rank {rank}. Give each its own DRIFTSUM_RANK, or end the one that is \
+         left over from an earlier launch"
+    )]
+    RankTaken { rank: Rank },
+
+    /// A [`Fault::NoQuorum`] that no repair of the network can end.
+    #[error(
+        "step {step} can never have a quorum: the agents of {ranks} have ended. The job has finished \
+         while this host was out of touch, or it has lost those hosts. Their logs say which"
+    )]
+    QuorumLost { step: Step, ranks: Ranks },
 }
 
 fn waiting_for(absent: &Ranks, silent: &Ranks) -> String {

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::RailOrder;
+
 /// A moment on the driver's monotonic clock, from any fixed origin. Never compared between hosts.
 pub type Time = std::time::Duration;
 
@@ -20,7 +22,7 @@ pub type Step = u64;
 /// The number of a view. The first view has epoch 0.
 pub type Epoch = u32;
 
-/// Which of a host's NICs. Rail r reaches only rail r of other hosts.
+/// Which of a host's NICs. It talks to one rail of each other host: see [`PeerAddress::pair_rails`].
 pub type Rail = usize;
 
 /// The most NICs that a host may use.
@@ -81,6 +83,8 @@ pub struct PeerAddress {
     pub rack: Option<Rack>,
     /// Where it listens, in rail order.
     pub rails: Arc<[SocketAddr]>,
+    /// What that order means.
+    pub order: RailOrder,
 }
 
 impl PeerAddress {

@@ -30,6 +30,16 @@ pub trait Memory {
     /// Room for a result, if there is enough memory. It never fails for 0 bytes, which a commit relies on.
     fn allocate(&mut self, bytes: u64) -> Option<Self::Buffer>;
 
+    /// Whether there is memory to go on keeping frames for steps that this host's ranks have yet to call.
+    fn has_room_for_frames(&mut self) -> bool {
+        true
+    }
+
+    /// False if there was no memory to reach an input's bytes. Only its length may then be asked for.
+    fn is_readable(&self, _input: &Self::Input) -> bool {
+        true
+    }
+
     /// The length of an input.
     fn input_bytes(&self, input: &Self::Input) -> u64;
 

@@ -61,6 +61,8 @@ pub struct Replicas {
     present: Bits,
     /// The members that hold the state as of the view's cut. All others are empty.
     current: Bits,
+    /// The replicas with another library inside that were holding up the last view by their own fault.
+    hung: Bits,
     stalled: bool,
     /// How many attempts ranks have aborted since the last commit.
     aborts: u32,
@@ -80,6 +82,7 @@ pub(crate) struct Succession<'a> {
     /// Whether the old view committed an iteration. Nothing, if no host that would know has reported.
     pub moved: Option<bool>,
     pub abort: Option<&'a Abort>,
+    pub hung: &'a Bits,
 }
 
 impl Replicas {
@@ -92,6 +95,7 @@ impl Replicas {
             max_missing,
             present: (0..count).collect(),
             current: (0..world_size).filter(|_| !has_survivor).collect(),
+            hung: Bits::default(),
             stalled: has_survivor,
             aborts: 0,
             closing: false,
@@ -115,7 +119,8 @@ impl Replicas {
         };
         let present = self.whole(change.members);
         let stalled = ending.is_some() || !self.suffice(&present, &current);
-        Replicas { present, current, stalled, aborts, closing, ending, ..*self }
+        let hung = change.hung.and(&present);
+        Replicas { present, current, hung, stalled, aborts, closing, ending, ..*self }
     }
 
     /// Whether replicas from outside are sound, in a view with these members.
@@ -125,6 +130,7 @@ impl Replicas {
             && self.aborts < u32::MAX
             && self.present == self.whole(members)
             && self.current.fits(world_size)
+            && self.hung.fits(self.count)
             && self.current.minus(members).is_empty()
             && self.stalled
                 == (self.ending.is_some() || !self.suffice(&self.present, &self.current))
@@ -138,6 +144,11 @@ impl Replicas {
     /// Whether all ranks of this rank's replica are members.
     pub fn is_present(&self, rank: Rank) -> bool {
         self.present.contains(rank / self.size)
+    }
+
+    /// Whether this rank's replica has another library inside, and was holding up the last view by its own fault.
+    pub(crate) fn was_hung(&self, rank: Rank) -> bool {
+        self.hung.contains(rank / self.size)
     }
 
     /// Whether the rank is a member that holds the state as of the view's cut.

@@ -28,8 +28,12 @@ pub(crate) struct HostReport {
     pub names: Names,
     /// For each NIC, the bytes in and out, and how often it has been found slow.
     pub counts: Vec<([u64; 2], u64)>,
+    /// The rails that have yet to reach another host, unless the user has listed them.
+    pub unused_nics: Vec<Rail>,
     pub slow_nics: Vec<(NicFinding, SlowInterval)>,
     pub slow_paths: Vec<(PathFinding, SlowInterval)>,
+    /// The ranks that have found their NIC slow in another library, each with its rail there.
+    pub slow_rails: Vec<(Rank, u32)>,
     pub waits: Vec<WaitRecord>,
     pub groups: Vec<Progress>,
     /// It has stopped acknowledging steps, for a view change.
@@ -43,6 +47,17 @@ pub struct Names {
     pub host: String,
     /// The interfaces', in rail order.
     pub nics: Vec<String>,
+    /// In the same order.
+    pub hardware: Vec<Hardware>,
+}
+
+/// The addresses of a NIC's hardware. A virtual NIC may lack either.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hardware {
+    /// Such as `0c:42:a1:00:00:01`.
+    pub mac: Option<String>,
+    /// Such as `0000:3b:00.1`.
+    pub pci: Option<String>,
 }
 
 /// How far a host has come in a group.
@@ -68,6 +83,8 @@ pub(crate) struct NicFinding {
     pub rail: Rail,
     pub rate: f32,
     pub expected: f32,
+    /// The thousandths of its packets that it loses, if that is unusual.
+    pub lost_per_mille: Option<u8>,
 }
 
 /// What was measured of a path.

@@ -23,7 +23,7 @@ fn change(view: &Arc<View>, requests: ChangeRequests, reports: &[(Host, Step)]) 
         let mut agreement = Agreement::new(voters.clone(), host);
         let own = reports.iter().filter(|report| report.0 == host);
         agreement.request(&requests);
-        agreement.wedge(own.map(|&(_, steps)| (group(), steps)).collect());
+        agreement.wedge(own.map(|&(_, steps)| (group(), steps)).collect::<Vec<_>>());
         agreement
     };
     let mut hosts = Vec::from_iter(voters.all.minus(&requests.dead).iter().map(wedged));

@@ -143,6 +143,7 @@ impl World {
         let me = PeerAddress {
             id: AgentId(self.random.below(u64::MAX)),
             rack: None,
+            order: Default::default(),
             rails: [address(machine)].into(),
         };
         let seeds = self.seeds.iter().copied().map(address).collect();

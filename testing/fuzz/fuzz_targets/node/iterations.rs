@@ -5,7 +5,7 @@ use driftsum_protocol::local::Request;
 use driftsum_protocol::{Collective, DataType, Group, GroupId, Rank, Signature};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
-use crate::job::{Job, RANKS};
+use crate::job::Job;
 
 const PAIR: [Rank; 2] = [1, 2];
 
@@ -34,7 +34,7 @@ enum Action {
 
 pub fn play(job: &mut Job, Round { except, action }: Round) {
     let pair = Group { ranks: PAIR.into(), name: "pair".into() };
-    for rank in (0..RANKS).filter(|rank| except >> rank & 1 == 0) {
+    for rank in (0..job.ranks).filter(|rank| except >> rank & 1 == 0) {
         let iteration = job.entries.get(&rank).map_or(0, |entry| entry.attempt.number);
         let signature =
             |collective| Signature { collective, dtype: DataType::U8, count: 8, iteration };
@@ -76,5 +76,5 @@ pub fn commit_one(job: &mut Job) {
     for action in [Action::Enter, Action::Call { in_world: true, inside: true }, Action::Vote] {
         play(job, Round { except: 0, action });
     }
-    assert_eq!(job.commits, RANKS);
+    assert_eq!(job.commits, job.ranks);
 }

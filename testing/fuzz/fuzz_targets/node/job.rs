@@ -1,4 +1,4 @@
-//! Three real nodes, and the queue of encoded packets between them, which the fuzzer edits.
+//! A few real nodes, and the queue of encoded packets between them, which the fuzzer edits.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
@@ -12,10 +12,11 @@ use driftsum_protocol::wire::Packet;
 use driftsum_protocol::*;
 use driftsum_simnet::{Loopback, Polled};
 
-use crate::mutator::Mutator;
+use crate::mutator::{Mutator, claim_backlog};
 
-const HOSTS: usize = 3;
-pub const RANKS: u32 = 4;
+/// Three hosts with four ranks, or else three racks of two hosts, which make the three rows that a top row needs to move.
+const FLAT: (usize, u32) = (3, 4);
+const IN_RACKS: (usize, u32) = (6, 6);
 
 /// A node that gives more outputs than this at one moment is taken to be in a loop.
 const MAX_OUTPUTS: usize = 1 << 20;
@@ -31,6 +32,8 @@ pub struct InFlight {
 }
 
 pub struct Job {
+    hosts: usize,
+    pub ranks: u32,
     settings: Settings,
     nodes: Loopback<HostMemory>,
     /// The latest incarnation that was given out.
@@ -39,6 +42,8 @@ pub struct Job {
     steps: BTreeMap<Rank, BTreeMap<GroupId, Step>>,
     pub in_flight: VecDeque<InFlight>,
     pub mutator: Option<Mutator>,
+    /// Every packet to this host claims that a great deal more is waiting for it.
+    pub swamped: Option<usize>,
     /// How many calls have been answered with a result.
     pub results: u32,
     /// The attempt that each rank last entered, and how often a rank has heard of a commit.
@@ -46,54 +51,56 @@ pub struct Job {
     pub commits: u32,
 }
 
-fn home(rank: Rank) -> usize {
-    rank as usize % HOSTS
-}
-
 impl Job {
-    pub fn new(max_missing: u32, replica_size: Option<u32>) -> Job {
+    pub fn new(max_missing: u32, replica_size: Option<u32>, in_racks: bool) -> Job {
+        let (hosts, ranks) = if in_racks { IN_RACKS } else { FLAT };
         let patience = Duration::from_millis(500);
         let settings = Settings {
-            world_size: RANKS,
+            world_size: ranks,
             max_missing,
             patience,
             max_slowdown: Some(2.0),
             replica_size,
         };
-        let nodes = Loopback::new(HOSTS, 1, &settings, 20 * patience);
+        let rack = |host: usize| in_racks.then(|| Rack::named(&(host / 2).to_string()));
+        let racks = Vec::from_iter((0..hosts).map(rack));
+        let nodes = Loopback::in_racks(&racks, 1, &settings, 20 * patience);
         let (steps, in_flight, entries) = Default::default();
         let mut job = Job {
+            hosts,
+            ranks,
             settings,
             nodes,
             serial: 0,
             steps,
             in_flight,
             mutator: None,
+            swamped: None,
             results: 0,
             entries,
             commits: 0,
         };
-        (0..RANKS).for_each(|rank| job.start(rank));
+        (0..ranks).for_each(|rank| job.start(rank));
         job
     }
 
     pub fn start(&mut self, rank: Rank) {
         self.serial += 1;
         let incarnation = Incarnation(self.serial);
-        let has_joined = self.nodes.with_node(home(rank), |node, now| {
+        let has_joined = self.nodes.with_node(self.home(rank), |node, now| {
             node.welcomes(now, rank, Time::ZERO)
                 && node.handle_rank_joined(now, rank, incarnation, &self.settings).is_ok()
         });
         if has_joined == Some(true) {
             self.steps.insert(rank, BTreeMap::new());
         }
-        self.drive(home(rank));
+        self.drive(self.home(rank));
     }
 
     pub fn crash(&mut self, rank: Rank) {
         if self.steps.remove(&rank).is_some() {
-            self.nodes.with_node(home(rank), |node, now| node.handle_rank_lost(now, rank));
-            self.drive(home(rank));
+            self.nodes.with_node(self.home(rank), |node, now| node.handle_rank_lost(now, rank));
+            self.drive(self.home(rank));
         }
     }
 
@@ -106,7 +113,7 @@ impl Job {
     pub fn call(&mut self, rank: Rank, group: GroupId, signature: Signature) {
         let Some(steps) = self.steps.get_mut(&rank) else { return };
         let next = steps.entry(group).or_default();
-        let ranks = RANKS as usize;
+        let ranks = self.ranks as usize;
         let sizes = |to: usize| (0..ranks).map(|other| (other * to) as u64 * 1000).collect();
         let splits = match signature.collective {
             Collective::UnevenAllToAll => {
@@ -128,8 +135,15 @@ impl Job {
         if matches!(request, Request::Close) {
             self.steps.remove(&rank);
         }
-        self.nodes.with_node(home(rank), |node, now| node.handle_request(now, rank, request));
-        self.drive(home(rank));
+        self.nodes.with_node(self.home(rank), |node, now| node.handle_request(now, rank, request));
+        self.drive(self.home(rank));
+    }
+
+    /// Whether the next packet to arrive has this in its description.
+    pub fn is_next(&self, text: &str) -> bool {
+        self.in_flight
+            .front()
+            .is_some_and(|sent| format!("{:?}", Packet::decode(&sent.packet)).contains(text))
     }
 
     pub fn packet_in_flight(&mut self, which: u8) -> Option<&mut InFlight> {
@@ -154,14 +168,18 @@ impl Job {
 
     pub fn wait(&mut self, time: Duration) {
         self.nodes.now += time;
-        (0..HOSTS).for_each(|host| self.drive(host));
+        (0..self.hosts).for_each(|host| self.drive(host));
     }
 
     pub fn cut(&mut self, host: usize, peer: usize) {
-        if let Some(lane) = self.nodes.lane_between(host % HOSTS, peer % HOSTS) {
+        if let Some(lane) = self.nodes.lane_between(host % self.hosts, peer % self.hosts) {
             self.nodes.close(lane);
             self.wait(Duration::ZERO);
         }
+    }
+
+    fn home(&self, rank: Rank) -> usize {
+        rank as usize % self.hosts
     }
 
     fn drive(&mut self, host: usize) {
@@ -178,6 +196,9 @@ impl Job {
                 let payload = payload.map(|value| value.bytes().to_vec());
                 let mut sent = InFlight { to, lane, packet: Vec::new(), payload };
                 packet.encode(&mut sent.packet);
+                if self.swamped == Some(to) {
+                    claim_backlog(&mut sent.packet);
+                }
                 self.mutator.iter_mut().for_each(|mutator| mutator.tamper(&mut sent.packet));
                 self.in_flight.push_back(sent);
             }

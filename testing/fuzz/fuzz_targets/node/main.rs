@@ -12,7 +12,7 @@ use driftsum_ipc::Span;
 use driftsum_protocol::local::Request;
 use driftsum_protocol::{Collective, DataType, Group, GroupId, Op, Signature};
 use iterations::Round;
-use job::{Job, RANKS};
+use job::Job;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use mutator::Mutator;
 
@@ -83,17 +83,23 @@ enum Move<'a> {
     Repeat {
         packet: u8,
     },
+    /// From now on, all peers report a long backlog for this host, if there is such a host.
+    Swamp {
+        host: u8,
+    },
 }
 
 fn play(job: &mut Job, step: Move) {
-    let rank = |rank: u8| u32::from(rank) % RANKS;
-    let ranks_in = |mask: u8| (0..RANKS).filter(move |rank| mask >> rank & 1 == 1);
+    let ranks = job.ranks;
+    let rank = |rank: u8| u32::from(rank) % ranks;
+    let ranks_in = |mask: u8| (0..ranks).filter(move |rank| mask >> rank & 1 == 1);
     match step {
         Move::Step { except, collective, half, count } => {
             let collective = COLLECTIVES[usize::from(collective) % COLLECTIVES.len()];
             let dtype = if half { DataType::Bf16 } else { DataType::F32 };
             let count = u64::from(count / 16 * u16::from(collective != Collective::Barrier));
-            let signature = Signature { collective, dtype, count: count * 4, iteration: 0 };
+            let signature =
+                Signature { collective, dtype, count: count * u64::from(ranks), iteration: 0 };
             ranks_in(!except).for_each(|rank| job.call(rank, GroupId::WORLD, signature));
         }
         Move::Join { mask } => {
@@ -126,6 +132,7 @@ fn play(job: &mut Job, step: Move) {
             let copy = job.packet_in_flight(packet).cloned();
             job.in_flight.extend(copy);
         }
+        Move::Swamp { host } => job.swamped = Some(usize::from(host % 8)),
     }
 }
 
@@ -137,16 +144,40 @@ fn warm_up(job: &mut Job) {
     }
     play(job, Move::Step { except: 0, collective: 0, half: false, count: 64 });
     job.deliver(300);
-    assert_eq!(job.results, RANKS);
+    assert_eq!(job.results, job.ranks);
 }
 
-libfuzzer_sys::fuzz_target!(|input: (u8, u8, bool, Vec<Move>)| {
-    let (max_missing, replica_size, has_started, moves) = input;
+/// Leaves a step under way whose top rows have moved. Also shows that this harness can reach such moves.
+fn move_top_rows(job: &mut Job) {
+    play(job, Move::Swamp { host: 0 });
+    let step = || Move::Step { except: 0, collective: 0, half: false, count: 64 };
+    // The first steps bring the reports, and get the group's slow start far enough for six steps to be under way at
+    // once. Among any six there is one whose slice host 0 may move.
+    for _ in 0..5 {
+        play(job, step());
+        job.deliver(1000);
+    }
+    (0..6).for_each(|_| play(job, step()));
+    job.wait(Duration::from_millis(50));
+    for text in ["TopMoved", "top: Some"] {
+        let is_sent = (0..1000).any(|_| {
+            job.deliver(1);
+            job.is_next(text)
+        });
+        assert!(is_sent, "no packet had {text:?}");
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: (u8, u8, bool, bool, Vec<Move>)| {
+    let (max_missing, replica_size, has_started, in_racks, moves) = input;
     let replica_size = [None, Some(1), Some(2)][usize::from(replica_size % 3)];
-    let mut job = Job::new(u32::from(max_missing % 3), replica_size);
+    let mut job = Job::new(u32::from(max_missing % 3), replica_size, in_racks);
     if has_started {
         warm_up(&mut job);
         replica_size.inspect(|_| iterations::commit_one(&mut job));
+        if in_racks {
+            move_top_rows(&mut job);
+        }
     }
     moves.into_iter().take(100).for_each(|step| play(&mut job, step));
     job.deliver(300);

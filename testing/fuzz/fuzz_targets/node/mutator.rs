@@ -40,3 +40,12 @@ impl Mutator {
         (self.state >> 33) as usize % limit
     }
 }
+
+/// Raises the bytes that a packet's sender says it has queued for the receiver. A host that hears this from all of its
+/// contacts takes its row for slow, and passes its turns as the top row on.
+pub fn claim_backlog(packet: &mut Vec<u8>) {
+    /// A link report, up to and with that number.
+    type Report = ((u32, u8, u32, u32, u32, Vec<u32>, [u8; 3], u8), u64);
+    let ((before, _), after) = postcard::take_from_bytes::<Report>(packet).unwrap();
+    *packet = [&postcard::to_stdvec(&(before, 1_u64 << 30)).unwrap(), after].concat();
+}

@@ -42,6 +42,7 @@ fn rules(scenario: &Scenario, fault: &Fault) -> Vec<String> {
             .collect()
     };
     let both_ways = |ports: String| ["iifname", "oifname"].map(|end| format!("{end} {ports}"));
+    let chance = |percent: f64| format!("numgen random mod 1000000 < {}", (percent * 1e4) as u32);
     match fault {
         Fault::RailDown { host, rail } => both_ways(port_name(*host, *rail)).into(),
         Fault::DeadPath { host, peer } => cut(&[*host], &[*peer], Direction::Both),
@@ -50,12 +51,18 @@ fn rules(scenario: &Scenario, fault: &Fault) -> Vec<String> {
             cut(hosts, &peers.clone().unwrap_or_else(rest), *direction)
         }
         Fault::Loss { host, percent } => {
-            let chance = format!("numgen random mod 1000000 < {}", (percent * 1e4) as u32);
+            let chance = chance(*percent);
             match host {
                 Some(host) => both_ways(ports(&[*host])).map(|at| format!("{at} {chance}")).into(),
                 None if scenario.racks > 1 => vec![format!("iifname \"h*\" {chance}")],
                 None => vec![chance],
             }
+        }
+        Fault::LossyRail { host, rail, percent, direction } => {
+            let ways = both_ways(port_name(*host, *rail)).into_iter();
+            let ways =
+                ways.zip([Direction::Out, Direction::In]).filter(|it| direction.covers(it.1));
+            ways.map(|(at, _)| format!("{at} {}", chance(*percent))).collect()
         }
         _ => Vec::new(),
     }

@@ -162,7 +162,7 @@ impl<'a> Fabric<'a> {
     }
 
     fn configure(&self, host: usize) -> Result<()> {
-        let loses = |event: &crate::scenario::Event| matches!(event.fault, Fault::Loss { .. });
+        let loses = |event: &crate::scenario::Event| event.fault.loses_by_chance();
         let mut script = "link set lo up\n".to_owned();
         for rail in 0..self.scenario.rails {
             let nic = nic_name(rail);

@@ -74,8 +74,8 @@ fn follow(scenario: &Scenario, ranks: &Ranks, steps: Sender<(u64, f64)>) -> Resu
     }
 }
 
-/// What torchrun would set, so that a script can use any backend.
-pub fn environment(scenario: &Scenario, rank: usize) -> [(&'static str, String); 7] {
+/// What torchrun would set, so that a script can use any backend. Also the NICs' names, for libraries that must be told.
+pub fn environment(scenario: &Scenario, rank: usize) -> [(&'static str, String); 8] {
     let neighbours = scenario.ranks_of(scenario.host_of(rank));
     [
         ("RANK", rank.to_string()),
@@ -84,6 +84,7 @@ pub fn environment(scenario: &Scenario, rank: usize) -> [(&'static str, String);
         ("LOCAL_WORLD_SIZE", neighbours.len().to_string()),
         ("MASTER_ADDR", fabric::address(0, 0).to_string()),
         ("MASTER_PORT", "29500".to_owned()),
+        ("LAB_NICS", Vec::from_iter((0..scenario.rails).map(fabric::nic_name)).join(",")),
         ("PYTHONUNBUFFERED", "1".to_owned()),
     ]
 }

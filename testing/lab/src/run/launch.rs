@@ -205,13 +205,11 @@ impl<'a> Ranks<'a> {
                 None => fabric::address(seed, 0).to_string(),
             }
         });
-        let nics = (0..scenario.rails).map(fabric::nic_name).collect::<Vec<_>>().join(",");
         let port = self.ports.get(host);
         [
             ("RANK", Some(rank.to_string())),
             ("WORLD_SIZE", Some(scenario.world_size().to_string())),
             ("SEEDS", Some(seeds.collect::<Vec<_>>().join(","))),
-            ("NICS", port.is_none().then_some(nics)),
             ("RACK", (scenario.racks > 1).then(|| format!("rack{}", scenario.rack_of(host)))),
             ("TOKEN", Some(self.token.clone())),
             ("JOB", Some("lab".to_owned())),

@@ -70,6 +70,13 @@ pub enum Fault {
         host: Option<usize>,
         percent: f64,
     },
+    LossyRail {
+        host: usize,
+        rail: usize,
+        percent: f64,
+        #[serde(default)]
+        direction: Direction,
+    },
     ResetTcp {
         host: usize,
     },
@@ -168,7 +175,12 @@ impl Fault {
 
     pub fn drops_packets(&self) -> bool {
         use Fault::*;
-        matches!(self, RailDown { .. } | DeadPath { .. } | Partition { .. } | Loss { .. })
+        matches!(self, RailDown { .. } | DeadPath { .. } | Partition { .. })
+            || self.loses_by_chance()
+    }
+
+    pub fn loses_by_chance(&self) -> bool {
+        matches!(self, Self::Loss { .. } | Self::LossyRail { .. })
     }
 
     /// The ranks that this fault gives the library a reason to go on without.
@@ -198,6 +210,7 @@ impl Fault {
         let is_rail = below(scenario.rails, "rail");
         let is_rank = below(scenario.world_size(), "rank");
         let is_factor = |f| require((1e-4..=1.0).contains(f), "`factor` must be from 0.0001 to 1");
+        let is_percent = |it| require((0.0..100.0).contains(it), "`percent` must be below 100");
         let is_pair = |a, b| is_host(a).and(is_host(b)).and(require(a != b, "`peer` is `host`"));
         match self {
             Self::SlowRail { host, rail, factor, .. } => {
@@ -220,8 +233,10 @@ impl Fault {
                 hosts.iter().chain(peers.iter().flatten()).try_for_each(is_host)
             }
             Self::Loss { host, percent } => {
-                host.iter().try_for_each(is_host)?;
-                require((0.0..100.0).contains(percent), "`percent` must be below 100")
+                host.iter().try_for_each(is_host).and(is_percent(percent))
+            }
+            Self::LossyRail { host, rail, percent, .. } => {
+                is_host(host).and(is_rail(rail)).and(is_percent(percent))
             }
             Self::Late { ranks, delay_ms } => {
                 ranks.iter().try_for_each(is_rank)?;
@@ -271,6 +286,9 @@ impl fmt::Display for Fault {
             }
             Self::Loss { host: None, percent } => write!(f, "{percent}% loss"),
             Self::Loss { host: Some(host), percent } => write!(f, "{percent}% loss at host {host}"),
+            Self::LossyRail { host, rail, percent, direction } => {
+                write!(f, "{percent}% loss at host {host} rail {rail}{direction}")
+            }
             Self::ResetTcp { host } => write!(f, "host {host}'s connections reset"),
             Self::Late { ranks, delay_ms } => match ranks.as_slice() {
                 [rank] => write!(f, "rank {rank} late by {delay_ms} ms"),

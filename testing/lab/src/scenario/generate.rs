@@ -35,6 +35,15 @@ pub fn speed(seed: u64) -> Scenario {
             ..Event::new(draw.rng.u64(0..scenario.steps), fault)
         });
     }
+    if draw.rng.u8(0..3) == 0 && hosts > 2 {
+        draw.slow_paths(&mut scenario, step_ms);
+    }
+    if draw.rng.u8(0..6) == 0 {
+        draw.heavy_tailed_lateness(&mut scenario, step_ms);
+    }
+    if draw.rng.u8(0..3) == 0 && scenario.buckets > 1 {
+        draw.tiny_calls(&mut scenario);
+    }
     scenario.events.sort_by_key(|event| event.step);
     scenario
 }
@@ -202,6 +211,43 @@ impl Draw {
                 delay_ms: (step_ms * 2.0 * self.rng.f64().powi(2)).round(),
             },
         }
+    }
+
+    /// Every few steps, the path between another two hosts of one group is slow.
+    fn slow_paths(&mut self, scenario: &mut Scenario, step_ms: f64) {
+        let lasts = self.rng.u64(2..=5);
+        for step in (2..scenario.steps).step_by(lasts as usize) {
+            let layout = scenario.layout(self.rng.usize(..scenario.groups()));
+            let mut hosts = Vec::from_iter(layout.iter().map(|ranks| scenario.host_of(ranks[0])));
+            self.rng.shuffle(&mut hosts);
+            if let [host, peer, ..] = hosts[..] {
+                let factor = self.pick(&[0.1, 0.1, 0.2, 0.3, 0.5]);
+                scenario.events.push(Event {
+                    after_ms: self.between(0.0..step_ms).round(),
+                    for_steps: Some(lasts),
+                    ..Event::new(step, Fault::SlowPair { host, peer, factor })
+                });
+            }
+        }
+    }
+
+    /// In every step a few ranks are late, by a Pareto law: most by little, and some by several steps' time.
+    fn heavy_tailed_lateness(&mut self, scenario: &mut Scenario, step_ms: f64) {
+        for step in 0..scenario.steps {
+            for _ in 0..scenario.world_size().div_ceil(8) {
+                let ranks = vec![self.rng.usize(..scenario.world_size())];
+                let delay_ms = (step_ms / 50.0 / self.rng.f64().max(0.005)).round();
+                let late = Event::new(step, Fault::Late { ranks, delay_ms });
+                scenario.events.push(Event { for_steps: Some(1), ..late });
+            }
+        }
+    }
+
+    /// Puts a call of a few elements after each bucket.
+    fn tiny_calls(&mut self, scenario: &mut Scenario) {
+        let pairs = scenario.bytes.values().iter().map(|&bytes| [bytes, 4 * self.rng.u64(1..300)]);
+        scenario.bytes = Each::Listed(pairs.flatten().collect());
+        scenario.buckets *= 2;
     }
 
     fn failure(&mut self, scenario: &Scenario, lasts_s: f64) -> Fault {

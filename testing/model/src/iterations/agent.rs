@@ -26,7 +26,12 @@ impl Agent {
     }
 
     pub fn addr(&self) -> PeerAddress {
-        PeerAddress { id: self.id, rack: None, rails: [([127, 0, 0, 1], 7000).into()].into() }
+        PeerAddress {
+            id: self.id,
+            rack: None,
+            order: Default::default(),
+            rails: [([127, 0, 0, 1], 7000).into()].into(),
+        }
     }
 }
 

@@ -7,9 +7,6 @@ use super::draw::Case;
 use super::training;
 use crate::program::{Planned, splits};
 
-/// The seeds from this one on draw such jobs.
-pub const FIRST_EXCHANGE_SEED: u64 = 9_000_000_000;
-
 pub fn draw(rng: &mut Rng) -> Case {
     let mut case = if rng.chance(70) { Case::draw(rng) } else { training::draw(rng) };
     let (settings, program) = (&case.cluster.settings, &mut case.program);

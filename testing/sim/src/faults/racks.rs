@@ -5,9 +5,6 @@ use driftsum_simnet::Rng;
 use super::draw::Case;
 use super::exchanges;
 
-/// The seeds from this one on draw such jobs.
-pub const FIRST_RACK_SEED: u64 = 10_000_000_000;
-
 pub fn draw(rng: &mut Rng) -> Case {
     let mut case = exchanges::draw(rng);
     let (hosts, topology) = (case.cluster.hosts.len() as u32, &mut case.cluster.topology);

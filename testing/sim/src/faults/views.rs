@@ -22,6 +22,13 @@ impl Views {
         self.views.push(view);
     }
 
+    /// The ranks that each view lacks.
+    pub fn missing(&self) -> Vec<Vec<Rank>> {
+        let missing =
+            |view: &View| (0..view.members.len() as Rank).filter(|&it| !view.has(it)).collect();
+        self.views.iter().map(|view| missing(view)).collect()
+    }
+
     pub fn latest(&self) -> Option<&Arc<View>> {
         self.views.last()
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use driftsum_protocol::iteration::{Attempt, Participant, Stage};
-use driftsum_protocol::local::{Notice, Request};
+use driftsum_protocol::local::{Notice, Request, WAITING_EVERY};
 use driftsum_protocol::{GroupId, Incarnation, Rank, Signature, Step, Time};
 use driftsum_simnet::Rng;
 
@@ -32,6 +32,10 @@ pub enum RankEvent<M: Simulated> {
     /// The connection to the agent has closed.
     AgentLost,
     Explain,
+    /// It is time to tell the agent again, if the program is still waiting.
+    Tick,
+    /// Ask whether the present wait can still end.
+    Probe,
 }
 
 /// What a rank does.
@@ -99,6 +103,8 @@ pub struct Process<M: Simulated> {
     exception: Option<Exception>,
     /// It has lost its agent, and connects again once it has left its attempt.
     is_disconnected: bool,
+    /// Whether a [`RankEvent::Tick`] is on its way.
+    is_ticking: bool,
     run: Option<u64>,
     replica_size: u32,
     rng: Rng,
@@ -123,6 +129,7 @@ impl<M: Simulated> Process<M> {
             skipped: 0,
             exception: None,
             is_disconnected: false,
+            is_ticking: false,
             run: None,
             replica_size,
             rng,
@@ -172,15 +179,31 @@ impl<M: Simulated> Process<M> {
             RankEvent::Rejoin => {}
             RankEvent::Raise(exception) => self.exception = Some(exception),
             RankEvent::AgentLost => self.lose_agent(),
-            RankEvent::Explain => {
-                let waits_in = self.calls.unanswered().next().map(|(id, _)| id);
-                let follows = (self.activity == Activity::Following).then_some(GroupId::COMMITS);
-                let group = waits_in.or(follows).unwrap_or(GroupId::WORLD);
-                self.request(Request::Explain { group });
+            RankEvent::Tick => {
+                self.is_ticking = false;
+                if self.is_waiting() {
+                    self.request(Request::Waiting);
+                }
             }
+            RankEvent::Explain => self.request(Request::Explain { group: self.awaited_group() }),
+            RankEvent::Probe => self.request(Request::Probe { group: self.awaited_group() }),
         }
         while self.step(now, program) {}
+        if self.is_waiting() && !std::mem::replace(&mut self.is_ticking, true) {
+            self.effects.push(Effect::Alarm(now + WAITING_EVERY, RankEvent::Tick));
+        }
         std::mem::take(&mut self.effects)
+    }
+
+    /// Whether the program is blocked in the client. It is not while it computes or copies.
+    fn is_waiting(&self) -> bool {
+        matches!(self.activity, Activity::Calling(_) | Activity::Following)
+    }
+
+    fn awaited_group(&self) -> GroupId {
+        let waits_in = self.calls.unanswered().next().map(|(id, _)| id);
+        let follows = (self.activity == Activity::Following).then_some(GroupId::COMMITS);
+        waits_in.or(follows).unwrap_or(GroupId::WORLD)
     }
 
     fn request(&mut self, request: Request<M::Input>) {
@@ -270,18 +293,24 @@ impl<M: Simulated> Process<M> {
                 self.to_call.push_back((step, mistake.unwrap_or(signature)));
             }
         }
+        let is_posted = |step: &StepName| program.posted_ahead.contains(&(self.rank, step.group));
+        self.to_call.make_contiguous().sort_by_key(|(step, _)| !is_posted(step));
         self.activity = Activity::Calling(part);
     }
 
     fn go_on_calling(&mut self, now: Time, part: Part, program: &Program) -> bool {
         let is_of_the_part = |(_, call): &(GroupId, &Call)| call.step.attempt() == self.attempt;
         let unanswered = self.calls.unanswered().filter(is_of_the_part).count();
+        let posted = self.calls.unanswered().filter(is_of_the_part);
+        let posted =
+            posted.filter(|it| program.posted_ahead.contains(&(self.rank, it.1.step.group)));
+        let awaited = unanswered - posted.count();
         if part == Part::Body && self.leaves_early(program) {
             return true;
         } else if self.to_call.is_empty() && unanswered == 0 {
             self.end_part(now, part, program);
             return true;
-        } else if unanswered >= program.round(self.round).window {
+        } else if awaited >= program.round(self.round).window {
             return false;
         }
         let Some((step, signature)) = self.to_call.pop_front() else { return false };
@@ -297,6 +326,9 @@ impl<M: Simulated> Process<M> {
         let call = Call { rank, incarnation, step, signature, round, state };
         tracing::debug!("calls {signature} as {step}");
         self.observe(Observation::Called(call));
+        if program.leaves_groups && part != Part::Healing && step.group != 0 {
+            self.request(Request::Join(program.groups[step.group].clone()));
+        }
         let request = self.calls.make(id, call, program);
         self.request(request);
         self.copy_in(now, part, program);

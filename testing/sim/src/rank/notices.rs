@@ -16,6 +16,7 @@ impl<M: Simulated> Process<M> {
         match notice {
             Notice::Ready { run, step, .. } if self.activity == Activity::Starting => {
                 let groups = program.own_groups().skip(1).map(|(_, group)| group);
+                let groups = groups.filter(|_| !program.leaves_groups);
                 for group in groups.filter(|group| group.index_of(rank).is_some()) {
                     self.request(Request::Join(group.clone()));
                 }
@@ -27,7 +28,12 @@ impl<M: Simulated> Process<M> {
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
             Notice::Refused(fault) => self.observe(Observation::Refused { rank, fault }),
-            Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
+            Notice::Stuck { fault, .. } => {
+                if let Fault::QuorumLost { .. } = fault {
+                    self.activity = Activity::Denied;
+                }
+                self.observe(Observation::Stuck { rank, fault })
+            }
             // The rest may still be about the incarnation that it has given up.
             _ if self.activity == Activity::Rejoining => {}
             Notice::Iteration(notice) => {
@@ -84,6 +90,10 @@ impl<M: Simulated> Process<M> {
         match &outcome {
             Ok(completed) => tracing::debug!("has {}, lacking {}", call.step, completed.missing),
             Err(fault) => tracing::debug!("fails in {}: {fault}", call.step),
+        }
+        let is_last = self.calls.unanswered().all(|(other, _)| other.base() != id.base());
+        if program.leaves_groups && is_last && !id.is_built_in() {
+            self.request(Request::Leave(id.base()));
         }
         let fell_behind = matches!(outcome, Err(Fault::FellBehind { .. }));
         if let Some(attempt) = call.step.attempt() {

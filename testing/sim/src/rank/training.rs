@@ -220,7 +220,8 @@ impl<M: Simulated> Process<M> {
 
     pub(super) fn reconnect(&mut self) {
         self.begin_incarnation(Activity::Starting, self.has_run());
-        self.is_disconnected = false;
+        // The old connection's alarms are lost with it.
+        (self.is_disconnected, self.is_ticking) = (false, false);
         self.effects.push(Effect::Reconnect);
     }
 }

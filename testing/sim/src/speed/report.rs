@@ -6,6 +6,8 @@ use std::time::Duration;
 use driftsum_lab::Floors;
 use driftsum_protocol::{Epoch, Time};
 
+use super::Account;
+
 /// One step of a scenario.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Timed {
@@ -13,6 +15,8 @@ pub struct Timed {
     pub step: u64,
     /// The first rank's call.
     pub began: Time,
+    /// From then to the last member's call.
+    pub spread_s: f64,
     /// From the last member's call to the slowest member's return.
     pub wait_s: f64,
     /// The least that any exact all-reduce could have waited.
@@ -25,6 +29,8 @@ pub struct Timed {
     pub epoch: Epoch,
     /// The most control packets that any host sent and received since the step before.
     pub control: u64,
+    /// Where its time went, if that was asked for.
+    pub account: Option<Account>,
 }
 
 impl Timed {

@@ -18,7 +18,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use driftsum_protocol::{MAX_RAILS, Time};
+use driftsum_protocol::{MAX_RAILS, RailOrder, Time};
 #[cfg(test)]
 pub use nic::Endpoint;
 use nic::{Nic, Served};
@@ -55,11 +55,25 @@ enum Absent {
 }
 
 impl Rdma {
-    /// Opens an RDMA device for each rail. `named` is `DRIFTSUM_NICS`. On entry `rails` holds the named NICs that have IP
-    /// addresses, or else those that route to the seeds. On return it holds the final rails, named after their devices.
-    pub fn open(ports: &Ports, named: &[String], rails: &mut Vec<Interface>) -> Rdma {
-        let mut rdma = Rdma::default();
-        for ((ip, name), port) in assign(ports, named, std::mem::take(rails)) {
+    /// Opens an RDMA device for each rail. `items` is `DRIFTSUM_NICS`. On entry `rails` and `order` are what TCP would
+    /// use. On return they are the final rails, named after their devices.
+    pub fn open(
+        ports: &Ports,
+        items: &[String],
+        rails: &mut Vec<Interface>,
+        order: &mut RailOrder,
+    ) -> Rdma {
+        let (mut rdma, mut named) = (Rdma::default(), items.to_vec());
+        let names_ports = items.iter().any(|item| ports.named(item).is_some());
+        if names_ports || items.is_empty() && !ports.fastest().is_empty() {
+            // The ports are the rails. They are paired by number, so TCP must keep to a NIC that is sure to work.
+            if std::mem::replace(order, RailOrder::Given) != RailOrder::Given {
+                rails.truncate(1);
+            }
+        } else {
+            named = rails.iter().map(|(_, name)| name.clone()).collect();
+        }
+        for ((ip, name), port) in assign(ports, &named, std::mem::take(rails)) {
             let nic = port.ok_or_else(|| Absent::Port(name.clone())).and_then(|port| {
                 Nic::open(port, ip).map_err(|error| Absent::Device(port.name(), error))
             });

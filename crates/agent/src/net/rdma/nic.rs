@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use driftsum_ipc::random;
+use driftsum_protocol::wire::MAX_PAYLOAD_BYTES;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -17,13 +18,18 @@ use super::verbs::{COMPLETION_QUEUE_DEPTH, Device, Pair, QUEUE_DEPTH, Receives};
 use super::{Fallback, fall_back};
 use crate::lock;
 use crate::memory::{Block, Value};
+use crate::net::Event;
 use crate::net::transport::Arrivals;
 use crate::poller::Interest;
 use crate::workers::{Key, Pool, Watched};
 
-/// A payload is normally used in its receive buffer, and so holds that whole buffer. Once this many are held, further
+/// A large payload is used in its receive buffer, and so holds that whole buffer. Once this many are held, further
 /// payloads are copied to blocks of their own size.
 pub const MOST_HELD: usize = 192;
+
+/// Smaller payloads are always copied. A slow link has small frames, which wait longest for the rest of their sums, so
+/// they would hold all [`MOST_HELD`] buffers of every port, nearly empty.
+pub const LEAST_HELD_BYTES: usize = MAX_PAYLOAD_BYTES / 4;
 
 /// Chosen so that the completion queue cannot overflow, even if all pairs fail at once.
 const MOST_PAIRS: usize = COMPLETION_QUEUE_DEPTH / QUEUE_DEPTH - 8;
@@ -190,7 +196,7 @@ impl Nic {
 
     /// The first `len` bytes of a receive buffer, if they have this checksum.
     fn payload(&self, buffer: Block, len: usize, checksum: u32) -> Option<Value> {
-        let block = match Arc::strong_count(&self.held) <= MOST_HELD {
+        let block = match len >= LEAST_HELD_BYTES && Arc::strong_count(&self.held) <= MOST_HELD {
             true => buffer.shorten(len, self.held.clone()),
             false => Block::copy_of(&buffer[..len]),
         };
@@ -237,10 +243,12 @@ impl Served {
         }
         drop(state);
         before_payloads();
-        for (lane, (mut packet, len, checksum), buffer) in arrived {
-            let payload = nic.payload(buffer, len, checksum);
-            packet.is_garbled = payload.is_none();
-            self.arrivals.deliver(pool, lane, [(packet, payload)].into_iter());
+        for (lane, (packet, len, checksum), buffer) in arrived {
+            let event = match nic.payload(buffer, len, checksum) {
+                Some(payload) => Event::Frame(lane, packet, Some(payload)),
+                None => Event::Garbled(lane, packet),
+            };
+            self.arrivals.deliver(pool, [event]);
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::lock;
 use crate::memory::{Block, Value};
 use crate::net::frame::{self, Format, HeadMac, Shape};
 use crate::net::lane::PrimaryConnection;
-use crate::net::transport::{Frame, Numbered, Transport};
+use crate::net::transport::{Frame, Transport};
 
 /// The pause after a pair could not be set up.
 const REDIAL_AFTER: Duration = Duration::from_secs(1);
@@ -61,12 +61,11 @@ impl Pairs {
     }
 
     /// Whether a frame should go by a queue pair. Tiny payloads don't, since their memory is not worth registering.
-    pub fn takes((Numbered { packet, .. }, payload): &Frame) -> bool {
+    pub fn takes((packet, payload): &Frame) -> bool {
         let shape = |size| Shape {
             format: Format::Clear,
             packet_bytes: packet.encoded_bytes(),
             payload_bytes: Some(size),
-            is_numbered: true,
         };
         let size = payload.as_ref().map_or(0, Value::size);
         size >= Block::LEAST_REUSED_BYTES && shape(size).head_bytes() <= HEAD_BYTES
@@ -123,7 +122,7 @@ impl Pairs {
         &self,
         completion: &Completion,
         mut head: Block,
-    ) -> Option<(Numbered, usize, u32)> {
+    ) -> Option<(Packet, usize, u32)> {
         let mut incoming = lock(&self.incoming);
         let receiver = incoming.as_mut().filter(|it| it.pair.number() == completion.pair())?;
         receiver.is_used = true;
@@ -178,12 +177,12 @@ impl Pairs {
     fn prepare(&self, (packet, payload): Frame) -> io::Result<(Message, usize, u32)> {
         let mut payload = payload.ok_or(io::ErrorKind::InvalidInput)?;
         let (checksum, payload_bytes) = (payload.checksum(), Some(payload.size()));
-        let packet_bytes = packet.packet.encoded_bytes();
-        let shape = Shape { format: Format::Clear, packet_bytes, payload_bytes, is_numbered: true };
+        let packet_bytes = packet.encoded_bytes();
+        let shape = Shape { format: Format::Clear, packet_bytes, payload_bytes };
         let mut bytes = Vec::with_capacity(HEAD_BYTES);
         bytes.resize(shape.framing_bytes(), 0);
-        packet.packet.encode(&mut bytes);
-        shape.write(&mut bytes, packet.number);
+        packet.encode(&mut bytes);
+        shape.write(&mut bytes);
         bytes.resize(HEAD_BYTES, 0);
         let mut head = Block::new(Block::LEAST_REUSED_BYTES);
         head[..HEAD_BYTES].copy_from_slice(&bytes);
@@ -220,11 +219,10 @@ impl Drop for Pairs {
 }
 
 /// Reads the next head of a pair, which came with a payload of `len` bytes.
-fn open(mac: &mut HeadMac, head: &mut [u8], len: usize) -> Option<(Numbered, usize, u32)> {
+fn open(mac: &mut HeadMac, head: &mut [u8], len: usize) -> Option<(Packet, usize, u32)> {
     let shape = Shape::read(Format::Clear, head).filter(|it| it.payload_bytes == Some(len))?;
     let head = head.get_mut(..shape.head_bytes())?;
     mac.verify(head).then_some(())?;
-    let packet =
-        Numbered::new(shape.number(head)?, Packet::decode(&head[shape.framing_bytes()..])?);
+    let packet = Packet::decode(&head[shape.framing_bytes()..])?;
     Some((packet, len, frame::promised_checksum(head)?))
 }

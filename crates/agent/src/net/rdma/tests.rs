@@ -1,6 +1,7 @@
 //! Finding ports on a made-up sysfs, which is the only test of InfiniBand, and workers. tests/rdma has the faults.
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 
@@ -14,9 +15,10 @@ use socket2::{Domain, Socket, Type};
 
 use super::*;
 use crate::memory::{HostMemory, Input};
+use crate::net::Event;
 use crate::net::Format;
 use crate::net::handshake::Keys;
-use crate::net::transport::{Numbered, Transport as _};
+use crate::net::transport::Transport as _;
 use crate::poller::Poller;
 use crate::workers::{Cores, Workers};
 use crate::{NetworkSetup, Signals, agent};
@@ -198,7 +200,8 @@ fn workers_send_and_receive_exact_sums() {
 fn open_ports(arrivals: &Arc<Arrivals>) -> (Rdma, Workers) {
     let workers = Workers::new(Poller::new().unwrap().registry, Cores::exactly(2)).unwrap();
     let mut rails = vec![([127, 0, 0, 1].into(), "lo".into())];
-    let mut rdma = Rdma::open(&Ports::list("/sys".as_ref()), &[], &mut rails);
+    let mut rdma =
+        Rdma::open(&Ports::list("/sys".as_ref()), &[], &mut rails, &mut Default::default());
     rdma.start(&workers.pool, arrivals);
     (rdma, workers)
 }
@@ -258,25 +261,41 @@ fn a_burst_of_frames_of_all_sizes_arrives_whole_and_holds_a_bounded_number_of_bu
     // The longest payloads start just before the end of a window of registered memory.
     let payload = |number: u32| {
         let (start, len) = match u64::from(number) {
-            at if at % 100 == 0 => ((8 << 20) * (1 + at / 100 % 2) - 1, MAX_PAYLOAD_BYTES as u64),
-            at => (at * 60_001, 1024 + at * 31),
+            at @ ..=300 if at % 100 == 0 => {
+                ((8 << 20) * (1 + at / 100 % 2) - 1, MAX_PAYLOAD_BYTES as u64)
+            }
+            at @ ..300 => (at * 60_001, 1024 + at * 31),
+            at => (at * 30_001, nic::LEAST_HELD_BYTES as u64 + at - 301),
         };
         HostMemory::default().read(&input, start..start + len)
     };
-    let packet = || Packet::decode(&[0; 64]).unwrap();
-    sender.send((0..300).map(|at| (Numbered::new(at, packet()), Some(payload(at)))).collect());
-
-    let (mut arrived, mut more) = (Vec::new(), Vec::new());
-    while arrived.len() < 300 {
-        thread::sleep(Duration::from_millis(10));
-        arrivals.swap(&mut more);
-        arrived.extend(more.drain(..).map(|(_, (packet, value))| (packet.number, value.unwrap())));
-    }
-    arrived.sort_by_key(|(number, _)| *number);
-    assert!((0..).zip(&arrived).all(|(at, (_, value))| value.bytes() == payload(at).bytes()));
-    // Each worker may pass the limit by one.
+    // A packet's first field is a number, by which each payload is matched with its own packet.
+    let packet = |at: u32| Packet::decode(&postcard::to_stdvec(&(at, [0u8; 32])).unwrap()).unwrap();
+    let number = |packet: Packet| -> u32 {
+        postcard::from_bytes(&postcard::to_stdvec(&packet).unwrap()).unwrap()
+    };
+    let burst = |numbers: Range<u32>| {
+        sender.send(numbers.clone().map(|at| (packet(at), Some(payload(at)))).collect());
+        let (mut arrived, mut more) = (Vec::new(), Vec::new());
+        while arrived.len() < numbers.len() {
+            thread::sleep(Duration::from_millis(10));
+            arrivals.collect(&mut more);
+            arrived.extend(more.drain(..).map(|event| match event {
+                Event::Frame(_, packet, Some(value)) => (number(packet), value),
+                _ => panic!("a frame was garbled"),
+            }));
+        }
+        arrived.sort_by_key(|(number, _)| *number);
+        assert!(numbers.zip(&arrived).all(|(at, (_, value))| value.bytes() == payload(at).bytes()));
+        arrived
+    };
     let held = || Arc::strong_count(&receiver.nic.held) - 1;
+
+    let mostly_small = burst(0..300);
+    assert_eq!(held(), 3, "only the longest payloads keep their buffers");
+    let large = burst(300..310 + nic::MOST_HELD as u32);
+    // Each worker may pass the limit by one.
     assert!((nic::MOST_HELD..=nic::MOST_HELD + 2).contains(&held()));
-    drop(arrived);
+    drop((mostly_small, large));
     assert_eq!(held(), 0);
 }

@@ -39,7 +39,7 @@ impl<M: Memory> Transfer<M> {
     /// Sends off a slice of a local rank's input.
     pub(super) fn publish_copy(&mut self, cx: &mut Context<M>, index: u32) {
         let slice = self.plan.slice(index);
-        let End::Rank(sender) = slice.from else { return };
+        let End::Rank(sender) = slice.from else { unreachable!("a copy has one sender") };
         let rank = self.group_view.group.ranks[sender];
         if let Some(own) = self.contributions.iter().find(|own| own.rank == rank) {
             let value = (slice.bytes() > 0).then(|| cx.memory.read(&own.input, slice.input));

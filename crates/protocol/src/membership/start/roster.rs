@@ -134,9 +134,10 @@ pub fn settings_differ(
     };
     let ((name, this), (_, that)) =
         values(one.1).into_iter().zip(values(other.1)).find(|(a, b)| a != b)?;
+    let hint = if name == "WORLD_SIZE" { ", or every `driftsum run` the same -n" } else { "" };
     Some(Fault::SettingsDiffer(format!(
         "ranks disagree on {}: it is {this} on the host at {}, but {that} on the host at {}. Give \
-         every rank the same DRIFTSUM_{name}",
+         every rank the same DRIFTSUM_{name}{hint}",
         name.to_lowercase(),
         one.0.rails.first()?,
         other.0.rails.first()?
@@ -153,7 +154,12 @@ mod tests {
     fn roster(hosts: u32) -> Roster {
         let rails: Arc<[SocketAddr]> = [([127, 0, 0, 1], 1).into()].into();
         let entry = |rank: Rank| {
-            let addr = PeerAddress { id: AgentId(rank.into()), rack: None, rails: rails.clone() };
+            let addr = PeerAddress {
+                id: AgentId(rank.into()),
+                rack: None,
+                order: Default::default(),
+                rails: rails.clone(),
+            };
             Arc::new(Entry { addr, version: 0, incarnations: vec![(rank, Incarnation(0))] })
         };
         Roster((0..hosts).map(entry).collect())

@@ -64,7 +64,7 @@ impl<'a> Bare<'a> {
     /// Connects the hosts, and finds the quickest thread count on the healthy network.
     pub fn new(scenario: &'a Scenario, fabric: &Fabric) -> Result<Self> {
         let stops_bytes = |fault: &Fault| {
-            let cuts = fault.drops_packets() && !matches!(fault, Fault::Loss { .. });
+            let cuts = fault.drops_packets() && !fault.loses_by_chance();
             cuts || fault.kills() || fault.pauses() || matches!(fault, Fault::ResetTcp { .. })
         };
         if scenario.hosts < 2 || scenario.events.iter().any(|event| stops_bytes(&event.fault)) {

@@ -1,0 +1,411 @@
+//! How a job's launchers agree, with no leader, on which run is current, which host has which ranks, and when to end.
+//!
+//! Each tick, a launcher swaps its [`Roster`] with two others. Nothing here has a socket or a clock.
+//!
+//! No sum depends on these rules. Ranks of different runs have different job names, and the agents admit one host to a
+//! place at a time. A mistake here costs restarts.
+
+mod election;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use self::election::{Claim, Election};
+use self::roster::{Age, Peer, Roster, Title};
+pub use self::roster::{Ending, HostIndex, Place};
+use super::budget::Budget;
+
+/// The ticks in `--host-timeout`. News reaches a thousand hosts at an age of about 10, well under half of this.
+const SILENT: Age = 64;
+
+/// How many ticks a job that can't go on waits for hosts to return. It exceeds [`SILENT`], after which a launcher that has
+/// only just started may vote.
+const SHORT_WAIT: u32 = SILENT as u32 * 3 / 2;
+
+/// The same for a launcher that may only be cut off from a healthy job. By default it is the ranks' own `timeout`.
+const LONG_WAIT: u32 = SILENT as u32 * 30;
+
+const PEERS_A_TICK: usize = 2;
+
+/// A launcher that exits can't repeat its last news later, so it sends this many copies.
+const FAREWELLS: usize = 32;
+
+/// What is the same for all launchers of a job.
+#[derive(Clone)]
+pub struct Config {
+    /// How many ranks each host can run.
+    pub slots: Vec<u32>,
+    pub places: Place,
+    pub host_timeout: Duration,
+    /// How often the whole job may start again.
+    pub runs: Budget,
+}
+
+/// What this host's ranks say about the current run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// None of them is in the job.
+    Unknown,
+    /// One of them has joined, and is alive.
+    Working,
+    /// One of them has failed because the job has.
+    Lost,
+    /// One of them has ended successfully.
+    Finished,
+}
+
+/// What a launcher should be doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// It runs no ranks, being a spare or having only just started.
+    Wait,
+    Run {
+        run: u32,
+        place: Place,
+    },
+    /// It ends its ranks, and exits.
+    End(Ending),
+}
+
+/// One datagram.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub from: HostIndex,
+    roster: Roster,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Purpose {
+    /// Asks for the receiver's roster.
+    Swap,
+    Tell,
+    Claim(Claim),
+    Vote(Claim),
+}
+
+/// One launcher's side of the agreement. Times count from its start.
+pub struct Gossip {
+    config: Config,
+    me: HostIndex,
+    id: u32,
+    roster: Roster,
+    election: Election,
+    /// Silence is counted in ticks, and missed ones are not made up. So a host that was paused finds nobody silent.
+    ticks: u32,
+    next_tick: Duration,
+    /// For how many ticks the job has been unable to go on, as far as this launcher can tell.
+    stuck: u32,
+    /// For how many ticks [`Gossip::has_given_a_shard_away`] has held.
+    uncovered: u32,
+    /// See [`Gossip::set_ranks`].
+    joined: u32,
+    replica_size: Option<u32>,
+    has_started: bool,
+    /// It ends for lack of a majority. It tells nobody that the job is over, since the job may be well.
+    has_given_up: bool,
+    rng: fastrand::Rng,
+    outbox: Vec<(HostIndex, Purpose)>,
+}
+
+impl Gossip {
+    pub fn new(config: Config, me: HostIndex, seed: u64) -> Gossip {
+        let (hosts, mut rng) = (config.slots.len(), fastrand::Rng::with_seed(seed));
+        Gossip {
+            me,
+            id: rng.u32(..),
+            roster: Roster::new(hosts),
+            election: Election::new(hosts, config.host_timeout),
+            ticks: 0,
+            next_tick: Duration::ZERO,
+            stuck: 0,
+            uncovered: 0,
+            joined: 0,
+            replica_size: None,
+            // Without spares the places are known, so there is nothing to wait for.
+            has_started: hosts == config.places as usize,
+            has_given_up: false,
+            rng,
+            outbox: Vec::new(),
+            config,
+        }
+    }
+
+    pub fn duty(&self) -> Duty {
+        match (self.roster.ending, self.place_of(self.me)) {
+            // Ranks may still be writing their results.
+            (Some(Ending::Finished), Some(place)) => Duty::Run { run: self.roster.run, place },
+            (Some(ending), _) => Duty::End(ending),
+            _ if self.has_given_up => Duty::End(Ending::TooFewHosts),
+            (_, Some(place)) if self.has_started => Duty::Run { run: self.roster.run, place },
+            _ => Duty::Wait,
+        }
+    }
+
+    /// The host of each place.
+    pub fn holders(&self) -> Vec<HostIndex> {
+        (0..self.config.places).map(|place| self.roster.title(place).host).collect()
+    }
+
+    /// The places whose launchers have left or are silent.
+    pub fn vacancies(&self) -> impl Iterator<Item = Place> {
+        (0..self.config.places).filter(|&place| {
+            let host = self.roster.title(place).host;
+            !self.is_heard(host, SILENT) || self.place_of(host) != Some(place)
+        })
+    }
+
+    /// Whether a host is waiting that could take this one's place.
+    pub fn has_a_spare(&self) -> bool {
+        let Some(place) = self.place_of(self.me) else { return false };
+        self.free_hosts().any(|host| self.fits(host, place))
+    }
+
+    /// Whether any rank has joined the current run.
+    pub fn has_begun(&self) -> bool {
+        self.roster.worked.is_some()
+    }
+
+    /// Whether the job is starting again, which it can't without all of its ranks.
+    pub fn is_restarting(&self) -> bool {
+        self.roster.run > 0 && !self.has_begun()
+    }
+
+    /// Whether the job is known to be transactional.
+    pub fn has_iterations(&self) -> bool {
+        self.roster.run > 0 || self.has_begun()
+    }
+
+    /// Whether the run had ranks, and has had none for `--host-timeout`.
+    pub fn is_deserted(&self) -> bool {
+        self.roster.worked.is_some_and(|age| age >= SILENT)
+    }
+
+    pub fn has_finished(&self) -> bool {
+        self.roster.ending == Some(Ending::Finished)
+    }
+
+    /// Whether `--host-timeout` has just passed since the start, with no word from any other launcher.
+    pub fn is_unanswered(&self) -> bool {
+        let known = self.roster.peers.iter().filter(|peer| peer.id.is_some());
+        self.ticks == u32::from(SILENT) && self.roster.peers.len() > 1 && known.count() == 1
+    }
+
+    /// Returns whether the message was from this launch of the job.
+    pub fn handle_message(&mut self, now: Duration, message: Message) -> bool {
+        let Message { from, roster, purpose } = message;
+        if !self.accepts(from, &roster) {
+            return false;
+        }
+        if roster.run > self.roster.run {
+            // Whoever notices the next loss decides, so each launcher counts every restart.
+            self.config.runs.spend(now);
+            (self.stuck, self.uncovered) = (0, 0);
+        }
+        self.roster.merge(roster);
+        self.sign();
+        match purpose {
+            Purpose::Tell => {}
+            Purpose::Claim(claim) if self.vote(now, claim) => {
+                self.outbox.push((from, Purpose::Vote(claim)));
+            }
+            Purpose::Swap | Purpose::Claim(_) => self.outbox.push((from, Purpose::Tell)),
+            Purpose::Vote(claim) => self.count(now, from, claim),
+        }
+        true
+    }
+
+    pub fn next_tick(&self) -> Duration {
+        self.next_tick
+    }
+
+    /// Says which of this host's ranks are in the job, a bit for each, and the size of a replica if a rank has told it.
+    pub fn set_ranks(&mut self, joined: u32, replica_size: Option<u32>) {
+        (self.joined, self.replica_size) = (joined, replica_size);
+    }
+
+    /// `health` must be about the run that [`Gossip::duty`] names now.
+    pub fn handle_tick(&mut self, now: Duration, health: Health) {
+        self.next_tick = now + self.config.host_timeout / SILENT.into();
+        self.ticks = self.ticks.saturating_add(1);
+        self.roster.grow_older();
+        self.sign();
+        match health {
+            Health::Working => self.roster.worked = Some(0),
+            Health::Finished => self.roster.ending = Some(Ending::Finished),
+            Health::Unknown | Health::Lost => {}
+        }
+        // Ranks are told the hosts of all places as they start, so first let spares fill the empty ones.
+        self.has_started |= self.roster.peers.iter().all(|peer| peer.id.is_some())
+            || self.ticks >= SILENT.into() && self.vacancies().next().is_none()
+            || self.ticks >= 2 * u32::from(SILENT);
+        if self.roster.ending.is_none() {
+            self.judge_run(now, health);
+            self.claim_a_place(now);
+        }
+        self.tell_some(PEERS_A_TICK, Purpose::Swap);
+    }
+
+    /// Says that this launcher exits, so that a spare can take its place at once.
+    pub fn leave(&mut self, health: Health) {
+        if health == Health::Finished {
+            self.roster.ending = Some(Ending::Finished);
+        }
+        self.sign();
+        self.roster.peers[self.me as usize].has_left = true;
+        self.tell_some(FAREWELLS, Purpose::Tell);
+    }
+
+    pub fn poll_message(&mut self) -> Option<(HostIndex, Message)> {
+        let (to, purpose) = self.outbox.pop()?;
+        Some((to, Message { from: self.me, roster: self.roster.clone(), purpose }))
+    }
+
+    /// A host may launch the same command again while others still wind the last launch up. Neither may heed the other.
+    fn accepts(&self, from: HostIndex, theirs: &Roster) -> bool {
+        let (ours, hosts) = (&self.roster, self.roster.peers.len());
+        let is_sound = theirs.peers.len() == hosts
+            && (from as usize) < hosts
+            && (theirs.moved.iter())
+                .all(|(&place, title)| place < self.config.places && (title.host as usize) < hosts);
+        let shuts_out = |roster: &Roster, host: HostIndex, id: Option<u32>| {
+            let known = roster.peers[host as usize].id;
+            roster.ending.is_some() && known.is_some() && known != id
+        };
+        is_sound
+            && !shuts_out(theirs, self.me, Some(self.id))
+            && !shuts_out(ours, from, theirs.peers[from as usize].id)
+    }
+
+    /// Starts a lost run again, or ends a job that can't go on.
+    fn judge_run(&mut self, now: Duration, health: Health) {
+        // Ranks join a new run at the same moment, but the news of some comes later.
+        self.uncovered = if self.has_given_a_shard_away() { self.uncovered + 1 } else { 0 };
+        let is_uncovered = self.uncovered > u32::from(SILENT / 2);
+        let is_lost = health == Health::Lost || self.is_deserted() || is_uncovered;
+        let has_majority = self.has_majority();
+        if is_lost && has_majority {
+            match self.config.runs.spend(now) {
+                true => (self.roster.run, self.roster.worked) = (self.roster.run + 1, None),
+                false => self.roster.ending = Some(Ending::StateLost),
+            }
+            (self.stuck, self.uncovered) = (0, 0);
+            return;
+        }
+        let lacks_hosts = self.is_restarting() && self.vacancies().next().is_some();
+        let is_alone = !has_majority && (is_lost || self.place_of(self.me).is_none());
+        self.stuck = if lacks_hosts || is_alone { self.stuck + 1 } else { 0 };
+
+        // A farewell just before the silence shows that the others have ended, and are not merely out of reach.
+        let others_left = self.roster.peers.iter().any(|it| it.has_left && it.age < Age::MAX);
+        let is_hopeless = lacks_hosts || health == Health::Lost || others_left;
+        if self.stuck >= if is_hopeless { SHORT_WAIT } else { LONG_WAIT } {
+            self.has_given_up = true;
+            self.roster.ending = has_majority.then_some(Ending::TooFewHosts);
+        }
+    }
+
+    /// Whether some shard has no rank in the job, and a spare has taken the place of one.
+    ///
+    /// The agents would rather wait for a silent host than lose the last copy, and admit no spare meanwhile. They can't know
+    /// that the host's launcher will kill its ranks if it ever returns.
+    fn has_given_a_shard_away(&self) -> bool {
+        let Some(size) = self.replica_size.filter(|_| self.has_begun()) else { return false };
+        let (mut rank, mut held, mut moved) = (0, BTreeSet::new(), BTreeSet::new());
+        for place in 0..self.config.places {
+            let Title { host, term } = self.roster.title(place);
+            for index in 0..self.config.slots[place as usize] {
+                let is_out = self.roster.peers[host as usize].lacks(index);
+                if !(is_out && self.is_heard(host, SILENT / 2)) {
+                    held.insert(rank % size);
+                } else if term > 0 {
+                    moved.insert(rank % size);
+                }
+                rank += 1;
+            }
+        }
+        !moved.is_subset(&held)
+    }
+
+    /// Pairs vacant places with free hosts in order, so that spares with the same roster don't compete.
+    fn claim_a_place(&mut self, now: Duration) {
+        if self.place_of(self.me).is_some() || !self.has_majority() {
+            return;
+        }
+        let mut free = Vec::from_iter(self.free_hosts());
+        let mine = self.vacancies().find(|&place| {
+            let first = free.iter().position(|&host| self.fits(host, place));
+            first.map(|index| free.remove(index)) == Some(self.me)
+        });
+        let Some(place) = mine else { return };
+        let title = Title { term: self.roster.title(place).term.saturating_add(1), host: self.me };
+        let Some(claim) = self.election.stand(now, place, title) else { return };
+        if self.vote(now, claim) {
+            self.count(now, self.me, claim);
+        }
+        let others = self.hosts().filter(|&host| host != self.me);
+        self.outbox.extend(others.map(|host| (host, Purpose::Claim(claim))));
+    }
+
+    fn vote(&mut self, now: Duration, claim: Claim) -> bool {
+        // A launcher that has just started finds everybody silent. It may also have forgotten an earlier vote.
+        self.ticks >= SILENT.into()
+            && self.vacancies().any(|place| place == claim.place)
+            && claim.title.term > self.roster.title(claim.place).term
+            && self.election.vote(now, claim)
+    }
+
+    fn count(&mut self, now: Duration, voter: HostIndex, claim: Claim) {
+        let is_open = claim.title.term > self.roster.title(claim.place).term;
+        if is_open && self.place_of(self.me).is_none() && self.election.count(now, voter, claim) {
+            self.roster.moved.insert(claim.place, claim.title);
+        }
+    }
+
+    /// Only fresh news counts. A host that is cut off finds the run deserted a little before it finds its peers silent.
+    fn has_majority(&self) -> bool {
+        2 * self.hosts().filter(|&host| self.is_heard(host, SILENT / 2)).count()
+            > self.roster.peers.len()
+    }
+
+    fn free_hosts(&self) -> impl Iterator<Item = HostIndex> {
+        self.hosts().filter(|&it| self.is_heard(it, SILENT / 2) && self.place_of(it).is_none())
+    }
+
+    fn fits(&self, host: HostIndex, place: Place) -> bool {
+        self.config.slots[host as usize] >= self.config.slots[place as usize]
+    }
+
+    fn is_heard(&self, host: HostIndex, within: Age) -> bool {
+        let peer = self.roster.peers[host as usize];
+        peer.age < within && !peer.has_left
+    }
+
+    fn place_of(&self, host: HostIndex) -> Option<Place> {
+        if host < self.config.places && !self.roster.moved.contains_key(&host) {
+            return Some(host);
+        }
+        self.roster.moved.iter().find(|(_, title)| title.host == host).map(|(&place, _)| place)
+    }
+
+    fn hosts(&self) -> std::ops::Range<HostIndex> {
+        0..self.roster.peers.len() as HostIndex
+    }
+
+    /// Writes this launcher's own entry, over whatever others remember of its predecessor.
+    fn sign(&mut self) {
+        self.roster.peers[self.me as usize] =
+            Peer { id: Some(self.id), age: 0, has_left: false, joined: self.joined };
+    }
+
+    fn tell_some(&mut self, count: usize, purpose: Purpose) {
+        let mut others = Vec::from_iter(self.hosts().filter(|&host| host != self.me));
+        self.rng.shuffle(&mut others);
+        self.outbox.extend(others.iter().cycle().take(count).map(|&host| (host, purpose)));
+    }
+}

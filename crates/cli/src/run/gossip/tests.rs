@@ -1,0 +1,358 @@
+//! Whole jobs of launchers on a simulated network that loses, delays and reorders datagrams.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const STEP: Duration = Duration::from_millis(50);
+const SEEDS: u64 = 20;
+
+struct Launcher {
+    gossip: Gossip,
+    began: Duration,
+    is_paused: bool,
+    /// Datagrams only pass between launchers on the same side.
+    side: u32,
+    /// What its ranks say about this run. About any other they say `Working`, once every place has a launcher in it.
+    says: Option<(u32, Health)>,
+    /// A run that does not admit its ranks.
+    kept_out: Option<u32>,
+}
+
+struct Job {
+    config: Config,
+    launchers: Vec<Option<Launcher>>,
+    in_flight: Vec<(Duration, HostIndex, Message)>,
+    /// How each launcher has ended.
+    endings: Vec<Ending>,
+    now: Duration,
+    rng: fastrand::Rng,
+}
+
+impl Job {
+    /// A job that has run for a while, and may start again twice.
+    fn new(places: Place, spares: u32, seed: u64) -> Job {
+        Job::with_slots(vec![1; (places + spares) as usize], places, seed)
+    }
+
+    fn with_slots(slots: Vec<u32>, places: Place, seed: u64) -> Job {
+        let (hosts, runs) = (slots.len(), Budget::new(2, Duration::from_secs(3600)));
+        let mut job = Job {
+            config: Config { slots, places, host_timeout: TIMEOUT, runs },
+            launchers: (0..hosts).map(|_| None).collect(),
+            in_flight: Vec::new(),
+            endings: Vec::new(),
+            now: Duration::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+        };
+        (0..hosts).for_each(|host| job.boot(host));
+        job.pass(30);
+        job
+    }
+
+    fn boot(&mut self, host: usize) {
+        let gossip = Gossip::new(self.config.clone(), host as HostIndex, self.rng.u64(..));
+        let began = self.now + TIMEOUT / 64 * self.rng.u32(..100) / 100;
+        self.launchers[host] =
+            Some(Launcher { gossip, began, is_paused: false, side: 0, says: None, kept_out: None });
+    }
+
+    fn host(&mut self, host: usize) -> &mut Launcher {
+        self.launchers[host].as_mut().unwrap()
+    }
+
+    fn kill(&mut self, hosts: &[usize]) {
+        hosts.iter().for_each(|&host| self.launchers[host] = None);
+    }
+
+    fn report(&mut self, host: usize, health: Health) {
+        self.host(host).says = Some((self.host(host).gossip.roster.run, health));
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.now += STEP;
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        let (now, duties) = (self.now, self.duties());
+        let side = |host: HostIndex| self.launchers[host as usize].as_ref().map(|it| it.side);
+        self.in_flight.retain(|(_, to, it)| side(it.from).is_none_or(|own| side(*to) == Some(own)));
+        for (_, to, message) in self.in_flight.extract_if(.., |(at, ..)| *at <= now) {
+            let launcher = self.launchers[to as usize].as_mut();
+            if let Some(it) = launcher.filter(|it| !it.is_paused && it.began <= now) {
+                it.gossip.handle_message(now - it.began, message);
+            }
+        }
+        for slot in &mut self.launchers {
+            let Some(it) = slot.as_mut().filter(|it| !it.is_paused && it.began <= now) else {
+                continue;
+            };
+            if now - it.began >= it.gossip.next_tick() {
+                let health = match (it.gossip.duty(), it.says) {
+                    (Duty::Run { run, .. }, Some((about, health))) if about == run => health,
+                    (Duty::Run { run, .. }, _) => {
+                        let is_held = |place| duties.contains(&Duty::Run { run, place });
+                        let runs = it.gossip.has_begun() || (0..self.config.places).all(is_held);
+                        if runs { Health::Working } else { Health::Unknown }
+                    }
+                    _ => Health::Unknown,
+                };
+                let is_in = health == Health::Working && it.kept_out != Some(it.gossip.roster.run);
+                it.gossip.set_ranks(if is_in { u32::MAX } else { 0 }, Some(2));
+                it.gossip.handle_tick(now - it.began, health);
+            }
+            let duty = it.gossip.duty();
+            if let Duty::End(ending) = duty {
+                self.endings.push(ending);
+                it.gossip.leave(Health::Unknown);
+            }
+            while let Some((to, message)) = it.gossip.poll_message() {
+                if self.rng.u32(..10) > 0 {
+                    self.in_flight.push((now + STEP * self.rng.u32(..4), to, message));
+                }
+            }
+            slot.take_if(|_| matches!(duty, Duty::End(_)));
+        }
+        // The job's one invariant: no place is won twice in one term.
+        let won = self.launchers.iter().flatten().flat_map(|it| it.gossip.roster.moved.clone());
+        let won = BTreeSet::from_iter(won);
+        let terms = BTreeSet::from_iter(won.iter().map(|(place, title)| (place, title.term)));
+        assert_eq!(won.len(), terms.len(), "{won:?}");
+    }
+
+    fn duties(&self) -> Vec<Duty> {
+        self.launchers.iter().flatten().map(|it| it.gossip.duty()).collect()
+    }
+
+    /// Each place has exactly one launcher, in that run, and nobody has ended.
+    #[track_caller]
+    fn assert_whole(&self, run: u32) {
+        let duties = Vec::from_iter(self.duties().into_iter().filter(|&it| it != Duty::Wait));
+        let is_held = |place| duties.contains(&Duty::Run { run, place });
+        let places = self.config.places;
+        assert!(duties.len() == places as usize && (0..places).all(is_held), "{duties:?}");
+        assert_eq!(self.endings, []);
+    }
+}
+
+fn for_each_job(places: Place, spares: u32, test: impl Fn(&mut Job)) {
+    (0..SEEDS).for_each(|seed| test(&mut Job::new(places, spares, seed)));
+}
+
+#[test]
+fn two_spares_take_two_dead_hosts_places_and_the_third_waits() {
+    for_each_job(6, 3, |job| {
+        job.kill(&[0, 4]);
+        job.pass(15);
+        assert!(job.launchers.iter().flatten().all(|it| it.gossip.roster.moved.is_empty()));
+        job.pass(35);
+        job.assert_whole(0);
+    });
+}
+
+#[test]
+fn a_host_that_returns_after_a_spare_took_its_place_is_the_next_spare() {
+    let absences: [fn(&mut Job, bool); 3] = [
+        |job, is_away| job.host(1).side = is_away.into(),
+        |job, is_away| job.host(1).is_paused = is_away,
+        |job, is_away| if is_away { job.kill(&[1]) } else { job.boot(1) },
+    ];
+    for absence in absences {
+        for_each_job(4, 1, |job| {
+            absence(job, true);
+            job.pass(120);
+            absence(job, false);
+            job.pass(5);
+            assert_eq!(job.host(1).gossip.duty(), Duty::Wait);
+            job.kill(&[2]);
+            job.pass(30);
+            job.assert_whole(0);
+        });
+    }
+}
+
+#[test]
+fn a_spare_in_the_minority_takes_nothing() {
+    for_each_job(5, 2, |job| {
+        [0, 5].into_iter().for_each(|host| job.host(host).side = 1);
+        job.pass(60);
+        assert_eq!(job.host(5).gossip.duty(), Duty::Wait);
+        assert_eq!(job.host(6).gossip.duty(), Duty::Run { run: 0, place: 0 });
+    });
+}
+
+#[test]
+fn of_two_spares_that_stand_at_once_one_wins_until_the_lease_is_over() {
+    let mut voters = [(); 5].map(|()| Election::new(5, TIMEOUT));
+    let mut wins = |now, host: HostIndex, asked: [usize; 3]| {
+        let mut spare = Election::new(5, TIMEOUT);
+        let claim = spare.stand(now, 0, Title { term: 1, host }).unwrap();
+        let mut votes = asked.into_iter().filter(|&voter| voters[voter].vote(now, claim));
+        votes.any(|voter| spare.count(now, voter as HostIndex, claim))
+    };
+    assert!(wins(STEP, 3, [0, 1, 3]));
+    assert!(!wins(TIMEOUT, 4, [1, 2, 4]));
+    assert!(wins(TIMEOUT + STEP, 4, [1, 2, 4]));
+}
+
+#[test]
+fn a_spare_that_was_paused_does_not_win_by_old_votes() {
+    let mut spare = Election::new(3, TIMEOUT);
+    let claim = spare.stand(STEP, 0, Title { term: 1, host: 2 }).unwrap();
+    assert!(!spare.count(STEP, 2, claim) && !spare.count(TIMEOUT, 1, claim));
+}
+
+#[test]
+fn a_place_goes_to_a_spare_that_has_room_for_it() {
+    let mut job = Job::with_slots(vec![2, 8, 2, 4, 8], 3, 0);
+    job.kill(&[1]);
+    job.pass(30);
+    assert_eq!(job.host(0).gossip.holders(), [0, 4, 2]);
+}
+
+#[test]
+fn hosts_that_all_lose_the_state_start_one_new_run() {
+    for_each_job(6, 1, |job| {
+        (0..3).for_each(|host| job.report(host, Health::Lost));
+        job.pass(5);
+        job.assert_whole(1);
+    });
+}
+
+#[test]
+fn a_run_starts_again_on_spares_within_a_minute_even_if_its_first_witness_dies() {
+    for_each_job(6, 2, |job| {
+        job.kill(&[0]);
+        job.report(1, Health::Lost);
+        job.pass(2);
+        job.kill(&[1]);
+        job.pass(50);
+        job.assert_whole(1);
+    });
+}
+
+#[test]
+fn a_run_is_lost_once_spares_have_the_places_of_all_copies_of_a_shard() {
+    // Replicas are of two hosts, so hosts 0 and 2 hold the same shard.
+    for (dead, run) in [([0, 1], 0), ([0, 3], 0), ([0, 2], 1)] {
+        for_each_job(4, 2, |job| {
+            [4, 5].into_iter().for_each(|spare| job.host(spare).kept_out = Some(0));
+            job.kill(&dead);
+            job.pass(60);
+            job.assert_whole(run);
+        });
+    }
+}
+
+#[test]
+fn a_run_whose_ranks_have_all_gone_is_lost() {
+    for_each_job(3, 0, |job| {
+        (0..3).for_each(|host| job.report(host, Health::Unknown));
+        job.pass(30);
+        job.assert_whole(1);
+    });
+}
+
+#[test]
+fn all_end_once_the_restarts_are_used_up() {
+    for_each_job(4, 1, |job| {
+        // Each loss is noticed by another host, and all count against one limit.
+        for host in 0..3 {
+            job.assert_whole(host as u32);
+            job.report(host, Health::Lost);
+            job.pass(5);
+        }
+        assert_eq!(job.endings, [Ending::StateLost; 5]);
+    });
+}
+
+#[test]
+fn all_end_within_a_minute_if_the_job_is_lost_and_lacks_hosts() {
+    for dead in [&[0, 1][..], &[0, 1, 2, 3]] {
+        for_each_job(6, 1, |job| {
+            job.kill(dead);
+            job.report(5, Health::Lost);
+            job.pass(60);
+            assert_eq!(job.endings, vec![Ending::TooFewHosts; 7 - dead.len()]);
+        });
+    }
+}
+
+#[test]
+fn a_host_that_is_cut_off_never_restarts_or_ends_a_healthy_job() {
+    for_each_job(4, 0, |job| {
+        job.host(0).side = 1;
+        job.report(0, Health::Unknown);
+        job.pass(300);
+        job.host(0).side = 0;
+        job.pass(5);
+        job.assert_whole(0);
+
+        job.host(0).side = 1;
+        job.pass(700);
+        assert_eq!((job.endings.len(), job.duties().len()), (1, 3));
+    });
+}
+
+#[test]
+fn a_host_that_slept_through_a_restart_joins_the_new_run() {
+    for_each_job(4, 0, |job| {
+        job.host(0).is_paused = true;
+        job.report(0, Health::Lost);
+        job.report(1, Health::Lost);
+        job.pass(25);
+        job.host(0).is_paused = false;
+        job.pass(5);
+        job.assert_whole(1);
+    });
+}
+
+#[test]
+fn the_end_of_one_launch_frees_its_spares_but_does_not_end_the_next_launch() {
+    for_each_job(3, 1, |job| {
+        job.report(0, Health::Finished);
+        job.pass(5);
+        assert_eq!(std::mem::take(&mut job.endings), [Ending::Finished]);
+        // Host 0 is still writing the results when the others begin again.
+        (1..4).for_each(|host| job.boot(host));
+        job.pass(10);
+        job.boot(0);
+        job.pass(10);
+        job.assert_whole(0);
+        assert!(job.launchers.iter().flatten().all(|it| !it.gossip.has_finished()));
+    });
+}
+
+#[test]
+fn after_any_cuts_pauses_and_reboots_each_place_has_one_host() {
+    for_each_job(6, 3, |job| {
+        for _ in 0..30 {
+            let (host, seconds) = (job.rng.usize(..9), job.rng.u64(..15));
+            match job.rng.u32(..4) {
+                0 => job.boot(host),
+                1 => job.host(host).is_paused ^= true,
+                _ => job.host(host).side ^= 1,
+            }
+            job.pass(seconds);
+        }
+        job.launchers.iter_mut().flatten().for_each(|it| (it.side, it.is_paused) = (0, false));
+        job.pass(60);
+        job.assert_whole(0);
+    });
+}
+
+#[test]
+fn among_512_hosts_only_the_dead_one_is_replaced() {
+    let mut job = Job::new(512, 8, 0);
+    job.kill(&[7]);
+    job.pass(30);
+    job.assert_whole(0);
+    let roster = &job.host(0).gossip.roster;
+    let oldest = roster.peers.iter().map(|it| it.age).filter(|&age| age < SILENT).max();
+    assert!(roster.moved.len() == 1 && oldest < Some(SILENT / 2), "{oldest:?}");
+}

@@ -1,0 +1,374 @@
+//! This host's ranks in one run: starts them, signals them, and restarts or reaps them when they exit.
+
+use std::ffi::OsString;
+use std::io;
+use std::ops::Range;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use driftsum_ipc::{RESTART_DIR_VARIABLE, RankState, RestartDir};
+use rustix::process::{Pid, Signal, kill_process_group, set_parent_process_death_signal};
+use signal_hook::low_level::signal_name;
+
+use super::budget::Budget;
+use super::gossip::Health;
+use super::output::{OutputPipe, Sink};
+use super::say;
+use super::share::Share;
+
+/// Keeps a rank that fails at once from spinning.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// The report lists only a rank's last exits, since a long job has many.
+const EXITS_SHOWN: usize = 12;
+
+enum State {
+    Due(Instant),
+    Running(Child),
+    Ended,
+}
+
+struct Rank {
+    number: u32,
+    state: State,
+    /// The exit status of each of the rank's processes, oldest first.
+    exits: Vec<ExitStatus>,
+    restart_dir: RestartDir,
+    budget: Budget,
+    /// The launcher has killed the rank's process for another host's sake, so its exit is not its own fault.
+    is_excused: bool,
+    /// The job finished before this rank could rejoin.
+    was_dismissed: bool,
+}
+
+impl Rank {
+    fn signal(&self, signal: Signal) {
+        if let State::Running(child) = &self.state {
+            // It fails only if the rank has just ended, which `reap` will see.
+            let _ = kill_process_group(Pid::from_child(child), signal);
+        }
+    }
+
+    /// Whether the rank missed the job's last iterations, which doesn't count as a failure. Failing after the last
+    /// iteration does.
+    fn was_out(&self) -> bool {
+        let finished_at = self.restart_dir.finished_at();
+        self.was_dismissed && (finished_at.is_none() || self.restart_dir.left_at() != finished_at)
+    }
+
+    /// Whether the rank's process is alive, and has been admitted to the job.
+    fn has_joined(&self) -> bool {
+        matches!(self.state, State::Running(_))
+            && !matches!(self.restart_dir.read(), None | Some(RankState::Restarted))
+    }
+
+    /// Whether any of `others` are in this rank's replica.
+    fn is_mate_of(&self, others: &Range<u32>) -> bool {
+        self.restart_dir.shape().is_some_and(|(_, size)| {
+            (others.start / size..=(others.end - 1) / size).contains(&(self.number / size))
+        })
+    }
+
+    fn ending(&self) -> String {
+        let hidden = self.exits.len().saturating_sub(EXITS_SHOWN);
+        let earlier = (hidden > 0).then(|| format!("failed {hidden} times"));
+        let exits = self.exits[hidden..].iter().copied().map(describe);
+        let last = self.was_out().then(|| "was out when the job finished".to_owned());
+        Vec::from_iter(earlier.into_iter().chain(exits).chain(last)).join(", then ")
+    }
+}
+
+/// The ranks of one place in one run, and their output.
+pub struct Ranks {
+    share: Share,
+    command: Vec<OsString>,
+    ranks: Vec<Rank>,
+    pub relays: Vec<OutputPipe>,
+    began: Instant,
+    /// No rank is started again.
+    is_stopping: bool,
+}
+
+impl Ranks {
+    /// Each rank gets a restart directory in `folder`, and its own copy of `budget`.
+    pub fn new(
+        share: Share,
+        command: Vec<OsString>,
+        budget: Budget,
+        folder: Option<PathBuf>,
+    ) -> Self {
+        let began = Instant::now();
+        let due = |number: u32| {
+            let path = folder.as_ref().map(|folder| folder.join(number.to_string()));
+            Rank {
+                number,
+                state: State::Due(began),
+                exits: Vec::new(),
+                restart_dir: RestartDir(path.filter(|path| std::fs::create_dir_all(path).is_ok())),
+                budget,
+                is_excused: false,
+                was_dismissed: false,
+            }
+        };
+        let ranks = share.ranks.clone().map(due).collect();
+        Ranks { share, command, ranks, relays: Vec::new(), began, is_stopping: false }
+    }
+
+    pub fn have_ended(&self) -> bool {
+        self.ranks.iter().all(|rank| matches!(rank.state, State::Ended))
+    }
+
+    /// Whether some rank has failed, and will not be started again.
+    pub fn have_given_up(&self) -> bool {
+        let is_final = |rank: &Rank| matches!(rank.state, State::Ended) && !rank.was_dismissed;
+        !self.is_stopping && self.ranks.iter().any(is_final) && !self.is_over()
+    }
+
+    /// When the next rank is to be started.
+    pub fn next_due(&self) -> Option<Instant> {
+        let due = |rank: &Rank| if let State::Due(at) = rank.state { Some(at) } else { None };
+        self.ranks.iter().filter_map(due).min()
+    }
+
+    /// What the ranks know of the job.
+    pub fn health(&self) -> Health {
+        // A rank that catches the error may write a checkpoint, or begin a new job itself, so wait for its exit.
+        let is_lost = |rank: &Rank| {
+            matches!(rank.state, State::Ended) && rank.restart_dir.read() == Some(RankState::Failed)
+        };
+        let has_succeeded = |rank: &Rank| rank.exits.iter().any(ExitStatus::success);
+        // The exit of a rank that was asked to stop says nothing about the job.
+        if !self.is_stopping && self.ranks.iter().any(has_succeeded) {
+            Health::Finished
+        } else if self.replica_size().is_none() {
+            Health::Unknown
+        } else if !self.is_stopping && self.ranks.iter().any(is_lost) {
+            Health::Lost
+        } else if self.ranks.iter().any(Rank::has_joined) {
+            Health::Working
+        } else {
+            Health::Unknown
+        }
+    }
+
+    /// A bit for each of the first 32 ranks, set if it is in the job.
+    pub fn joined(&self) -> u32 {
+        let ranks = (0..u32::BITS).zip(&self.ranks);
+        ranks.filter(|(_, it)| it.has_joined()).map(|(at, _)| 1 << at).sum()
+    }
+
+    /// Known once a rank has called `init`, but not in a plain job, or in one that has other launches' ranks too.
+    pub fn replica_size(&self) -> Option<u32> {
+        let shape = self.ranks.iter().find_map(|rank| rank.restart_dir.shape());
+        shape.filter(|&(world_size, _)| world_size == self.share.world_size).map(|(_, size)| size)
+    }
+
+    fn max_restarts(&self) -> u32 {
+        self.ranks[0].budget.limit()
+    }
+
+    pub fn start_due(&mut self) -> anyhow::Result<()> {
+        for index in 0..self.ranks.len() {
+            if matches!(self.ranks[index].state, State::Due(at) if at <= Instant::now()) {
+                let number = self.ranks[index].number;
+                let child = self.spawn(index).with_context(|| {
+                    format!("cannot start {} as rank {number}", self.command[0].display())
+                })?;
+                self.ranks[index].state = State::Running(child);
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn(&mut self, index: usize) -> io::Result<Child> {
+        let Rank { number: rank, ref exits, ref restart_dir, .. } = self.ranks[index];
+        if restart_dir.read() == Some(RankState::Running) {
+            restart_dir.write(RankState::Restarted);
+        }
+        let (stdout, stdout_end) = io::pipe()?;
+        let (stderr, stderr_end) = io::pipe()?;
+        let mut command = Command::new(&self.command[0]);
+        command.args(&self.command[1..]).envs(self.share.environment(rank, exits.len() as u32));
+        command.envs(restart_dir.0.iter().map(|folder| (RESTART_DIR_VARIABLE, folder)));
+        // torchrun's name for it. `Replica` reads it, to refuse what only a restarted rank would fail at.
+        command.env("TORCHELASTIC_MAX_RESTARTS", self.max_restarts().to_string());
+        command.stdin(Stdio::null()).stdout(stdout_end).stderr(stderr_end);
+        // Give each rank its own process group, so that it gets Ctrl-C once, from us, and not also from the terminal.
+        command.process_group(0);
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let child = command.spawn()?;
+
+        let width = (self.share.world_size - 1).to_string().len();
+        let prefix = format!("[{rank:width$}] ");
+        self.relays.push(OutputPipe::new(stdout, Sink::Stdout, prefix.clone())?);
+        self.relays.push(OutputPipe::new(stderr, Sink::Stderr, prefix)?);
+        Ok(child)
+    }
+
+    /// Deals with the ranks that have exited. `vacant` has the ranks of each host that is gone.
+    pub fn reap(&mut self, vacant: &[Range<u32>]) -> io::Result<()> {
+        let mut ended = Vec::new();
+        for (index, rank) in self.ranks.iter_mut().enumerate() {
+            if let State::Running(child) = &mut rank.state {
+                ended.extend(child.try_wait()?.map(|status| (index, status)));
+            }
+        }
+        // Print the ranks' remaining output before our own messages about their exits.
+        self.relays.retain_mut(OutputPipe::pump);
+        for (index, status) in ended {
+            self.settle(index, status, vacant);
+        }
+        Ok(())
+    }
+
+    /// Decides what becomes of a rank whose process has ended, and of the others.
+    fn settle(&mut self, index: usize, status: ExitStatus, vacant: &[Range<u32>]) {
+        let (is_over, may_restart) = (self.is_over(), self.max_restarts() > 0);
+        let rank = &mut self.ranks[index];
+        let rank_state = rank.restart_dir.read();
+        rank.exits.push(status);
+        rank.state = State::Ended;
+        if status.success() && rank_state == Some(RankState::Closed) {
+            rank.restart_dir.finish_at(rank.restart_dir.left_at());
+        }
+        let is_too_late = may_restart && rank.restart_dir.finished_at().is_some();
+        rank.was_dismissed |=
+            rank_state == Some(RankState::WasOut) || is_too_late && !status.success();
+        if status.success() || rank.was_dismissed || self.is_stopping {
+            return;
+        }
+        // A rank can't work while part of its replica has no host, and times out again and again until it has.
+        let is_free = std::mem::take(&mut rank.is_excused)
+            || vacant.iter().any(|others| rank.is_mate_of(others));
+        let restarts = !is_over && (is_free || rank.budget.spend(self.began.elapsed()));
+        let next = match rank_state {
+            _ if restarts => "starting it again",
+            Some(RankState::Failed) => "the job cannot go on",
+            _ => "any others go on",
+        };
+        say(&format!("rank {} {}; {next}", rank.number, describe(status)));
+        if restarts {
+            rank.state = State::Due(Instant::now() + RESTART_DELAY);
+            let number = rank.number;
+            self.end_replica(&(number..number + 1), is_free);
+        }
+    }
+
+    /// No rank is restarted once any rank has succeeded or has learned that the job is over, since there is no job to
+    /// rejoin.
+    fn is_over(&self) -> bool {
+        self.ranks.iter().any(|rank| {
+            rank.exits.iter().any(ExitStatus::success)
+                || matches!(rank.restart_dir.read(), Some(RankState::WasOut | RankState::Failed))
+        })
+    }
+
+    /// Kills the other ranks of the `failed` ranks' replicas, so that all restart together. This is for replicas whose
+    /// ranks also communicate through another library.
+    fn end_replica(&mut self, failed: &Range<u32>, is_free: bool) {
+        let is_tied = self.ranks.iter().any(|it| it.is_mate_of(failed) && it.restart_dir.is_tied());
+        for rank in self.ranks.iter_mut().filter(|rank| is_tied && rank.is_mate_of(failed)) {
+            // Spare a rank that is still starting up: it has not connected to the failed one, and may be waiting for the
+            // replacements.
+            if rank.has_joined() && rank.restart_dir.read() == Some(RankState::Running) {
+                rank.is_excused = is_free;
+                rank.signal(Signal::KILL);
+            }
+        }
+    }
+
+    /// The ranks `moved` of a transactional job have a new host. Restarts those here that would look for them on the old
+    /// one, in another library or in PyTorch's store.
+    pub fn follow(&mut self, moved: &Range<u32>) {
+        for rank in self.ranks.iter_mut().filter(|it| matches!(it.state, State::Running(_))) {
+            let never_joined = rank.restart_dir.read().is_none();
+            if never_joined || rank.restart_dir.is_tied() && rank.is_mate_of(moved) {
+                rank.is_excused = true;
+                rank.signal(Signal::KILL);
+            }
+        }
+    }
+
+    /// Sets the environment of the ranks that start from now on.
+    pub fn set_share(&mut self, share: Share) {
+        self.share = share;
+    }
+
+    /// Once a transactional job has finished, ends the ranks that have not joined yet. They would wait for ever for a new
+    /// job. Either a process here has heard of the end, or else other launchers have, and `is_gone` says so.
+    pub fn dismiss_those_out(&mut self, is_gone: bool) {
+        let has_heard = self.ranks[0].restart_dir.finished_at().is_some();
+        for rank in self.ranks.iter_mut().filter(|it| is_gone || has_heard && !it.exits.is_empty())
+        {
+            let is_out = match rank.restart_dir.read() {
+                None => is_gone,
+                state => state == Some(RankState::Restarted),
+            };
+            match rank.state {
+                State::Due(_) => (rank.state, rank.was_dismissed) = (State::Ended, true),
+                State::Running(_) if is_out => {
+                    rank.was_dismissed = true;
+                    rank.signal(Signal::KILL);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        self.ranks.iter().for_each(|rank| rank.signal(signal));
+    }
+
+    /// Starts no rank any more.
+    pub fn stop(&mut self) {
+        self.is_stopping = true;
+        for rank in self.ranks.iter_mut().filter(|rank| matches!(rank.state, State::Due(_))) {
+            rank.state = State::Ended;
+        }
+    }
+
+    /// Kills the ranks that have not joined, and so will not hear from their agent that the run is over.
+    pub fn kill_newcomers(&self) {
+        self.ranks.iter().filter(|it| !it.has_joined()).for_each(|it| it.signal(Signal::KILL));
+    }
+
+    /// Kills the ranks that have not been told that the job has failed. Those that have may be saving their state.
+    pub fn kill_unaware(&self) {
+        let is_unaware = |rank: &&Rank| rank.restart_dir.read() != Some(RankState::Failed);
+        self.ranks.iter().filter(is_unaware).for_each(|rank| rank.signal(Signal::KILL));
+    }
+
+    /// Says how each rank ended, and returns the exit code of the first that failed for good.
+    pub fn report(&self) -> ExitCode {
+        let mut endings = Vec::<(String, Vec<u32>)>::new();
+        for rank in &self.ranks {
+            let ending = rank.ending();
+            match endings.iter_mut().find(|(other, _)| *other == ending) {
+                Some((_, ranks)) => ranks.push(rank.number),
+                None => endings.push((ending, vec![rank.number])),
+            }
+        }
+        for (ending, ranks) in endings {
+            say(&format!("{}: {ending}", driftsum_protocol::Ranks(ranks)));
+        }
+        let counted = self.ranks.iter().filter(|rank| !rank.was_out());
+        let mut last_exits = counted.filter_map(|rank| rank.exits.last());
+        last_exits.find(|status| !status.success()).map_or(ExitCode::SUCCESS, |status| {
+            // As a shell reports it.
+            let code = status.code().or(status.signal().map(|signal| 128 + signal));
+            ExitCode::from(code.unwrap_or(1) as u8)
+        })
+    }
+}
+
+fn describe(status: ExitStatus) -> String {
+    match (status.code(), status.signal().and_then(signal_name)) {
+        (Some(0), _) => "finished".to_owned(),
+        (Some(code), _) => format!("failed with exit code {code}"),
+        (None, name) => format!("died of {}", name.unwrap_or("a signal")),
+    }
+}

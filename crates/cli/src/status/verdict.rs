@@ -1,0 +1,21 @@
+//! Whether a job needs an operator.
+
+use driftsum_protocol::health::Status;
+
+/// What is wrong now, in a few words each. Late ranks don't count, since a healthy job may have some.
+pub fn wrong(status: &Status) -> Vec<&'static str> {
+    let replicas = status.replicas.as_ref();
+    if replicas.is_some_and(|it| it.finished) {
+        return Vec::new();
+    }
+    let has_slow_nic = status.slow_nics.iter().any(|nic| nic.spell.ended_s_ago.is_none());
+    let findings = [
+        ("not in a running job", status.problem.is_some()),
+        ("stalled", replicas.is_some_and(|it| it.stalled)),
+        ("hosts down", status.hosts.iter().any(|host| host.name.is_none())),
+        ("ranks missing", !status.missing.is_empty()),
+        ("slow NICs", has_slow_nic || !status.slow_rails.is_empty()),
+        ("slow paths", status.slow_paths.iter().any(|path| path.spell.ended_s_ago.is_none())),
+    ];
+    findings.into_iter().filter_map(|(words, is_so)| is_so.then_some(words)).collect()
+}

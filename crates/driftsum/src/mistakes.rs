@@ -1,0 +1,112 @@
+//! Settings that would otherwise be accepted in silence, and then have no effect on the day that they are needed.
+
+use std::io::Write;
+use std::sync::Once;
+
+use driftsum_ipc::RESTART_DIR_VARIABLE;
+use driftsum_protocol::Settings;
+
+use crate::options::{NAMES, variable_for};
+use crate::{Error, Result};
+
+const PREFIX: &str = "DRIFTSUM_";
+
+/// The variables that are no settings: the agent, the launcher or the Python package reads them.
+const OTHER_VARIABLES: &[&str] = &[
+    "DRIFTSUM_LAUNCHER",
+    "DRIFTSUM_LOG",
+    "DRIFTSUM_LOG_FILE",
+    "DRIFTSUM_REPLICA_STORE",
+    "DRIFTSUM_RESTARTS",
+    RESTART_DIR_VARIABLE,
+    driftsum_ipc::RUN_VARIABLE,
+];
+
+/// Refuses a `DRIFTSUM_*` variable that is nearly one of ours. Any other that is unknown may be the user's own, so it
+/// only gets a warning.
+pub(crate) fn check_environment() -> Result<()> {
+    static WARNED: Once = Once::new();
+    let set = std::env::vars_os().filter(|(_, value)| !value.is_empty());
+    let unknown = unknown_variables(set.filter_map(|(name, _)| name.into_string().ok()))?;
+    if !unknown.is_empty() {
+        let names = unknown.join(", ");
+        WARNED.call_once(|| warn(&format!("there is no setting {names}; see docs/settings.md")));
+    }
+    Ok(())
+}
+
+/// Warns of a tolerance that no fault could ever use. The job can run, so it is not refused: the same script may be
+/// tried on a few ranks first.
+pub(crate) fn warn_of_useless(settings: &Settings) {
+    useless(settings).inspect(|text| warn(text));
+}
+
+fn unknown_variables(set: impl Iterator<Item = String>) -> Result<Vec<String>> {
+    let settings = NAMES.iter().map(|name| variable_for(name));
+    let known = Vec::from_iter(settings.chain(OTHER_VARIABLES.iter().map(|&name| name.into())));
+    let unknown = Vec::from_iter(set.filter(|it| it.starts_with(PREFIX) && !known.contains(it)));
+    for name in &unknown {
+        let slips = |other: &&String| strsim::damerau_levenshtein(&name.to_uppercase(), other);
+        // One slip is allowed for every four letters.
+        let is_close = |other: &&String| slips(other) <= ((other.len() - PREFIX.len()) / 4).max(1);
+        if let Some(meant) = known.iter().filter(is_close).min_by_key(slips) {
+            return Err(Error::config(format!(
+                "there is no setting {name}. Did you mean {meant}? If not, unset it"
+            )));
+        }
+    }
+    Ok(unknown)
+}
+
+fn useless(settings: &Settings) -> Option<String> {
+    let &Settings { world_size, max_missing, replica_size, max_slowdown, .. } = settings;
+    match replica_size {
+        _ if world_size == 1 => None,
+        _ if max_missing == 0 => max_slowdown.map(|_| {
+            "max_slowdown can never be used, since max_missing is 0. Set DRIFTSUM_MAX_MISSING to at \
+             least a host's ranks"
+                .to_owned()
+        }),
+        Some(size) if size == world_size => Some(format!(
+            "max_missing={max_missing} can never be used, since replica_size={size} makes the whole \
+             job one replica. Going on without a rank takes at least two"
+        )),
+        Some(size) if max_missing < size => Some(format!(
+            "max_missing={max_missing} can never be used, since a rank that fails takes its whole \
+             replica out, and replica_size is {size}. Set DRIFTSUM_MAX_MISSING to at least {size}"
+        )),
+        _ => None,
+    }
+}
+
+fn warn(text: &str) {
+    // One write, since ranks may share a file. There is nowhere to report its failure.
+    let _ = std::io::stderr().write_all(format!("driftsum: warning: {text}\n").as_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(name: &str) -> Result<Vec<String>> {
+        unknown_variables([format!("{PREFIX}{name}"), "HOME".to_owned()].into_iter())
+    }
+
+    #[test]
+    fn a_slip_is_refused_and_any_other_name_is_only_listed() {
+        for (slip, meant) in [("MAXMISING", "MAX_MISSING"), ("NIC", "NICS"), ("seeds", "SEEDS")] {
+            let text = check(slip).unwrap_err().to_string();
+            assert!(text.contains(&format!("Did you mean {PREFIX}{meant}?")), "{text}");
+        }
+        assert_eq!(check("ROOT").unwrap(), ["DRIFTSUM_ROOT"]);
+    }
+
+    #[test]
+    fn every_documented_variable_is_known() {
+        let words = include_str!("../../../docs/settings.md").split('`');
+        let names = words.filter_map(|word| word.strip_prefix(PREFIX));
+        for name in names.filter(|name| name.chars().all(|c| c == '_' || c.is_ascii_uppercase())) {
+            assert_eq!(check(name).unwrap(), [""; 0]);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+"""Data that follows the iteration's number, and a watch for data that doesn't."""
+
+import contextlib
+import copy
+import gc
+import inspect
+import itertools
+import operator
+import weakref
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
+from types import CodeType, FunctionType, MethodType
+from typing import Any
+
+import torch
+from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data.dataloader import _BaseDataLoaderIter
+
+import driftsum
+
+# How many calls or wrappers deep the watch looks for an iterator.
+_DEPTH = 3
+
+
+class Batches:
+    """A loader's batches by the iteration's number, epoch after epoch::
+
+        batches = Batches(loader)
+        for i in replica.iterations(100_000):
+            loss(model(batches[i])).backward()
+
+    An attempt that is made again gets the same batch again, and a rank that was away goes on where
+    it would have been. A `DataLoader` over an indexed dataset gets there without loading anything.
+    Any other loader is read up to there, so it must give the same batches in every process.
+
+    It calls the sampler's `set_epoch`. Shuffling and random transforms draw from PyTorch's
+    generator, seeded for each batch from the seed that the script has set.
+
+    Args:
+        per_iteration: makes `batches[i]` a list of so many batches, to accumulate gradients over.
+    """
+
+    _requests = 0
+    """How many batches the process has asked for in this way."""
+
+    def __init__(self, loader: Iterable[Any], per_iteration: int | None = None) -> None:
+        self._loader, self._per_iteration = loader, per_iteration
+        self._generator: torch.Generator | None = getattr(loader, "generator", None)
+        self._seed = (self._generator or torch.default_generator).initial_seed()
+        self._source: Iterator[Any] | None = None
+        self._epoch = self._position = 0
+        self._last: tuple[int, list[Any]] | None = None
+
+    def __getitem__(self, iteration: int) -> Any:
+        Batches._requests += 1
+        if not (self._last and self._last[0] == iteration):
+            count = self._per_iteration or 1
+            self._seek(iteration * count)
+            self._last = iteration, [self._read() for _ in range(count)]
+        return self._last[1] if self._per_iteration else self._last[1][0]
+
+    def _seek(self, position: int) -> None:
+        if self._source is None or position != self._position:
+            if _is_indexed(self._loader):
+                self._position = position
+                self._open(*divmod(position, max(len(self._loader), 1)))  # type: ignore[arg-type]
+            elif self._source is None or position < self._position:
+                self._position = 0
+                self._open(0)
+        while self._position < position:
+            self._read()
+
+    def _read(self) -> Any:
+        for is_fresh in (False, True):
+            if is_fresh:
+                self._open(self._epoch + 1)
+            assert self._source is not None
+            with self._seeded(self._position), contextlib.suppress(StopIteration):
+                batch = next(self._source)
+                self._position += 1
+                return batch
+        raise driftsum.ConfigError(f"the loader has run out after {self._position} batches")
+
+    def _open(self, epoch: int, skipped: int = 0) -> None:
+        loader: Any = self._loader
+        if isinstance(loader, Iterator) and self._source is not None and not epoch:
+            raise driftsum.ConfigError("an iterator can't go back. Give Batches the loader itself")
+        self._epoch = epoch
+        batch_sampler = getattr(loader, "batch_sampler", None)
+        samplers = [getattr(it, "sampler", None) for it in (loader, batch_sampler)]
+        for part in (batch_sampler, *samplers, getattr(loader, "dataset", None)):
+            if hasattr(part, "set_epoch"):
+                part.set_epoch(epoch)  # type: ignore[union-attr]
+        if self._generator:
+            self._generator.manual_seed(hash((self._seed, epoch)))
+        with self._seeded(-1 - epoch):
+            if _is_indexed(loader):
+                rest = itertools.islice(loader.batch_sampler, skipped, None)
+                # A sampler shuffles at its first draw, which must come under the epoch's seed.
+                rest = itertools.chain(list(itertools.islice(rest, 1)), rest)  # type: ignore[assignment]
+                vars(loader := copy.copy(loader)).update(batch_sampler=rest, _iterator=None)
+            self._source = iter(loader)
+
+    @contextlib.contextmanager
+    def _seeded(self, place: int) -> Iterator[None]:
+        """Batches have the places from 0 up, and epochs those below."""
+        with torch.random.fork_rng(devices=[]):
+            torch.default_generator.manual_seed(hash((self._seed, place < 0, abs(place))))
+            yield
+
+
+def _is_indexed(loader: object) -> bool:
+    if type(loader) is not DataLoader or isinstance(loader.dataset, IterableDataset):
+        return False
+    return isinstance(loader.batch_sampler, Sized)
+
+
+class StreamWatch:
+    """Notices a body that takes its data from an iterator, which a replacement would start again.
+
+    Python offers no hook for that. So this notes where iterators stand before the first body, and
+    looks again after it: those of every `DataLoader`, and any that the body's code names.
+    """
+
+    def __init__(self, exempt: Sequence[object]) -> None:
+        """The `exempt` are part of the job's state, so their places travel with it."""
+        self._exempt, self._requests = exempt, Batches._requests
+        self._yielded = weakref.WeakKeyDictionary(
+            {it: it._num_yielded for it in _loader_iterators()}
+        )
+        self._named: list[tuple[str, object, object]] = []
+
+    def look_at(self, body: object) -> None:
+        """`body` is a function, or the frame that holds the loop."""
+        found = _iterators_of(body, _DEPTH)
+        self._named = [
+            (name, it, _position(it, _DEPTH))
+            for name, it in found
+            if not any(it is exempt for exempt in self._exempt)
+        ]
+
+    def advanced(self) -> str | None:
+        """What the body has read from, if anything. One that uses `Batches` is trusted."""
+        if Batches._requests != self._requests:
+            return None
+        for name, iterator, before in self._named:
+            if _position(iterator, _DEPTH) != before:
+                return f"the iterator `{name}`"
+        for it in _loader_iterators():
+            # One that has been read to its end was an evaluation's.
+            has_ended = _has_length(it) and it._num_yielded >= len(it)
+            if it._num_yielded != self._yielded.get(it, 0) and not has_ended:
+                return "a DataLoader"
+        return None
+
+
+def _has_length(iterator: _BaseDataLoaderIter) -> bool:
+    return not isinstance(iterator._dataset, IterableDataset) and isinstance(
+        iterator._index_sampler, Sized
+    )
+
+
+def _loader_iterators() -> list[_BaseDataLoaderIter]:
+    kinds = tuple(_BaseDataLoaderIter.__subclasses__())
+    found = (it for it in gc.get_referrers(*kinds) if type(it) in kinds)
+    return [it for it in found if hasattr(it, "_num_yielded")]
+
+
+def _iterators_of(body: object, depth: int) -> Iterator[tuple[str, object]]:
+    """The iterators that the body names, if it calls `next` or `zip`, and those of its helpers."""
+    code: CodeType
+    scope: Mapping[str, object]
+    owner = body.__self__ if isinstance(body, MethodType) else None
+    body = body.__func__ if isinstance(body, MethodType) else body
+    if inspect.isframe(body):
+        code, scope = body.f_code, body.f_globals | dict(body.f_locals)
+        owner = scope.get("self")
+    elif isinstance(body, FunctionType):
+        code, scope = body.__code__, dict(body.__globals__)
+        for name, cell in zip(code.co_freevars, body.__closure__ or (), strict=True):
+            with contextlib.suppress(ValueError):
+                scope[name] = cell.cell_contents
+    else:
+        return
+    names = {*code.co_names, *code.co_varnames, *code.co_freevars, *code.co_cellvars}
+    for name in sorted(names):
+        value = scope.get(name, inspect.getattr_static(owner, name, None))
+        if type(value) is FunctionType and value.__module__ == scope.get("__name__") and depth:
+            yield from _iterators_of(
+                value if name in scope else MethodType(value, owner), depth - 1
+            )
+        elif issubclass(type(value), Iterator) and names & {"next", "zip"}:
+            yield name, value
+
+
+def _position(iterator: Any, depth: int) -> object:
+    """Something that changes when the iterator advances. Each kind shows that in its own way."""
+    frame = getattr(iterator, "gi_frame", None)
+    fields = frame.f_locals if frame else getattr(iterator, "__dict__", {})
+    inner = (*gc.get_referents(iterator), *fields.values()) if depth else ()
+    return (
+        None if fields else operator.length_hint(iterator, -1),
+        frame and frame.f_lasti,
+        {name: value for name, value in fields.items() if type(value) is int},
+        [_position(it, depth - 1) for it in inner if issubclass(type(it), Iterator)],
+    )

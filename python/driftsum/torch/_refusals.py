@@ -1,0 +1,240 @@
+"""Habits that `Replica` can't keep right. Each is refused at once, without waiting for a fault."""
+
+import contextlib
+import gc
+import os
+import re
+from collections.abc import Callable, Iterator, Sequence
+
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler
+from torch.distributed.tensor import DTensor
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import LBFGS, Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import DataLoader
+
+from driftsum import ConfigError
+from driftsum.torch import _digest
+from driftsum.torch._batches import StreamWatch
+from driftsum.torch._policy import Phase, Policy, WouldBeIncomplete
+from driftsum.torch._state import Stateful, groups_of, local
+
+_PIPELINE = re.compile(r"(^|_)pp($|_)|pipe|stage", re.IGNORECASE)
+_STEPS_ITSELF = (
+    "Replica steps the {0} itself, once the iteration has committed. Take {0}.step() out of the "
+    "loop, or make it part of the function that you pass as update="
+)
+
+
+def spans_replicas(parameter: Tensor, replica_size: int) -> bool:
+    """Whether its mesh reaches into other replicas, as under HSDP. Refuses a mesh that is askew."""
+    if not isinstance(parameter, DTensor):
+        return False
+    replicas = parameter.device_mesh.mesh // replica_size
+    if replicas.min() == replicas.max():
+        return False
+    for dimension, placement in enumerate(parameter.placements):
+        if not placement.is_replicate() and replicas.diff(dim=dimension).any():
+            raise ConfigError(
+                f"a parameter is sharded over more than the {replica_size} consecutive ranks of a "
+                "replica. Check replica_size, and put the mesh's replicate dimension first"
+            )
+    return True
+
+
+def check_stages(model: nn.Module, replica_size: int) -> None:
+    """Stages that look alike would pass for replicas, and all get the first one's weights."""
+    for mesh in {it.device_mesh for it in model.parameters() if isinstance(it, DTensor)}:
+        root = mesh._get_root_mesh()
+        for dimension, name in enumerate(root.mesh_dim_names or ()):
+            if _PIPELINE.search(name) and (root.mesh // replica_size).diff(dim=dimension).any():
+                raise ConfigError(
+                    f'the mesh\'s dimension "{name}" puts the stages of a pipeline in different '
+                    "replicas, but a replica is consecutive ranks that hold the whole model. Put "
+                    "the replicate dimension first, and count all stages in replica_size"
+                )
+
+
+def check_ddp(ddp: DistributedDataParallel, replica_size: int) -> None:
+    if ddp.static_graph:
+        raise ConfigError("Replica can't take over DDP with static_graph=True")
+    ranks = dist.get_process_group_ranks(ddp.process_group)
+    if len({rank // replica_size for rank in ranks}) < len(ranks):
+        raise ConfigError(
+            f"DDP averages within a replica of {replica_size} ranks, but Replica takes it over and "
+            "averages only across replicas. If each rank holds the whole model, set replica_size=1"
+        )
+
+
+def check_optimizer(optimizer: Optimizer, model: nn.Module, state: Sequence[Stateful]) -> None:
+    if isinstance(optimizer, LBFGS):
+        raise ConfigError("LBFGS computes gradients within its step, where Replica averages none")
+    known = set(map(id, model.parameters()))
+    if any(id(it) not in known for group in groups_of(optimizer) for it in group["params"]):
+        raise ConfigError(
+            "the optimizer has a parameter that isn't in the model, so Replica would neither "
+            "average its gradient nor heal it. Register it in the model, or pass an "
+            "nn.ModuleList that holds both. Make the optimizer after sharding the model"
+        )
+    if any(isinstance(part, DataLoader) for part in state):
+        raise ConfigError(
+            "`state` is the same in all replicas, and a loader's place is each rank's own. Read "
+            "the loader through driftsum.torch.Batches, which resumes it"
+        )
+
+
+class Habits:
+    """Watches how the script uses its optimizer, schedulers, data and collectives."""
+
+    def __init__(
+        self,
+        optimizer: Optimizer,
+        state: Sequence[Stateful],
+        policy: Policy,
+        stepped: Sequence[LRScheduler],
+        check_loader: bool,
+    ) -> None:
+        """`stepped` are the schedulers that `Replica` steps."""
+        self._optimizer, self._policy, self._stepped = optimizer, policy, stepped
+        self._group_sizes = [len(group["params"]) for group in groups_of(optimizer)]
+        self._streams = StreamWatch(state) if check_loader else None
+        self._shared_keys: set[str] = set()
+        for part in (optimizer, *state):
+            if isinstance(part, Optimizer):
+                part.register_step_pre_hook(self._before_step)
+
+    def check_start(self, body: object, state_facts: _digest.Facts) -> None:
+        """`body` is a function, or the frame that holds the loop."""
+        is_restarted = os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
+        if self._policy.unguarded and (self._policy.may_lose_replicas or is_restarted):
+            raise ConfigError(
+                f"the script has called {self._policy.unguarded} before its first iteration. A "
+                "replacement would be alone in that call, and fail. Make it only `if not "
+                "comm.joined_late`, and put its result in `state` if a replacement needs it"
+            )
+        # By keys, since a part of `state` may be a wrapper of a scheduler or a scaler.
+        self._shared_keys = {name.rpartition(".")[2] for name in state_facts}
+        is_scheduled = hasattr(self._optimizer.step, "_wrapped_by_lr_sched")
+        if is_scheduled and "last_epoch" not in self._shared_keys:
+            raise ConfigError(
+                "the optimizer has a learning-rate scheduler, which a replacement would start "
+                "again. Pass state=[scheduler], and take scheduler.step() out of the loop"
+            )
+        if self._streams:
+            self._streams.look_at(body)
+
+    @contextlib.contextmanager
+    def first_body(self) -> Iterator[None]:
+        epochs, idle = [it.last_epoch for it in self._stepped], _idle_scalers()
+        yield
+        if epochs != [it.last_epoch for it in self._stepped]:
+            raise ConfigError(_STEPS_ITSELF.format("scheduler"))
+        if any(it._scale is not None for it in idle) and "_growth_tracker" not in self._shared_keys:
+            raise ConfigError(
+                "the body uses a GradScaler, whose scale a replacement would lack. Pass "
+                "state=[scaler], and take its step() and update() out of the loop"
+            )
+        if self._streams and (stream := self._streams.advanced()):
+            raise ConfigError(
+                f"the body reads from {stream}. After an abort it would skip data, and a "
+                "replacement would start again from the beginning. Read driftsum.torch.Batches("
+                "loader)[i] instead, or pass check_loader=False if the script keeps its own place"
+            )
+
+    def check_optimized(self) -> None:
+        if [len(group["params"]) for group in groups_of(self._optimizer)] != self._group_sizes:
+            raise ConfigError(
+                "the optimizer has gained or lost parameters, so its state would not fit a "
+                "replacement's. Give it all from the start, and freeze those that train only later"
+            )
+
+    def _before_step(self, optimizer: Optimizer, *_: object) -> None:
+        # A checkpoint makes a fresh optimizer's state by a step at a learning rate of 0.
+        is_idle = not any(group.get("lr", 1) for group in groups_of(optimizer))
+        phase = self._policy.phase
+        if phase is Phase.BODY or (phase is Phase.ON_COMMIT and not is_idle):
+            raise ConfigError(_STEPS_ITSELF.format("optimizer"))
+
+
+@contextlib.contextmanager
+def keeping_gradients(model: nn.Module, is_whole: Callable[[], bool]) -> Iterator[None]:
+    """Around a body. If a `zero_grad()` is left at its end, the model would never learn."""
+    trained = [it for it in model.parameters() if it.requires_grad]
+    has_computed = False
+
+    def has_gradient(parameter: Tensor) -> bool:
+        return parameter.grad is not None and bool(local(parameter.grad).to_dense().any())
+
+    def note(parameter: Tensor) -> None:
+        nonlocal has_computed
+        has_computed = has_computed or has_gradient(parameter)
+
+    with contextlib.ExitStack() as hooks:
+        for parameter in trained:
+            hooks.enter_context(parameter.register_post_accumulate_grad_hook(note))  # type: ignore[no-untyped-call]
+        yield
+    if has_computed and is_whole() and not any(map(has_gradient, trained)):
+        raise ConfigError(
+            "the body has cleared its gradients, which Replica applies only after it. Take "
+            "zero_grad() out of the loop: Replica does that before each body"
+        )
+
+
+def _idle_scalers() -> list[GradScaler]:
+    """Those of the process that have yet to scale a loss."""
+    kinds = (GradScaler, *GradScaler.__subclasses__())
+    found = (it for it in gc.get_referrers(*kinds) if type(it) in kinds)
+    return [it for it in found if getattr(it, "_scale", 0) is None]
+
+
+class CountedCalls:
+    """Lets a body sum or gather across replicas, provided that no gradient can depend on it.
+
+    While a replica is out, such a call lacks it. That skews a logged loss, which gets a warning.
+    But a gradient that is then divided by the number of all replicas would be wrong. So the call
+    must come once the gradients are final, which is checked in every body.
+    """
+
+    def __init__(self, parameters: Sequence[nn.Parameter]) -> None:
+        self._parameters = parameters
+        self._first: tuple[str, list[object]] | None = None
+        # Writes through `.data` leave a tensor's version alone, so one body's are checked by value.
+        self._by_value = True
+
+    def begin(self) -> None:
+        self._first = None
+
+    def note(self, name: str, tensors: Sequence[Tensor]) -> None:
+        gradients = [it.grad for it in self._parameters if it.grad is not None]
+        if not gradients or not _memory_of(gradients).isdisjoint(_memory_of(tensors)):
+            raise self._refusal(name)
+        self._first = self._first or (name, self._marks())
+
+    def end(self) -> None:
+        if self._first:
+            name, before = self._first
+            if self._marks() != before:
+                raise self._refusal(name)
+            self._by_value = False
+
+    def _marks(self) -> list[object]:
+        return [
+            it is not None and (id(it), it._version, self._by_value and _digest.digest(it))
+            for it in (parameter.grad for parameter in self._parameters)
+        ]
+
+    @staticmethod
+    def _refusal(name: str) -> Exception:
+        return WouldBeIncomplete(
+            f"gradients may depend on this {'SUM' if name == 'all_reduce' else name} across "
+            "replicas, which would lack any replica that is out. If it is only for logging, make "
+            "it after backward() and clipping, or in on_commit. Otherwise use ReduceOp.AVG, or "
+            "pass partial_sums=True to Replica and divide by len(replica.present)"
+        )
+
+
+def _memory_of(tensors: Sequence[Tensor]) -> set[int]:
+    parts = (local(it) for it in tensors if not it.is_sparse)
+    return {part.untyped_storage().data_ptr() for part in parts if part.numel()}

@@ -1,0 +1,270 @@
+"""TorchTitan's trainer, with each of its training steps as one of `Replica`'s iterations.
+
+Each replica is a `torch.distributed` world of its own, in which TorchTitan shards, pipelines and
+saves as ever. Only this module knows of the other replicas.
+"""
+
+import copy
+import dataclasses
+import logging
+import os
+import time
+from dataclasses import dataclass, replace
+from datetime import timedelta
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torchtitan.distributed.utils import set_pg_timeouts
+from torchtitan.observability import structured_logger
+from torchtitan.tools import filesystem
+from torchtitan.trainer import Trainer
+from torchtitan.training_engine import TrainingEngine
+
+import driftsum
+from driftsum.torch._inside import ReplicaStore
+from driftsum.torch._replica import Commit, Replica
+from driftsum.torch._state import unpickle
+from driftsum.torch.titan import _refusals
+from driftsum.torch.titan._loader import ReplicaLoader, pickle
+
+_log = logging.getLogger(__name__)
+_POLL_S = 1
+
+
+def with_replicas(
+    config: Any,
+    *,
+    replica_size: int,
+    max_missing: int | None = None,
+    last_wait_seconds: float = 60,
+    last_save_seconds: float = 600,
+) -> "ReplicaTrainer.Config":
+    """Makes a `Trainer.Config` train in replicas, each of `replica_size` consecutive ranks.
+
+    Its `parallelism` then describes one replica, and `training.num_tokens_per_train_step` all of
+    them together. Driftsum's other settings come from the `DRIFTSUM_*` variables.
+
+    Args:
+        max_missing: how many ranks may be out while the rest train on; by default one replica's.
+        last_wait_seconds: how long the end of training waits for a replica that is out.
+        last_save_seconds: how long a replica has for the last checkpoint, before the next tries.
+    """
+    if type(config) is not Trainer.Config:
+        raise driftsum.ConfigError(
+            f"with_replicas takes a plain Trainer.Config. This is a {type(config).__qualname__}, "
+            "whose trainer it would replace"
+        )
+    return ReplicaTrainer.Config(
+        **{field.name: getattr(config, field.name) for field in dataclasses.fields(config)},
+        replica_size=replica_size,
+        max_missing=replica_size if max_missing is None else max_missing,
+        last_wait_seconds=last_wait_seconds,
+        last_save_seconds=last_save_seconds,
+    )
+
+
+class _Peers:
+    """The ranks that have this rank's position in each replica."""
+
+    def __init__(self, comm: driftsum.Communicator, replica_size: int) -> None:
+        ranks = range(comm.shard, comm.world_size, replica_size)
+        self._group = comm.group(ranks, name="TorchTitan's peers")
+
+    def gather(self, value: object) -> dict[int, Any]:
+        """Each present replica's value, by its index. After an abort it is this one's alone.
+
+        It must not raise then, since the rest of the replica goes on in the other library.
+        """
+        group, own = self._group, np.frombuffer(pickle(value), np.uint8)
+        try:
+            sizes = np.zeros(group.world_size, np.int64)
+            sizes[group.rank] = own.size
+            group.all_reduce(sizes, op="max")
+            rows = np.zeros((group.world_size, sizes.max()), np.uint8)
+            rows[group.rank, : own.size] = own
+            group.all_reduce(rows, op="max")
+        except (driftsum.Aborted, driftsum.AgentLost):
+            return {group.rank: value}
+        return {at: unpickle(rows[at, :size].tobytes()) for at, size in enumerate(sizes) if size}
+
+
+class _Engine(TrainingEngine):
+    """Leaves the update out of `optim_step`, for `update` to make once the step has committed."""
+
+    def join(self, comm: driftsum.Communicator, loader: ReplicaLoader, on_commit: Any) -> None:
+        _refusals.check_hooks(self.optim.optimizers)
+        self.replica = Replica(
+            nn.ModuleList(self.model_parts),
+            self.optim.optimizers,
+            update=self.update,
+            state=[self.optim.lr_schedulers, self, loader],
+            on_commit=on_commit,
+            check_loader=False,
+            comm=comm,
+        )
+        self.replica._updates.value = self.num_completed_steps
+        self.peers, self._loader = _Peers(comm, self.config.replica_size), loader
+        # `Optim.step` clips, checks that all is finite, and updates. This copy updates nothing.
+        self._clipper = copy.copy(self.optim)
+        self._clipper.optimizers = self._clipper.lr_schedulers = SimpleNamespace(step=lambda: None)
+        self._clipper._run_update = self._clipper._update
+
+    def forward_backward(self, *, global_loss_token_counts: Tensor, **rest: Any) -> Any:
+        """Divides the loss by the replicas' mean number of tokens, instead of this one's own.
+
+        The mean of the replicas' gradients then gives every token the same weight.
+        """
+        own = global_loss_token_counts.cpu()
+        gathered = self.peers.gather((own.clone(), self._loader.next_place))
+        self._next_places = {replica: place for replica, (_, place) in gathered.items()}
+        mean = torch.stack([counts for counts, _ in gathered.values()]).sum(0) / len(gathered)
+        self.share_of_tokens = float((own / mean).flatten()[0])
+        with self.replica.no_sync():
+            return super().forward_backward(global_loss_token_counts=mean, **rest)
+
+    def optim_step(self) -> Any:
+        self.replica.average_gradients()
+        return self._clipper.step(self.loss, current_step=self.num_completed_steps + 1)
+
+    def update(self) -> None:
+        self.optim.optimizers.step()
+        self.optim.lr_schedulers.step()
+        self._loader.advance(self._next_places)
+        self.num_completed_steps += 1
+
+
+class ReplicaTrainer(Trainer):
+    """What the result of `with_replicas` builds."""
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(Trainer.Config):
+        replica_size: int
+        max_missing: int
+        last_wait_seconds: float
+        last_save_seconds: float
+
+    engine_cls = _Engine
+
+    def __init__(self, config: Config) -> None:
+        _refusals.check_config(config)
+        size = config.replica_size
+        self._comm = comm = driftsum.init(replica_size=size, max_missing=config.max_missing)
+        # TorchTitan finds its world in torchrun's variables, so these describe the replica.
+        self._store = ReplicaStore(comm, None)._store
+        os.environ.update(
+            RANK=str(comm.shard),
+            WORLD_SIZE=str(size),
+            MASTER_ADDR=self._store.host,
+            MASTER_PORT=str(self._store.port),
+            TORCHELASTIC_USE_AGENT_STORE="True",
+        )
+        super().__init__(_for_one_replica(config, comm))
+        self._report: tuple[float, float, float, dict[str, Any]] | None = None
+        self._has_committed = False
+
+    def train(self) -> None:
+        engine, config, metrics = self.engine, self.config, self.metrics_processor
+        if not self._comm.joined_late:
+            engine.load_checkpoint()
+        has_steps_left = engine.num_completed_steps < config.training.steps
+        engine.join(self._comm, self.dataloader, self._on_commit)
+        replica, per_step = engine.replica, self.gradient_accumulation_steps
+        # A step's figures are final only once it has committed.
+        self._log_step, metrics.log = metrics.log, self._prepare_report
+        engine.start_profiler()
+        try:
+            for completed in replica.iterations(config.training.steps):
+                structured_logger.set_step(completed + 1)
+                self._report = None
+                batches = self.dataloader.batches(per_step * self.num_pp_microbatches)
+                self.train_step(self.microbatch_generator(batches))
+        finally:
+            metrics.log = self._log_step
+            engine.close_profiler()
+        replica.wait_for_all(config.last_wait_seconds)
+        if has_steps_left and config.checkpointer and not config.checkpointer.load_only:
+            self._save_last()
+        self._comm.close()
+        _log.info("Training completed")
+
+    def _save_last(self) -> None:
+        """The replicas that are present take turns at the last checkpoint, until it is whole.
+
+        A launcher forgives a lost replica, so with one writer the job could end well without it.
+        """
+        engine, replica = self.engine, self.engine.replica
+        folder = engine.checkpointer._create_checkpoint_id(engine.num_completed_steps)
+        earlier = replica.present.index(replica.index)
+        own_turn = time.monotonic() + earlier * self.config.last_save_seconds
+        while earlier:
+            verdict = [False, False]
+            if self._comm.shard == 0:
+                is_whole = engine.checkpointer._is_valid_checkpoint(folder)
+                verdict = [is_whole, time.monotonic() > own_turn]
+            dist.broadcast_object_list(verdict, 0, replica.group)
+            is_whole, is_own_turn = verdict
+            if is_whole:
+                return
+            if is_own_turn:
+                break
+            time.sleep(_POLL_S)
+        engine.save_checkpoint(last_step=True)
+
+    def _prepare_report(
+        self, _: int, loss: float, worst: float, norm: float, extra_metrics: dict[str, Any]
+    ) -> None:
+        """Turns the replica's losses into the job's. See `_Engine.forward_backward`."""
+        gathered = self.engine.peers.gather((loss, worst / self.engine.share_of_tokens))
+        losses, worsts = zip(*gathered.values(), strict=True)
+        self._report = sum(losses) / len(losses), max(worsts), norm, extra_metrics
+
+    def _on_commit(self, commit: Commit) -> None:
+        engine, config, step = self.engine, self.config, commit.iteration + 1
+        if self._report:
+            *figures, extra = self._report
+            # TorchTitan has counted one replica's tokens, as if that had been in every step.
+            shares = step * engine.replica.count - self.dataloader.absences
+            tokens = extra["n_tokens_seen"] * shares // step
+            extra |= {"n_tokens_seen": tokens, "replicas": len(commit.replicas)}
+            self._log_step(step, *figures, extra_metrics=extra)
+        if step < config.training.steps and engine.replica.index == commit.replicas[0]:
+            engine.save_checkpoint()
+        if config.validator and self.validator.should_validate(step):
+            self.validator.validate(engine.model_parts, step)
+        engine.step_profiler()
+        if not self._has_committed:
+            self._has_committed = True
+            timeout = timedelta(seconds=config.comm.train_timeout_seconds)
+            set_pg_timeouts(timeout, engine.parallelism_context)
+
+
+def _for_one_replica(config: Any, comm: driftsum.Communicator) -> Any:
+    """Gives the replica its share of the data, and its own folder for all but checkpoints."""
+    count, config = comm.world_size // config.replica_size, copy.copy(config)
+    if (tokens := config.training.num_tokens_per_train_step) > 0:
+        if tokens % count:
+            raise driftsum.ConfigError(
+                f"{count} replicas can't share the {tokens} of training.num_tokens_per_train_step"
+            )
+        config.training = replace(config.training, num_tokens_per_train_step=tokens // count)
+    config.dataloader = ReplicaLoader.Config(
+        inner=config.dataloader,
+        replica=comm.replica,
+        replicas=count,
+        max_num_documents=config.dataloader.max_num_documents,
+        num_mtp_layers=config.dataloader.num_mtp_layers,
+    )
+    if config.checkpointer:
+        folder = filesystem.join(config.dump_folder, config.checkpointer.folder)
+        folder = folder if filesystem.is_remote(folder) else os.path.abspath(folder)
+        config.checkpointer = replace(config.checkpointer, folder=folder)
+    config.dump_folder = filesystem.join(config.dump_folder, f"replica_{comm.replica}")
+    # Replicas start from the same weights. A replacement's are overwritten anyway.
+    if config.debug.seed is None and not comm.joined_late:
+        comm.broadcast(seed := np.random.default_rng().integers(1 << 31, size=1), 0)
+        config.debug = replace(config.debug, seed=int(seed[0]))
+    return config

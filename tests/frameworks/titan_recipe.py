@@ -1,0 +1,158 @@
+"""TorchTitan's own `main` with a tiny recipe: `python titan_recipe.py OPTIONS`, which are JSON.
+
+Each rank prints what it has trained on and what it holds, whenever TorchTitan logs a step.
+"""
+
+import hashlib
+import json
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import torch
+from torch.distributed.fsdp import FSDPModule
+
+sys.path.append(str(Path(__file__).parents[2] / "benchmarks"))
+import titan_on_cpu
+
+titan_on_cpu.stand_in_for_the_gpu()
+
+import torchtitan.train  # noqa: E402
+from torchtitan.components.checkpointer import CheckpointManager  # noqa: E402
+from torchtitan.components.data.collators import TextCollator  # noqa: E402
+from torchtitan.components.loss import IGNORE_INDEX  # noqa: E402
+from torchtitan.components.validator import Validator  # noqa: E402
+from torchtitan.observability.metrics import MetricsProcessor  # noqa: E402
+from torchtitan.training_engine import TrainingEngine  # noqa: E402
+
+from driftsum.torch._state import local  # noqa: E402
+from driftsum.torch.titan import with_replicas  # noqa: E402
+
+DEFAULTS = {"pp": 1, "replicate": 1, "tp": 1, "torchft": None, "resume_from": -1}
+DEFAULTS |= {"checkpoint_every": 0, "replica_size": None, "victim": None, "seed": 0}
+DEFAULTS |= {"tokens": -1, "validate": False}
+MICROBATCH = 128
+KILLED_IN = 3
+STEPS_ALONE = 2
+
+seen = SimpleNamespace(engine=None, data=None, patience=0.25)
+
+
+def tiny(**options):
+    args = SimpleNamespace(**DEFAULTS | options)
+    config = titan_on_cpu.configure(args)
+    config.model.layers = config.model.layers[:2]
+    config.debug.seed = args.seed
+    config.training.num_tokens_per_microbatch_per_dp_rank = MICROBATCH
+    config.training.num_tokens_per_train_step = args.tokens
+    config.comm.train_timeout_seconds = config.comm.init_timeout_seconds
+    if args.validate:
+        config.validator = Validator.Config(freq=4, steps=1, dataloader=config.dataloader)
+    return config
+
+
+def recipe():
+    config = tiny(**OPTIONS)
+    if not (size := OPTIONS.get("replica_size")):
+        return config
+    os.environ["DRIFTSUM_REPLICA_STORE"] = f"127.0.0.1:{OPTIONS['ports'][RANK // size]}"
+    patience = {"last_save_seconds": 1} if OPTIONS.get("last_writer_dies") else {}
+    return with_replicas(config, replica_size=size, **patience)
+
+
+def after(owner, name):
+    """Has the function see each call of a method, once that has returned."""
+
+    def wrap(function):
+        method = getattr(owner, name)
+
+        def wrapper(self, *arguments, **keywords):
+            result = method(self, *arguments, **keywords)
+            function(self, result, *arguments, **keywords)
+            return result
+
+        setattr(owner, name, wrapper)
+
+    return wrap
+
+
+def digest(tensors):
+    return hashlib.sha1(b"".join(local(it).numpy().tobytes() for it in tensors)).hexdigest()[:12]
+
+
+def say(kind, **facts):
+    os.write(1, f"\n{kind} {json.dumps({'rank': RANK, **facts})}\n".encode())
+
+
+@after(FSDPModule, "set_gradient_divide_factor")
+def spare_gloo_a_premul_sum(module, *_):
+    module.set_force_sum_reduction_for_comms(True)
+
+
+@after(TextCollator, "__call__")
+def give_ranks_unequal_numbers_of_tokens(_, batch, *__):
+    batch.labels[: int(batch.labels[0]) % 100] = IGNORE_INDEX
+    batch.loss_token_counts.fill_((batch.labels != IGNORE_INDEX).sum())
+
+
+@after(TrainingEngine, "start_profiler")
+def come_back_once_the_others_have_trained_alone(engine, _):
+    seen.engine = engine
+    if (FOLDER / "killed").exists():
+        while not (FOLDER / "alone").exists():
+            time.sleep(0.1)
+        (FOLDER / f"back {RANK}").touch()
+
+
+@after(TrainingEngine, "forward_backward")
+def note_the_data_or_die(engine, _, microbatch_groups, **__):
+    seen.data = digest(batch.labels for group in microbatch_groups for batch in group)
+    is_due = OPTIONS.get("victim") == RANK and engine.num_completed_steps + 1 == KILLED_IN
+    if is_due and not (FOLDER / "killed").exists():
+        (FOLDER / "killed").touch()
+        os.kill(os.getpid(), 9)
+
+
+@after(CheckpointManager, "_purge_stale_checkpoints")
+def die_before_the_last_checkpoint(*_, saving_step):
+    if OPTIONS.get("last_writer_dies") and (RANK, saving_step) == (0, OPTIONS["steps"]):
+        os.kill(os.getpid(), 9)
+
+
+@after(MetricsProcessor, "log")
+def report(_, __, step, loss, worst, norm, extra_metrics):
+    optim = seen.engine.optim
+    moments = [it for it in optim.optimizers.state_dict().values() if torch.is_tensor(it)]
+    facts = {"step": step, "figures": [loss, worst, norm], "data": seen.data}
+    say("trained", **facts, state=digest([*optim.parameters, *moments]), **extra_metrics)
+    is_alone = extra_metrics.get("replicas") == 1
+    if is_alone and step >= KILLED_IN + STEPS_ALONE - 1:
+        wait_for_the_replacement()
+
+
+@after(MetricsProcessor, "log_validation")
+def report_validation(_, __, loss, step):
+    say("validated", step=step, loss=loss)
+
+
+def wait_for_the_replacement():
+    """It is let in between two steps. Ever longer pauses leave it time, on any machine."""
+    (FOLDER / "alone").touch()
+    while len(list(FOLDER.glob("back *"))) < OPTIONS["replica_size"]:
+        time.sleep(0.1)
+    seen.patience *= 4
+    time.sleep(seen.patience)
+
+
+if __name__ == "__main__":
+    OPTIONS, RANK = json.loads(sys.argv[1]), int(os.environ["RANK"])
+    FOLDER = Path(OPTIONS["folder"])
+    torch.set_num_threads(1)
+    os.chdir(scratch := tempfile.mkdtemp(dir=FOLDER))
+    os.environ |= {"HF_HOME": scratch, "HF_HUB_OFFLINE": "1"}
+    titan_on_cpu.write_assets(Path(scratch))
+    sys.argv[1:] = ["--module", "__main__", "--config", "recipe"]
+    torchtitan.train.main()

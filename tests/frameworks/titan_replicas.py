@@ -1,0 +1,132 @@
+"""`driftsum.torch.titan`, with Gloo inside each of two replicas. `./x frameworks` runs these."""
+
+import json
+import re
+from typing import NamedTuple
+
+import pytest
+from launching import free_ports, run_on_hosts, run_together
+
+# Gradients are added in another order, which changes the last bits of each sum.
+ROUNDING = 1e-4
+STEPS = 10
+SIZE = 4
+RANKS = range(2 * SIZE)
+PROGRAM = ["python", "tests/frameworks/titan_recipe.py"]
+
+
+class Layout(NamedTuple):
+    """One replica. FSDP shards over two ranks in each."""
+
+    pp: int
+    replicate: int
+    victim: int
+    tokens: int
+    """A step's, over all replicas."""
+
+    @property
+    def readers(self):
+        """How many different streams of data a replica reads."""
+        return SIZE // self.pp
+
+
+LAYOUTS = {
+    "hsdp": Layout(pp=1, replicate=2, victim=0, tokens=2048),
+    "pipeline": Layout(pp=2, replicate=1, victim=3, tokens=1024),
+}
+
+
+def train(folder, layout, **options):
+    """What each rank has reported, by step and rank. Every replica spans two hosts."""
+    folder.mkdir(exist_ok=True)
+    options = layout._asdict() | {"victim": None, "replica_size": SIZE} | options
+    options |= {"folder": str(folder), "steps": STEPS, "ports": free_ports(2)}
+    restart = ["--restart"] if options["victim"] is not None else []
+    # Only the kill may put a replica out, however slow the machine is.
+    output = run_on_hosts([2] * 4, *PROGRAM, json.dumps(options), options=restart, patience="100s")
+    reports = {}
+    for kind, text in re.findall(r"(trained|validated) (\{.*\})", output):
+        facts = json.loads(text)
+        reports.setdefault((facts["step"], facts["rank"]), {})[kind] = facts
+    return {at: it["trained"] | it.get("validated", {}) for at, it in reports.items()}
+
+
+@pytest.fixture(scope="module", params=LAYOUTS)
+def layout(request):
+    return LAYOUTS[request.param]
+
+
+@pytest.fixture(scope="module")
+def plain(layout, tmp_path_factory):
+    """TorchTitan alone on Gloo, whose own HSDP stands for the replicas."""
+    folder = tmp_path_factory.mktemp("plain")
+    return train(folder, layout, replica_size=None, replicate=2 * layout.replicate)
+
+
+def assert_replicas_are_identical(reports):
+    for (step, rank), report in reports.items():
+        twin = reports.get((step, (rank + SIZE) % len(RANKS)))
+        assert report["replicas"] == (2 if twin else 1)
+        if twin:
+            assert (report["state"], report["figures"]) == (twin["state"], twin["figures"])
+
+
+def data_of(reports, rank):
+    return [it["data"] for (_, owner), it in sorted(reports.items()) if owner == rank]
+
+
+def assert_data_is_read_in_order(reports, plain, layout):
+    """Each rank has trained on the start of its stream, with nothing skipped or repeated."""
+    for rank in RANKS:
+        stream = data_of(plain, rank // SIZE * layout.readers + rank % layout.readers)
+        trained = data_of(reports, rank)
+        assert len(set(stream)) == STEPS and trained == stream[: len(trained)]
+
+
+def test_losses_are_plain_torchtitans(layout, plain, tmp_path):
+    reports = train(tmp_path, layout, validate=True)
+    assert len(reports) == STEPS * len(RANKS)
+    assert_replicas_are_identical(reports)
+    assert_data_is_read_in_order(reports, plain, layout)
+    last = RANKS[-1]
+    for step in range(1, STEPS + 1):
+        ours, theirs = reports[step, last], plain[step, last]
+        assert ours["figures"] == pytest.approx(theirs["figures"], rel=ROUNDING)
+        assert all(ours[name] == theirs[name] for name in ("n_tokens_seen", "lr/AdamW"))
+    assert reports[8, last]["loss"] == reports[8, SIZE - 1]["loss"] < reports[1, last]["loss"]
+
+
+def test_a_killed_replica_comes_back_and_checkpoints_resume(layout, plain, tmp_path):
+    reports = train(tmp_path, layout, victim=layout.victim, checkpoint_every=4)
+    steps = range(1, STEPS + 1)
+    missed = [step for step in steps if (step, 0) not in reports]
+    back = missed[-1] + 1
+    assert missed == list(range(3, back)) and 5 <= back <= 8
+    assert len(reports) == STEPS * len(RANKS) - len(missed) * SIZE
+    assert_replicas_are_identical(reports)
+    assert_data_is_read_in_order(reports, plain, layout)
+    tokens = layout.tokens * (2 * STEPS - len(missed)) // 2
+    assert reports[STEPS, RANKS[-1]]["n_tokens_seen"] == tokens
+    assert (tmp_path / f"checkpoint/step-{STEPS}/.metadata").exists()
+
+    # The second replica wrote this one while the first was out, two steps behind it in its data.
+    resumed = train(tmp_path, layout, checkpoint_every=STEPS, resume_from=4)
+    assert_replicas_are_identical(resumed)
+    before = {at: it for at, it in reports.items() if at[0] <= 4}
+    assert_data_is_read_in_order(before | resumed, plain, layout)
+
+    resumed = train(tmp_path, layout, checkpoint_every=STEPS, resume_from=8)
+    assert resumed == {at: it for at, it in reports.items() if at[0] > 8}
+
+
+def test_another_replica_writes_the_last_checkpoint_if_the_first_dies(tmp_path):
+    options = {"folder": str(tmp_path), "steps": 2, "checkpoint_every": 10, "replica_size": 2}
+    options |= {"ports": free_ports(2), "last_writer_dies": True}
+    launcher = ["sh", "-c", '! "$@"', "-", "driftsum", "run", "-n", 4, "--"]
+    output = run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s")
+    assert "SIGKILL" in output and (tmp_path / "checkpoint/step-2/.metadata").exists(), output
+
+
+def test_what_is_not_handled_is_refused_at_the_start():
+    # In a process of its own, since TorchTitan must be imported with the stand-in for a GPU.
+    run_together(["python", "tests/frameworks/titan_refusals.py"])

@@ -1,0 +1,303 @@
+"""`driftsum run` over a long job: spares, whole restarts, and `driftsum status` beside it."""
+
+import contextlib
+import importlib.util
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from launching import LIMIT_S, ROOT, environment, free_ports, run_together
+from wiring import SANDBOX
+
+# The test steers it through files in the working directory.
+RANK = """
+import os, pathlib, sys, time, numpy, driftsum
+run = os.environ["DRIFTSUM_RUN"]
+comm = driftsum.init()
+stop = numpy.zeros(1)
+while not stop[0]:
+    with comm.iteration(lambda: None) as it:
+        counts = numpy.array([os.path.exists("stop"), int(run), 1.0])
+        comm.all_reduce(counts)
+        time.sleep(0.05)
+    if it.committed:
+        assert list(counts[1:]) == [int(run) * len(it.members), len(it.members)], "WRONG SUM"
+        print(f"run {run} has {len(it.members)} ranks")
+        stop[0] = counts[0]
+comm.close()
+"""
+
+# Gloo inside replicas of two hosts, which meet at the address of their first rank's host.
+TIED_RANK = """
+import os, time, torch, torch.distributed as dist, driftsum.torch
+comm = driftsum.torch.init_process_group()
+groups = [dist.new_group([first, first + 1], backend="gloo") for first in (0, 2)]
+dist.barrier(groups[comm.replica])
+while True:
+    with comm.iteration(lambda: None) as it:
+        time.sleep(0.05)
+    print(f"run {os.environ['DRIFTSUM_RUN']} has {len(it.members)} ranks")
+"""
+
+
+class Hosts:
+    """A launcher of one rank for each of some loopback addresses."""
+
+    def __init__(self, folder, count, options, program, settings):
+        self.folder, self.launchers = folder, {}
+        *ports, store_port = free_ports(count + 1)
+        lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(ports)]
+        (folder / "hosts").write_text("".join(lines))
+        self.env = environment(**settings) | {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
+        self.options = ["--hostfile=hosts", "--host-timeout=8s", *options]
+        self.program = ["python", "-c", program]
+        for host in range(count):
+            self.boot(host)
+
+    def boot(self, host):
+        command = ["driftsum", "run", f"--host-index={host}", *self.options, "--", *self.program]
+        with (self.folder / f"{host}.log").open("a") as log:
+            options = {"env": self.env, "cwd": self.folder, "stdout": log, "stderr": log}
+            self.launchers[host] = subprocess.Popen(command, **options)
+
+    def log(self, host):
+        return (self.folder / f"{host}.log").read_text()
+
+    def logs(self):
+        lines = [f"{host}: {it}" for host in self.launchers for it in self.log(host).splitlines()]
+        return "\n".join(dict.fromkeys(lines))
+
+    def until(self, host, words, times=1):
+        deadline = time.monotonic() + LIMIT_S
+        while self.log(host).count(words) < times:
+            is_running = self.launchers[host].poll() is None or words in self.log(host)
+            assert is_running and time.monotonic() < deadline, self.logs()
+            time.sleep(0.1)
+
+    def until_again(self, host, words):
+        self.until(host, words, self.log(host).count(words) + 3)
+
+    def ranks(self, host):
+        parent = f"PPid:\t{self.launchers[host].pid}\n"
+        return having("status", parent.encode())
+
+    def processes(self, host):
+        """The launcher, its ranks, and their agent."""
+        marks = [f"TMPDIR={self.folder}\0", f"DRIFTSUM_HOST=127.0.0.{2 + host}:"]
+        return [self.launchers[host].pid, *having("environ", *map(str.encode, marks))]
+
+    def exit_codes(self, *hosts):
+        codes = [self.launchers[host].wait(LIMIT_S) for host in hosts or self.launchers]
+        assert "WRONG SUM" not in self.logs()
+        return codes
+
+    def finish(self, *hosts):
+        (self.folder / "stop").touch()
+        assert not any(self.exit_codes(*hosts)), self.logs()
+
+    def destroy(self):
+        for host, launcher in self.launchers.items():
+            if launcher.poll() is None:
+                send(self.processes(host), signal.SIGKILL)
+                launcher.wait()
+
+
+def having(file, *marks):
+    """The processes whose file of that name in /proc holds all the marks."""
+    found = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            text = (path / file).read_bytes()
+            found += [int(path.name)] * all(mark in text for mark in marks)
+    return found
+
+
+def send(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    made = []
+
+    def hosts(count, *options, program=RANK, **settings):
+        made.append(Hosts(tmp_path, count, options, program, {"replica_size": 2} | settings))
+        return made[-1]
+
+    yield hosts
+    for it in made:
+        it.destroy()
+
+
+def lose_a_shard(job):
+    """Kills both copies, so closely that neither can be replaced from the other."""
+    copies = job.ranks(0) + job.ranks(2)
+    send(copies, signal.SIGSTOP)
+    send(copies, signal.SIGKILL)
+
+
+def test_when_the_state_is_lost_all_hosts_start_again_until_the_limit(hosts):
+    job = hosts(4, "--restart-job", "--max-restarts=2", job="named")
+    for run in range(3):
+        for host in range(4):
+            job.until(host, f"run {run} has 4 ranks")
+        seed = (job.folder / "hosts").read_text().split()[0].replace("127.0.0.2", "localhost")
+        asked = subprocess.run(["driftsum", "status", seed], env=job.env, capture_output=True)
+        assert b"4 of 4 ranks" in asked.stdout, asked.stderr
+        lose_a_shard(job)
+    assert all(job.exit_codes())
+    assert all("all hosts end" in job.log(host) for host in range(4)), job.logs()
+
+
+def test_without_restart_job_all_hosts_end_and_the_spare_too(hosts):
+    job = hosts(5, "--restart", "--spares=1", timeout="1h")
+    job.until(0, "run 0 has 4 ranks")
+    lose_a_shard(job)
+    assert all(job.exit_codes()) and "run 1" not in job.logs()
+
+
+def test_all_end_if_the_state_is_lost_with_a_host_that_no_spare_replaces(hosts):
+    job = hosts(4, "--restart-job", timeout="1h")
+    job.until(0, "run 0 has 4 ranks")
+    send(job.processes(0) + job.ranks(2), signal.SIGKILL)
+    assert all(job.exit_codes(1, 2, 3)) and "too few of the job's hosts" in job.log(1)
+
+
+def test_all_end_if_one_rank_can_never_join_the_new_run():
+    rank = """if True:
+        import os, driftsum
+        assert (os.environ["DRIFTSUM_RUN"], os.environ["RANK"]) != ("1", "1")
+        with driftsum.init(replica_size=2) as comm, comm.iteration(lambda: None):
+            os._exit(1)
+    """
+    launcher = ["driftsum", "run", "-n2", "--restart-job", "--max-restarts=2", "--"]
+    output = run_together(
+        ["sh", "-c", '! "$@"', "sh", *launcher, "python", "-c", rank], timeout="1h"
+    )
+    assert "run 1" in output and "a rank keeps failing" in output
+
+
+def test_one_of_two_spares_replaces_a_paused_host_which_then_becomes_a_spare(hosts):
+    job = hosts(6, "--restart", "--spares=2", max_missing=2, patience="4s")
+    job.until(1, "run 0 has 4 ranks")
+    send(paused := job.processes(0), signal.SIGSTOP)
+    job.until(4, "run 0 has 4 ranks")
+    send(paused, signal.SIGCONT)
+    job.until(0, "it is now a spare")
+    assert "has 4 ranks" not in job.log(5)
+
+    send(job.processes(3), signal.SIGKILL)
+    job.until_again(0, "[3] run 0 has 4 ranks")
+    job.finish(0, 1, 2, 4, 5)
+
+
+def test_a_host_whose_launcher_was_started_again_takes_another_place(hosts):
+    """Its first place's agent is still there, since that outlives ranks and launcher."""
+    job = hosts(5, "--restart", "--spares=1", max_missing=2)
+    job.until(0, "run 0 has 4 ranks")
+    job.launchers[0].terminate()
+    job.until(4, "[0] run 0 has 4 ranks")
+    job.launchers[0].wait()
+    job.boot(0)
+    job.launchers[3].terminate()
+    job.until(0, "[3] run 0 has 4 ranks")
+    job.finish(0, 1, 2, 4)
+
+
+def test_a_run_starts_again_on_spares_if_every_copy_was_on_hosts_that_fell_silent(hosts):
+    job = hosts(6, "--restart-job", "--spares=2", max_missing=2, patience="4s", timeout="1h")
+    job.until(1, "run 0 has 4 ranks")
+    send(paused := job.processes(0) + job.processes(2), signal.SIGSTOP)
+    job.until(1, "run 1 has 4 ranks")
+    # The old run's ranks wake up, and look for their job.
+    send(paused, signal.SIGCONT)
+    job.until(0, "it is now a spare")
+    job.until(2, "it is now a spare")
+    job.until_again(1, "run 1 has 4 ranks")
+    job.finish()
+
+
+def test_the_mate_of_a_dead_host_does_not_use_up_its_restarts(hosts):
+    """Two failures may count: one before the host is known to be gone, one after it is back."""
+    impatient = RANK.replace(
+        "while not", "os.path.exists('dead') and comm.rank == 2 and sys.exit(1)\nwhile not"
+    )
+    job = hosts(4, "--restart", "--max-restarts=2", program=impatient, max_missing=2)
+    job.until(0, "run 0 has 4 ranks")
+    (job.folder / "dead").touch()
+    job.launchers[3].terminate()
+    job.launchers[3].wait()
+    send(job.ranks(2), signal.SIGKILL)
+    job.until(2, "starting it again", times=5)
+    (job.folder / "dead").unlink()
+    job.boot(3)
+    job.until_again(2, "run 0 has 4 ranks")
+    job.finish()
+
+
+def test_a_host_whose_rank_keeps_failing_gives_way_to_a_spare(hosts):
+    broken = "import os; assert '127.0.0.3:' not in os.environ['DRIFTSUM_HOST']" + RANK
+    job = hosts(5, "--restart", "--spares=1", "--max-restarts=1", program=broken)
+    job.until(4, "[1] run 0 has 4 ranks")
+    assert job.exit_codes(1) == [1]
+    job.finish(0, 2, 3, 4)
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch")
+def test_a_replica_with_gloo_inside_meets_again_on_a_spare(hosts):
+    job = hosts(5, "--restart", "--spares=1", program=TIED_RANK, max_missing=2, timeout="240s")
+    job.until(0, "run 0 has 4 ranks")
+    send(job.processes(2), signal.SIGKILL)
+    job.until(4, "[2] run 0 has 4 ranks")
+
+
+def test_ranks_that_are_asked_to_stop_may_take_their_time():
+    rank = """if True:
+        import os, signal, time, driftsum
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        with driftsum.init(replica_size=1):
+            time.sleep(0.5)
+            os.kill(os.getppid(), signal.SIGTERM)
+            time.sleep(3)
+    """
+    launcher = ["driftsum", "run", "--restart-job", "--host-timeout=1s", "--"]
+    assert "starts again" not in run_together([*launcher, "python", "-c", rank])
+
+
+def test_the_count_of_restarts_decays():
+    script = 'sleep 1; [ "$DRIFTSUM_RESTARTS" = 3 ]'
+    options = ["--restart", "--max-restarts=1", "--restart-decay=1s"]
+    run_together(["driftsum", "run", *options, "--", "sh", "-c", script])
+
+
+def test_status_finds_a_job_whose_launcher_made_up_the_token(tmp_path):
+    env = environment(replica_size=1) | {"TMPDIR": str(tmp_path)}
+    del env["DRIFTSUM_TOKEN"]
+    command = ["driftsum", "run", "-n2", "--", "python", "-c", RANK]
+    with subprocess.Popen(command, env=env, cwd=tmp_path, stdout=subprocess.PIPE) as launcher:
+        try:
+            launcher.stdout.readline()
+            asked = subprocess.run(["driftsum", "status", "--json"], env=env, capture_output=True)
+            (folder,) = tmp_path.glob("driftsum-run-*")
+            assert folder.stat().st_mode & 0o077 == 0
+        finally:
+            launcher.terminate()
+            launcher.communicate()
+    assert json.loads(asked.stdout)["members"] == [0, 1] and not folder.exists()
+
+
+def test_the_soak_in_short(tmp_path):
+    if subprocess.run([*SANDBOX, "true"], capture_output=True).returncode:
+        pytest.skip("cannot make namespaces")
+    soak = [sys.executable, "-m", "testing.soak", tmp_path / "soak", "--faults=11", "--gap=2"]
+    options = {"env": environment(), "cwd": ROOT, "capture_output": True, "text": True}
+    done = subprocess.run([*soak, "--host-timeout=6"], **options)
+    assert done.returncode == 0 and "equal the replay's" in done.stdout, done.stdout + done.stderr
+    assert "whole restarts: 0" not in done.stdout

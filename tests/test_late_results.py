@@ -1,0 +1,141 @@
+"""Results that come, or are copied, after a timeout or after the rank has left."""
+
+import mmap
+import threading
+import time
+
+import numpy as np
+import pytest
+from harness import HANG_SECONDS, MEMORY, assert_same_bits, check_sum, data, step, until
+
+import driftsum
+
+SIZE = 300_000
+
+
+@pytest.mark.parametrize("how", ["close", "abort"])
+def test_a_wait_after_leaving_gives_the_calls_own_sum(launch, how):
+    def time_out(comm):
+        MEMORY.array = data(comm.rank, 0, SIZE)
+        MEMORY.handle = comm.all_reduce_async(MEMORY.array)
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.handle.wait(0.1)
+
+    def leave(comm):
+        until(MEMORY.handle.done)
+        getattr(comm, how)()
+
+    def use_the_room_again(comm):
+        others = comm.group([1, 2])
+        for _ in range(10):
+            step(others, SIZE)
+
+    job = launch([[0, 1, 2]])
+    job[0].run(time_out)
+    job.run(lambda comm: step(comm, SIZE), [1, 2])
+    job[0].run(leave)
+    job.run(use_the_room_again, [1, 2])
+    job[0].run(lambda comm: check_sum(comm, MEMORY.array, MEMORY.handle.wait()))
+
+
+def test_an_abort_does_not_spoil_the_copy_that_another_thread_is_making(launch, tmp_path):
+    size = 64 << 20
+
+    def abort_in_mid_copy(comm):
+        # Every page of a new file faults, which makes the copy slow enough to be overtaken.
+        with open(tmp_path / "out", "w+b") as file:
+            file.truncate(size)
+            memory = mmap.mmap(file.fileno(), size)
+        memory.madvise(mmap.MADV_RANDOM)
+        out = np.frombuffer(memory, np.uint8)
+        (tmp_path / "out").unlink()
+
+        def abort():
+            while not (out[0] or out[-1]):
+                time.sleep(0.001)
+            comm.abort()
+            (tmp_path / "aborted").touch()
+
+        threading.Thread(target=abort, daemon=True).start()
+        comm.all_gather(out, np.ones(size // 2, np.uint8))
+        return np.unique(out[::512]).tolist()
+
+    def use_the_room_again(comm):
+        alone, array = comm.group([1]), comm.empty(size, np.uint8)
+        array[:] = 7
+        comm.all_gather(None, np.ones(size // 2, np.uint8))
+        while not (tmp_path / "aborted").exists():
+            time.sleep(0.001)
+        for _ in range(3):
+            alone.all_reduce(array, borrow=True)
+
+    job = launch([[0, 1]])
+    job[1].start(use_the_room_again)
+    assert job[0].run(abort_in_mid_copy) == [1]
+    job[1].result()
+
+
+def time_out_unheard(launch, shared=False):
+    """A job whose rank 0 has a call that has timed out, though nobody has asked about it."""
+
+    def call(comm):
+        MEMORY.array = (comm.empty if shared else np.empty)(SIZE, np.float32)
+        MEMORY.array[:] = data(comm.rank, 0, SIZE)
+        MEMORY.handle = comm.all_reduce_async(MEMORY.array)
+        # This one is made later, so it also times out later.
+        timed_out = threading.Event()
+        comm.group([0, 1]).barrier_async().add_done_callback(lambda _: timed_out.set())
+        assert timed_out.wait(HANG_SECONDS)
+
+    job = launch([[0], [1]], init=False)
+    job[0].settings["timeout"] = "3s"
+    job.init()
+    job[0].run(call)
+    return job
+
+
+def has_the_sum(comm):
+    parts = {rank: data(rank, 0, SIZE) for rank in range(2)}
+    return np.array_equal(MEMORY.array, driftsum.reference_sum(parts, comm.layout))
+
+
+@pytest.mark.parametrize("shared", [False, True], ids=["ordinary", "shared"])
+def test_a_call_whose_timeout_nobody_saw_has_its_sum_before_the_next_one_ends(launch, shared):
+    job = time_out_unheard(launch, shared)
+    job[0].run(lambda _: delattr(MEMORY, "handle"))
+    job[1].start(lambda comm: (step(comm, SIZE), step(comm)))
+    job[0].run(step)
+    assert job[0].run(has_the_sum)
+    job[1].result()
+
+
+def test_a_call_whose_timeout_nobody_saw_goes_on_while_the_rank_computes(launch):
+    job = time_out_unheard(launch)
+    job[1].run(lambda comm: step(comm, SIZE))
+    until(lambda: job[0].run(has_the_sum))
+    job[0].run(lambda comm: comm.close())
+    assert job[0].run(lambda _: MEMORY.handle.wait().step) == 0
+
+
+@pytest.mark.parametrize("how", ["done", "callback", "wait"])
+def test_a_caller_that_knows_of_the_timeout_has_its_array_until_it_waits(launch, how):
+    def learn_and_scribble(comm):
+        if how == "done":
+            until(MEMORY.handle.done)
+        elif how == "callback":
+            called = threading.Event()
+            MEMORY.handle.add_done_callback(lambda _: called.set())
+            assert called.wait(HANG_SECONDS)
+        else:
+            with pytest.raises(driftsum.Timeout):
+                MEMORY.handle.wait()
+        assert_same_bits(MEMORY.array, data(comm.rank, 0, SIZE))
+        MEMORY.array[:] = np.nan
+
+    job = time_out_unheard(launch)
+    job[0].run(learn_and_scribble)
+    job[1].start(lambda comm: (step(comm, SIZE), step(comm)))
+    job[0].run(step)
+    assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
+    job[0].run(lambda comm: check_sum(comm, MEMORY.array, MEMORY.handle.wait()))
+    job[1].result()

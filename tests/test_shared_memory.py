@@ -1,0 +1,188 @@
+"""Shared arrays in forked children, and the limits on shared memory."""
+
+import os
+import resource
+import time
+
+import numpy as np
+import pytest
+from harness import MEMORY, check_sum, data, step
+
+import driftsum
+
+SIZE = 300_000
+LEAST_SHARED_BYTES = 64 << 10
+
+
+def in_child(function):
+    """Whether `function` gives a true value in a forked child."""
+    if (child := os.fork()) == 0:
+        try:
+            os._exit(0 if function() else 1)
+        finally:
+            os._exit(2)
+    return os.waitpid(child, 0)[1] == 0
+
+
+def test_a_forked_childs_writes_to_a_shared_array_stay_its_own(launch):
+    def call_and_fork(comm):
+        def scribble():
+            had_the_input = np.array_equal(array, data(0, 0, SIZE))
+            array[:] = 100
+            in_child(lambda: array[1:].fill(200))
+            grandchild_sees_it = in_child(lambda: (array == 100).all())
+            return had_the_input and grandchild_sees_it and not comm.is_shared(array)
+
+        MEMORY.array = array = comm.empty(SIZE)
+        array[:] = data(0, 0, SIZE)
+        MEMORY.handle = comm.all_reduce_async(array)
+        return in_child(scribble), comm.is_shared(array)
+
+    job = launch([[0], [1]])
+    outcome = job[0].run(call_and_fork)
+    job[1].run(lambda comm: step(comm, SIZE))
+    job[0].run(lambda comm: check_sum(comm, MEMORY.array, MEMORY.handle.wait()))
+    assert outcome == (True, True)
+
+
+def test_a_child_sees_what_was_written_since_an_array_became_ordinary(launch):
+    def rank(comm):
+        array = comm.empty(SIZE)
+        with pytest.raises(driftsum.Timeout):
+            comm.all_reduce_async(array).wait(0.1)
+        array[:] = 5
+        return in_child(lambda: (array == 5).all())
+
+    assert launch([[0], [1]])[0].run(rank)
+
+
+def allow_files(count):
+    resource.setrlimit(
+        resource.RLIMIT_NOFILE, (count, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    )
+
+
+def test_one_shared_array_too_many_is_an_error_and_the_rank_stays(launch):
+    def rank(comm):
+        allow_files(8000)
+        # The second round finds the first one's arrays dropped, but still attached to the agent.
+        for _ in range(2):
+            arrays = []
+            with pytest.raises(driftsum.OutOfMemory, match="7000 shared arrays"):
+                while len(arrays) <= 7000:
+                    arrays.append(comm.empty(LEAST_SHARED_BYTES, np.uint8))
+            assert len(arrays) == 7000
+            for handle in [comm.all_reduce_async(array[:1]) for array in arrays]:
+                handle.wait()
+            step(comm)
+
+    if resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 8000:
+        pytest.skip("the hard limit on open files is below 8,000")
+    launch([[0]]).run(rank)
+
+
+def test_shared_arrays_leave_the_descriptors_that_a_result_needs(launch):
+    def rank(comm):
+        allow_files(100)
+        arrays = []
+        with pytest.raises(driftsum.OutOfMemory) as caught:
+            while True:
+                arrays.append(comm.empty(SIZE))
+        comm.all_reduce(arrays[0])
+        assert "ulimit -n" in str(caught.value)
+
+    launch([[0]]).run(rank)
+
+
+def limit_addresses(agent, more_bytes):
+    with open(f"/proc/{agent}/statm") as file:
+        limit = int(file.read().split()[0]) * resource.getpagesize() + more_bytes
+    resource.prlimit(agent, resource.RLIMIT_AS, (limit, resource.getrlimit(resource.RLIMIT_AS)[1]))
+
+
+def test_an_agent_that_runs_out_of_addresses_fails_calls_and_goes_on(launch):
+    def call(comm):
+        array = comm.empty(4 << 20)
+        MEMORY.handles = [comm.all_reduce_async(array, borrow=True) for _ in range(40)]
+        # The agent reads a rank's calls in order, so after this it has seen them all.
+        comm.group([comm.rank]).barrier()
+
+    def count_failures(_):
+        failures = 0
+        for handle in MEMORY.handles:
+            try:
+                handle.wait()
+            except driftsum.OutOfMemory:
+                failures += 1
+        del MEMORY.handles
+        return failures
+
+    job = launch([[0, 1]], threads=1)
+    job.run(lambda comm: step(comm, 4 << 20))
+    limit_addresses(job.agent(0), 400 << 20)
+    for rank in job:
+        rank.run(call)
+    first, second = job.run(count_failures)
+    assert 0 < first == second < 40
+    job.run(step)
+
+
+def test_workers_do_not_take_an_agents_last_addresses(launch):
+    def rank(comm):
+        array = comm.empty(25_000)
+        handles = [comm.all_reduce_async(array, borrow=True) for _ in range(4000)]
+        with pytest.raises(driftsum.OutOfMemory):
+            for handle in handles:
+                handle.wait()
+
+    job = launch([[0, 1]], threads=16)
+    limit_addresses(job.agent(0), 360 << 20)
+    job.run(rank)
+
+
+def test_an_input_that_the_agent_cannot_map_fails_only_its_own_step(launch):
+    def call(comm):
+        return comm.all_reduce(MEMORY.array[:4]).members, list(MEMORY.array[:4])
+
+    def share(comm):
+        MEMORY.array = comm.empty(48 << 20 if comm.rank == 0 else 4, np.uint8)
+        MEMORY.array[:4] = 1
+
+    job = launch([[0, 1], [2]], max_missing=1, threads=1)
+    job.run(step)
+    limit_addresses(job.agent(0), 64 << 20)
+    job.run(share)
+    job.start(call)
+    for rank in job:
+        rank.error(driftsum.OutOfMemory, "ulimit -v")
+    assert [report.members for report in job.run(step)] == [[0, 1, 2]] * 3
+    # The same array works once there are addresses.
+    resource.prlimit(job.agent(0), resource.RLIMIT_AS, resource.getrlimit(resource.RLIMIT_AS))
+    assert job.run(call) == [([0, 1, 2], [3] * 4)] * 3
+
+
+@pytest.mark.parametrize("threads", [1, 8])
+def test_frames_that_wait_for_a_late_rank_do_not_take_an_agents_last_addresses(launch, threads):
+    def call(comm):
+        array = comm.empty(4 << 20)
+        MEMORY.handles = [comm.all_reduce_async(array, borrow=True) for _ in range(60)]
+
+    def count_failures(_):
+        failures = 0
+        while MEMORY.handles:
+            try:
+                MEMORY.handles.pop(0).wait()
+            except driftsum.OutOfMemory:
+                failures += 1
+        return failures
+
+    job = launch([[0], [1]], threads=threads)
+    job.run(lambda comm: step(comm, 4 << 20))
+    limit_addresses(job.agent(1), 300 << 20)
+    job[0].run(call)
+    time.sleep(5)  # For the frames to arrive.
+    job[1].run(call)
+    job.start(count_failures)
+    first, second = job.results()
+    assert first == second
+    job.run(lambda comm: step(comm, 4 << 20))

@@ -1,0 +1,78 @@
+"""Runs `driftsum run` on hosts whose NICs are wired in any way, unlike the lab's regular ones."""
+
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+from launching import run_together
+
+SANDBOX = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
+
+
+class Nic(NamedTuple):
+    name: str
+    address: str
+    """With its prefix length."""
+    switch: str
+    mbit: int = 200
+
+
+class Host(NamedTuple):
+    nics: list[Nic]
+    """The first one's address goes in the hostfile."""
+    script: str = ""
+    """Shell commands that run on the host before its launcher, and in the same shell."""
+
+
+def run_wired(hosts, *command, **settings):
+    """Runs the command as one rank a host, and returns the output of all."""
+    if subprocess.run([*SANDBOX, "true"], capture_output=True).returncode:
+        pytest.skip("cannot make namespaces")
+    job = json.dumps([hosts, command])
+    return run_together([*SANDBOX, sys.executable, __file__, job], **settings)
+
+
+def shell(script, *inside):
+    subprocess.run([*inside, "sh", "-ec", script], check=True)
+
+
+def build(number, nics):
+    """Makes a host and plugs it in. Returns the prefix of a command that runs there."""
+    holder = ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"]
+    process = subprocess.Popen(holder, stdout=subprocess.PIPE)
+    process.stdout.readline()
+    inside = ["nsenter", "--net", "--target", str(process.pid)]
+    shell("ip link set lo up", *inside)
+    for name, address, switch, mbit in nics:
+        port, shaper = f"h{number}{name}", f"root tbf rate {mbit}mbit burst 32kb latency 50ms"
+        shell(f"""
+            ip link add {port} type veth peer name {name} netns {process.pid}
+            ip link set {port} master {switch} up
+            tc qdisc add dev {port} {shaper}
+        """)
+        script = f"ip address add {address} dev {name}; ip link set {name} up"
+        shell(f"{script}; tc qdisc add dev {name} {shaper}", *inside)
+    return inside
+
+
+def main(hosts, command):
+    for switch in {nic[2] for nics, _ in hosts for nic in nics}:
+        shell(f"ip link add {switch} up type bridge")
+    insides = [build(number, nics) for number, (nics, _) in enumerate(hosts)]
+    with tempfile.TemporaryDirectory() as folder:
+        hostfile = Path(folder, "hosts")
+        hostfile.write_text("".join(nics[0][1].split("/")[0] + "\n" for nics, _ in hosts))
+        launcher = ["driftsum", "run", "--hostfile", hostfile, "--", *command]
+        launchers = [
+            subprocess.Popen([*inside, "sh", "-ec", f'{script}\nexec "$@"', "-", *launcher])
+            for inside, (_, script) in zip(insides, hosts, strict=True)
+        ]
+        sys.exit(any([launcher.wait() for launcher in launchers]))
+
+
+if __name__ == "__main__":
+    main(*json.loads(sys.argv[1]))
