@@ -59,7 +59,6 @@ nav:
   - Using it:
       - The API: docs/api.md
       - PyTorch: docs/pytorch.md
-      - Slow NICs on NCCL: docs/rails.md
       - Training frameworks: docs/frameworks.md
       - C: docs/c.md
       - Launchers: docs/launchers.md

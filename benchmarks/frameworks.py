@@ -1,12 +1,11 @@
 """An iteration of TorchTitan and of torchft in the lab's network, on Driftsum and on Gloo.
 
     ./x frameworks --collect-only    # installs them
-    .venv/frameworks/bin/python benchmarks/frameworks.py [torchtitan] [torchft] [rails]
+    .venv/frameworks/bin/python benchmarks/frameworks.py [torchtitan] [torchft]
 
 Four hosts with four NICs each train healthy, and then with one NIC at a tenth. Gloo is given all
 NICs. TorchTitan runs 16 ranks of its debug model as PP x HSDP x TP, and torchft four replicas of
-105 MB. `rails` is TorchTitan's HSDP x TP on Gloo with one rank on each of eight NICs, with and
-without `balance_rails`; give it `--rail-mbit 100`. Use an idle machine with 32 cores.
+105 MB. Use an idle machine with 32 cores.
 """
 
 import argparse
@@ -24,7 +23,7 @@ from pathlib import Path
 from overlap import LAYERS, SCENARIO, WARMUPS, block
 
 HOSTS, LIGHTHOUSE_PORT = 4, 29510
-RANKS_PER_HOST = {"torchtitan": 4, "torchft": 1, "rails": 8}
+RANKS_PER_HOST = {"torchtitan": 4, "torchft": 1}
 
 
 def torchft_replica(backend: str, steps: int, slow_from: int) -> None:
@@ -81,20 +80,14 @@ def run_in_lab(framework: str, backend: str, args: argparse.Namespace) -> list[d
     with tempfile.TemporaryDirectory() as folder:
         scenario = Path(folder, "scenario.toml")
         text = SCENARIO.format(hosts=HOSTS, ranks_per_host=ranks, rail_mbit=args.rail_mbit)
-        nics = "$LAB_NICS"
         rank = [__file__, "--as-replica", backend, steps, slow_from]
         if framework == "torchtitan":
             rank = [Path(__file__).with_name("titan_on_cpu.py"), folder, f"--backend={backend}"]
             rank += ["--pp=2", "--replicate=2", "--tp=2", f"--steps={steps}"]
             rank += [f"--slow-from={slow_from}"]
-        elif framework == "rails":
-            text, nics = text.replace("rails = 4", f"rails = {ranks}"), "rail$LOCAL_RANK"
-            rank = [Path(__file__).with_name("titan_on_cpu.py"), folder, "--backend=gloo"]
-            rank += ["--replicate=2", f"--tp={ranks}", f"--steps={steps}"]
-            rank += [f"--slow-from={slow_from}", *["--balance-rails"] * (backend == "driftsum")]
         scenario.write_text(text)
         lab = [Path(sys.executable).with_name("driftsum"), "lab", scenario, "--"]
-        lab += ["sh", "-c", f'GLOO_SOCKET_IFNAME={nics} exec "$@"', "-", sys.executable]
+        lab += ["sh", "-c", 'GLOO_SOCKET_IFNAME=$LAB_NICS exec "$@"', "-", sys.executable]
         done = subprocess.run(list(map(str, lab + rank)), capture_output=True, text=True)
     if done.returncode:
         sys.exit(done.stdout + done.stderr)

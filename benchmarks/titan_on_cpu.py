@@ -153,7 +153,6 @@ def main() -> None:
     for name in ("--pp", "--replicate", "--tp"):
         parser.add_argument(name, type=int, default=1, help="ranks that are left over shard")
     parser.add_argument("--steps", type=int, default=6)
-    parser.add_argument("--balance-rails", action="store_true", help="with --backend gloo")
     parser.add_argument("--checkpoint-every", type=int)
     parser.add_argument("--resume-from", type=int, default=-1)
     parser.add_argument("--slow-from", type=int, help="the step that starts the lab's events")
@@ -173,10 +172,6 @@ def main() -> None:
         for part in trainer.engine.model_parts if args.backend == "gloo" else ():
             for module in filter(lambda it: isinstance(it, FSDPModule), part.modules()):
                 module.set_force_sum_reduction_for_comms(True)
-        if args.balance_rails:
-            import driftsum.torch
-
-            driftsum.torch.balance_rails(trainer.engine.model_parts)
         report_steps(trainer, args)
         trainer.train()
         trainer.close()

@@ -1,9 +1,11 @@
 # Going round a slow NIC at the native library's speed
 
+**This was taken out again**, before any release: [it could not keep the promises](bug-native-path-splits-survivors.md). Its code and its page, `docs/rails.md`, are in commit 7aff0b9.
+
 **The problem.** An agent moves 20 to 30 Gbit/s a host, and Larkspur's hosts have eight NICs of 100 to 400. So our README sent it to NCCL, where one NIC at a tenth slows a ring ten times.
 We had also been rescuing the wrong bytes. If its 512 shards are TP 8 x FSDP 64, the same NIC carries 51 GB of gathers and scatters a step, and only 0.5 GB of the sum across replicas.
 
-**The choice.** The bytes stay on the native library, and Driftsum decides where they go: [docs/rails.md](../docs/rails.md). Nothing on this page has run with NCCL. We asked for a GPU, and none could be had.
+**The choice.** The bytes stay on the native library, and Driftsum decides where they go: docs/rails.md. Nothing on this page has run with NCCL. We asked for a GPU, and none could be had.
 
 ## The designs
 
@@ -109,7 +111,7 @@ wait for each other, which doubled its time.
 
 ### Runs
 
-The table in [docs/rails.md](../docs/rails.md#what-it-costs) comes from a 32-core AMD EPYC (Zen 3) that ran nothing else. But we ran up to four labs on it at once, to save time, and that was too many: its load reached 40.
+The table in docs/rails.md comes from a 32-core AMD EPYC (Zen 3) that ran nothing else. But we ran up to four labs on it at once, to save time, and that was too many: its load reached 40.
 Of three runs, the first overran our limit of 225 s and left no figures; its host was withholding processors. The other two, as the mean of the steps once a NIC is found:
 
 | | first | second |

@@ -74,12 +74,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.nic }} of {{ $labels.name }} reaches no other host, though it works on others."
-      - alert: DriftsumRailSlow
-        expr: driftsum_rail_slow
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "Rail {{ $labels.rail }} of {{ $labels.name }} is slow for NCCL or Gloo."
       - alert: DriftsumPathSlow
         expr: max by (job_name, host, peer, state) (driftsum_path_slow_for_seconds) > 60
         labels: {severity: warning}

@@ -101,12 +101,6 @@ impl Communicator {
         Ok(())
     }
 
-    /// Has `driftsum status` name this rank's NIC as slow for another library, in which it is on this rail; or no longer.
-    #[doc(hidden)]
-    pub fn note_slow_rail(&self, rail: Option<u32>) {
-        self.session().note_slow_rail(rail);
-    }
-
     /// Tells `driftsum run --restart` that when one rank of this replica fails, it must restart all of them. They need
     /// that if they also talk through another library, which can't take a new process in.
     pub fn restart_with_replica(&self) {

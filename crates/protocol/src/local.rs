@@ -52,8 +52,6 @@ pub enum Request<I> {
     TiedToReplica,
     /// Undoes `Join`. The rank has no unanswered call to this group, and may join it again.
     Leave(GroupId),
-    /// The rail on which the rank's groups of another library have found its own NIC slow, if any. Only a status uses it.
-    SlowRail(Option<u32>),
 }
 
 /// From an agent to one of its ranks.

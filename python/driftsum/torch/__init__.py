@@ -7,18 +7,13 @@ the backend by itself; with an older one, import this module first.
 from driftsum.torch._backend import communicator, init_process_group, register
 from driftsum.torch._batches import Batches
 from driftsum.torch._hook import average_hook
-from driftsum.torch._rails.group import RailGroup
-from driftsum.torch._rails.model import Rails, balance_rails
 from driftsum.torch._replica import Commit, Replica
 
 __all__ = [
     "Batches",
     "Commit",
-    "RailGroup",
-    "Rails",
     "Replica",
     "average_hook",
-    "balance_rails",
     "communicator",
     "init_process_group",
 ]

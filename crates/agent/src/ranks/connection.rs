@@ -201,7 +201,6 @@ pub fn resolve(
         Request::Probe { group } => Request::Probe { group },
         Request::Waiting => Request::Waiting,
         Request::TiedToReplica => Request::TiedToReplica,
-        Request::SlowRail(rail) => Request::SlowRail(rail),
         Request::Leave(group) => Request::Leave(group),
     })
 }

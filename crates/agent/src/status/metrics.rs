@@ -204,17 +204,6 @@ impl Page {
             (labels, 1.0)
         });
         self.gauge("nic_info", "1 for each NIC, with its MAC and PCI addresses", hardware);
-        let rails = status.slow_rails.iter().map(|slow| {
-            let host = status.hosts.iter().find(|host| host.host == slow.host);
-            let labels = vec![
-                ("host", slow.host.to_string()),
-                ("name", label(host.and_then(|host| host.name.as_deref()).unwrap_or_default())),
-                ("rail", slow.rail.to_string()),
-                ("rank", slow.rank.to_string()),
-            ];
-            (labels, 1.0)
-        });
-        self.gauge("rail_slow", "1 for each NIC that is slow for NCCL or Gloo", rails);
     }
 
     fn paths(&mut self, status: &Status) {
@@ -263,8 +252,7 @@ fn label(name: &str) -> String {
 #[cfg(test)]
 mod tests {
     use driftsum_protocol::health::{
-        HostStatus, LateRank, Nic, ReplicaStatus, SlowInterval, SlowNic, SlowPath, SlowRail,
-        StepStatus,
+        HostStatus, LateRank, Nic, ReplicaStatus, SlowInterval, SlowNic, SlowPath, StepStatus,
     };
 
     use super::*;
@@ -328,7 +316,6 @@ mod tests {
                 others_mbit_s: None,
                 spell,
             }],
-            slow_rails: vec![SlowRail { host: 0, rail: 0, rank: 0 }],
             late_ranks: vec![LateRank {
                 rank: 0,
                 late_steps: 3,

@@ -3,8 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use driftsum_protocol::health::{
-    LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, SlowRail, Status, StepStatus,
-    WaitingFor,
+    LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, Status, StepStatus, WaitingFor,
 };
 use driftsum_protocol::{Host, Ranks};
 
@@ -30,8 +29,7 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     }));
     let mut steps = Vec::from_iter(&status.steps);
     steps.sort_by(|a, b| b.waited_s.total_cmp(&a.waited_s));
-    let rails = status.slow_rails.iter().map(|rail| text.rail(rail));
-    let nics = rails.chain(status.slow_nics.iter().map(|nic| text.nic(nic)));
+    let nics = status.slow_nics.iter().map(|nic| text.nic(nic));
     let wrong = super::verdict::wrong(status);
     [
         section("members", vec![summary]),
@@ -146,10 +144,6 @@ impl Text<'_> {
         let loss = slow.loss_percent.map(|it| format!(", losing {it}% of its packets,"));
         let rate = format!("{mbit_s:.0} of {expected_mbit_s:.0} Mbit/s");
         format!("{nic} of {host}: {rate}{} {when}{hardware}", loss.unwrap_or_default())
-    }
-
-    fn rail(&self, &SlowRail { host, rail, rank }: &SlowRail) -> String {
-        format!("rail {rail} of {}, which rank {rank} uses for NCCL or Gloo", self.host(host))
     }
 
     fn path(&self, path: &SlowPath) -> String {

@@ -14,7 +14,7 @@ pub fn wrong(status: &Status) -> Vec<&'static str> {
         ("stalled", replicas.is_some_and(|it| it.stalled)),
         ("hosts down", status.hosts.iter().any(|host| host.name.is_none())),
         ("ranks missing", !status.missing.is_empty()),
-        ("slow NICs", has_slow_nic || !status.slow_rails.is_empty()),
+        ("slow NICs", has_slow_nic),
         ("slow paths", status.slow_paths.iter().any(|path| path.spell.ended_s_ago.is_none())),
     ];
     findings.into_iter().filter_map(|(words, is_so)| is_so.then_some(words)).collect()

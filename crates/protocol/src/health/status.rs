@@ -29,8 +29,6 @@ pub struct Status {
     pub slow_nics: Vec<SlowNic>,
     /// The same for paths.
     pub slow_paths: Vec<SlowPath>,
-    /// The NICs that NCCL's or Gloo's traffic has shown to be slow now.
-    pub slow_rails: Vec<SlowRail>,
     /// The ranks that are often late, the costliest first.
     pub late_ranks: Vec<LateRank>,
     /// The oldest step that has not completed, of each group.
@@ -106,16 +104,6 @@ pub struct SlowNic {
     pub spell: SlowInterval,
 }
 
-/// A slow NIC of another library. The agent knows it only by the rank that uses it.
-#[derive(Clone, Debug, Serialize)]
-#[allow(missing_docs)]
-pub struct SlowRail {
-    pub host: Host,
-    /// The rank's number in its `RailGroup`'s group `within`.
-    pub rail: u32,
-    pub rank: Rank,
-}
-
 /// A path that is or was slow or dead, on all rails.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs)]
@@ -176,7 +164,6 @@ impl From<Census> for Status {
             replicas: replicas(&view),
             slow_nics: slow_nics(&reports),
             slow_paths: slow_paths(&reports, &hosts),
-            slow_rails: reports.iter().flat_map(slow_rails).collect(),
             late_ranks: if scope == Scope::Job { lateness::often_late(&waits) } else { Vec::new() },
             steps: steps(&view, &reports, &hosts),
             hosts,
@@ -227,10 +214,6 @@ fn hosts(
         })
     };
     (0..).zip(view.layout.hosts()).filter_map(describe).collect()
-}
-
-fn slow_rails(report: &HostReport) -> impl Iterator<Item = SlowRail> {
-    report.slow_rails.iter().map(|&(rank, rail)| SlowRail { host: report.host, rail, rank })
 }
 
 fn mbit_s(bytes_s: f32) -> f64 {

@@ -65,8 +65,6 @@ pub(crate) struct LocalRank<I> {
     pub heard: Time,
     /// It may be waiting for its replica in another library.
     pub is_tied: bool,
-    /// See [`Request::SlowRail`](crate::local::Request::SlowRail).
-    pub slow_rail: Option<u32>,
     /// The groups that it has joined and not left.
     pub groups: BTreeSet<GroupId>,
     /// Each group's unanswered calls. They are for consecutive steps, from the group's first that isn't committed.
@@ -84,7 +82,6 @@ impl<I> LocalRank<I> {
             free_since: now,
             heard: now,
             is_tied: false,
-            slow_rail: None,
             groups: BTreeSet::new(),
             calls: BTreeMap::new(),
         }

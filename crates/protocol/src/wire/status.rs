@@ -32,8 +32,6 @@ pub(crate) struct HostReport {
     pub unused_nics: Vec<Rail>,
     pub slow_nics: Vec<(NicFinding, SlowInterval)>,
     pub slow_paths: Vec<(PathFinding, SlowInterval)>,
-    /// The ranks that have found their NIC slow in another library, each with its rail there.
-    pub slow_rails: Vec<(Rank, u32)>,
     pub waits: Vec<WaitRecord>,
     pub groups: Vec<Progress>,
     /// It has stopped acknowledging steps, for a view change.
