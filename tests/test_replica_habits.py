@@ -2,7 +2,6 @@
 
 import os
 import signal
-import threading
 import warnings
 
 import numpy as np
@@ -21,7 +20,6 @@ from torch.utils.data import DataLoader, DistributedSampler  # noqa: E402
 import driftsum  # noqa: E402
 import driftsum.torch  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
-from driftsum.torch._rails import replicas as native_path  # noqa: E402
 
 PAIRS = [[0, 1], [2, 3]]
 
@@ -395,41 +393,3 @@ def test_a_script_may_catch_the_loss_of_its_replica_between_loops(launch, tmp_pa
         results = job.run(script)
     assert [it[0] for it in results] == [True, victim == "agent", False, False]
     assert all(it[1:] == results[2][1:] for it in results)
-
-
-@pytest.mark.parametrize("layers", [(3, 1), (2, 2)])
-def test_balance_rails_leaves_unequal_stages_of_one_host_on_the_agent(launch, layers):
-    def script(_):
-        count = layers[dist.get_rank() % 2]
-        model = nn.Sequential(*(nn.Linear(256, 256, bias=False) for _ in range(count)))
-        rails = driftsum.torch.balance_rails(model)
-        replica = Replica(model, optim.SGD(model.parameters()), bucket_bytes=1000)
-        with warnings.catch_warnings(record=True) as caught:
-            replica.run(4, lambda _: model(torch.ones(256)).sum().backward())
-        return bool(rails.groups), any("different numbers" in str(it.message) for it in caught)
-
-    is_alike = len(set(layers)) == 1
-    results = started(launch, PAIRS, replica_size=2, max_missing=2).run(script)
-    assert results == [(is_alike, not is_alike)] * 4
-
-
-def test_an_abort_ends_the_wait_for_a_native_group_that_is_being_made(launch, tmp_path):
-    def script(_):
-        rank, model, log = dist.get_rank(), nn.Linear(8, 8), []
-
-        def connect(*_):
-            (tmp_path / str(rank)).touch()
-            until(lambda: len(list(tmp_path.glob("?"))) == 4)
-            die(3)
-            threading.Event().wait()
-
-        native_path.connect, native_path._CONNECT_S = connect, 10 * HANG_SECONDS
-        driftsum.torch.balance_rails(model)
-        optimizer = optim.SGD(model.parameters())
-        replica = Replica(model, optimizer, on_commit=lambda it: log.append(it.replicas))
-        replica.run(2, lambda _: None)
-        return log
-
-    job = started(launch, PAIRS, replica_size=2, max_missing=2)
-    job.start(script)
-    assert job.results([0, 1]) == [[[0, 1], [0]]] * 2

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 
-@pytest.mark.parametrize(("name", "seed"), [("callers", 2), ("habits", 3), ("switches", 2)])
+@pytest.mark.parametrize(("name", "seed"), [("callers", 2), ("habits", 3)])
 def test_a_healthy_record_passes_and_its_forgeries_fail(tmp_path, name, seed):
     if not all(map(shutil.which, ["unshare", "nsenter", "ip", "tc"])):
         pytest.skip("needs util-linux and iproute2")

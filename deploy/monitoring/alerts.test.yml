@@ -193,23 +193,14 @@ tests:
             exp_annotations:
               summary: "eth2 of node5 reaches no other host, though it works on others."
 
-  - name: a rail is slow, and a path is dead
+  - name: a path is dead
     interval: 1m
     input_series:
-      - series: driftsum_rail_slow{job_name="llama", instance="a", host="5", name="node5", rail="2", rank="42"}
-        values: _ 1x5
       - series: driftsum_path_slow_for_seconds{job_name="llama", instance="a", host="1", peer="2", state="dead"}
         values: _ 30+60x5
       - series: driftsum_path_slow_for_seconds{job_name="llama", instance="b", host="1", peer="2", state="dead"}
         values: _ 30+60x5
     alert_rule_test:
-      - {alertname: DriftsumRailSlow, eval_time: 1m, exp_alerts: []}
-      - alertname: DriftsumRailSlow
-        eval_time: 2m
-        exp_alerts:
-          - exp_labels: {severity: warning, job_name: "llama", instance: "a", host: "5", name: "node5", rail: "2", rank: "42"}
-            exp_annotations:
-              summary: "Rail 2 of node5 is slow for NCCL or Gloo."
       - {alertname: DriftsumPathSlow, eval_time: 1m, exp_alerts: []}
       - alertname: DriftsumPathSlow
         eval_time: 2m

@@ -3,7 +3,7 @@
     python -m testing.checks.habits FOLDER SEED
 
 The seed picks a bare model, DDP or FSDP2, and some of `HABITS`. All jobs shuffle through `Batches`,
-log after each commit, and evaluate there and between epochs. Seeds 6xx add `balance_rails`.
+log after each commit, and evaluate there and between epochs.
 """
 
 from __future__ import annotations
@@ -33,7 +33,7 @@ from . import trial
 HABITS = ["adam", "accumulate", "clip", "ema", "freeze", "norm", "own_rate", "rare_head", "loop"]
 UNSHARDED_ONLY = {"accumulate", "clip", "ema", "freeze", "rare_head"}
 # From seed 100, a job also has one of these, by its hundreds.
-RARER = ["", "freeze_once", "eval_once", "workers", "decay_between", "freeze_between", "rails"]
+RARER = ["", "freeze_once", "eval_once", "workers", "decay_between", "freeze_between"]
 EPOCH, ROWS, WIDTH = 20, 4, 64
 
 
@@ -43,12 +43,11 @@ def draw(seed: int) -> dict:
     habits = {habit for habit in HABITS if rng.random() < 0.5}
     if rare := RARER[seed // 100]:
         habits = habits - {"freeze", "own_rate"} | {rare}
-    each = 2 if rare == "rails" else size
     return {
-        "layout": [list(range(host * each, host * each + each)) for host in range(5)],
+        "layout": [list(range(host * size, host * size + size)) for host in range(5)],
         "size": size,
         "rails": 2,
-        "max_missing": each * rng.choice([1, 2] if rare else [0, 1, 2, 2]),
+        "max_missing": size * rng.choice([1, 2] if rare else [0, 1, 2, 2]),
         "kind": kind,
         "habits": sorted(habits - UNSHARDED_ONLY if kind == "fsdp" else habits),
     }
@@ -60,8 +59,7 @@ def digest(tensors) -> str:
 
 
 def summary(weights: list[torch.Tensor]) -> dict:
-    squares = sum(float(weight.detach().square().sum()) for weight in weights)
-    return {"weights": digest(weights), "squares": squares}
+    return {"weights": digest(weights)}
 
 
 class Data(Dataset):
@@ -95,7 +93,6 @@ class Training:
 
     def __init__(self, job: dict, wrap: Callable = lambda net: net):
         torch.set_num_threads(1)
-        torch.set_default_dtype(torch.float64 if "rails" in job["habits"] else torch.float32)
         torch.manual_seed(0)
         self.habits, self.net = job["habits"], Net(job["habits"])
         self.model, self.world = wrap(self.net), sum(map(len, job["layout"]))
@@ -163,7 +160,6 @@ def rank_main(job: dict, note: Callable) -> None:
         return nn.parallel.DistributedDataParallel(net, find_unused_parameters=True)
 
     it = Training(job, {"bare": lambda net: net, "ddp": ddp, "fsdp": shard}[job["kind"]])
-    rails = driftsum.torch.balance_rails(it.model) if "rails" in it.habits else None
     loader = it.loader(comm.rank, workers=2 * ("workers" in it.habits))
     batches = driftsum.torch.Batches(loader, per_iteration=it.micro)
 
@@ -194,8 +190,6 @@ def rank_main(job: dict, note: Callable) -> None:
     def on_commit(commit: driftsum.torch.Commit) -> None:
         own = [weight.to_local() if size > 1 else weight for weight in it.net.parameters()]
         fields = {"replicas": list(commit.replicas), **summary([*own, it.ema.weight])}
-        if rails:
-            note("route", name=f"slow rails: {rails.slow}")
         note(
             "commit", key=commit.iteration, whole=len(commit.replicas) * size == it.world, **fields
         )
@@ -301,12 +295,7 @@ def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
             if it["replicas"] != members[i] or missing[i] > job["max_missing"]:
                 yield f"{i}: rank {it['rank']} reports the replicas {it['replicas']}"
             want = owed[it["rank"] % size]
-            is_close = True
-            if "rails" in job["habits"]:
-                is_close = abs(it["squares"] - want["squares"]) < 1e-9
-                # Gloo adds in an order of its own, so only the replicas have the same bits.
-                want["weights"] = want.setdefault("first", it["weights"])
-            if it["weights"] != want["weights"] or not is_close:
+            if it["weights"] != want["weights"]:
                 yield f"{i}: rank {it['rank']} has other weights than one process would: {job}"
                 return
 

@@ -1,4 +1,4 @@
-"""Runs callers.py, habits.py and switches.py under the faults of faults.py, and judges them.
+"""Runs callers.py and habits.py under the faults of faults.py, and judges them.
 
 A workload is a module with `draw(seed)`, `rank_main(job, note)`, `violations(job, events, counts)`
 and `FORGERIES`. Each forgery spoils one event of a record that has passed, and must be noticed.
