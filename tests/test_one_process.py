@@ -76,6 +76,9 @@ def cases(layout):
     if layout != "tp":
         found += [Case("MasterWeights", torch.bfloat16)]
         found += [Case("AdamW", dtypes[0], network) for network in ("tied", "frozen")]
+        found += [Case("AdamW", dtypes[0], network) for network in ("taught", "evaluated")]
+    if layout in ("fsdp", "hsdp"):
+        found += [Case("AdamW", dtypes[0], "prefetched")]
     if is_whole:
         found += [Case("AdamW", torch.float32, it) for it in ("thawed", "refrozen", "sometimes")]
         found += [Case("Adafactor", dtype) for dtype in dtypes]
@@ -109,9 +112,15 @@ class Network(nn.Module):
             layers = nn.LayerNorm(WIDTH), nn.Linear(WIDTH, 16), nn.Tanh(), nn.Linear(16, WIDTH)
             self.layers = nn.Sequential(*layers).to(case.dtype)
             self.layers[1].weight.requires_grad_(self.kind not in ("frozen", "thawed"))
+        # In a list, so that it is no part of the model.
+        is_taught = self.kind == "taught"
+        self.teachers = [nn.Linear(WIDTH, WIDTH, dtype=case.dtype) for _ in range(is_taught)]
 
     def forward(self, inputs, iteration, reader):
         inputs = inputs.to(self.dtype)
+        for teacher in self.teachers:
+            with torch.no_grad():
+                inputs = teacher(inputs)
         if self.kind == "channels_last":
             inputs = inputs.view(-1, 2, 4, 4)
         elif self.kind == "sparse":
@@ -156,6 +165,8 @@ def distribute(layout, model):
             parallel.parallelize_module(network.layers, mesh["inside"], plan)
         else:
             fully_shard(network, mesh=mesh if layout == "hsdp" else mesh["inside"])
+            for teacher in network.teachers:
+                fully_shard(teacher, mesh=mesh["inside"], reshard_after_forward=False)
     return model
 
 
@@ -182,6 +193,11 @@ def train(layout, victim, marker):
         if iteration == KILLED_IN:
             die(victim)
         loss.backward()
+        with torch.no_grad():
+            for network in (it for it in model if it.kind == "evaluated"):
+                network(inputs, iteration, reader)
+        for network in (it for it in model if it.kind == "prefetched"):
+            network.unshard(async_op=True)
 
     for count in (BACK_AFTER, ITERATIONS):
         for iteration in replica.iterations(count):
