@@ -337,3 +337,4 @@ Each was by reading only.
 | The tutorial's test accepts either end of a slow cable (5d4d2d2, read only after its commit) | Refused | It would pass if only the healthy end were named. The old patterns are back, and passed 80 of 80 runs. |
 | Three copies of one function in the native path's tests become one | Agreed | None. |
 | The tests of `balance_rails` and `RailGroup` go with that code | Agreed | None. |
+| After `backward()`, a parameter that no replica used has `grad=None`, where the test wanted zeros | Agreed | None. |
