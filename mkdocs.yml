@@ -83,6 +83,7 @@ nav:
       - Related work: docs/related-work.md
       - The design journal: journal/README.md
   - How it is checked:
+      - Every promise: docs/promises.md
       - The lab: docs/lab.md
       - Scenarios: scenarios/README.md
       - The simulator: docs/simulator.md
