@@ -272,7 +272,7 @@ An independent review agreed to both corrections, and each has new planted error
 
 # The seventh round
 
-Another independent check listed what has been promised since `f7d8a68`, and wrote [four workloads](../testing/checks/README.md#four-more-workloads) for it from the documents.
+Another independent check listed what has been promised since `f7d8a68`, and wrote [four workloads](../testing/checks/README.md#further-workloads) for it from the documents.
 It then repeated everything on the round's final commit, `0e56bf3`. **There it found no violation by the library.**
 
 | promised, beside the five promises and [the older list](../testing/checks/promises.md) | checked by |
