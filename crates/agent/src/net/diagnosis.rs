@@ -8,6 +8,10 @@ use driftsum_protocol::AgentId;
 use super::NetworkSetup;
 use super::search::Found;
 
+/// The error for a job without a token that would talk to another machine.
+pub(super) const NEEDS_TOKEN: &str = "this job reaches beyond loopback, so it needs a secret. Set \
+    DRIFTSUM_TOKEN to the same random string on every host";
+
 /// How many addresses a diagnosis names.
 const MAX_CLUES: usize = 3;
 
@@ -68,7 +72,7 @@ impl Diagnosis {
         self.failures.remove(&address);
         match found {
             Found::Peer => drop(self.settled.insert(address.ip())),
-            Found::Myself => {}
+            Found::Myself | Found::NeedsToken => {}
             Found::OtherEncryption => self.rejected_for_encryption(address),
             // Most fallback ports are closed, which is no sign of trouble.
             Found::ClosedPort | Found::Nothing if !self.seeds.contains(&address) => {}

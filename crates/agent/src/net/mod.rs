@@ -239,6 +239,7 @@ impl Network {
         let found = match error {
             DialError::Refused => Found::ClosedPort,
             DialError::Unreachable => Found::Nothing,
+            DialError::NeedsToken => Found::NeedsToken,
             DialError::Handshake(Failure::WrongToken) => Found::OtherToken,
             DialError::Handshake(Failure::OtherJob(name)) => Found::OtherJob(name),
             DialError::Handshake(Failure::OtherEncryption) => Found::OtherEncryption,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use driftsum_ipc::{DEFAULT_PORT, FALLBACK_PORTS};
 use driftsum_protocol::{Fault, Time};
 
-use super::diagnosis::{encryption_differs, versions_differ};
+use super::diagnosis::{NEEDS_TOKEN, encryption_differs, versions_differ};
 use super::seeds::{Lookups, Seed};
 
 /// On another machine, a walk stops after this many closed ports in a row. Agents take the lowest free port, so gaps are
@@ -38,6 +38,8 @@ pub enum Found {
     OtherJob(String),
     /// Something that is not an agent, or that sends nothing.
     Stranger,
+    /// It was not probed, since the job has no token and the address is not loopback.
+    NeedsToken,
     ClosedPort,
     Nothing,
 }
@@ -58,6 +60,8 @@ pub struct Search {
     rejections: BTreeSet<SocketAddr>,
     other_versions: BTreeMap<SocketAddr, u8>,
     other_encryption: Option<SocketAddr>,
+    /// The job has no token, and a seed's name has resolved late to another machine.
+    needs_token: bool,
     has_found_job: bool,
     /// Output: the addresses to probe next. The caller drains this.
     pub probes: Vec<SocketAddr>,
@@ -77,6 +81,7 @@ impl Search {
             rejections: BTreeSet::new(),
             other_versions: BTreeMap::new(),
             other_encryption: None,
+            needs_token: false,
             has_found_job: false,
             probes: Vec::new(),
         }
@@ -99,6 +104,9 @@ impl Search {
             Found::OtherToken => self.note_rejection(address),
             Found::OtherVersion(theirs) => drop(self.other_versions.insert(address, theirs)),
             Found::OtherEncryption => self.other_encryption = Some(address),
+            Found::NeedsToken if !self.is_here(address) => {
+                self.needs_token |= self.late_seeds.iter().any(|seed| seed.address == address);
+            }
             Found::Peer => self.late_seeds.retain(|seed| seed.address.ip() != address.ip()),
             Found::ClosedPort if self.seeds.iter().any(|seed| seed.address == address) => {
                 self.refused.insert(address);
@@ -107,7 +115,7 @@ impl Search {
         }
         let Some(gap) = self.under_way.remove(&address).flatten() else { return };
         match found {
-            Found::Peer | Found::OtherEncryption | Found::Nothing => {}
+            Found::Peer | Found::OtherEncryption | Found::NeedsToken | Found::Nothing => {}
             Found::ClosedPort if gap >= MAX_GAP_ELSEWHERE && !self.is_here(address) => {}
             Found::ClosedPort => self.walk_past(address, gap + 1),
             Found::Myself
@@ -169,9 +177,12 @@ impl Search {
         )))
     }
 
-    /// Why waiting is pointless: the job has been found with the opposite `DRIFTSUM_ENCRYPT`, or every seed's port is held by
-    /// an agent with another token or version.
+    /// Why waiting is pointless: a seed needs a token, the job has been found with the opposite `DRIFTSUM_ENCRYPT`, or every
+    /// seed's port is held by an agent with another token or version.
     pub fn fatal_error(&self) -> Option<Fault> {
+        if self.needs_token {
+            return Some(Fault::Config(NEEDS_TOKEN.into()));
+        }
         if let Some(address) = self.other_encryption.filter(|_| !self.has_found_job) {
             return Some(Fault::Config(encryption_differs(address.ip())));
         }

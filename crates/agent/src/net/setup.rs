@@ -9,6 +9,7 @@ use driftsum_protocol::health::Names;
 use driftsum_protocol::{AgentId, Fault, PeerAddress, Rack, RailOrder};
 use socket2::Socket;
 
+use super::diagnosis::NEEDS_TOKEN;
 use super::rdma::{Ports, Rdma};
 use super::seeds::{self, Lookups, Seed};
 use super::{nics, socket};
@@ -54,10 +55,7 @@ impl NetworkSetup {
         let is_here = |ip: IpAddr| ip.is_loopback() || own_addresses.contains(&ip);
         let all_here = seeds.iter().all(|seed| is_here(seed.address.ip()));
         if options.token.is_empty() && !(all_here && named.iter().all(|nic| nic.0.is_loopback())) {
-            return Err(config(
-                "this job reaches beyond loopback, so it needs a secret. Set DRIFTSUM_TOKEN to the \
-                 same random string on every host",
-            ));
+            return Err(config(NEEDS_TOKEN));
         }
         let facing = facing(&seeds);
         let (mut rails, mut order) =
