@@ -1,7 +1,11 @@
 """Shared arrays in forked children, and the limits on shared memory."""
 
+import ctypes
+import errno
 import os
+import platform
 import resource
+import struct
 import time
 
 import numpy as np
@@ -186,3 +190,33 @@ def test_frames_that_wait_for_a_late_rank_do_not_take_an_agents_last_addresses(l
     first, second = job.results()
     assert first == second
     job.run(lambda comm: step(comm, 4 << 20))
+
+
+def interrupt_long_allocations(_):
+    """Stands for a timer on a kernel from before mid-2024, where any signal undid a `fallocate`."""
+    load, if_equal, if_above, give = 0x20, 0x15, 0x25, 0x06
+    number, length = 0, 40  # Offsets in `struct seccomp_data`.
+    steps = [
+        (load, 0, 0, number),
+        (if_equal, 0, 3, {"x86_64": 285, "aarch64": 47}[platform.machine()]),
+        (load, 0, 0, length),
+        (if_above, 0, 1, 1 << 20),
+        (give, 0, 0, 0x50000 | errno.EINTR),
+        (give, 0, 0, 0x7FFF0000),
+    ]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in steps))
+    prctl, set_no_new_privileges, set_seccomp = ctypes.CDLL(None).prctl, 38, 22
+    assert prctl(set_no_new_privileges, 1, 0, 0, 0) == 0
+    assert prctl(set_seccomp, 2, struct.pack("HP", len(steps), ctypes.addressof(program))) == 0
+
+
+def test_a_shared_array_is_made_although_signals_keep_interrupting(launch):
+    def rank(comm):
+        array = comm.empty(8 << 20)
+        array[:] = 1
+        comm.all_reduce(array)
+        assert (array == 1).all()
+
+    job = launch([[0]])
+    job.run(interrupt_long_allocations)
+    job.run(rank)
