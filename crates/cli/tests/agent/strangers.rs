@@ -9,7 +9,7 @@ use driftsum_ipc::{Connection, Segment, SegmentId, Sender, ToAgent, ToRank, sock
 use driftsum_protocol::local::{Notice, Request};
 use driftsum_protocol::{Collective, DataType, Fault, GroupId, Incarnation, Signature};
 use rustix::net::SendFlags;
-use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, Uid, getrlimit, kill_process, setrlimit};
 
 use super::*;
 
@@ -186,4 +186,52 @@ fn a_rank_that_breaks_the_rules_is_sent_away() {
         assert!(matches!(last, Some(ToRank::Notice(Notice::Refused(_)))), "{last:?}");
     }
     witness.sender.send(&ToAgent::Request(Request::Close)).unwrap();
+}
+
+/// A descriptor whose last `close` sleeps for longer than any test: a TCP connection that is told
+/// to linger, and whose bytes nobody reads. It sleeps until the connection's far end, which comes second, is dropped.
+fn slow_to_close() -> (OwnedFd, TcpStream) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    net::sockopt::set_socket_recv_buffer_size(&listener, 4096).unwrap();
+    let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    net::sockopt::set_socket_send_buffer_size(&near, 4096).unwrap();
+    near.set_nonblocking(true).unwrap();
+    while near.write(&[0; 4096]).is_ok() {}
+    net::sockopt::set_socket_linger(&near, Some(10 * LONG)).unwrap();
+    (near.into(), listener.accept().unwrap().0)
+}
+
+/// Passes such a descriptor, and keeps no copy of it. Returns its far end.
+fn pass_slow_descriptor(socket: OwnedFd) -> TcpStream {
+    let ((mut sender, _), (slow, far)) = (driftsum_ipc::split(socket), slow_to_close());
+    sender.push_descriptor(&0u8, Arc::new(slow));
+    assert!(sender.flush(None).unwrap());
+    far
+}
+
+#[test]
+fn descriptors_that_are_slow_to_close_keep_out_neither_steps_nor_ranks() {
+    let job = Job::new(2);
+    let mut ranks = job.start(|rank| job.rank(rank, 0));
+    let address = socket_address(&job.agent(0, None));
+    let agent = Pid::from_raw(ranks[0].agent_pid() as i32).unwrap();
+    // The agent is stopped meanwhile, so that it can't turn a caller away before the descriptor has come.
+    kill_process(agent, Signal::STOP).unwrap();
+    let stat = format!("/proc/{}/stat", ranks[0].agent_pid());
+    wait_until("it has stopped", || std::fs::read_to_string(&stat).unwrap().contains(") T "));
+    let call = |_| {
+        let socket = local_socket();
+        net::connect(&socket, &address).unwrap();
+        pass_slow_descriptor(socket)
+    };
+    let far_ends = as_another_user(|| Vec::from_iter((0..100).map(call)));
+    kill_process(agent, Signal::CONT).unwrap();
+    if far_ends.is_none() {
+        eprintln!("skipped: only root can be two users");
+    }
+    check_a_step(&ranks);
+    ranks.pop().unwrap().abort();
+    ranks.push(job.rank(1, 0).init().unwrap());
+    check_a_step(&ranks);
+    close(ranks);
 }
