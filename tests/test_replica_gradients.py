@@ -15,6 +15,7 @@ from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import CPUOffloadPolicy, fully_shard  # noqa: E402
 from torch.utils.checkpoint import checkpoint  # noqa: E402
 
+import driftsum  # noqa: E402
 from driftsum.torch import Replica, _gradients  # noqa: E402
 
 
@@ -156,3 +157,65 @@ def test_parameters_lie_on_the_cpu_and_on_a_gpu(launch, gpu):
         assert_averaged(model, alone, backward)
 
     started(launch, [[0], [1]]).run(train)
+
+
+def assert_trained_as_alone(model, alone, iterations):
+    """`model` has had a step of SGD at a rate of 0.1 in each of those, on two replicas."""
+    optimizer = optim.SGD(alone.parameters(), lr=0.1)
+    for iteration in iterations:
+        optimizer.zero_grad()
+        inputs = torch.cat([batch(iteration, rank) for rank in (0, 1)])
+        alone(inputs.to(alone[0].weight.device)).square().mean().backward()
+        optimizer.step()
+    torch.testing.assert_close(model.state_dict(), alone.state_dict())
+
+
+def test_a_body_may_skip_its_first_batches_by_clearing_the_gradients(launch):
+    def train(_):
+        model, alone = layers(2)
+        for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.1)).iterations(4):
+            model(batch(iteration, dist.get_rank())).square().mean().backward()
+            if iteration < 2:
+                model.zero_grad()
+        assert_trained_as_alone(model, alone, [2, 3])
+
+    started(launch, [[0], [1]]).run(train)
+
+
+@pytest.mark.parametrize("hands_over", [False, True])
+@pytest.mark.parametrize("captured", ["before the loop", "in a body"])
+def test_a_cuda_graph_of_backward_trains_or_is_refused(launch, gpu, captured, hands_over):
+    def train(_):
+        model, alone = layers(2, "cuda")
+        replica = Replica(model, optim.SGD(model.parameters(), lr=0.1))
+        graph, inputs, static = torch.cuda.CUDAGraph(), torch.zeros(6, 8, device="cuda"), []
+
+        def capture():
+            torch.cuda.synchronize()
+            with replica.no_sync():
+                with torch.cuda.stream(torch.cuda.Stream()):
+                    model(inputs).square().mean().backward()
+                torch.cuda.synchronize()
+                model.zero_grad()
+                with torch.cuda.graph(graph):
+                    model(inputs).square().mean().backward()
+            static.extend(it.grad for it in model.parameters())
+
+        if captured == "before the loop":
+            capture()
+        for iteration in replica.iterations(3):
+            if not static:
+                capture()
+            inputs.copy_(batch(iteration, replica.index))
+            graph.replay()
+            if hands_over:
+                for parameter, gradient in zip(model.parameters(), static, strict=True):
+                    parameter.grad = gradient
+                replica.average_gradients()
+        assert_trained_as_alone(model, alone, range(3))
+
+    if hands_over:
+        started(launch, [[0], [1]]).run(train)
+    else:
+        with pytest.raises(driftsum.ConfigError, match="as a CUDA graph of backward does"):
+            started(launch, [[0]]).run(train)

@@ -88,6 +88,27 @@ def zeroed_shards_at_the_end_of_the_body(model):
     train(fully_shard(model, mesh=mesh), after=lambda: model.zero_grad(set_to_none=False))
 
 
+@refused("cleared its gradients", after=20)
+def zero_grad_in_a_long_loop_whose_first_body_computes_nothing(model):
+    replica = Replica(model, optim.Adam(model.parameters()), on_commit=commits.append)
+    for iteration in replica.iterations(100):
+        if iteration:
+            model(torch.ones(4)).sum().backward()
+        model.zero_grad()
+
+
+@refused("Take scheduler.step", after=2)
+def scheduler_stepped_at_the_end_of_an_epoch(model):
+    scheduler = optim.lr_scheduler.StepLR(optimizer := optim.Adam(model.parameters()), 2)
+    train(model, optimizer, after=lambda: len(commits) == 2 and scheduler.step(), state=[scheduler])
+
+
+@refused("After graph.replay()")
+def gradients_written_to_tensors_from_before_the_loop(model):
+    model.bias.grad = static = torch.zeros(4)
+    Replica(model, optim.Adam(model.parameters())).run(3, lambda _: static.fill_(1))
+
+
 @refused("The stages of a pipeline", kind="WouldBeIncomplete")
 def message_across_replicas(model):
     train(model, before=lambda: dist.isend(torch.ones(1), 1 - dist.get_rank()))

@@ -14,6 +14,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
+from torch.utils.hooks import RemovableHandle
 
 from driftsum import ConfigError
 from driftsum.torch import _digest
@@ -22,6 +23,8 @@ from driftsum.torch._policy import Phase, Policy, WouldBeIncomplete
 from driftsum.torch._state import Stateful, groups_of, local
 
 _PIPELINE = re.compile(r"(^|_)pp($|_)|pipe|stage", re.IGNORECASE)
+# A loss scale that starts too high makes a script skip its first batches: up to 16 in float16.
+_MOST_CLEARED = 20
 _STEPS_ITSELF = (
     "Replica steps the {0} itself, once the iteration has committed. Take {0}.step() out of the "
     "loop, or make it part of the function that you pass as update="
@@ -126,11 +129,17 @@ class Habits:
             self._streams.look_at(body)
 
     @contextlib.contextmanager
-    def first_body(self) -> Iterator[None]:
-        epochs, idle = [it.last_epoch for it in self._stepped], _idle_scalers()
+    def body(self) -> Iterator[None]:
+        """Around every body, since a script may step its scheduler only at an epoch's end."""
+        epochs = [it.last_epoch for it in self._stepped]
         yield
         if epochs != [it.last_epoch for it in self._stepped]:
             raise ConfigError(_STEPS_ITSELF.format("scheduler"))
+
+    @contextlib.contextmanager
+    def first_body(self) -> Iterator[None]:
+        idle = _idle_scalers()
+        yield
         if any(it._scale is not None for it in idle) and "_growth_tracker" not in self._shared_keys:
             raise ConfigError(
                 "the body uses a GradScaler, whose scale a replacement would lack. Pass "
@@ -158,28 +167,88 @@ class Habits:
             raise ConfigError(_STEPS_ITSELF.format("optimizer"))
 
 
-@contextlib.contextmanager
-def keeping_gradients(model: nn.Module, is_whole: Callable[[], bool]) -> Iterator[None]:
-    """Around a body. If a `zero_grad()` is left at its end, the model would never learn."""
-    trained = [it for it in model.parameters() if it.requires_grad]
-    has_computed = False
+class Clearing:
+    """Notices a `zero_grad()` that was left at the body's end, with which the model never learns.
 
-    def has_gradient(parameter: Tensor) -> bool:
-        return parameter.grad is not None and bool(local(parameter.grad).to_dense().any())
+    A body may also clear its gradients to skip a bad batch, even its first few. So the script is
+    refused only if no body has kept any, after `_MOST_CLEARED` bodies or in a loop's last.
+    """
 
-    def note(parameter: Tensor) -> None:
-        nonlocal has_computed
-        has_computed = has_computed or has_gradient(parameter)
+    def __init__(self, model: nn.Module) -> None:
+        self._parameters = list(model.parameters())
+        self._hooks: list[RemovableHandle] = []
+        self._has_computed = self._has_kept = False
+        self._cleared = 0
 
-    with contextlib.ExitStack() as hooks:
-        for parameter in trained:
-            hooks.enter_context(parameter.register_post_accumulate_grad_hook(note))  # type: ignore[no-untyped-call]
+    @contextlib.contextmanager
+    def body(self, is_whole: Callable[[], bool], is_last: bool) -> Iterator[None]:
+        """Enter it before `Gradients` adds its own hooks, which take the gradients away."""
+        if self._has_kept:
+            yield
+            return
+        self._hooks = self._hooks or [
+            it.register_post_accumulate_grad_hook(self._note)  # type: ignore[no-untyped-call]
+            for it in self._parameters
+            if it.requires_grad
+        ]
+        self._has_computed = False
         yield
-    if has_computed and is_whole() and not any(map(has_gradient, trained)):
-        raise ConfigError(
-            "the body has cleared its gradients, which Replica applies only after it. Take "
-            "zero_grad() out of the loop: Replica does that before each body"
-        )
+        if not is_whole():
+            return
+        if any(map(_has_gradient, self._parameters)):
+            self._has_kept = True
+            for hook in self._hooks:
+                hook.remove()
+        elif self._has_computed:
+            self._cleared += 1
+            if self._cleared >= (2 if is_last else _MOST_CLEARED):
+                raise ConfigError(
+                    "every body so far has cleared its gradients, which Replica applies only after "
+                    "it. Take zero_grad() out of the loop: Replica does that before each body"
+                )
+
+    def _note(self, parameter: Tensor) -> None:
+        self._has_computed = self._has_computed or _has_gradient(parameter)
+
+
+def _has_gradient(parameter: Tensor) -> bool:
+    return parameter.grad is not None and bool(local(parameter.grad).to_dense().any())
+
+
+class Replays:
+    """Notices a CUDA graph of backward whose gradients never reach the parameters.
+
+    A replay runs no hook, and writes to the tensors that were each `grad` at its capture. But every
+    body begins with `grad=None`. So those tensors are watched, until a later body gives their
+    parameters a gradient.
+    """
+
+    def __init__(self, parameters: Sequence[nn.Parameter]) -> None:
+        self._unseen: Sequence[Tensor] = parameters
+        self._watched: dict[Tensor, Tensor] = {}
+
+    def watch(self, parameter: Tensor) -> None:
+        if parameter.grad is not None:
+            self._watched[parameter] = parameter.grad
+
+    @contextlib.contextmanager
+    def body(self, is_whole: Callable[[], bool]) -> Iterator[None]:
+        """Enter it before the gradients are cleared, and leave it once they are averaged."""
+        # No hook has told us of a capture before the first body.
+        for parameter in self._unseen:
+            self.watch(parameter)
+        self._unseen = []
+        before = [(it, old, _digest.digest(old)) for it, old in self._watched.items()]
+        yield
+        for parameter, old, digest in before if is_whole() else ():
+            if parameter.grad is None and _digest.digest(old) != digest:
+                raise ConfigError(
+                    "the body has written gradients to tensors that are no longer the parameters', "
+                    "as a CUDA graph of backward does. After graph.replay(), set each `grad` to "
+                    "the tensor that it was at the capture, and call replica.average_gradients()"
+                )
+            if parameter.grad is not None and self._watched[parameter] is old:
+                del self._watched[parameter]
 
 
 def _idle_scalers() -> list[GradScaler]:
