@@ -338,3 +338,4 @@ Each was by reading only.
 | Three copies of one function in the native path's tests become one | Agreed | None. |
 | The tests of `balance_rails` and `RailGroup` go with that code | Agreed | None. |
 | After `backward()`, a parameter that no replica used has `grad=None`, where the test wanted zeros | Agreed | None. |
+| A `zero_grad()` at the body's end is refused in the last of three bodies, not the first, where a right script may skip a bad batch | Agreed | A script that skips its first 20 batches is still refused. |

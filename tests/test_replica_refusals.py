@@ -77,12 +77,12 @@ def broadcast_between_epochs(model):
         dist.broadcast(torch.ones(1), 0)
 
 
-@refused("cleared its gradients")
+@refused("cleared its gradients", after=2)
 def zero_grad_at_the_end_of_the_body(model):
     train(model, after=model.zero_grad)
 
 
-@refused("cleared its gradients", size=2)
+@refused("cleared its gradients", size=2, after=2)
 def zeroed_shards_at_the_end_of_the_body(model):
     mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
     train(fully_shard(model, mesh=mesh), after=lambda: model.zero_grad(set_to_none=False))
