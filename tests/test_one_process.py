@@ -269,3 +269,39 @@ def test_every_case_trains_as_in_one_process_with_and_without_a_kill(launch, lay
     assert_as_alone(layout, results, survivor=-1)
 
     assert_as_alone(layout, job.run(lambda _: train(layout, None, marker)), survivor=0)
+
+
+def train_or_resume(layout, folder, resumes):
+    """As `train`, with no fault. It writes a checkpoint half way, or begins from that."""
+    (size, readers), log = LAYOUTS[layout], {}
+    wrapped = distribute(layout, model := build(layout))
+    (first, *others), schedulers, update = optimizers_and_update(layout, model)
+
+    def on_commit(commit):
+        log[commit.iteration] = commit.replicas
+        if replica.iteration == BACK_AFTER:
+            assert replica.save_checkpoint(folder) == (replica.index == 0)
+
+    state = [*others, *schedulers]
+    replica = Replica(wrapped, first, state=state, update=update, on_commit=on_commit)
+    if resumes:
+        replica.load_checkpoint(folder)
+    for iteration in replica.iterations(ITERATIONS):
+        reader = dist.get_rank() * readers // size
+        inputs = batch(iteration, reader)
+        if layout == "tp":
+            inputs = inputs.chunk(size, 1)[dist.get_rank() % size]
+        wrapped(inputs, iteration, reader).backward()
+    return log, [[whole(it) for it in network.parameters()] for network in model]
+
+
+@pytest.mark.parametrize("layout", ["plain", "hsdp", "tp"])
+def test_every_case_resumes_from_a_checkpoint_as_if_it_had_trained_on(launch, layout, tmp_path):
+    size = LAYOUTS[layout][0]
+    job = started(launch, [list(range(size)), list(range(size, 2 * size))], replica_size=size)
+    (log, expected), *_ = job.run(lambda _: train_or_resume(layout, tmp_path, resumes=False))
+    results = job.run(lambda _: train_or_resume(layout, tmp_path, resumes=True))
+    assert list(results[0][0]) == list(range(BACK_AFTER, ITERATIONS))
+    for case, ours, its in zip(cases(layout), results[0][1], expected, strict=True):
+        assert all((a == b).all() for a, b in zip(ours, its, strict=True)), case
+    assert_as_alone(layout, [(log, weights) for _, weights in results], survivor=0)

@@ -1,0 +1,15 @@
+# A job wrote no checkpoints, and said nothing
+
+Status: fixed
+
+**How it showed.** If writing took longer than `patience`, and `max_missing` allowed, the writer was dropped every time, and the job exited 0 with no checkpoint. A killed writer's was skipped too.
+
+**Cause.** The other replicas went on to the next iteration, which the writer then held up. `False` was also what every replica but the writer got.
+
+**Fix.** All ranks wait in `save_checkpoint`, on small calls that a thread answers for each rank that writes. If the writer is lost, the next replica writes. If that is lost too, or the
+writing fails, every replica warns.
+
+**Test.** `test_a_checkpoint_is_written_whatever_befalls_its_first_writer` in `tests/test_checkpoints.py`, with a writer that is slow, killed or paused.
+
+**Cost.** `save_checkpoint` must be called on every rank, as the documents always said: `if rank == 0` now waits for the others. A writer whose disk hangs holds the job up for half an hour, and not for
+`patience`. If writing itself kills a replica, as for lack of memory, it now kills two. Each save makes two or more small calls.

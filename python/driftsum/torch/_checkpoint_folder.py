@@ -1,0 +1,132 @@
+"""A checkpoint's folder, which always holds one whole checkpoint, whichever writers fail.
+
+Each save writes to a subfolder of its own, and is published by renaming one file to `.metadata`,
+which names the files in that subfolder. So no file of a published checkpoint is ever written to.
+
+A writer may be paused at any line, and wake after a later save has been published. So a save first
+makes a ticket, and only then lists the others: of any two, at least one sees the other. The later
+one cancels the earlier before it publishes, and the earlier gives way if it sees the later.
+"""
+
+import contextlib
+import errno
+import os
+import pickle
+import re
+import secrets
+from pathlib import Path
+
+from fsspec.core import url_to_fs
+from fsspec.implementations.local import LocalFileSystem
+from torch.distributed.checkpoint.metadata import Metadata
+
+Folder = str | os.PathLike[str]
+
+_ENTRY = re.compile(r"(save-(\d+)-[0-9a-f]{16})(\.ticket)?")
+
+
+class Save:
+    """One try at writing a checkpoint. Only the first rank of the replica that writes has one."""
+
+    def __init__(self, folder: Folder, iteration: int) -> None:
+        self._files, self._folder = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+        self._is_local = isinstance(self._files, LocalFileSystem)
+        self._iteration = iteration
+        self.name = f"save-{iteration}-{secrets.token_hex(8)}"
+        """Of its subfolder."""
+        # Each other save's name, and its iteration.
+        self._others: dict[str, int] = {}
+        self._error: OSError | None = None
+        self._may_be_published = False
+
+    def announce(self) -> None:
+        """An error is left to `may_begin`, from which the whole replica hears of it."""
+        try:
+            self._files.makedirs(self._folder, exist_ok=True)
+            self._files.pipe_file(self._ticket(self.name), b"")
+            paths = self._files.ls(self._folder, detail=False)
+        except OSError as error:
+            self._error, paths = error, []
+        for path in paths:
+            entry = _ENTRY.fullmatch(path.rstrip("/").rpartition("/")[2])
+            if entry and entry[1] != self.name:
+                self._others[entry[1]] = int(entry[2])
+
+    def may_begin(self, is_confirmed: bool) -> bool:
+        """`is_confirmed`: this replica has taken part in a call of the job since `announce`.
+
+        Then the job had not gone on without it, so all that it has listed are earlier saves, even
+        those of a longer run before this one. Otherwise only their iterations can tell.
+        """
+        if self._error:
+            raise self._error
+        if is_confirmed:
+            return True
+        if any(it > self._iteration for it in self._others.values()):
+            return False
+        self._others = {name: it for name, it in self._others.items() if it < self._iteration}
+        return True
+
+    def is_cancelled(self) -> bool:
+        self._files.invalidate_cache()
+        return not self._files.exists(self._ticket(self.name))
+
+    def publish(self, metadata: Metadata) -> bool:
+        """Says whether the folder now holds this save, on the disk, or was taken by a later one."""
+        for place in metadata.storage_data.values():
+            place.relative_path = f"{self.name}/{place.relative_path}"
+        draft, published = self._draft(self.name), f"{self._folder}/.metadata"
+        try:
+            self._files.pipe_file(draft, pickle.dumps(metadata))
+            self._sync(draft, f"{self._folder}/{self.name}", self._folder)
+            # Whoever takes the ticket after this line also deletes the draft, and the rename fails.
+            if self.is_cancelled():
+                return False
+            for name in self._others:
+                self._cancel(name)
+            self._may_be_published = True
+            (os.replace if self._is_local else self._files.mv)(draft, published)
+        except FileNotFoundError:
+            if self.is_cancelled():
+                return False
+            raise
+        # Any of the folders above may be new too.
+        self._sync(self._folder, *Path(self._folder).parents)
+        for name in self._others:
+            self._remove(name)
+        return True
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            if not self._may_be_published:
+                self._remove(self.name)
+            self._files.rm_file(self._ticket(self.name))
+
+    def _cancel(self, name: str) -> None:
+        for path in (self._ticket(name), self._draft(name)):
+            with contextlib.suppress(FileNotFoundError):
+                self._files.rm_file(path)
+
+    def _remove(self, name: str) -> None:
+        # Its writer may still be making files there. The next save to this folder tries again.
+        with contextlib.suppress(OSError):
+            self._files.rm(f"{self._folder}/{name}", recursive=True)
+
+    def _ticket(self, name: str) -> str:
+        return f"{self._folder}/{name}.ticket"
+
+    def _draft(self, name: str) -> str:
+        return f"{self._folder}/{name}/.unpublished"
+
+    def _sync(self, *paths: Folder) -> None:
+        for path in paths if self._is_local else ():
+            try:
+                descriptor = os.open(path, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
+            except OSError as error:
+                # Some file systems can't sync a folder, and one far above may not be readable.
+                if error.errno not in (errno.EINVAL, errno.ENOTSUP, errno.EROFS, errno.EACCES):
+                    raise

@@ -1,0 +1,131 @@
+"""Which replica writes a checkpoint, while the others wait for it.
+
+A rank that holds a step up for `patience` is dropped, and writing may take far longer. So nobody
+goes on to the next iteration. All make small calls instead, which a thread answers for each rank
+that writes. From those they also learn whether the writer has finished, has failed or is lost.
+"""
+
+import concurrent.futures
+import enum
+import threading
+import time
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+import driftsum
+from driftsum._iteration import Agree
+
+_BEAT_S = 0.1
+# After that the thread stops answering, so a writer whose disk hangs is late like any other rank.
+_LONGEST_S = 1800
+# If writing is what kills a replica, it must not kill one after the other.
+_MOST_WRITERS = 2
+_OUT_OF_THE_JOB = (
+    driftsum.Aborted,
+    driftsum.AgentLost,
+    driftsum.Closed,
+    driftsum.NoQuorum,
+    driftsum.StateLost,
+)
+
+Task = Callable[[], bool]
+"""Says whether it has succeeded."""
+
+
+class _Status(enum.IntEnum):
+    """The job's is the greatest of its ranks'."""
+
+    DONE = 0
+    FAILED = 1
+    BUSY = 2
+
+
+class Turns:
+    def __init__(self, comm: driftsum.Communicator, agree: Agree | None) -> None:
+        self._comm, self._agree, self._size = comm, agree, comm.replica_size or 1
+        self._groups: dict[tuple[int, ...], driftsum.Group] = {}
+        # Those that still take part. It is empty once this one doesn't.
+        self._replicas: list[int] = []
+
+    def take(self, present: Sequence[int], announce: Task, write: Callable[[bool], bool]) -> bool:
+        """Says whether a writer is known to have succeeded. All ranks of `present` call it.
+
+        The writer runs `announce`, and then `write`, which is told whether this replica was still
+        in the job between the two.
+        """
+        self._replicas = list(present)
+        for _ in range(_MOST_WRITERS):
+            if not self._replicas:
+                break
+            writer = self._replicas[0]
+            is_own = writer == self._comm.replica
+            is_done = self._wait_for(announce if is_own else None)
+            if writer not in self._replicas:
+                if is_own:
+                    return write(False)
+                continue
+            if is_done:
+                is_done = self._wait_for((lambda: write(True)) if is_own else None)
+            if writer in self._replicas:
+                return is_done
+        return False
+
+    def _wait_for(self, task: Task | None) -> bool:
+        is_done = (self._run(task) if task else self._until_idle(_Status.DONE)) is _Status.DONE
+        if self._agree:
+            # A replica's ranks may be dropped before and after one call, and must still go the
+            # same way, since the writer's calls are in the other library.
+            own = np.array([is_done, len(self._replicas)], np.int64)
+            self._agree(least := np.concatenate([own, -own]))
+            if (least[:2] != -least[2:]).any():
+                self._replicas = []
+        return is_done and bool(self._replicas)
+
+    def _run(self, task: Task) -> _Status:
+        """The task stays on the caller's thread, which has its GPU and its streams."""
+        status, ended, deadline = _Status.FAILED, threading.Event(), time.monotonic() + _LONGEST_S
+        outcome: concurrent.futures.Future[_Status] = concurrent.futures.Future()
+
+        def answer() -> None:
+            try:
+                while not ended.wait(_BEAT_S):
+                    if time.monotonic() < deadline:
+                        self._beat(_Status.BUSY)
+                outcome.set_result(self._until_idle(status))
+            except BaseException as error:
+                outcome.set_exception(error)
+
+        (thread := threading.Thread(target=answer, name="driftsum-save", daemon=True)).start()
+        try:
+            status = _Status.DONE if task() else _Status.FAILED
+        finally:
+            ended.set()
+            thread.join()
+        return outcome.result()
+
+    def _until_idle(self, own: _Status) -> _Status:
+        while (status := self._beat(own)) is _Status.BUSY:
+            pass
+        return status
+
+    def _beat(self, own: _Status) -> _Status:
+        """A call that lacks a replica fails for all others, which then make it without that."""
+        while self._comm.replica in self._replicas:
+            try:
+                self._group().all_reduce(status := np.array([own], np.uint8), op="max")
+                return _Status(status[0])
+            except (driftsum.Incomplete, driftsum.TooManyMissing) as error:
+                lost = {rank // self._size for rank in error.ranks} & set(self._replicas)
+                self._replicas = [it for it in self._replicas if lost and it not in lost]
+            except _OUT_OF_THE_JOB:
+                break
+        self._replicas = []
+        return _Status.FAILED
+
+    def _group(self) -> driftsum.Group:
+        shards = range(self._size)
+        ranks = tuple(it * self._size + shard for it in self._replicas for shard in shards)
+        if ranks not in self._groups:
+            self._groups[ranks] = self._comm.group(ranks, name="replica's checkpoints")
+        return self._groups[ranks]

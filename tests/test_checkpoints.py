@@ -1,0 +1,361 @@
+"""A checkpoint that is reported as written is whole, stays whole, and resumes the run exactly.
+
+`test_one_process.py` resumes every optimizer, type and layout.
+"""
+
+import itertools
+import os
+import pickle
+import signal
+import sys
+import threading
+import time
+import warnings
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from harness import HANG_SECONDS, MEMORY, until_stopped
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+import torch.distributed.checkpoint as dcp  # noqa: E402
+from test_replica import started  # noqa: E402
+from torch import nn, optim  # noqa: E402
+from torch.distributed.checkpoint.state_dict import get_state_dict  # noqa: E402
+from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.fsdp import fully_shard  # noqa: E402
+
+import driftsum  # noqa: E402
+from driftsum.torch import Replica  # noqa: E402
+
+PAIRS = [[0, 1], [2, 3]]
+FILE_EVENTS = ("open", "os.mkdir", "os.scandir", "os.rename", "os.remove", "os.rmdir")
+
+
+def before_each_file_operation(action):
+    """Calls `action(event, path)` from now on, on each thread, but not for its own operations."""
+    inside = threading.local()
+
+    def hook(event, arguments):
+        if event in FILE_EVENTS and not getattr(inside, "is_set", False):
+            inside.is_set = True
+            try:
+                action(event, str(arguments[0]))
+            finally:
+                inside.is_set = False
+
+    sys.addaudithook(hook)
+
+
+def counter(**options):
+    """A replica, and a function that trains it. Each weight equals the number of updates."""
+    model, size = nn.Linear(4, 4, bias=False), MEMORY.comm.replica_size
+    if size > 1:
+        names, shape = ("replicate", "shard"), (dist.get_world_size() // size, size)
+        fully_shard(model, mesh=init_device_mesh("cpu", shape, mesh_dim_names=names))
+    model.weight.data.zero_()
+    replica = Replica(model, optim.SGD(model.parameters(), lr=1), **options)
+    return replica, lambda count: replica.run(count, lambda _: step(model))
+
+
+def step(model):
+    (-model(torch.ones(4)).sum()).backward()
+
+
+def saved_weights(folder):
+    """The distinct values of a `counter`'s checkpoint, as PyTorch alone reads it."""
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        state = {"model": {"weight": torch.zeros(4, 4)}}
+        dcp.load(state, checkpoint_id=folder, no_dist=True)
+    return sorted(set(state["model"]["weight"].flatten().tolist()))
+
+
+def test_a_kill_at_any_file_operation_would_leave_a_whole_checkpoint(launch, tmp_path):
+    """Each writing rank reads the folder before each operation, as if it had died there."""
+
+    def script(_):
+        replica, train = counter()
+        train(3)
+        replica.save_checkpoint(tmp_path)
+        train(6)
+        seen = []
+
+        def look(event, path):
+            if path.startswith(str(tmp_path)) or event == "os.remove":
+                try:
+                    seen.append(saved_weights(tmp_path))
+                except BaseException as error:
+                    seen.append(repr(error))
+
+        before_each_file_operation(look)
+        return replica.save_checkpoint(tmp_path), list(seen)
+
+    results = started(launch, PAIRS, replica_size=2).run(script)
+    assert [has_written for has_written, _ in results] == [True, True, False, False]
+    assert [key for key, _ in itertools.groupby(results[0][1])] == [[3], [6]]
+    assert results[1][1] and all(it == [3] for it in results[1][1])
+    assert saved_weights(tmp_path) == [6] and len(list(tmp_path.iterdir())) == 2
+
+
+class Writer(threading.Thread):
+    """Makes one save's file operations, and is paused before the one numbered `pause_at`."""
+
+    def __init__(self, folder, iteration, pause_at):
+        super().__init__(daemon=True)
+        self.folder, self.iteration, self.left = folder, iteration, pause_at
+        self.is_idle, self.may_go_on = threading.Event(), threading.Event()
+        self.is_in_the_job, self.outcome = True, None
+        self.start()
+        assert self.is_idle.wait(HANG_SECONDS)
+
+    def before_operation(self):
+        self.left -= 1
+        if self.left == -1:
+            self.is_idle.set()
+            self.may_go_on.wait()
+
+    def run(self):
+        from driftsum.torch._checkpoint_folder import Save
+
+        save, place = Save(self.folder, self.iteration), SimpleNamespace(relative_path="data")
+        try:
+            save.announce()
+            self.outcome = save.may_begin(self.is_in_the_job) and self.write(save, place)
+        except Exception as error:
+            self.outcome = False if save.is_cancelled() else error
+        save.close()
+        self.is_idle.set()
+
+    def write(self, save, place):
+        (self.folder / save.name).mkdir()
+        (self.folder / save.name / "data").write_text(str(self.iteration))
+        return save.publish(SimpleNamespace(storage_data={"": place}))
+
+    def finish(self):
+        self.may_go_on.set()
+        self.join(HANG_SECONDS)
+        assert self.outcome in (False, True), self.outcome
+        return self.outcome
+
+
+def test_two_writers_may_each_be_paused_at_any_file_operation(launch, tmp_path):
+    def held(folder):
+        place = pickle.loads((folder / ".metadata").read_bytes()).storage_data[""]
+        return int((folder / place.relative_path).read_text())
+
+    def race(folder, iteration, first_pause, second_pause):
+        """The second writer begins once the job has dropped the first. Says which were paused."""
+        assert Writer(folder, 1, -1).finish()
+        first = Writer(folder, 2, first_pause)
+        first.is_in_the_job, least = False, held(folder)
+        second = Writer(folder, iteration, second_pause)
+        were_paused = first.left < 0, second.left < 0
+        least = iteration if second.outcome else max(least, held(folder))
+        least = max(least, 2) if first.finish() else least
+        assert held(folder) >= least
+        assert second.finish() and held(folder) == iteration
+        return were_paused
+
+    def script(_):
+        os.fsync = lambda _: None
+        before_each_file_operation(
+            lambda *_: getattr(threading.current_thread(), "before_operation", lambda: None)()
+        )
+        races = 0
+        for iteration in (2, 3):
+            for first in itertools.count():
+                for second in itertools.count():
+                    were_paused = race(tmp_path / str(races := races + 1), iteration, first, second)
+                    if not were_paused[1]:
+                        break
+                if not were_paused[0]:
+                    break
+        return races
+
+    assert launch([[0]], init=False).run(script)[0] > 200
+
+
+@pytest.mark.parametrize("fault", ["slow", "killed", "paused"])
+def test_a_checkpoint_is_written_whatever_befalls_its_first_writer(launch, tmp_path, fault):
+    folder, patience = tmp_path / "latest", HANG_SECONDS if fault == "killed" else 4
+
+    def script(_):
+        def strike(event, path):
+            if path.endswith(".distcp") and not (tmp_path / "struck").exists():
+                (tmp_path / "struck").write_text(str(dist.get_rank()))
+                if fault == "slow":
+                    return time.sleep(2 * patience)
+                os.kill(os.getpid(), signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
+
+        def on_commit(commit):
+            if commit.replicas == [0, 1] and not marks:
+                marks.extend([replica.iteration, replica.save_checkpoint(folder)])
+                marks.append(saved_weights(folder) if (folder / ".metadata").exists() else None)
+
+        marks, (replica, train) = [], counter(on_commit=on_commit)
+        if dist.get_rank() == 1:
+            before_each_file_operation(strike)
+        # On a busy machine a replica may be dropped early on.
+        while not marks:
+            train(replica.iteration + 1)
+        MEMORY.replica, MEMORY.train = replica, train
+        return marks
+
+    def save_later(_):
+        MEMORY.train(MEMORY.replica.iteration + 3)
+        assert MEMORY.replica.save_checkpoint(folder)
+        return MEMORY.replica.iteration
+
+    job = started(launch, PAIRS, replica_size=2, max_missing=2, patience=patience)
+    job.start(script)
+    iteration, has_written, found = job[2].result()
+    assert job[3].result() == [iteration, has_written, found]
+    assert found == [iteration] and has_written == (fault != "slow")
+    if fault == "paused":
+        until_stopped(job[1].process.pid)
+        later, _ = job.run(save_later, [2, 3])
+        job[1].resume()
+        assert [it[1] for it in job.results([0, 1])] == [False, False]
+        assert saved_weights(folder) == [later]
+
+
+def test_files_and_folders_reach_the_disk_before_a_checkpoint_is_reported(launch, tmp_path):
+    folder = tmp_path / "new" / "latest"
+
+    def script(_):
+        (replica, train), log, fsync = counter(), [], os.fsync
+        os.fsync = lambda it: (log.append(os.fstat(it).st_ino), fsync(it))
+        before_each_file_operation(lambda event, _: event == "os.rename" and log.append("rename"))
+        train(1)
+        assert replica.save_checkpoint(folder)
+        return log
+
+    (log,) = started(launch, [[0]]).run(script)
+    published = len(log) - log[::-1].index("rename")
+    places = dcp.FileSystemReader(folder).read_metadata().storage_data.values()
+    files = {folder / it.relative_path for it in places}
+    for path in (*files, *(it.parent for it in files), folder / ".metadata"):
+        assert path.stat().st_ino in log[:published], path
+    for path in (folder, folder.parent, tmp_path):
+        assert path.stat().st_ino in log[published:], path
+
+
+class Stage(nn.Module):
+    """Each shard has its own, with the same names."""
+
+    def __init__(self):
+        super().__init__()
+        self.first, self.last = nn.Linear(4, 4), nn.Linear(4, 4)
+        self.first.requires_grad_(False)
+        self.register_buffer("calls", torch.zeros(()), persistent=False)
+
+    def forward(self, iteration):
+        if iteration == 1:
+            self.first.requires_grad_(True)
+        self.calls += 1
+        hidden = self.first(torch.full((4,), iteration / 9) * self.calls)
+        return self.last(hidden * (1 + self.training)).square().mean()
+
+
+class Oddities:
+    def __init__(self):
+        self.values = {}
+
+    def update(self, seed):
+        tensors = torch.arange(4.0).add(seed).split(1)
+        self.values = {1: tensors[0], "1": tensors[1], "a.b": tensors[2], "a": {"b": tensors[3]}}
+        self.values |= {"sparse": tensors[0].to_sparse(), "none": torch.empty(0), "set": {"x", "y"}}
+
+    def state_dict(self):
+        return self.values
+
+    def load_state_dict(self, values):
+        self.values = values
+
+
+def test_each_rank_resumes_its_own_state_whatever_that_holds(launch, tmp_path):
+    def script(action):
+        shard, oddities = MEMORY.comm.shard, Oddities()
+        torch.manual_seed(shard)
+        model = Stage()
+        optimizer = optim.Adam(model.parameters(), lr=torch.tensor(0.1 / (1 + shard)))
+        scheduler = optim.lr_scheduler.LambdaLR(optimizer, lambda i: np.cos(i / 9) if i > 1 else 1)
+
+        def update():
+            # As a GradScaler may, it skips the first step. So Adam has no state at the first save.
+            if replica.iteration:
+                optimizer.step(), scheduler.step()
+            if replica.iteration == 2:
+                oddities.update(shard)
+
+        def on_commit(_):
+            model.eval()
+            if action == "save":
+                replica.save_checkpoint(tmp_path / str(replica.iteration))
+            model.train()
+
+        state = [scheduler, oddities]
+        replica = Replica(model, optimizer, update=update, state=state, on_commit=on_commit)
+        if isinstance(action, int):
+            replica.load_checkpoint(tmp_path / str(action))
+        replica.run(6, lambda iteration: model(iteration).backward())
+        odd = {key: repr(sorted(it) if key == "set" else it) for key, it in oddities.values.items()}
+        return [it.tolist() for it in model.parameters()], odd
+
+    job = started(launch, PAIRS, replica_size=2)
+    expected = job.run(lambda _: script(None))
+    for action in ("save", 1, 4):
+        assert job.run(lambda _, action=action: script(action)) == expected, action
+
+
+def test_a_checkpoint_is_an_ordinary_one_and_fits_another_layout(launch, tmp_path):
+    def network():
+        torch.manual_seed(0)
+        return nn.Sequential(nn.Linear(4, 6), nn.BatchNorm1d(6))
+
+    def save(_):
+        mesh = init_device_mesh("cpu", (1, 2), mesh_dim_names=("replicate", "shard"))
+        model = fully_shard(network(), mesh=mesh)
+        replica = Replica(model, optimizer := optim.AdamW(model.parameters()))
+        replica.run(2, lambda _: model(torch.randn(5, 4)).pow(3).sum().backward())
+        # As `Replica` of version 0.1.0 wrote them.
+        weights, moments = get_state_dict(model, optimizer)
+        torch.save([2], rest := tmp_path / f"rest{dist.get_rank()}")
+        state = {"model": weights, "optimizer": moments, "rest": rest.read_bytes()}
+        dcp.save(state, checkpoint_id=tmp_path / "old")
+        assert replica.save_checkpoint(f"file://{tmp_path}/new")
+
+    def load(folder):
+        model = nn.parallel.DistributedDataParallel(network())
+        replica = Replica(model, optimizer := optim.AdamW(model.parameters()))
+        replica.load_checkpoint(folder)
+        moments = [it["exp_avg"].tolist() for it in optimizer.state.values()]
+        return replica.iteration, [it.tolist() for it in model.parameters()], moments
+
+    def read_without_driftsum(folder):
+        model = network()
+        weights, moments = get_state_dict(model, optim.AdamW(model.parameters(), lr=9))
+        dcp.load({"model": weights, "optimizer": moments}, checkpoint_id=folder, no_dist=True)
+        return weights["0.weight"].tolist(), repr(moments)
+
+    started(launch, [[0, 1]], replica_size=2).run(save)
+    rank = started(launch, [[0]])[0]
+    for read in (load, read_without_driftsum):
+        new, old = (rank.run(lambda _, f=read, it=it: f(tmp_path / it)) for it in ("new", "old"))
+        assert new == old
+
+
+def test_a_rank_saves_its_state_after_the_job_has_failed(launch, tmp_path):
+    def script(_):
+        replica, train = counter()
+        train(2)
+        if replica.index == 0:
+            return MEMORY.comm.close()
+        with pytest.raises(driftsum.Error):
+            train(3)
+        return replica.save_checkpoint(tmp_path)
+
+    assert started(launch, [[0, 1]]).run(script)[1] and saved_weights(tmp_path) == [2]
