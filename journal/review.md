@@ -339,3 +339,4 @@ Each was by reading only.
 | The tests of `balance_rails` and `RailGroup` go with that code | Agreed | None. |
 | After `backward()`, a parameter that no replica used has `grad=None`, where the test wanted zeros | Agreed | None. |
 | A `zero_grad()` at the body's end is refused in the last of three bodies, not the first, where a right script may skip a bad batch | Agreed | A script that skips its first 20 batches is still refused. |
+| The replay of `habits` clips as one process does, with no zeros for unused weights, and adds with the check's own arithmetic | Agreed | None: it is still compared bit for bit. |

@@ -29,6 +29,7 @@ import driftsum
 import driftsum.torch
 
 from . import trial
+from .arithmetic import _tree
 
 HABITS = ["adam", "accumulate", "clip", "ema", "freeze", "norm", "own_rate", "rare_head", "loop"]
 UNSHARDED_ONLY = {"accumulate", "clip", "ema", "freeze", "rare_head"}
@@ -246,12 +247,11 @@ def replay(job: dict, members: list[list[int]]) -> Iterator[list[dict]]:
             zeros = torch.zeros_like(weight)
             own = {rank: zeros if grad[at] is None else grad[at] for rank, grad in grads.items()}
             means = {r: (sum(own[rank] for rank in layout[r]) / size).numpy() for r in replicas}
-            mean = driftsum.reference_sum(means, [[r] for r in range(len(layout))], op="avg")
+            mean = _tree([means.get(r) for r in range(len(layout))], "sum") / len(means)
             weight.grad = torch.from_numpy(mean).view_as(weight)
-        # Unused weights count as zeros in the norm, and are then left alone.
-        it.clip()
         for weight in unused:
             weight.grad = None
+        it.clip()
         it.update()
         if (i + 1) % EPOCH == 0:
             it.end_epoch()
