@@ -3,7 +3,10 @@
 import contextlib
 import ctypes
 import functools
+import os
+import resource
 import time
+from datetime import timedelta
 
 import pytest
 import torch
@@ -180,6 +183,116 @@ def completes_after_a_timeout():
     same(tensor, stacked(1 << 16).sum(0))
     dist.all_reduce(tensor := data(RANK + 1, 1 << 16))
     same(tensor, stacked(1 << 16, ranks=range(1, WORLD + 1)).sum(0))
+
+
+def resumes_after_a_timeout():
+    """The error's handle brings the result to the GPU, and not only to the staging buffer."""
+    side, group = dist.new_group(), dist.new_group()
+    for count in (16, 1 << 16):
+        tensor = data(RANK, count)
+        if RANK == 0:
+            torch.cuda.synchronize()
+            group.set_timeout(timedelta(seconds=0.2))
+            with pytest.raises(driftsum.Timeout) as caught:
+                dist.all_reduce(tensor, group=group)
+            group.set_timeout(timedelta(minutes=2))
+            tensor.fill_(-1)
+            torch.cuda.synchronize()
+        dist.barrier(side)
+        caught.value.handle.wait() if RANK == 0 else dist.all_reduce(tensor, group=group)
+        same(tensor, stacked(count).sum(0))
+
+
+def times_out_behind_a_stuck_stream():
+    """The call has used no step, so it can be made again."""
+    side, group, tensor = dist.new_group(), dist.new_group(), data(RANK, 8)
+    dist.all_reduce(data(RANK, 8))
+    if RANK == 0:
+        group.set_timeout(timedelta(seconds=0.2))
+        with busy(torch.cuda.current_stream()), pytest.raises(driftsum.Timeout, match="no step"):
+            dist.all_reduce(tensor, group=group)
+        group.set_timeout(timedelta(minutes=2))
+    dist.barrier(side)
+    dist.all_reduce(tensor, group=group)
+    same(tensor, stacked(8).sum(0))
+
+
+def takes_its_arguments_at_the_call():
+    """While the GPU is behind, the script refills its list and points its tensor elsewhere."""
+    buckets = [data(RANK, 4 * WORLD) * factor for factor in range(1, 5)]
+    outputs = [torch.zeros(4, device=DEVICE) for _ in buckets]
+    holder, given, works = torch.empty(0, device=DEVICE), [], []
+    with busy(torch.cuda.current_stream()):
+        for bucket, output in zip(buckets[:2], outputs[:2], strict=True):
+            given[:] = bucket.chunk(WORLD)
+            works.append(dist.reduce_scatter(output, given, async_op=True))
+        for bucket, output in zip(buckets[2:], outputs[2:], strict=True):
+            holder.data = bucket
+            works.append(dist.reduce_scatter_tensor(output, holder, async_op=True))
+    for factor, (work, output) in enumerate(zip(works, outputs, strict=True), 1):
+        work.wait()
+        same(output, stacked(4 * WORLD).sum(0).chunk(WORLD)[RANK] * factor)
+
+
+def stages_many_calls_with_few_descriptors():
+    """Rank 0 has more calls in flight than it may open files, since the others come late."""
+    side, comm = dist.new_group(), driftsum.torch.communicator()
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    for count in (4, 1 << 14):
+        tensors = [torch.full((count,), float(index), device=DEVICE) for index in range(500)]
+        end = comm.step + len(tensors)
+        if RANK == 0:
+            most = len(os.listdir("/proc/self/fd")) + 400
+            resource.setrlimit(resource.RLIMIT_NOFILE, (most, limits[1]))
+        else:
+            dist.barrier(side)
+        works = [dist.all_reduce(tensor, async_op=True) for tensor in tensors]
+        if RANK == 0:
+            while comm.step < end and not works[-1].is_completed():
+                time.sleep(0.05)
+            dist.barrier(side)
+        assert all(work.wait() for work in works)
+        assert [tensor[-1].item() for tensor in tensors] == [WORLD * it for it in range(500)]
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def stops_after_failing_to_stage():
+    """Rank 0 has no room for one call's temporary, and must not make the next in its place."""
+    if RANK == 0:
+        group = dist.new_group()
+        large, small = torch.ones(4096, 4096, device=DEVICE).t(), data(RANK, 8)
+        torch.cuda.empty_cache()
+        total = torch.cuda.get_device_properties(large.device).total_memory
+        torch.cuda.set_per_process_memory_fraction(torch.cuda.memory_reserved() / total)
+        group.set_timeout(timedelta(seconds=30))
+        works = [dist.all_reduce(it, group=group, async_op=True) for it in (large, small)]
+        with pytest.raises(torch.OutOfMemoryError):
+            works[0].wait()
+        with pytest.raises(driftsum.ConfigError, match="may no longer match"):
+            works[1].wait()
+        torch.cuda.set_per_process_memory_fraction(1.0)
+    else:
+        dist.new_group()
+    dist.barrier()
+
+
+def completes_beside_a_capture():
+    """Rank 0's sum ends while its script captures a graph that has no collective."""
+    side, comm = dist.new_group(), driftsum.torch.communicator()
+    dist.all_reduce(data(RANK, COUNT))
+    tensor, other, step = data(RANK, COUNT), data(RANK, 4).add_(1), comm.step
+    if RANK == 0:
+        work = dist.all_reduce(tensor, async_op=True)
+        while comm.step == step:
+            time.sleep(0.01)
+        with torch.cuda.graph(torch.cuda.CUDAGraph()):
+            other.add_(1)
+            group_or_default(side).barrier().wait()
+            work.wait()
+    else:
+        group_or_default(side).barrier().wait()
+        dist.all_reduce(tensor)
+    same(tensor, stacked(COUNT).sum(0))
 
 
 if __name__ == "__main__":

@@ -54,6 +54,12 @@ def test_a_restarted_rank_must_rejoin_first():
         "follows_the_producer sends_only_what_has_arrived precedes_the_consumer",
         "stream_goes_on ignores_later_kernels",
         "temporaries completes_after_a_timeout refuses_graphs",
+        "resumes_after_a_timeout",
+        "times_out_behind_a_stuck_stream",
+        "takes_its_arguments_at_the_call",
+        "stages_many_calls_with_few_descriptors",
+        "stops_after_failing_to_stage",
+        "completes_beside_a_capture",
     ],
 )
 def test_streams(gpu, checks):

@@ -48,6 +48,18 @@ PROGRAM = """if True:
 """
 
 
+@pytest.fixture(autouse=True)
+def new_enough(request):
+    """Only a backend can share a group, and older versions can't subclass one in Python."""
+    from torch._C._distributed_c10d import Backend
+
+    if "backends" in request.fixturenames:
+        try:
+            type("Probe", (Backend,), {})(0, 1)
+        except TypeError:
+            pytest.skip("this PyTorch is too old to mix driftsum with another backend in one group")
+
+
 @pytest.mark.parametrize(
     "backends", ["cpu:gloo,cuda:driftsum", "cuda:driftsum,cpu:gloo", "cpu:driftsum,cuda:gloo"]
 )

@@ -1,0 +1,13 @@
+# An `irecv` that was posted early timed out unseen, and its message was lost while the `send` succeeded
+
+Status: fixed
+
+**How it showed.** A listener posted its receive more than `timeout` before the message was sent. Gloo delivers that.
+
+**Cause.** A worker waited from the start, and gave up for good.
+
+**Fix.** A message's timeout counts from the program's first wait or poll, or from the end of the iteration.
+
+**Test.** In `tests/test_torch_order.py`: `test_a_receive_may_be_posted_long_before_its_message`.
+
+**Cost.** None known.

@@ -1,0 +1,17 @@
+# Reductions of rare types gave wrong numbers or raised, and `reduce` took a root that doesn't exist
+
+Status: fixed
+
+**How it showed.** `reduce_scatter` of 32-bit integers by `PREMUL_SUM` gave 1082130432, a float's bits, for 4. `reduce` to a rank that
+doesn't exist returned. Complex `reduce` and `reduce_scatter` raised, and so did wide unsigned integers and inference tensors in a group
+whose ranks are out of order.
+
+**Cause.** The product with the factor changed the type. The root was only compared with this rank. PyTorch views complex numbers as pairs
+only for `all_reduce`, and has no indexing for those integers.
+
+**Fix.** `PREMUL_SUM` takes only floats, the root is checked, complex numbers are viewed as pairs, and rows are reordered by `cat` and
+`stack`.
+
+**Test.** In `tests/test_torch_order.py`: `test_reductions_of_rare_types_are_right_or_refused`.
+
+**Cost.** `all_reduce` of integers by `PREMUL_SUM`, which rounded through floats, is refused too.

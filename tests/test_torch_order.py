@@ -1,0 +1,526 @@
+"""Under PyTorch's backend a sum is of the calls that belong together, or it raises."""
+
+import contextlib
+import gc
+import inspect
+import os
+import pickle
+import threading
+import time
+from datetime import timedelta
+from unittest import mock
+
+import numpy as np
+import pytest
+from harness import HANG_SECONDS, MEMORY, until
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+from test_torch_faults import start  # noqa: E402
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook  # noqa: E402
+
+import driftsum  # noqa: E402
+import driftsum.torch  # noqa: E402
+from driftsum.torch import _collectives, _staging  # noqa: E402
+from driftsum.torch._backend import group_or_default  # noqa: E402
+
+
+@pytest.fixture
+def job(launch):
+    start(job := launch([[0], [1]], init=False), range(2), "cpu")
+    return job
+
+
+@contextlib.contextmanager
+def impatient():
+    dist.group.WORLD.set_timeout(timedelta(seconds=0.2))
+    yield
+    dist.group.WORLD.set_timeout(timedelta(seconds=HANG_SECONDS / 2))
+
+
+@contextlib.contextmanager
+def held_up(name, numel):
+    """Inside, the backend's helper of that name stands still for a tensor of that size.
+
+    It goes on after a second, which is time for whatever doesn't wait for it to overtake.
+    """
+    original = getattr(_collectives, name)
+
+    def slowly(first, *rest):
+        if (first if torch.is_tensor(first) else first[0]).numel() == numel:
+            time.sleep(1)
+        return original(first, *rest)
+
+    with mock.patch.object(_collectives, name, slowly):
+        yield
+
+
+def transposed(value):
+    """The library never sees such a tensor's own memory."""
+    return torch.full((3, 4), float(value)).t()
+
+
+def values(*tensors):
+    return [it.unique().tolist() for it in tensors]
+
+
+def sum_of(value):
+    dist.all_reduce(tensor := transposed(value))
+    return tensor.unique().item()
+
+
+def bad_scatter():
+    """It fails on the operation's own thread, before any call."""
+    return dist.scatter(torch.ones(2), [torch.ones(3)] * 2, dist.get_rank(), async_op=True)
+
+
+def test_no_call_follows_an_operation_that_failed_before_making_its_own(job):
+    def fail(_):
+        first, later = bad_scatter(), dist.all_reduce(transposed(100), async_op=True)
+        with pytest.raises(ValueError, match="a part for each rank"):
+            first.wait()
+        for call in (later.wait, lambda: sum_of(100), MEMORY.comm.barrier):
+            with pytest.raises(driftsum.ConfigError, match="may no longer match"):
+                call()
+        assert MEMORY.comm.step == 0
+        MEMORY.comm.rejoin()
+        # A caller that knows at once can make the call again.
+        with pytest.raises(ValueError, match="a part for each rank"):
+            bad_scatter().wait()
+        return sum_of(1)
+
+    job[1].start(lambda _: sum_of(10))
+    assert job[0].run(fail) == job[1].result() == 11
+
+
+def test_no_message_follows_a_dropped_one_that_failed(job):
+    def fail(_):
+        group_or_default(None).send([torch.ones(2), torch.ones(2).int()], 1, 0).ended.result()
+        time.sleep(0.5)  # Time to forget the failure.
+        gc.collect()
+        with pytest.raises(driftsum.ConfigError, match="may no longer match"), impatient():
+            dist.send(torch.ones(2), 1)
+
+    job[0].run(fail)
+
+
+def test_an_operation_that_fails_unseen_aborts_its_attempt_and_the_next_works(launch):
+    def train(_):
+        model, totals = torch.nn.Linear(2, 2), []
+        replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters()))
+        for iteration in replica.iterations(2):
+            model(torch.ones(2)).sum().backward()
+            totals.append((iteration, sum_of(1)))
+            if len(totals) == 2:
+                bad_scatter()
+        return [iteration for iteration, _ in totals], totals[-1][1]
+
+    start(job := launch([[0], [1]], init=False, replica_size=1), range(2), "cpu")
+    assert job.run(train) == [([0, 1, 1], 2)] * 2
+
+
+@pytest.mark.parametrize("through", ["handle", "work"])
+def test_a_timed_out_operation_can_be_waited_for_again_and_later_ones_follow(job, through):
+    def time_out(_):
+        MEMORY.tensors = tensors = [transposed(1), transposed(2)]
+        with impatient():
+            MEMORY.works = [dist.all_reduce(it, async_op=True) for it in tensors]
+            with pytest.raises(driftsum.Timeout) as first:
+                MEMORY.works[0].wait()
+            with pytest.raises(driftsum.Timeout) as second:
+                first.value.handle.wait(0.1)
+        MEMORY.handle = second.value.handle
+        assert not MEMORY.handle.done() and values(tensors[0]) == [[1]]
+        tensors[0].fill_(-1)
+
+    def go_on(_):
+        until(MEMORY.handle.done)
+        assert values(MEMORY.tensors[0]) == [[-1]]
+        if through == "handle":
+            assert MEMORY.handle.wait().step == MEMORY.handle.step == 0
+            assert values(MEMORY.tensors[0]) == [[11]]
+        assert all(work.wait() for work in MEMORY.works)
+        return values(*MEMORY.tensors)
+
+    job[0].run(time_out)
+    assert job[1].run(lambda _: [sum_of(10), sum_of(100)]) == [11, 102]
+    assert job[0].run(go_on) == [[11], [102]]
+
+
+def test_a_timeout_that_nobody_heard_of_loses_no_result(job):
+    def time_out(_):
+        with impatient():
+            work = dist.all_reduce(first := transposed(1), async_op=True)
+            work.get_future_result().wait()
+        MEMORY.first = first
+
+    job[0].run(time_out)
+    job[1].start(lambda _: [sum_of(10), sum_of(100)])
+    assert job[0].run(lambda _: (sum_of(2), values(MEMORY.first))) == (102, [[11]])
+
+
+def test_an_operation_that_times_out_between_its_calls_holds_later_ones_back(job):
+    def sparse(value):
+        return torch.full((3,), float(value)).to_sparse()
+
+    def time_out(_):
+        MEMORY.tensor = sparse(1)
+        with impatient():
+            with pytest.raises(driftsum.Timeout) as caught:
+                dist.all_reduce(MEMORY.tensor)
+            with pytest.raises(driftsum.Timeout, match="this one was not made"):
+                sum_of(2)
+        MEMORY.handle = caught.value.handle
+
+    def go_on(_):
+        MEMORY.handle.wait()
+        return MEMORY.tensor.to_dense().tolist(), sum_of(2)
+
+    job[0].run(time_out)
+    job[1].start(lambda _: (dist.all_reduce(sparse(10)), sum_of(100))[1])
+    assert job[0].run(go_on) == ([11] * 3, 102) and job[1].result() == 102
+
+
+def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_wait(job):
+    def gather(_):
+        dist.all_gather_into_tensor(torch.empty(2), torch.tensor([10.0]))
+
+    def time_out(_):
+        MEMORY.outputs = [torch.zeros(2) for _ in range(3)]
+        with impatient(), pytest.raises(driftsum.Timeout) as caught, dist._coalescing_manager():
+            for output in MEMORY.outputs:
+                dist.all_gather_into_tensor(output, torch.tensor([1.0]))
+        MEMORY.handle = caught.value.handle
+
+    def time_out_half_done(_):
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.handle.wait(1)
+        for output in MEMORY.outputs:
+            output.fill_(-1)
+
+    def go_on(_):
+        dist.barrier()
+        assert values(*MEMORY.outputs) == [[-1]] * 3
+        MEMORY.handle.wait()
+        return values(*MEMORY.outputs)
+
+    job[0].run(time_out)
+    job[1].run(gather)
+    job[0].run(time_out_half_done)
+    job[1].start(lambda _: [gather(_), gather(_), dist.barrier()])
+    assert job[0].run(go_on) == [[1, 10]] * 3
+
+
+def test_an_output_that_is_freed_after_a_timeout_is_never_written(job):
+    def time_out(_):
+        with impatient(), pytest.raises(driftsum.Timeout) as caught:
+            dist.all_reduce(tensor := torch.ones(1000))
+        tensor.untyped_storage().resize_(0)
+        with pytest.raises(driftsum.ConfigError, match="resized"):
+            caught.value.handle.wait(1)
+
+    job[0].run(time_out)
+
+
+def test_a_receive_may_be_posted_long_before_its_message(job):
+    def post(_):
+        with impatient():
+            MEMORY.work = dist.irecv(tensor := transposed(0), 1)
+            time.sleep(1)
+        MEMORY.tensor = tensor
+
+    def waits_in_vain(_):
+        with impatient(), pytest.raises(driftsum.Timeout):
+            dist.recv(torch.zeros(1), 1, tag=1)
+
+    job[0].run(post)
+    job[1].run(lambda _: dist.send(transposed(7), 0))
+    assert job[0].run(lambda _: MEMORY.work.wait() and values(MEMORY.tensor)) == [[7]]
+    job[0].run(waits_in_vain)
+
+
+def test_the_communicators_own_calls_keep_their_place(job):
+    def run(_):
+        loss, tokens = torch.ones(7), np.full(7, 100, np.float32)
+        with held_up("_pack", 7 if dist.get_rank() == 0 else -1):
+            work = dist.all_reduce(loss, async_op=True)
+            time.sleep(0.3 * dist.get_rank())
+            MEMORY.comm.all_reduce(tokens)
+            work.wait()
+        return loss[0].item(), tokens[0].item()
+
+    assert job.run(run) == [(2, 200)] * 2
+
+
+def test_an_earlier_result_is_in_place_when_a_later_operation_completes(job):
+    def run(_):
+        with held_up("_unpack", 12):
+            work = dist.all_reduce(first := transposed(1), async_op=True)
+            dist.all_reduce(torch.ones(1))
+            seen = values(first)
+            work.wait()
+        return seen
+
+    assert job.run(run) == [[[2]]] * 2
+
+
+def test_an_error_goes_to_its_own_work_unless_that_was_dropped(job):
+    def run(_):
+        kept = dist.all_reduce(torch.ones(1 + dist.get_rank()), async_op=True)
+        dist.barrier()
+        with pytest.raises(driftsum.Mismatch):
+            kept.wait()
+        dist.all_reduce(torch.ones(1 + dist.get_rank()), async_op=True)
+        with pytest.raises(driftsum.Mismatch, match="nobody has waited"):
+            dist.barrier()
+        dist.barrier()
+
+    job.run(run)
+
+
+def test_polling_a_failed_operation_raises(job):
+    def run(_):
+        work = dist.all_reduce(torch.ones(1 + dist.get_rank()), async_op=True)
+        with pytest.raises(driftsum.Mismatch):
+            until(work.is_completed)
+
+    job.run(run)
+
+
+def test_powersgd_gives_all_ranks_the_same_gradients(job):
+    def train(_):
+        def slowly(module, inputs, output):
+            output.register_hook(lambda _: time.sleep(0.1))
+
+        layers = [torch.nn.Linear(256, 256) for _ in range(3)]
+        for layer in layers if dist.get_rank() == 0 else ():
+            layer.register_forward_hook(slowly)
+        model = torch.nn.Sequential(*layers)
+        model = torch.nn.parallel.DistributedDataParallel(model, bucket_cap_mb=0.2505)
+        state = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)
+        model.register_comm_hook(state, powerSGD_hook.powerSGD_hook)
+        sums = []
+        for _ in range(5):
+            model.zero_grad()
+            model(torch.randn(4, 256) + dist.get_rank()).sum().backward()
+            sums += [it.grad.sum().item() for it in model.parameters()]
+        return sums
+
+    first, second = job.run(train)
+    assert first == second
+
+
+@pytest.mark.parametrize("where", ["the same group", "another group"])
+def test_a_callback_may_make_a_call_unless_later_ones_were_started(job, where):
+    def run(_):
+        group = dist.new_group() if where == "another group" else None
+        may_call = threading.Event()
+
+        def call(_):
+            assert may_call.wait(HANG_SECONDS)
+            dist.all_reduce(tensor := torch.ones(1), group=group)
+            return tensor.item()
+
+        def chained():
+            """Its operation can't end before the callback is in place, which would run it here."""
+            is_chained, unpack = threading.Event(), _collectives._unpack
+
+            def later(*arguments):
+                assert is_chained.wait(HANG_SECONDS)
+                unpack(*arguments)
+
+            with mock.patch.object(_collectives, "_unpack", later):
+                work = dist.all_reduce(torch.ones(1), async_op=True)
+                future = work.get_future().then(call)
+                is_chained.set()
+                work.wait()
+            return future
+
+        future = chained()
+        may_call.set()
+        assert future.wait() == 2
+        may_call.clear()
+        future = chained()
+        dist.all_reduce(torch.ones(1), group=group)
+        may_call.set()
+        with pytest.raises(RuntimeError, match="callback made a call after later ones"):
+            future.wait()
+
+    job.run(run)
+
+
+def test_a_call_takes_its_arguments_as_they_are(job):
+    def run(_):
+        holder, outputs, works = torch.empty(0), torch.zeros(3, 2), []
+        with held_up("_pack", 7):
+            works.append(dist.all_reduce(torch.ones(7), async_op=True))
+            for index, output in enumerate(outputs):
+                holder.data = torch.full((4,), 10.0**index)
+                works.append(dist.reduce_scatter_tensor(output, holder, async_op=True))
+            assert all(work.wait() for work in works)
+        return values(*outputs)
+
+    assert job.run(run) == [[[2], [20], [200]]] * 2
+
+
+def test_a_rank_that_starts_over_in_its_process_must_rejoin_first(job):
+    def start_over(_, settings=job[1].settings):
+        try:
+            raise MemoryError
+        except MemoryError:
+            dist.destroy_process_group()
+        comm = driftsum.torch.init_process_group(**settings)
+        with pytest.raises(driftsum.ConfigError, match="has none of its state"), impatient():
+            sum_of(100)
+        comm.rejoin()
+
+    job.run(lambda _: sum_of(1))
+    job[1].run(start_over)
+    assert job.run(lambda _: sum_of(1)) == [2, 2]
+
+
+def test_a_call_after_a_fork_or_an_abort_raises(job):
+    def is_refused():
+        try:
+            sum_of(1)
+        except driftsum.Closed:
+            return True
+
+    def run(_):
+        if not (child := os.fork()):
+            os._exit(0 if is_refused() else 1)
+        assert os.waitpid(child, 0)[1] == 0
+        dist.group.WORLD.abort()
+        assert is_refused()
+
+    job.run(lambda _: sum_of(1))
+    job[0].run(run)
+
+
+def test_leaving_waits_for_no_unmatched_receive(launch):
+    def run(_):
+        work = dist.irecv(torch.zeros(1), 1)
+        dist.destroy_process_group()
+        with pytest.raises(driftsum.Closed):
+            work.wait()
+
+    start(job := launch([[0], [1]], init=False, timeout="1h", patience=1), range(2), "cpu")
+    job[0].run(run)
+
+
+def test_a_program_that_just_ends_makes_the_calls_that_it_has_started(job):
+    def begin(_):
+        MEMORY.stack = contextlib.ExitStack()
+        MEMORY.stack.enter_context(held_up("_pack", 12))
+        MEMORY.works = [dist.broadcast(transposed(it), 0, async_op=True) for it in (1, 2, 3)]
+
+    def receive(_):
+        for tensor in (tensors := [torch.zeros(4, 3) for _ in range(3)]):
+            dist.broadcast(tensor, 0)
+        return values(*tensors)
+
+    job[1].start(receive)
+    job[0].run(begin)
+    assert job[0].exit() == 0
+    assert job[1].result() == [[1], [2], [3]]
+
+
+def test_a_timeout_does_not_wait_for_the_flight_recorders_stacks(job, tmp_path):
+    def run(_):
+        os.environ["TORCH_FR_DUMP_TEMP_FILE"] = str(tmp_path / "trace")
+        os.environ.pop("TORCH_INCLUDE_STACK_TRACE", None)
+        began = time.monotonic()
+        with impatient(), pytest.raises(driftsum.Timeout):
+            sum_of(1)
+        return time.monotonic() - began
+
+    # To name them, PyTorch waits for the GIL that its caller holds, and gives up after 15 s.
+    assert job[0].run(run) < 15
+    assert pickle.loads((tmp_path / "trace0").read_bytes())["entries"][-1]["frames"]
+
+
+def test_a_timeout_of_thirty_minutes_and_a_barriers_own_count(job):
+    def run(_):
+        thirty = dist.new_group(timeout=timedelta(minutes=30))
+        if "timeout" in inspect.signature(dist.barrier).parameters:
+            with impatient():
+                time.sleep(dist.get_rank())
+                dist.barrier(timeout=timedelta(minutes=1))
+        assert group_or_default(thirty)._channel.timeout_s == 1800
+        assert group_or_default(dist.new_group())._channel.timeout_s is None
+
+    job.run(run)
+
+
+def test_a_broadcast_only_reads_the_roots_tensor(job, tmp_path):
+    np.save(file := tmp_path / "weights.npy", np.ones(1000, np.float32))
+
+    def run(_):
+        is_root = dist.get_rank() == 0
+        mapped = torch.from_numpy(np.load(file, mmap_mode="r")) if is_root else torch.zeros(1000)
+        expanded = torch.ones(1).expand(5) if is_root else torch.zeros(5)
+        for tensor in (mapped, expanded, torch.empty(0)):
+            dist.broadcast(tensor, 0)
+        return values(mapped, expanded)
+
+    assert job.run(run) == [[[1], [1]]] * 2
+
+
+def test_reductions_of_rare_types_are_right_or_refused(job):
+    def scattered(dtype, op=dist.ReduceOp.SUM, group=None, each=1):
+        out = torch.zeros(each, dtype=dtype)
+        dist.reduce_scatter_tensor(out, torch.ones(2 * each, dtype=dtype), op, group)
+        return out.tolist()
+
+    def run(_):
+        twice = dist._make_nccl_premul_sum(2.0)
+        with pytest.raises(NotImplementedError, match="PREMUL_SUM"):
+            scattered(torch.int32, twice)
+        assert scattered(torch.bfloat16, twice) == [4]
+        for each in range(3):
+            assert scattered(torch.complex64, each=each) == [2] * each
+        dist.reduce(tensor := torch.full((3, 2), 1 + 2j).t(), 0)
+        assert (tensor == (1 + 2j) * (2 - dist.get_rank())).all()
+        with pytest.raises(ValueError, match="root is 2"):
+            dist.group.WORLD.reduce([tensor], options(root=2))
+
+        unsorted = group_or_default(None).subgroup([1, 0], "unsorted", "")
+        unsorted.reduce_scatter_single(out := torch.empty(1, dtype=torch.uint32), wide()).wait()
+        assert out.item() == [10, 6][dist.get_rank()]
+        with torch.inference_mode():
+            out = torch.empty(4, dtype=torch.uint32)
+        unsorted.all_gather_single(out, wide()).wait()
+        assert out.tolist() == [3, 5, 3, 5]
+
+    def wide():
+        return torch.tensor([3, 5], dtype=torch.uint32)
+
+    def options(root):
+        (opts := dist.ReduceOptions()).rootRank = root
+        return opts
+
+    job.run(run)
+
+
+def test_inputs_that_the_gpu_never_computes_end_in_a_timeout(job):
+    """A stand-in for CUDA's event, so that this needs no GPU. cuda_checks.py has the real thing."""
+
+    def run(_):
+        is_computed, init = threading.Event(), _staging.Placement.__init__
+
+        def behind_a_stuck_kernel(placement, tensors):
+            init(placement, tensors)
+            placement._inputs_ready = mock.Mock(query=lambda: False, synchronize=is_computed.wait)
+
+        with (
+            mock.patch.object(_staging.Placement, "__init__", behind_a_stuck_kernel),
+            mock.patch.object(_staging, "_use"),
+            impatient(),
+            pytest.raises(driftsum.Timeout, match="has used no step"),
+        ):
+            sum_of(100)
+        is_computed.set()
+        return sum_of(1)
+
+    assert job.run(run) == [2, 2]
