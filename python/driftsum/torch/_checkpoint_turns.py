@@ -42,7 +42,9 @@ class _Status(enum.IntEnum):
 
 
 class Turns:
-    def __init__(self, comm: driftsum.Communicator, agree: Agree | None) -> None:
+    def __init__(self, comm: driftsum.Communicator, agree: Agree | None, number: int) -> None:
+        """`number` tells a process's `Replica`s apart, since a replacement may skip one's saves."""
+        self._name = f"checkpoints of Replica {number}"
         self._comm, self._agree, self._size = comm, agree, comm.replica_size or 1
         self._groups: dict[tuple[int, ...], driftsum.Group] = {}
         # Those that still take part. It is empty once this one doesn't.
@@ -127,5 +129,5 @@ class Turns:
         shards = range(self._size)
         ranks = tuple(it * self._size + shard for it in self._replicas for shard in shards)
         if ranks not in self._groups:
-            self._groups[ranks] = self._comm.group(ranks, name="replica's checkpoints")
+            self._groups[ranks] = self._comm.group(ranks, name=self._name)
         return self._groups[ranks]

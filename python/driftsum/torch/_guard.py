@@ -49,6 +49,11 @@ class Guard:
             self._epoch, self._updates_in_epoch = epoch, 0
         return self._updates_in_epoch < _COMPARED_AFTER_CHANGE
 
+    @property
+    def is_view_new(self) -> bool:
+        """Whether no update has been made since the change that `is_unsettled` last saw."""
+        return not self._updates_in_epoch
+
     def note_update(self) -> None:
         self._updates_in_epoch += 1
 

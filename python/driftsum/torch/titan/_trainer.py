@@ -107,6 +107,8 @@ class _Engine(TrainingEngine):
             comm=comm,
         )
         self.replica._updates.value = self.num_completed_steps
+        # Every replica has built or loaded the same.
+        self.replica._initial.are_spread = True
         self.peers, self._loader = _Peers(comm, self.config.replica_size), loader
         # `Optim.step` clips, checks that all is finite, and updates. This copy updates nothing.
         self._clipper = copy.copy(self.optim)

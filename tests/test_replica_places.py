@@ -1,0 +1,241 @@
+"""A replacement is at an earlier line of the script than the job, and has built its own tensors."""
+
+import functools
+import threading
+import warnings
+
+import pytest
+from harness import HANG_SECONDS, MEMORY, until
+from ports import free_port
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+from test_replica import batch, die, replace, started, state_of  # noqa: E402
+from test_replica_habits import PAIRS, with_a_replacement  # noqa: E402
+from torch import nn, optim  # noqa: E402
+from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.tensor import parallel  # noqa: E402
+
+import driftsum  # noqa: E402
+from driftsum.torch import Replica  # noqa: E402
+from driftsum.torch._inside import ReplicaStore  # noqa: E402
+
+PRETRAINED = 7.0
+
+
+def assert_as_undisturbed(job, victim, script):
+    """`script(victim)` has that rank die once."""
+    disturbed = with_a_replacement(job, victim, lambda _: script(victim))
+    assert disturbed == job.run(lambda _: script(None))
+
+
+def linear(seed=0):
+    torch.manual_seed(seed)
+    return nn.Linear(8, 8)
+
+
+def learn(model, iteration, target=0.0):
+    (model(batch(iteration, MEMORY.comm.replica)) - target).square().mean().backward()
+
+
+def test_a_replacement_has_its_part_of_a_teacher_that_no_heal_brings(launch):
+    def script(victim):
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "tp"))
+        plan = {"0": parallel.ColwiseParallel(), "1": parallel.RowwiseParallel()}
+        student, teacher = (
+            parallel.parallelize_module(nn.Sequential(linear(it), linear(-it)), mesh["tp"], plan)
+            for it in (1, 2)
+        )
+        replica = Replica(student, optim.SGD(student.parameters(), lr=0.1))
+        for iteration in replica.iterations(4):
+            if iteration == 1:
+                die(victim)
+            learn(student, iteration, teacher(batch(iteration, replica.index)).detach())
+        return [it.to_local().tolist() for it in (*student.parameters(), *teacher.parameters())]
+
+    assert_as_undisturbed(started(launch, PAIRS, replica_size=2), 3, script)
+
+
+def test_a_pipeline_takes_a_replacement_for_one_stage(launch):
+    def script(victim):
+        from torch.distributed.pipelining import PipelineStage, ScheduleGPipe
+
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "pp"))
+        model = linear(shard := MEMORY.comm.shard)
+        stage = PipelineStage(model, shard, 2, torch.device("cpu"), group=mesh.get_group("pp"))
+        schedule = ScheduleGPipe(stage, 2, loss_fn=nn.functional.mse_loss)
+        replica = Replica(model, optim.SGD(model.parameters(), lr=0.1))
+
+        def body(iteration):
+            if iteration == 2:
+                die(victim)
+            inputs = batch(iteration, replica.index)
+            with replica.no_sync():
+                schedule.step(target=inputs.sin()) if shard else schedule.step(inputs)
+
+        replica.run(5, body)
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, PAIRS, replica_size=2), 3, script)
+
+
+def test_a_replacement_passes_the_replicas_that_the_job_has_finished(launch):
+    def script(victim):
+        model = linear()
+        for phase in range(3):
+            replica = Replica(model, optim.SGD(model.parameters(), 0.1 / (1 + phase), momentum=0.5))
+            for iteration in replica.iterations(4):
+                if (phase, iteration) == (2, 1):
+                    die(victim)
+                learn(model, iteration, target=phase)
+            replica.wait_for_all(HANG_SECONDS)
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+def test_two_replica_objects_cannot_train_by_turns(launch):
+    def script(_):
+        models = linear(), linear()
+        first, _ = [Replica(it, optim.SGD(it.parameters())) for it in models]
+        with pytest.raises(driftsum.ConfigError, match="only the newest"):
+            first.run(1, functools.partial(learn, models[0]))
+
+    started(launch, [[0], [1]], max_missing=1).run(script)
+
+
+def two_models_in_a_row(_):
+    for phase in range(2):
+        model = linear(phase)
+        for iteration in Replica(model, optim.SGD(model.parameters())).iterations(3):
+            if (phase, iteration) == (1, 1):
+                die(1)
+            learn(model, iteration)
+
+
+@pytest.mark.xfail(strict=True, raises=driftsum.ConfigError, reason="nothing heals the first model")
+def test_a_replacement_joins_the_training_of_a_second_model(launch):
+    job = started(launch, [[0], [1]])
+    job.start(two_models_in_a_row)
+    replace(job, 1)
+    job[1].run(two_models_in_a_row)
+
+
+@pytest.mark.parametrize("killed_in", ["first", "second"])
+def test_a_job_goes_back_to_a_checkpoint_between_two_loops(launch, tmp_path, killed_in):
+    def script(victim):
+        def body(loop, iteration):
+            if (loop, iteration) == (killed_in, 3):
+                die(victim)
+            learn(model, iteration, target=float(loop == "second"))
+
+        model = linear()
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1, momentum=0.5))
+        replica.run(2, functools.partial(body, "start"))
+        replica.save_checkpoint(tmp_path / str(victim))
+        replica.run(6, functools.partial(body, "first"))
+        replica.load_checkpoint(tmp_path / str(victim))
+        replica.run(6, functools.partial(body, "second"))
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+def fine_tune(before_reading=lambda: None, reads=lambda: True, seed=0):
+    """Only the first replica reads the pretrained weights."""
+    model = linear(seed)
+    if dist.get_rank() == 0:
+        before_reading()
+        if reads():
+            nn.init.constant_(model.weight, PRETRAINED)
+    replica = MEMORY.replica = Replica(model, optim.SGD(model.parameters(), lr=0))
+    replica.run(2, functools.partial(learn, model))
+    replica.wait_for_all(HANG_SECONDS)
+    return model.weight.mean().item()
+
+
+def until_the_job_lacks_the_first_replica(marker):
+    def watch():
+        until(lambda: hasattr(MEMORY, "replica") and MEMORY.replica.present == [1])
+        marker.touch()
+
+    threading.Thread(target=watch, daemon=True).start()
+
+
+def test_the_job_waits_for_a_first_replica_that_is_slow_to_read_its_weights(launch, tmp_path):
+    job, marker = started(launch, [[0], [1]], max_missing=1, patience=2), tmp_path / "is out"
+    job[1].run(lambda _: until_the_job_lacks_the_first_replica(marker))
+    assert job.run(lambda _: fine_tune(lambda: until(marker.exists))) == [PRETRAINED] * 2
+
+
+@pytest.mark.parametrize("is_guarded", [False, True])
+def test_a_first_replica_is_restarted_before_it_has_spread_its_weights(launch, is_guarded):
+    def script(_):
+        if not is_guarded:
+            return fine_tune()
+        # Each replica has its own random weights, and the replacement doesn't read the right ones.
+        return fine_tune(reads=lambda: not MEMORY.comm.joined_late, seed=dist.get_rank())
+
+    job = started(launch, [[0], [1]])
+    job[1].start(script)
+    job[0].kill()
+    replace(job, 0)
+    job[0].start(script)
+    if not is_guarded:
+        assert job.results() == [PRETRAINED] * 2
+    else:
+        for rank in job:
+            rank.error(driftsum.StateLost, "initial weights")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for it has an end")
+def test_the_initial_weights_are_the_first_replicas_however_late_it_is(launch, tmp_path):
+    def script(_):
+        from driftsum.torch import _initial_weights
+
+        _initial_weights._LONGEST_S = 0
+        warnings.simplefilter("ignore")
+        return fine_tune(lambda: until(marker.exists))
+
+    def watch(_):
+        def touch():
+            until(lambda: hasattr(MEMORY, "replica") and MEMORY.replica.iteration)
+            marker.touch()
+
+        threading.Thread(target=touch, daemon=True).start()
+
+    job, marker = started(launch, [[0], [1]], max_missing=1, patience=2), tmp_path / "has begun"
+    job[1].run(watch)
+    assert job.run(script) == [PRETRAINED] * 2
+
+
+def test_two_threads_may_be_the_first_to_use_a_replicas_store(launch):
+    """NCCL's watchdog polls the store while the main thread sets its group up."""
+
+    def script(comm):
+        def without_a_lock(self, instance, owner=None):
+            value = instance.__dict__[self.attrname] = self.func(instance)
+            return value
+
+        # As it is since Python 3.12.
+        functools.cached_property.__get__ = without_a_lock
+        store, arrivals = ReplicaStore(comm, address), []
+        second_has_come, tie = threading.Event(), comm.restart_with_replica
+
+        def on_connecting():
+            arrivals.append(tie())
+            if len(arrivals) > 1:
+                second_has_come.set()
+            # With one connection this only lets the other thread reach the lock.
+            second_has_come.wait(1)
+
+        comm.restart_with_replica = on_connecting
+        threads = [threading.Thread(target=store.check, args=(["key"],), daemon=True) for _ in "12"]
+        for thread in threads:
+            thread.start()
+        until(lambda: second_has_come.is_set() or not any(it.is_alive() for it in threads))
+        return len(arrivals)
+
+    address = f"127.0.0.1:{free_port()}"
+    assert launch([[0]], replica_size=1).run(script) == [1]
