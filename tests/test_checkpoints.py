@@ -10,12 +10,13 @@ import signal
 import sys
 import threading
 import time
+import traceback
 import warnings
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from harness import HANG_SECONDS, MEMORY, until_stopped
+from harness import HANG_SECONDS, MEMORY, until, until_stopped
 
 torch = pytest.importorskip("torch")
 
@@ -359,3 +360,53 @@ def test_a_rank_saves_its_state_after_the_job_has_failed(launch, tmp_path):
         return replica.save_checkpoint(tmp_path)
 
     assert started(launch, [[0, 1]]).run(script)[1] and saved_weights(tmp_path) == [2]
+
+
+def test_async_save_does_not_share_the_order_of_the_trainings_calls(launch, tmp_path):
+    """One rank's save makes its first call before the training's next, and the other's after it."""
+
+    def script(_):
+        is_planning, has_summed = threading.Event(), threading.Event()
+
+        class Planner(dcp.DefaultSavePlanner):
+            def create_local_plan(self):
+                is_planning.set()
+                if dist.get_rank():
+                    has_summed.wait(HANG_SECONDS)
+                return super().create_local_plan()
+
+        def is_in_a_call(thread):
+            frames = traceback.walk_stack(sys._current_frames()[thread.ident])
+            names = [frame.f_code.co_name for frame, _ in frames]
+            return "gather_object" in names and "wait" in names
+
+        state = {"model": {"weight": torch.ones(4, 4)}}
+        saving = dcp.async_save(state, checkpoint_id=tmp_path, planner=Planner())
+        assert is_planning.wait(HANG_SECONDS)
+        if not dist.get_rank():
+            until(lambda: any(map(is_in_a_call, threading.enumerate())))
+        dist.all_reduce(total := torch.ones(3))
+        has_summed.set()
+        saving.result(HANG_SECONDS)
+        return total.tolist()
+
+    assert started(launch, [[0], [1]], replica_size=None).run(script) == [[2, 2, 2]] * 2
+    assert saved_weights(tmp_path) == [1]
+
+
+def test_async_save_is_refused_while_a_replica_trains_and_works_after_that(launch, tmp_path):
+    def script(_):
+        def save():
+            state = {"model": {"weight": torch.ones(4, 4)}}
+            dcp.async_save(state, checkpoint_id=tmp_path, process_group=replica.group).result()
+
+        def on_commit(_):
+            with pytest.raises(driftsum.ConfigError, match="save_checkpoint"):
+                save()
+
+        replica, train = counter(on_commit=on_commit)
+        train(1)
+        save()
+
+    started(launch, [[0, 1]], replica_size=2).run(script)
+    assert saved_weights(tmp_path) == [1]

@@ -3,6 +3,7 @@
 import functools
 import threading
 import warnings
+from datetime import timedelta
 
 import pytest
 from harness import HANG_SECONDS, MEMORY, until
@@ -11,7 +12,7 @@ from ports import free_port
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica import batch, die, replace, started, state_of  # noqa: E402
+from test_replica import batch, die, replace, start, started, state_of  # noqa: E402
 from test_replica_habits import PAIRS, with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
@@ -239,3 +240,64 @@ def test_two_threads_may_be_the_first_to_use_a_replicas_store(launch):
 
     address = f"127.0.0.1:{free_port()}"
     assert launch([[0]], replica_size=1).run(script) == [1]
+
+
+def test_a_fake_group_is_not_taken_for_another_library(launch):
+    """TorchTitan makes such groups. Another library would tie a replica's restarts together."""
+
+    def script(_):
+        import torch.testing._internal.distributed.fake_pg  # noqa: F401
+
+        names = ("shard", "unused")
+        init_device_mesh("cpu", (2, 1), mesh_dim_names=names, backend_override={"unused": "fake"})
+        model = linear()
+        return dist.get_backend(Replica(model, optim.SGD(model.parameters())).group)
+
+    assert started(launch, [[0, 1]], replica_size=2).run(script) == ["driftsum"] * 2
+
+
+def half_aborted(launch, marker, use, **settings):
+    """In iteration 1, a MAX of the replicas' numbers completes for shard 0, and not for shard 1."""
+
+    def script(_):
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+        soon = timedelta(seconds=5)
+        inside = dist.new_subgroups(2, timeout=soon, backend="gloo")[0] if settings else None
+        model, seen = linear(), []
+        replica = Replica(model, optim.SGD(model.parameters()))
+
+        def body(iteration):
+            if (iteration, dist.get_rank()) == (1, 3):
+                until(marker.exists)
+                die(3)
+            most = torch.tensor(1.0 + replica.index)
+            dist.all_reduce(most, dist.ReduceOp.MAX, mesh.get_group("replicate"))
+            seen.append(most.item())
+            if (iteration, dist.get_rank()) == (1, 0):
+                marker.touch()
+            use(iteration, most.item(), inside)
+            learn(model, iteration)
+
+        replica.run(2, body)
+        return seen
+
+    job = launch(PAIRS, init=False, replica_size=2, max_missing=2, patience=HANG_SECONDS)
+    for rank, place in enumerate(job):
+        place.settings |= {name: values[rank // 2] for name, values in settings.items()}
+    start(job, range(4))
+    job.start(script)
+    return job.results([0, 1])
+
+
+def test_a_shard_whose_check_is_aborted_gets_its_own_value_and_not_zero(launch, tmp_path):
+    assert half_aborted(launch, tmp_path / "summed", lambda *_: None) == [[2, 2, 1], [2, 1, 1]]
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="only one shard sees the abort")
+def test_a_result_from_across_replicas_may_decide_a_call_in_another_library(launch, tmp_path):
+    def branch(iteration, most, inside):
+        if iteration and most == 2:
+            dist.barrier(inside)
+
+    stores = [f"127.0.0.1:{free_port()}" for _ in PAIRS]
+    half_aborted(launch, tmp_path / "summed", branch, replica_store=stores)

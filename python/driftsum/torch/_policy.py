@@ -52,6 +52,8 @@ class Policy:
         """All steps of an iteration lack the same replicas, so an average of the rest is right."""
         self.may_lose_replicas = self.transactional and comm.max_missing >= self._size
         self.phase = Phase.SET_UP if self.transactional else Phase.BARE
+        self.is_in_loop = False
+        """Whether a `Replica`'s loop is running. Unlike `phase`, another thread can rely on it."""
         self.partial_sums = False
         """The user has said that a sum over the rest is right too, whatever it is used for."""
         self.absent: frozenset[int] = frozenset()

@@ -1,0 +1,17 @@
+# With another library inside, an abort that only some of a replica's ranks saw hung the job
+
+Status: open
+
+**How it showed.** A rank was paused before the usual check of the loss across replicas. One shard's `MIN` completed, and the other's was aborted and gave 0. That shard left the body, and its mate waited for it in Gloo.
+
+**Cause.** An aborted call gave zeros, and nothing checked that a replica's ranks had made the same calls in the other library.
+
+**Fix.** A small reduction that is aborted gives the rank's own input, so the usual checks pass. If an error still makes some ranks skip calls, they notice within 30 s and raise, and the replica is restarted.
+
+What stays open: a body that *branches* on a result from across replicas can still part them, until the other library's timeout. The shards can't agree on each call's outcome, since not all make it: in a pipeline only
+the last stage has a loss.
+
+**Test.** `tests/test_replica_inside.py` for the errors, and `test_a_shard_whose_check_is_aborted_gets_its_own_value_and_not_zero` in `tests/test_replica_places.py`.
+`test_a_result_from_across_replicas_may_decide_a_call_in_another_library` is expected to fail.
+
+**Cost.** A copy of each small reduction's input, and one small call in the other library after each body.
