@@ -3,6 +3,7 @@
 `test_one_process.py` resumes every optimizer, type and layout.
 """
 
+import functools
 import itertools
 import os
 import pickle
@@ -410,3 +411,30 @@ def test_async_save_is_refused_while_a_replica_trains_and_works_after_that(launc
 
     started(launch, [[0, 1]], replica_size=2).run(script)
     assert saved_weights(tmp_path) == [1]
+
+
+@pytest.mark.parametrize("save", [dcp.save, dcp.async_save])
+def test_a_frameworks_own_save_leaves_its_folder_whole(launch, tmp_path, save):
+    """`driftsum.torch.titan` wraps TorchTitan's saves in this way."""
+
+    def script(_):
+        from driftsum.torch._checkpoint import write_aside
+
+        def write(value, subfolder):
+            saving = save({"model": {"weight": torch.full((4, 4), value)}}, checkpoint_id=subfolder)
+            return saving if save is dcp.async_save else None
+
+        def look(_, path):
+            if path.startswith(str(tmp_path)):
+                seen.append(saved_weights(tmp_path))
+
+        seen = []
+        for value in (1.0, 2.0):
+            if saving := write_aside(functools.partial(write, value), str(tmp_path), 5, None):
+                saving.result(HANG_SECONDS)
+            dist.barrier()
+            if value == 1 and not dist.get_rank():
+                before_each_file_operation(look)
+        return [key for key, _ in itertools.groupby(seen)]
+
+    assert started(launch, [[0, 1]], replica_size=None).run(script)[0] == [[1], [2]]

@@ -25,6 +25,7 @@ from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
 import driftsum
+from driftsum.torch._checkpoint import write_aside
 from driftsum.torch._inside import ReplicaStore
 from driftsum.torch._replica import Commit, Replica
 from driftsum.torch._state import unpickle
@@ -110,10 +111,20 @@ class _Engine(TrainingEngine):
         # Every replica has built or loaded the same.
         self.replica._initial.are_spread = True
         self.peers, self._loader = _Peers(comm, self.config.replica_size), loader
+        if hasattr(self, "checkpointer"):
+            self._write, self.checkpointer.dcp_save = self.checkpointer.dcp_save, self._write_aside
         # `Optim.step` clips, checks that all is finite, and updates. This copy updates nothing.
         self._clipper = copy.copy(self.optim)
         self._clipper.optimizers = self._clipper.lr_schedulers = SimpleNamespace(step=lambda: None)
         self._clipper._run_update = self._clipper._update
+
+    def _write_aside(self, state: dict[str, Any], checkpoint_id: str, **options: Any) -> Any:
+        """Two replicas may write the last step's folder, and a resumed job one that exists."""
+
+        def write(subfolder: str) -> Any:
+            return self._write(state, checkpoint_id=subfolder, **options)
+
+        return write_aside(write, checkpoint_id, self.num_completed_steps, self.replica.group)
 
     def forward_backward(self, *, global_loss_token_counts: Tensor, **rest: Any) -> Any:
         """Divides the loss by the replicas' mean number of tokens, instead of this one's own.
