@@ -101,6 +101,12 @@ impl Communicator {
         Ok(())
     }
 
+    /// For a binding whose own checks have failed a call: aborts the call's attempt, as any other failure would.
+    #[doc(hidden)]
+    pub fn note_failed_call(&self, cause: &str) {
+        self.session().note_failed_call(&self.member, cause);
+    }
+
     /// Tells `driftsum run --restart` that when one rank of this replica fails, it must restart all of them. They need
     /// that if they also talk through another library, which can't take a new process in.
     pub fn restart_with_replica(&self) {
