@@ -1,0 +1,184 @@
+"""Keeps what an `update` reads as it was at the vote, for an update that has to run late.
+
+If the wait for a vote's outcome fails, the program goes on, and may clear its gradient for the next
+attempt before `update` has applied it. So the data that `update` names is copied at the failure.
+What has changed since is put back while `update` runs, and changed again afterwards. The effect is
+that of an update on time, followed by the program's own lines.
+"""
+
+import contextlib
+import functools
+import numbers
+import sysconfig
+from collections.abc import Callable, Iterator
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from driftsum._reference import Array
+
+Restore = Callable[[], contextlib.AbstractContextManager[None]]
+
+_UNSET: Any = object()
+
+
+class Snapshot:
+    """The arrays, variables, attributes, dicts and lists that a function's code leads to.
+
+    It follows calls into the program's own functions, but not into libraries, whose private state
+    must never be turned back. So it has no PyTorch tensor's contents.
+    """
+
+    def __init__(self, function: Callable[[], object]) -> None:
+        self._function, self._names = function, set[str]()
+        inner: Any = getattr(function, "func", function)
+        self._home = getattr(inner, "__globals__", None)
+        self._libraries = tuple(sysconfig.get_path(it) for it in ("stdlib", "purelib", "platlib"))
+        # A function that is found late may name attributes of an object that was passed early.
+        known = -1
+        while known < len(self._names):
+            known = len(self._names)
+            found = self._walk()
+        self._parts = [part for item in found for part in self._copy(item)]
+
+    @contextlib.contextmanager
+    def restored(self) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for restore in self._parts:
+                stack.enter_context(restore())
+            yield
+
+    def _walk(self) -> list[Any]:
+        found: dict[int, Any] = {}
+        waiting: list[Any] = [self._function]
+        while waiting:
+            if id(item := waiting.pop()) not in found:
+                found[id(item)] = item
+                waiting += self._children(item)
+        return list(found.values())
+
+    def _children(self, item: Any) -> list[Any]:
+        kind = type(item)
+        if kind is FunctionType:
+            if not self._is_own(item.__globals__):
+                return []
+            self._names.update(_names_in(item.__code__))
+            defaults = [item.__defaults__, item.__kwdefaults__]
+            return [*(item.__closure__ or ()), *defaults, *self._variables(item)[1].values()]
+        if kind is MethodType:
+            return [item.__func__, item.__self__]
+        if kind is functools.partial:
+            return [item.func, item.args, item.keywords]
+        if issubclass(kind, list | tuple):
+            return list(item)
+        names = (*self._names, "__call__")
+        methods = [vars(base).get(name) for base in kind.__mro__[:-1] for name in names]
+        return [*self._variables(item)[1].values(), *(it for it in methods if callable(it))]
+
+    def _variables(self, item: Any) -> tuple[Any, dict[Any, Any]]:
+        """Where `item` keeps its variables, and the values of those that `update` may read."""
+        kind = type(item)
+        if kind is CellType:
+            return (cell := _Cell(item)), {None: cell.get(None, _UNSET)}
+        if issubclass(kind, dict):
+            return item, dict(item)
+        if kind is FunctionType:
+            scope = item.__globals__
+        else:
+            scope = vars(item) if kind.__dictoffset__ and not issubclass(kind, type) else {}
+        if issubclass(kind, FunctionType | ModuleType) and not self._is_own(scope):
+            return scope, {}
+        return scope, {name: scope[name] for name in self._names if name in scope}
+
+    def _is_own(self, scope: dict[str, Any]) -> bool:
+        if scope.get("__name__", "").partition(".")[0] == "driftsum":
+            return False
+        file = scope.get("__file__")
+        return scope is self._home or (file is not None and not file.startswith(self._libraries))
+
+    def _copy(self, item: Any) -> Iterator[Restore]:
+        if issubclass(type(item), np.ndarray):
+            array = np.asarray(item)
+            if array.flags.writeable and array.nbytes and not array.dtype.hasobject:
+                elements = array.view(f"V{array.itemsize}")
+                yield functools.partial(_restore_array, elements, elements.copy())
+        elif type(item) is list:
+            yield functools.partial(_restore_list, item, item.copy())
+        else:
+            scope, values = self._variables(item)
+            for name, value in values.items():
+                if _is_data(value):
+                    yield functools.partial(_restore_variable, scope, name, value)
+
+
+class _Cell:
+    """A variable of an enclosing function, as a dict with one entry."""
+
+    def __init__(self, cell: CellType) -> None:
+        self._cell = cell
+
+    def get(self, _: None, default: Any) -> Any:
+        try:
+            return self._cell.cell_contents
+        except ValueError:
+            return default
+
+    def __setitem__(self, _: None, value: Any) -> None:
+        self._cell.cell_contents = value
+
+    def pop(self, *_: None) -> None:
+        del self._cell.cell_contents
+
+
+def _names_in(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _names_in(constant)
+
+
+def _is_data(value: Any) -> bool:
+    """Anything else, such as a file, may have been replaced because the old one is of no use."""
+    plain = issubclass(type(value), numbers.Number | list | tuple | dict)
+    return plain or value is None or hasattr(type(value), "__array__")
+
+
+@contextlib.contextmanager
+def _restore_array(array: Array, saved: Array) -> Iterator[None]:
+    """Only changed elements are touched, since `update` may write to others of the same array."""
+    changed = array != saved
+    later, array[changed] = array[changed], saved[changed]
+    try:
+        yield
+    finally:
+        array[changed] = later
+
+
+@contextlib.contextmanager
+def _restore_list(items: list[Any], saved: list[Any]) -> Iterator[None]:
+    """A list that has only grown is left alone. It may be a log, to which `update` adds too."""
+    later = items.copy()
+    if len(later) >= len(saved) and all(a is b for a, b in zip(later, saved, strict=False)):
+        yield
+        return
+    items[:] = saved
+    try:
+        yield
+    finally:
+        items[:] = later
+
+
+@contextlib.contextmanager
+def _restore_variable(scope: Any, name: Any, saved: Any) -> Iterator[None]:
+    if (later := scope.get(name, _UNSET)) is saved:
+        yield
+        return
+    scope[name] = saved
+    try:
+        yield
+    finally:
+        if later is _UNSET:
+            scope.pop(name, None)
+        else:
+            scope[name] = later
