@@ -18,8 +18,7 @@ pub fn serves(arguments: &[OsString]) -> bool {
 /// Replaces this process with the `driftsum-testing` beside it, or else with the one on the PATH.
 /// Returns only if that fails.
 pub fn exec(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> anyhow::Error {
-    let beside = env::current_exe().map(|path| path.with_file_name(PROGRAM));
-    let program = beside.ok().filter(|path| path.is_file()).unwrap_or(PROGRAM.into());
+    let program = driftsum_ipc::find_program(PROGRAM, 1);
     // Usage messages show argv[0], and the lab looks for Python beside it.
     let name = env::args_os().next().unwrap_or_default();
     let error = Command::new(program).arg0(name).args(arguments).exec();

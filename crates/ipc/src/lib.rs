@@ -13,6 +13,7 @@ pub mod headroom;
 mod launch;
 mod mapping;
 mod message;
+mod nearby;
 mod options;
 mod restart_dir;
 mod segment;
@@ -24,6 +25,7 @@ pub use copy::copy_part;
 pub use launch::{Connection, PriorRuns, connect, inherit, socket_address};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use message::{MAX_SEGMENTS, SegmentId, Span, ToAgent, ToRank};
+pub use nearby::{find_program, is_trusted};
 pub use options::{
     DEFAULT_PORT, FALLBACK_PORTS, MAX_JOB_NAME_BYTES, Options, REPORT_START_AFTER, RUN_VARIABLE,
     Token, Transport, fingerprint, job_in_run, job_without_run,

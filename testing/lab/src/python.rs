@@ -9,6 +9,6 @@ pub fn find() -> PathBuf {
     let beside = commands.into_iter().flatten().map(|command| command.with_file_name("python3"));
     beside
         .filter(|path| path.components().count() > 1)
-        .find(|path| path.exists())
+        .find(|path| driftsum_ipc::is_trusted(path))
         .unwrap_or("python3".into())
 }
