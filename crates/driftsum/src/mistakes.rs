@@ -1,5 +1,6 @@
 //! Settings that would otherwise be accepted in silence, and then have no effect on the day that they are needed.
 
+use std::env::VarError;
 use std::io::Write;
 use std::sync::Once;
 
@@ -26,6 +27,13 @@ const OTHER_VARIABLES: &[&str] = &[
 /// only gets a warning.
 pub(crate) fn check_environment() -> Result<()> {
     static WARNED: Once = Once::new();
+    let settings = NAMES.iter().map(|name| variable_for(name));
+    for name in settings.chain([RESTART_DIR_VARIABLE.to_owned()]) {
+        // To take it for unset would leave a job without its token, or without encryption.
+        if let Err(VarError::NotUnicode(_)) = std::env::var(&name) {
+            return Err(Error::config(format!("{name} is not UTF-8. Set it to plain text")));
+        }
+    }
     let set = std::env::vars_os().filter(|(_, value)| !value.is_empty());
     let unknown = unknown_variables(set.filter_map(|(name, _)| name.into_string().ok()))?;
     if !unknown.is_empty() {
@@ -33,6 +41,11 @@ pub(crate) fn check_environment() -> Result<()> {
         WARNED.call_once(|| warn(&format!("there is no setting {names}; see docs/settings.md")));
     }
     Ok(())
+}
+
+/// An empty token counts as none, but `$(cat missing-file)` gives one too.
+pub(crate) fn warn_of_empty_token() {
+    warn("DRIFTSUM_TOKEN is empty, so the job has no secret. Any user of this machine can join it");
 }
 
 /// Warns of a tolerance that no fault could ever use. The job can run, so it is not refused: the same script may be
