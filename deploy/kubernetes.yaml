@@ -1,6 +1,6 @@
 # Four hosts of eight ranks. NOT TESTED on a cluster.
 #
-#   kubectl create secret generic driftsum --from-literal=token="$(openssl rand -hex 16)"
+#   openssl rand -hex 16 | tr -d '\n' | kubectl create secret generic driftsum --from-file=token=/dev/stdin
 #   kubectl apply -f deploy/kubernetes.yaml
 #
 # The job uses every NIC of a pod that reaches the other pods. A pod has only one, unless you give it
