@@ -1,12 +1,16 @@
 """Compiles C programs against the header and the library, and runs them as ranks."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from launching import ROOT, run_in_lab, run_on_hosts, run_together
+from harness import pause
+from launching import ROOT, environment, run_in_lab, run_on_hosts, run_together
+from test_secrets import plant
 
 
 @pytest.fixture(scope="module")
@@ -54,3 +58,53 @@ def test_the_report_names_a_slow_nic(build, tmp_path):
         'events = [{ step = 1, kind = "slow_rail", host = 1, rail = 3, factor = 0.1 }]'
     )
     run_in_lab(scenario, build("crates/capi/tests/slow_nic.c", "cc"))
+
+
+@pytest.fixture
+def edges(build):
+    return build("crates/capi/tests/edges.c", "cc", "-std=c11")
+
+
+def test_calls_work_in_an_atexit_handler(edges):
+    run_together([edges, "exit"])
+
+
+def test_a_call_with_a_bad_argument_aborts_its_attempt(edges):
+    run_together([edges, "fail"], replica_size=1)
+
+
+def test_a_forked_child_reads_the_true_count(edges):
+    run_together([edges, "fork"], replica_size=1)
+
+
+def stall_the_last_vote(launch, *command):
+    """Stops and continues the program's agent when it asks. Returns the program's last line."""
+    job = launch([], init=False)
+    env = environment(replica_size=1, timeout="1.5s") | {"HARNESS_JOB": job._name}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, env=env, **pipes) as program:
+        while (line := program.stdout.readline().strip()) in ("stop", "continue"):
+            for agent in set(job.agents()) - {program.pid}:
+                pause(agent) if line == "stop" else os.kill(agent, signal.SIGCONT)
+            print(file=program.stdin, flush=True)
+    return line
+
+
+def test_freeing_an_iteration_whose_commit_has_timed_out_keeps_the_state(launch, edges):
+    assert stall_the_last_vote(launch, edges, "free") == "the weight is 3"
+
+
+def test_a_late_update_never_reads_a_sum_that_has_been_cleared(launch, edges):
+    assert stall_the_last_vote(launch, edges, "clear") in ("the weight is 3", "the state is lost")
+
+
+@pytest.mark.xfail(strict=True, reason="nobody has the sum that `update` needs")
+def test_a_loop_that_clears_its_sum_after_a_timeout_keeps_the_state(launch, edges):
+    assert stall_the_last_vote(launch, edges, "clear") == "the weight is 3"
+
+
+def test_no_agent_is_run_that_another_user_has_planted(edges, tmp_path):
+    (tmp_path / "alice").mkdir()
+    mark = plant(planted := tmp_path / "driftsum", planted)
+    run_together([shutil.copy(edges, tmp_path / "alice"), "join"])
+    assert not mark.exists()

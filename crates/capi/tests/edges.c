@@ -1,0 +1,97 @@
+// Uses the library where a program seldom does: at exit, in a forked child, and after errors.
+// The argument names the case. Each runs as a job of one rank.
+
+#define _POSIX_C_SOURCE 200809L
+#include <assert.h>
+#include <driftsum.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static driftsum_comm *comm;
+static float weight, gradient;
+
+static bool update(void *context) {
+    (void)context;
+    weight += gradient;
+    return true;
+}
+
+static driftsum_status sum(int dtype) {
+    return driftsum_all_reduce(comm, &gradient, 1, dtype, DRIFTSUM_SUM, NULL);
+}
+
+static void report_and_fail(void) {
+    driftsum_report report;
+    assert(driftsum_barrier(comm, &report) == DRIFTSUM_OK && report.member_count == 1);
+    assert(sum(-1) == DRIFTSUM_INVALID_ARGUMENT && *driftsum_last_error());
+}
+
+static void call_at_exit(void) {
+    report_and_fail();
+    driftsum_close(comm);
+}
+
+static void fail_a_call(void) {
+    driftsum_iteration *iteration;
+    assert(driftsum_iteration_begin(comm, &iteration) == DRIFTSUM_OK);
+    assert(sum(-1) == DRIFTSUM_INVALID_ARGUMENT);
+    assert(driftsum_iteration_commit(iteration, update, NULL) == DRIFTSUM_ABORTED);
+    driftsum_iteration_free(iteration);
+}
+
+static void fork_after_a_commit(void) {
+    driftsum_iteration *iteration;
+    int status;
+    assert(driftsum_iteration_begin(comm, &iteration) == DRIFTSUM_OK);
+    assert(driftsum_iteration_commit(iteration, update, NULL) == DRIFTSUM_OK);
+    driftsum_iteration_free(iteration);
+    if (fork() == 0) _exit(driftsum_committed(comm) != 1 || driftsum_step(comm) != UINT64_MAX);
+    assert(wait(&status) > 0 && status == 0);
+}
+
+// Asks the test to stop the agent or to continue it, and waits until it has.
+static void ask(const char *request) {
+    puts(request);
+    fflush(stdout);
+    assert(getchar() == '\n');
+}
+
+// The last vote's outcome comes only after two waits for it have run out.
+static void free_after_a_timeout(bool clears_early) {
+    int timeouts_left = 2;
+    while (driftsum_committed(comm) < 3) {
+        driftsum_iteration *iteration;
+        if (clears_early) gradient = 0;
+        driftsum_status status = driftsum_iteration_begin(comm, &iteration);
+        gradient = status ? gradient : 1;
+        if (!status) status = sum(DRIFTSUM_FLOAT32);
+        if (!status && weight == 2 && timeouts_left > 0) ask("stop");
+        if (!status) status = driftsum_iteration_commit(iteration, update, NULL);
+        driftsum_iteration_free(iteration);
+        if (status == DRIFTSUM_TIMEOUT && weight == 2 && --timeouts_left == 0) ask("continue");
+        if (status == DRIFTSUM_STATE_LOST) {
+            puts("the state is lost");
+            return;
+        }
+        assert(status == DRIFTSUM_OK || status == DRIFTSUM_TIMEOUT);
+    }
+    printf("the weight is %g\n", weight);
+}
+
+int main(int count, char **words) {
+    driftsum_status status;
+    assert(count == 2);
+    do status = driftsum_init(NULL, 0, &comm);
+    while (status == DRIFTSUM_TIMEOUT);
+    assert(status == DRIFTSUM_OK);
+    if (!strcmp(words[1], "exit")) return report_and_fail(), atexit(call_at_exit);
+    if (!strcmp(words[1], "fail")) fail_a_call();
+    if (!strcmp(words[1], "fork")) fork_after_a_commit();
+    if (!strcmp(words[1], "free")) free_after_a_timeout(false);
+    if (!strcmp(words[1], "clear")) free_after_a_timeout(true);
+    driftsum_close(comm);
+}
