@@ -219,3 +219,24 @@ def test_a_pipeline_of_two_stages_survives_the_loss_of_one(launch):
     job.restart(3)
     job[3].start(train)
     assert job.results() == [[40.0, 20.0]] * 4
+
+
+def test_types_that_cannot_be_summed_are_compared_too(launch):
+    def rank(comm):
+        pairs = [
+            (np.ones(2, "c8"), np.ones(1, "c16")),
+            (np.ones(1, "M8[s]"), np.ones(1, "M8[ms]")),
+            (np.ones(2, "u1"), np.ones(2, bool)),
+            (np.ones(1, ">f4"), np.ones(1, ">i4")),
+            (np.ones(1, "i4,f4"), np.ones(1, "f4,i4")),
+        ]
+        for sent, received in pairs:
+            with pytest.raises(driftsum.Mismatch):
+                comm.recv(received, 0) if comm.rank else comm.send(sent, 1)
+        with pytest.raises(driftsum.InvalidArgument, match="can't be split"):
+            comm.all_to_all(np.ones(3, "c8"), np.ones(3, "c8"))
+        # These differ only in how they were made.
+        comm.broadcast(array := np.full(3, comm.rank, np.dtype("i4,f4", align=bool(comm.rank))))
+        return array.tolist()
+
+    assert launch([[0], [1]]).run(rank) == [[(0, 0)] * 3] * 2

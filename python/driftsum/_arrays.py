@@ -1,6 +1,7 @@
 """Checks the caller's arrays, and describes them to the extension module by address."""
 
 import math
+import zlib
 from collections.abc import Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, get_args
@@ -38,7 +39,17 @@ def reduction(name: str, out: Array | None, array: Array, op: Op, dtype: str | N
 def copy(name: str, out: Array | None, array: Array, argument: "Argument" = None) -> "Call":
     """A collective without arithmetic, which can carry any plain type as bytes."""
     source, target = _locate_both(name, out, array)
-    return name, argument, _NAMES.get(array.dtype, "uint8"), source, target, (out, array)
+    dtype = _NAMES.get(array.dtype) or (array.itemsize, zlib.crc32(_describe(array.dtype).encode()))
+    return name, argument, dtype, source, target, (out, array)
+
+
+def _describe(dtype: np.dtype[Any]) -> str:
+    """Says how a type's bytes are read, and nothing of how the type was made."""
+    if dtype.subdtype:
+        return f"{dtype.shape}{_describe(dtype.base)}"
+    if dtype.fields is None:
+        return str(dtype)
+    return str([(name, _describe(it[0]), it[1]) for name, it in dtype.fields.items()])
 
 
 def nothing_like(name: str, array: Array) -> Array:

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use driftsum::{Borrowed, Collective, Op, Rank, RawCall, Region, Report, Splits, Step};
+use driftsum::{Borrowed, Collective, DataType, Op, Rank, RawCall, Region, Report, Splits, Step};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 
 use crate::errors::waited;
 use crate::owner::{Owner, release_dropped};
@@ -36,7 +37,14 @@ impl Loan {
 
 /// `driftsum._native.Call`.
 #[derive(FromPyObject)]
-pub struct Call<'py>(String, Bound<'py, PyAny>, String, Bytes, Bound<'py, PyAny>, Py<PyAny>);
+pub struct Call<'py>(
+    String,
+    Bound<'py, PyAny>,
+    Bound<'py, PyAny>,
+    Bytes,
+    Bound<'py, PyAny>,
+    Py<PyAny>,
+);
 
 impl Call<'_> {
     pub fn into_raw(self) -> PyResult<(RawCall, Wrap)> {
@@ -71,7 +79,13 @@ impl Call<'_> {
             }
             name => return Err(unknown(name)),
         };
-        let dtype = driftsum::dtype_named(&dtype).ok_or_else(|| unknown(&dtype))?;
+        let dtype = if dtype.is_instance_of::<PyTuple>() {
+            let (item_bytes, digest) = dtype.extract()?;
+            DataType::Opaque { item_bytes, digest }
+        } else {
+            let name: String = dtype.extract()?;
+            driftsum::dtype_named(&name).ok_or_else(|| unknown(&name))?
+        };
         let region = |(at, len): Bytes| Region::new(std::ptr::with_exposed_provenance_mut(at), len);
         let (output, wrap) = match output.is_callable() {
             true => (None, Some(output.unbind())),

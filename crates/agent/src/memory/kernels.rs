@@ -31,7 +31,8 @@ impl Kernels {
             DataType::I16 => Kernels::plain::<i16, _>(op),
             DataType::I32 => Kernels::plain::<i32, _>(op),
             DataType::I64 => Kernels::plain::<i64, _>(op),
-            DataType::U8 => Kernels::plain::<u8, _>(op),
+            // No call that fits reduces an opaque type.
+            DataType::U8 | DataType::Opaque { .. } => Kernels::plain::<u8, _>(op),
             DataType::U16 => Kernels::plain::<u16, _>(op),
             DataType::U32 => Kernels::plain::<u32, _>(op),
             DataType::U64 => Kernels::plain::<u64, _>(op),

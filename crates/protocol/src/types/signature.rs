@@ -23,13 +23,19 @@ pub enum DataType {
     U16,
     U32,
     U64,
+    /// A type that is only carried, such as NumPy's complex numbers. Calls count it in bytes, but never split an item.
+    Opaque {
+        item_bytes: u32,
+        /// A hash of the type's description, which is only compared.
+        digest: u32,
+    },
 }
 
 impl DataType {
     /// The size of one element in a caller's buffer.
     pub fn bytes(self) -> u64 {
         match self {
-            Self::I8 | Self::U8 => 1,
+            Self::I8 | Self::U8 | Self::Opaque { .. } => 1,
             Self::F16 | Self::Bf16 | Self::I16 | Self::U16 => 2,
             Self::F32 | Self::I32 | Self::U32 => 4,
             Self::F64 | Self::I64 | Self::U64 => 8,
@@ -56,6 +62,7 @@ impl DataType {
             Self::U16 => "uint16",
             Self::U32 => "uint32",
             Self::U64 => "uint64",
+            Self::Opaque { .. } => "bytes",
         }
     }
 }
@@ -238,8 +245,15 @@ impl Signature {
     /// Whether a group of `ranks` could carry this out.
     pub fn fits(&self, ranks: usize) -> bool {
         let exists = |rank: u32| (rank as usize) < ranks;
+        let item = match (self.dtype, self.collective) {
+            (DataType::Opaque { .. }, Collective::AllReduce(_) | Collective::ReduceScatter(_)) => {
+                return false;
+            }
+            (DataType::Opaque { item_bytes, .. }, _) => item_bytes.into(),
+            _ => 1,
+        };
         self.result_bytes(ranks) <= Self::MAX_RESULT_BYTES
-            && self.count.is_multiple_of(self.parts(ranks))
+            && self.count.is_multiple_of(self.parts(ranks).saturating_mul(item))
             && match self.collective {
                 Collective::Broadcast { root }
                 | Collective::Gather { root }
@@ -259,7 +273,13 @@ impl Signature {
 
 impl fmt::Display for Signature {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (count, dtype) = (self.count, self.dtype.name());
+        let dtype = match self.dtype {
+            DataType::Opaque { item_bytes, digest } => {
+                format!("bytes of the {item_bytes}-byte type #{digest:08x}")
+            }
+            dtype => dtype.name().into(),
+        };
+        let count = self.count;
         match self.collective {
             Collective::AllReduce(op) => write!(f, "all_reduce({count} {dtype}, {})", op.name()),
             Collective::ReduceScatter(op) => {
