@@ -30,10 +30,9 @@ CALLS = {
 @pytest.mark.parametrize("name", CALLS)
 def test_a_call_that_fails_before_it_is_made_aborts_the_attempt(launch, name):
     def rank(comm, call=CALLS[name]):
-        updates = []
-        with comm.iteration(lambda: updates.append("unsummed")):
-            with pytest.raises((driftsum.OutOfMemory, driftsum.InvalidArgument)):
-                call(comm)
+        updates, errors = [], (driftsum.OutOfMemory, driftsum.InvalidArgument)
+        with comm.iteration(lambda: updates.append("unsummed")), pytest.raises(errors):
+            call(comm)
         while not comm.committed:
             with comm.iteration(lambda: updates.append("summed")):
                 comm.all_reduce(np.ones(1))
