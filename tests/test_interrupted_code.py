@@ -11,12 +11,10 @@ import driftsum
 
 def test_an_interrupt_in_a_bodys_last_statement_ends_the_attempt(launch):
     def rank(comm):
-        class Signals:
-            # Like an operator on a large array, this runs no bytecode after the signal has come.
-            __neg__ = staticmethod(_thread.interrupt_main)
-
+        # Like an operator on a large array, negating this runs no bytecode after the signal.
+        signals = type("Signals", (), {"__neg__": staticmethod(_thread.interrupt_main)})()
         with pytest.raises(KeyboardInterrupt), comm.iteration(pytest.fail) as interrupted:
-            _ = -Signals()
+            _ = -signals
         with comm.iteration(lambda: None) as it:
             pass
         return interrupted.committed, it.committed
