@@ -76,8 +76,17 @@ impl Model {
             .unzip();
         let layout = Layout::new((0..PLACES).map(|rank| vec![rank]).collect()).unwrap().into();
         let (unbroken, cuts) = Default::default();
-        let view =
-            View { run: 0, epoch: 0, layout, agents, members, unbroken, replicas: None, cuts };
+        let view = View {
+            run: 0,
+            epoch: 0,
+            layout,
+            agents,
+            members,
+            unbroken,
+            closed: Default::default(),
+            replicas: None,
+            cuts,
+        };
         let world = Group::world(PLACES);
         let host = |&me| GroupView::new(&view, GroupId::WORLD, &world, me).unwrap().into();
         let hosts = places.iter().map(host).collect();
