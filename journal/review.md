@@ -340,3 +340,5 @@ Each was by reading only.
 | After `backward()`, a parameter that no replica used has `grad=None`, where the test wanted zeros | Agreed | None. |
 | A `zero_grad()` at the body's end is refused in the last of three bodies, not the first, where a right script may skip a bad batch | Agreed | A script that skips its first 20 batches is still refused. |
 | The replay of `habits` clips as one process does, with no zeros for unused weights, and adds with the check's own arithmetic | Agreed | None: it is still compared bit for bit. |
+| Three tests asserted that a refusal loses the state and that idle agents leave; the simulator excuses evictions by firewalls; nine mutations are ported | Agreed | The excuse was broad, and now needs a recent second fault. |
+| Two promises are reworded to give what those fixes cost | Refused, then agreed | Their text stays, with a note on the conflict. |
