@@ -2,6 +2,8 @@
 
 import contextlib
 import gc
+import os
+import signal
 import threading
 import time
 import weakref
@@ -270,3 +272,19 @@ def test_a_destroyed_group_of_pytorch_is_freed_and_the_rest_go_on(launch):
     for rank in job:
         rank.start(lambda _, settings=rank.settings: program(settings))
     assert job.results() == [2048] * 2
+
+
+def test_a_view_change_may_name_more_groups_than_fit_in_a_packet(launch):
+    def make_groups(comm):
+        # 17 MB of names in all, so the view that a new host needs is too large for a packet too.
+        MEMORY.groups = [comm.group([comm.rank], f"{number:0800}") for number in range(5400)]
+        for group in MEMORY.groups:
+            group.barrier()
+
+    job = launch([[0], [1], [2], [3], [4]], max_missing=1, patience="1h")
+    job.run(make_groups, [0, 1, 2, 3])
+    os.kill(job.agent(4), signal.SIGKILL)
+    job[4].kill()
+    assert job.run(who_is_missing, [0, 1, 2, 3]) == [[4]] * 4
+    job.restart(4)
+    assert job.run(who_is_missing) == [[]] * 5
