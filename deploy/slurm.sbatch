@@ -13,7 +13,7 @@ set -euo pipefail
 
 DRIFTSUM_TOKEN=$(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')
 export DRIFTSUM_TOKEN
-export DRIFTSUM_JOB=$SLURM_JOB_NAME-$SLURM_JOB_ID
+export DRIFTSUM_JOB=${SLURM_JOB_NAME:-driftsum}-$SLURM_JOB_ID
 export DRIFTSUM_METRICS_PORT=${DRIFTSUM_METRICS_PORT:-9460}
 
 # The job uses every NIC that reaches the other nodes. To keep it off one, such as that of storage:

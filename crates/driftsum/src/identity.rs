@@ -30,10 +30,33 @@ pub(crate) fn from_launcher(variable: &dyn Fn(&str) -> Option<String>) -> String
         add("mpirun", variable("PMIX_NAMESPACE"));
         // Version 4's namespace is a 16-bit hash. This random key is longer, but must not be shown.
         add("key", variable("OMPI_MCA_orte_precondition_transports").map(|key| fingerprint(&key)));
+    } else if let Some(proxy) = only_mpich_proxy(variable) {
+        add("mpich", Some(proxy));
     } else {
         add("slurm", variable("SLURM_JOB_ID"));
         add("step", variable("SLURM_STEP_ID"));
         add("restart", variable("SLURM_RESTART_COUNT"));
     }
     parts.join(",")
+}
+
+/// MPICH's launcher has no variable for the job. But if all ranks are on one host, one process has made their sockets.
+fn only_mpich_proxy(variable: &dyn Fn(&str) -> Option<String>) -> Option<String> {
+    if variable("MPI_LOCALNRANKS")? != variable("PMI_SIZE")? {
+        return None;
+    }
+    let socket = variable("PMI_FD")?.parse().ok()?;
+    let mut maker = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let mut size = size_of_val(&maker) as libc::socklen_t;
+    // SAFETY: the call writes at most `size` bytes to `maker`, and fails if the number is not that of a socket.
+    let status = unsafe {
+        libc::getsockopt(
+            socket,
+            libc::SOL_SOCKET,
+            libc::SO_PEERCRED,
+            (&raw mut maker).cast(),
+            &mut size,
+        )
+    };
+    (status == 0 && maker.pid > 0).then(|| maker.pid.to_string())
 }

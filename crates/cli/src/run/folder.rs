@@ -1,35 +1,56 @@
 //! The launcher's private folder: what `driftsum status` needs to know, and a restart directory for each set of ranks.
+//!
+//! Folders are also how launches of one command on one host know of each other. A folder's name has the launch's tag. It is
+//! locked while its launcher runs, and a launcher that has finished leaves a small file behind.
 
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::fs::{self, DirEntry, File, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use tempfile::TempDir;
+use tempfile::{Builder, TempDir};
 
-/// The folder is in the temporary directory, and its name begins so.
+/// The folder is in one of [`roots`], and its name begins so.
 pub const PREFIX: &str = "driftsum-run-";
 
 /// Holds lines of `NAME=value`.
 pub const JOB_FILE: &str = "job.env";
 
+/// A file whose name begins so holds the number of a run that has finished on this host.
+const FINISHED_PREFIX: &str = "driftsum-finished-";
+
+/// Such a file is needed until the other hosts have finished too. Later launchers remove it after this long.
+const KEEP_FINISHED: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// A launcher that has just been killed may hold its lock for a moment more.
+const WAIT_FOR_LOCK: Duration = Duration::from_secs(5);
+
 /// A folder that only this user can read. It is removed when the launcher exits.
 pub struct Folder {
     path: TempDir,
-    /// systemd-tmpfiles removes old files from /tmp, which a long job's would be, unless their folder is locked.
+    /// Also keeps systemd-tmpfiles from removing a long job's files for their age.
     _lock: File,
+    tag: String,
     sets: u32,
 }
 
 impl Folder {
-    /// Without a writable temporary directory there is none, and the job runs without.
-    pub fn new(variables: &[(&str, String)]) -> Option<Folder> {
-        let private = Permissions::from_mode(0o700);
-        let path = tempfile::Builder::new().prefix(PREFIX).permissions(private).tempdir().ok()?;
-        let _lock = File::open(path.path()).ok()?;
-        let _ = _lock.try_lock();
+    /// `tag` is the same for all launches of one command on this host.
+    pub fn new(tag: &str, variables: &[(&str, String)]) -> io::Result<Folder> {
+        let [first, second] = roots();
+        Self::new_in(&first, tag, variables).or_else(|_| Self::new_in(&second, tag, variables))
+    }
+
+    fn new_in(root: &Path, tag: &str, variables: &[(&str, String)]) -> io::Result<Folder> {
+        let (prefix, private) = (format!("{PREFIX}{tag}-"), Permissions::from_mode(0o700));
+        let path = Builder::new().prefix(&prefix).permissions(private).tempdir_in(root)?;
+        let _lock = File::open(path.path())?;
+        // It waits only for another launcher's look at it. Some file systems have no locks.
+        let _ = _lock.lock();
         let lines = variables.iter().map(|(name, value)| format!("{name}={value}\n"));
-        fs::write(path.path().join(JOB_FILE), String::from_iter(lines)).ok()?;
-        Some(Folder { path, _lock, sets: 0 })
+        fs::write(path.path().join(JOB_FILE), String::from_iter(lines))?;
+        Ok(Folder { path, _lock, tag: tag.to_owned(), sets: 0 })
     }
 
     /// A path that no earlier ranks have used, so that new ones start with no past.
@@ -37,4 +58,62 @@ impl Folder {
         self.sets += 1;
         self.path.path().join(self.sets.to_string())
     }
+
+    /// Whether another launcher with this tag is running. Of two that start at once, at least one sees the other.
+    pub fn has_a_twin(&self) -> bool {
+        let is_twin = |entry: DirEntry| {
+            let is_locked =
+                |it: File| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock));
+            Some(&*entry.file_name()) != self.path.path().file_name()
+                && File::open(entry.path()).is_ok_and(is_locked)
+        };
+        let deadline = Instant::now() + WAIT_FOR_LOCK;
+        while own_entries(&format!("{PREFIX}{}-", self.tag)).any(is_twin) {
+            if Instant::now() >= deadline {
+                return true;
+            }
+            std::thread::sleep(WAIT_FOR_LOCK / 50);
+        }
+        false
+    }
+
+    /// The run in which the last launch with this tag has finished. Other hosts may still be in it.
+    pub fn finished_run(&self) -> Option<u64> {
+        own_entries(&self.finished_prefix())
+            .find_map(|entry| fs::read_to_string(entry.path()).ok()?.parse().ok())
+    }
+
+    /// See [`Folder::finished_run`].
+    pub fn set_finished_run(&self, run: u64) -> io::Result<()> {
+        let prefix = self.finished_prefix();
+        for entry in own_entries(FINISHED_PREFIX) {
+            let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
+            let is_old = matches!(age, Ok(Ok(age)) if age > KEEP_FINISHED);
+            if is_old || entry.file_name().to_string_lossy().starts_with(&prefix) {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+        let root = self.path.path().parent().expect("the folder is in a root");
+        let (mut file, _) = Builder::new().prefix(&prefix).tempfile_in(root)?.keep()?;
+        write!(file, "{run}")
+    }
+
+    fn finished_prefix(&self) -> String {
+        format!("{FINISHED_PREFIX}{}-", self.tag)
+    }
+}
+
+/// The second is for a launcher that can't write to the first.
+fn roots() -> [PathBuf; 2] {
+    [std::env::temp_dir(), "/dev/shm".into()]
+}
+
+/// What this user has in the temporary directories, with names that begin so. Anybody can make such a name there.
+pub fn own_entries(prefix: &str) -> impl Iterator<Item = DirEntry> + use<> {
+    let (prefix, user) = (prefix.to_owned(), rustix::process::geteuid().as_raw());
+    let entries = roots().into_iter().flat_map(fs::read_dir).flatten().flatten();
+    entries.filter(move |entry| {
+        entry.file_name().to_string_lossy().starts_with(&prefix)
+            && entry.metadata().is_ok_and(|it| it.uid() == user && !it.is_symlink())
+    })
 }

@@ -4,17 +4,19 @@ use std::ffi::OsString;
 use std::io;
 use std::ops::Range;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::PathBuf;
+use std::path::Path;
 use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use driftsum_ipc::{RESTART_DIR_VARIABLE, RankState, RestartDir};
+use driftsum_ipc::{Progress, RESTART_DIR_VARIABLE, RankState, RestartDir};
+use driftsum_protocol::Step;
 use rustix::process::{Pid, Signal, kill_process_group, set_parent_process_death_signal};
 use signal_hook::low_level::signal_name;
 
 use super::budget::Budget;
 use super::gossip::Health;
+use super::lifeline::Lifeline;
 use super::output::{OutputPipe, Sink};
 use super::say;
 use super::share::Share;
@@ -22,12 +24,15 @@ use super::share::Share;
 /// Keeps a rank that fails at once from spinning.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
+/// What a shell reports for a program that it can't start.
+const NOT_STARTED: i32 = 127;
+
 /// The report lists only a rank's last exits, since a long job has many.
 const EXITS_SHOWN: usize = 12;
 
 enum State {
     Due(Instant),
-    Running(Child),
+    Running { child: Child, _lifeline: Lifeline },
     Ended,
 }
 
@@ -36,6 +41,10 @@ struct Rank {
     state: State,
     /// The exit status of each of the rank's processes, oldest first.
     exits: Vec<ExitStatus>,
+    /// The last of those that was a failure, and how far the rank had come by then.
+    last_failure: Option<(ExitStatus, Option<Progress>)>,
+    /// How far the rank had come when one of its processes last exited after closing.
+    closed_at: Option<Progress>,
     restart_dir: RestartDir,
     budget: Budget,
     /// The launcher has killed the rank's process for another host's sake, so its exit is not its own fault.
@@ -46,22 +55,63 @@ struct Rank {
 
 impl Rank {
     fn signal(&self, signal: Signal) {
-        if let State::Running(child) = &self.state {
+        if let State::Running { child, .. } = &self.state {
             // It fails only if the rank has just ended, which `reap` will see.
             let _ = kill_process_group(Pid::from_child(child), signal);
         }
     }
 
+    /// How many iterations the rank's job had committed when it finished, if it has. An earlier job doesn't count.
+    fn finished_at(&self) -> Option<Step> {
+        let (record, end) = (&self.restart_dir, self.restart_dir.finished()?);
+        let is_own =
+            record.progress().map_or(record.earlier_run() != Some(end.run), |it| it.run == end.run);
+        is_own.then_some(end.committed)
+    }
+
+    /// Whether the rank's job is transactional, and has finished.
+    fn is_too_late(&self) -> bool {
+        self.restart_dir.shape().is_some() && self.finished_at().is_some()
+    }
+
+    /// Whether the job is known to have finished with commits that came after `progress`.
+    fn has_missed_commits(&self, progress: Option<Progress>) -> bool {
+        progress.map(|it| it.committed) < self.finished_at()
+    }
+
     /// Whether the rank missed the job's last iterations, which doesn't count as a failure. Failing after the last
-    /// iteration does.
+    /// commit does, whether the rank was saving the model or the job has stopped half way.
     fn was_out(&self) -> bool {
-        let finished_at = self.restart_dir.finished_at();
-        self.was_dismissed && (finished_at.is_none() || self.restart_dir.left_at() != finished_at)
+        self.was_dismissed && self.has_missed_commits(self.restart_dir.progress())
+    }
+
+    /// Whether a process has exited with 0, other than after learning that the job had failed.
+    fn has_succeeded(&self) -> bool {
+        self.exits.iter().any(ExitStatus::success)
+            && self.restart_dir.read() != Some(RankState::Failed)
+    }
+
+    /// The exit code, as a shell reports it, if the rank has failed for good.
+    fn failure(&self) -> Option<u8> {
+        let status = match (self.exits.last(), self.last_failure) {
+            _ if self.was_out() => return None,
+            (None, _) => return Some(1),
+            // A replacement that came too late to take the state has not done what its predecessor failed at.
+            (_, Some((status, progress)))
+                if self.restart_dir.read() == Some(RankState::WasOut)
+                    && !self.has_missed_commits(progress) =>
+            {
+                status
+            }
+            (Some(&last), _) => last,
+        };
+        let code = status.code().or(status.signal().map(|signal| 128 + signal));
+        Some(code.unwrap_or(1) as u8).filter(|_| !status.success())
     }
 
     /// Whether the rank's process is alive, and has been admitted to the job.
     fn has_joined(&self) -> bool {
-        matches!(self.state, State::Running(_))
+        matches!(self.state, State::Running { .. })
             && !matches!(self.restart_dir.read(), None | Some(RankState::Restarted))
     }
 
@@ -98,16 +148,18 @@ impl Ranks {
         share: Share,
         command: Vec<OsString>,
         budget: Budget,
-        folder: Option<PathBuf>,
+        folder: Option<&Path>,
     ) -> Self {
         let began = Instant::now();
         let due = |number: u32| {
-            let path = folder.as_ref().map(|folder| folder.join(number.to_string()));
+            let made = folder.map(|folder| RestartDir::create(&folder.join(number.to_string())));
             Rank {
                 number,
                 state: State::Due(began),
                 exits: Vec::new(),
-                restart_dir: RestartDir(path.filter(|path| std::fs::create_dir_all(path).is_ok())),
+                last_failure: None,
+                closed_at: None,
+                restart_dir: made.and_then(Result::ok).unwrap_or_default(),
                 budget,
                 is_excused: false,
                 was_dismissed: false,
@@ -117,8 +169,30 @@ impl Ranks {
         Ranks { share, command, ranks, relays: Vec::new(), began, is_stopping: false }
     }
 
+    /// Keeps the ranks out of a run that belongs to an earlier launch.
+    pub fn shun(&self, run: u64) {
+        self.ranks.iter().for_each(|rank| rank.restart_dir.set_earlier_run(run));
+    }
+
+    /// The ranks take the place of another host's. If they find no job, they must not begin one.
+    pub fn mark_as_replacements(&self) {
+        self.ranks.iter().for_each(|rank| rank.restart_dir.write(RankState::Restarted));
+    }
+
+    /// How far the job had come, if it has [finished](Health::Finished) here.
+    pub fn finished(&self) -> Option<Progress> {
+        self.ranks[0].restart_dir.finished().filter(|_| self.health() == Health::Finished)
+    }
+
     pub fn have_ended(&self) -> bool {
         self.ranks.iter().all(|rank| matches!(rank.state, State::Ended))
+    }
+
+    /// Whether every rank has left the job on purpose, and no replacement has committed since.
+    pub fn have_closed(&self) -> bool {
+        self.ranks
+            .iter()
+            .all(|it| it.closed_at.is_some() && it.closed_at == it.restart_dir.progress())
     }
 
     /// Whether some rank has failed, and will not be started again.
@@ -139,9 +213,9 @@ impl Ranks {
         let is_lost = |rank: &Rank| {
             matches!(rank.state, State::Ended) && rank.restart_dir.read() == Some(RankState::Failed)
         };
-        let has_succeeded = |rank: &Rank| rank.exits.iter().any(ExitStatus::success);
+        let has_finished = |rank: &Rank| rank.has_succeeded() || rank.was_dismissed;
         // The exit of a rank that was asked to stop says nothing about the job.
-        if !self.is_stopping && self.ranks.iter().any(has_succeeded) {
+        if !self.is_stopping && self.ranks.iter().any(has_finished) {
             Health::Finished
         } else if self.replica_size().is_none() {
             Health::Unknown
@@ -174,25 +248,33 @@ impl Ranks {
         for index in 0..self.ranks.len() {
             if matches!(self.ranks[index].state, State::Due(at) if at <= Instant::now()) {
                 let number = self.ranks[index].number;
-                let child = self.spawn(index).with_context(|| {
+                let spawned = self.spawn(index).with_context(|| {
                     format!("cannot start {} as rank {number}", self.command[0].display())
-                })?;
-                self.ranks[index].state = State::Running(child);
+                });
+                match spawned {
+                    Ok(state) => self.ranks[index].state = state,
+                    Err(error) if self.ranks[index].exits.is_empty() => return Err(error),
+                    // The program's file system may be away for a moment. That is no reason to end the other ranks.
+                    Err(error) => {
+                        say(&format!("{error:#}"));
+                        self.settle(index, ExitStatus::from_raw(NOT_STARTED << 8), &[]);
+                    }
+                }
             }
         }
         Ok(())
     }
 
-    fn spawn(&mut self, index: usize) -> io::Result<Child> {
+    fn spawn(&mut self, index: usize) -> io::Result<State> {
         let Rank { number: rank, ref exits, ref restart_dir, .. } = self.ranks[index];
-        if restart_dir.read() == Some(RankState::Running) {
+        if let Some(RankState::Running | RankState::Closed) = restart_dir.read() {
             restart_dir.write(RankState::Restarted);
         }
         let (stdout, stdout_end) = io::pipe()?;
         let (stderr, stderr_end) = io::pipe()?;
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).envs(self.share.environment(rank, exits.len() as u32));
-        command.envs(restart_dir.0.iter().map(|folder| (RESTART_DIR_VARIABLE, folder)));
+        command.envs(restart_dir.path().map(|folder| (RESTART_DIR_VARIABLE, folder)));
         // torchrun's name for it. `Replica` reads it, to refuse what only a restarted rank would fail at.
         command.env("TORCHELASTIC_MAX_RESTARTS", self.max_restarts().to_string());
         command.stdin(Stdio::null()).stdout(stdout_end).stderr(stderr_end);
@@ -200,20 +282,21 @@ impl Ranks {
         command.process_group(0);
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let _lifeline = Lifeline::attach(&mut command)?;
         let child = command.spawn()?;
 
         let width = (self.share.world_size - 1).to_string().len();
         let prefix = format!("[{rank:width$}] ");
         self.relays.push(OutputPipe::new(stdout, Sink::Stdout, prefix.clone())?);
         self.relays.push(OutputPipe::new(stderr, Sink::Stderr, prefix)?);
-        Ok(child)
+        Ok(State::Running { child, _lifeline })
     }
 
     /// Deals with the ranks that have exited. `vacant` has the ranks of each host that is gone.
     pub fn reap(&mut self, vacant: &[Range<u32>]) -> io::Result<()> {
         let mut ended = Vec::new();
         for (index, rank) in self.ranks.iter_mut().enumerate() {
-            if let State::Running(child) = &mut rank.state {
+            if let State::Running { child, .. } = &mut rank.state {
                 ended.extend(child.try_wait()?.map(|status| (index, status)));
             }
         }
@@ -232,10 +315,15 @@ impl Ranks {
         let rank_state = rank.restart_dir.read();
         rank.exits.push(status);
         rank.state = State::Ended;
-        if status.success() && rank_state == Some(RankState::Closed) {
-            rank.restart_dir.finish_at(rank.restart_dir.left_at());
+        if rank_state == Some(RankState::Closed) {
+            rank.closed_at = rank.restart_dir.progress();
         }
-        let is_too_late = may_restart && rank.restart_dir.finished_at().is_some();
+        match rank.restart_dir.progress() {
+            progress if !status.success() => rank.last_failure = Some((status, progress)),
+            Some(progress) if rank.has_succeeded() => rank.restart_dir.finish(progress),
+            _ => {}
+        }
+        let is_too_late = may_restart && rank.is_too_late();
         rank.was_dismissed |=
             rank_state == Some(RankState::WasOut) || is_too_late && !status.success();
         if status.success() || rank.was_dismissed || self.is_stopping {
@@ -284,8 +372,8 @@ impl Ranks {
     /// The ranks `moved` of a transactional job have a new host. Restarts those here that would look for them on the old
     /// one, in another library or in PyTorch's store.
     pub fn follow(&mut self, moved: &Range<u32>) {
-        for rank in self.ranks.iter_mut().filter(|it| matches!(it.state, State::Running(_))) {
-            let never_joined = rank.restart_dir.read().is_none();
+        for rank in self.ranks.iter_mut().filter(|it| matches!(it.state, State::Running { .. })) {
+            let never_joined = rank.restart_dir.progress().is_none();
             if never_joined || rank.restart_dir.is_tied() && rank.is_mate_of(moved) {
                 rank.is_excused = true;
                 rank.signal(Signal::KILL);
@@ -299,18 +387,16 @@ impl Ranks {
     }
 
     /// Once a transactional job has finished, ends the ranks that have not joined yet. They would wait for ever for a new
-    /// job. Either a process here has heard of the end, or else other launchers have, and `is_gone` says so.
-    pub fn dismiss_those_out(&mut self, is_gone: bool) {
-        let has_heard = self.ranks[0].restart_dir.finished_at().is_some();
-        for rank in self.ranks.iter_mut().filter(|it| is_gone || has_heard && !it.exits.is_empty())
-        {
-            let is_out = match rank.restart_dir.read() {
-                None => is_gone,
-                state => state == Some(RankState::Restarted),
-            };
+    /// job. Either a process here has heard of the end, or else other launchers have, and `is_gone` says so. `end` is how far
+    /// the job had come, as far as they know.
+    pub fn dismiss_those_out(&mut self, is_gone: bool, end: Option<Progress>) {
+        end.filter(|_| is_gone).inspect(|&end| self.ranks[0].restart_dir.finish(end));
+        let has_heard = |rank: &Rank| !rank.exits.is_empty() && rank.is_too_late();
+        for rank in self.ranks.iter_mut().filter(|it| is_gone || has_heard(it)) {
+            let is_out = matches!(rank.restart_dir.read(), None | Some(RankState::Restarted));
             match rank.state {
                 State::Due(_) => (rank.state, rank.was_dismissed) = (State::Ended, true),
-                State::Running(_) if is_out => {
+                State::Running { .. } if is_out => {
                     rank.was_dismissed = true;
                     rank.signal(Signal::KILL);
                 }
@@ -355,13 +441,7 @@ impl Ranks {
         for (ending, ranks) in endings {
             say(&format!("{}: {ending}", driftsum_protocol::Ranks(ranks)));
         }
-        let counted = self.ranks.iter().filter(|rank| !rank.was_out());
-        let mut last_exits = counted.filter_map(|rank| rank.exits.last());
-        last_exits.find(|status| !status.success()).map_or(ExitCode::SUCCESS, |status| {
-            // As a shell reports it.
-            let code = status.code().or(status.signal().map(|signal| 128 + signal));
-            ExitCode::from(code.unwrap_or(1) as u8)
-        })
+        self.ranks.iter().find_map(Rank::failure).map_or(ExitCode::SUCCESS, ExitCode::from)
     }
 }
 

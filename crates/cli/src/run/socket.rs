@@ -18,6 +18,8 @@ pub struct GossipSocket {
     socket: UdpSocket,
     key: [u8; 32],
     addresses: Vec<Option<SocketAddr>>,
+    /// Where each host's last datagram came from, even if that was a replay.
+    sources: Vec<Option<SocketAddr>>,
     lookups: Receiver<(usize, SocketAddr)>,
 }
 
@@ -36,7 +38,7 @@ impl GossipSocket {
         let (addresses, (found, lookups)) = (vec![None; hosts.len()], mpsc::channel());
         // On a thread, since a name server that hangs must not make this host look dead.
         std::thread::Builder::new().spawn(move || look_up(hosts, &found))?;
-        Ok(GossipSocket { socket, key, addresses, lookups })
+        Ok(GossipSocket { socket, key, sources: addresses.clone(), addresses, lookups })
     }
 
     /// A datagram that can't be sent is as good as lost, and the gossip allows for that.
@@ -44,7 +46,8 @@ impl GossipSocket {
         for (host, address) in self.lookups.try_iter() {
             self.addresses[host].get_or_insert(address);
         }
-        let Some(address) = self.addresses[to as usize] else { return };
+        let known = if message.is_greeting() { &self.sources } else { &self.addresses };
+        let Some(address) = known[to as usize] else { return };
         let mut bytes = postcard::to_stdvec(message).expect("a message is plain data");
         bytes.extend(blake3::keyed_hash(&self.key, &bytes).as_bytes());
         let _ = self.socket.send_to(&bytes, address);
@@ -57,6 +60,9 @@ impl GossipSocket {
             let Ok((count, source)) = self.socket.recv_from(&mut buffer) else { return };
             let Some(message) = open(&self.key, &buffer[..count]) else { continue };
             let from = message.from as usize;
+            if let Some(last) = self.sources.get_mut(from) {
+                *last = Some(source);
+            }
             if accept(message) {
                 // A pod that replaces another has its name, but a new address.
                 self.addresses[from] = Some(source);

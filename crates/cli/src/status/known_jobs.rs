@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use crate::run::folder::{JOB_FILE, PREFIX};
+use crate::run::folder::{JOB_FILE, PREFIX, own_entries};
 
 /// The variables with which to ask one job.
 #[derive(Default)]
@@ -31,13 +31,10 @@ impl KnownJob {
 
 /// The jobs that the user may mean, the newest first. Some may have ended.
 pub fn find() -> Vec<KnownJob> {
-    let is_launchers = |path: &PathBuf| {
-        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
-    };
-    let launched = list(&env::temp_dir()).filter(is_launchers).map(|it| it.join(JOB_FILE));
+    let launched = own_entries(PREFIX).map(|it| it.path().join(JOB_FILE));
     let submitted = list(&env::home_dir().unwrap_or_default().join(".driftsum"));
     let mut files = Vec::from_iter(launched.chain(submitted).filter_map(|path| {
-        // Anybody can make such a folder in /tmp.
+        // Heed nothing that another user has made.
         let is_ours = |it: &fs::Metadata| it.uid() == rustix::process::geteuid().as_raw();
         fs::symlink_metadata(path.parent()?).ok().filter(is_ours)?;
         Some((fs::metadata(&path).ok()?.modified().ok()?, fs::read_to_string(path).ok()?))

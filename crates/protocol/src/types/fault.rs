@@ -177,8 +177,9 @@ pub enum Fault {
     NoAgent { rank: Rank },
 
     #[error(
-        "this process has closed the job, so rank {rank} waits for a new one, but other ranks of the \
-         old one are still open. To return to a running job, leave it with abort(), or use rejoin()"
+        "this process has closed the job, or an earlier launch has finished on this host, so rank \
+         {rank} waits for a new one, but other ranks of the old one are still open. To return to a \
+         running job, leave it with abort(), or use rejoin()"
     )]
     StillOpen { rank: Rank },
 

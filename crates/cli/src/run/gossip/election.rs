@@ -53,6 +53,12 @@ impl Election {
         true
     }
 
+    /// Takes back the votes given to hosts that have a place by now. Such a host counts no more votes, and its lease would
+    /// keep the next spare waiting.
+    pub fn release(&mut self, holders: &[HostIndex]) {
+        self.given.retain(|_, (host, _)| !holders.contains(host));
+    }
+
     /// Counts a vote, and returns whether it has won the place.
     pub fn count(&mut self, now: Duration, voter: HostIndex, claim: Claim) -> bool {
         let Some((_, votes)) = self.own.as_mut().filter(|(own, _)| *own == claim) else {

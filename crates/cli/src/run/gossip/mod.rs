@@ -13,6 +13,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use driftsum_ipc::Progress;
 use serde::{Deserialize, Serialize};
 
 use self::election::{Claim, Election};
@@ -55,7 +56,7 @@ pub enum Health {
     Working,
     /// One of them has failed because the job has.
     Lost,
-    /// One of them has ended successfully.
+    /// One of them has ended successfully, or after the job had finished.
     Finished,
 }
 
@@ -80,11 +81,20 @@ pub struct Message {
     purpose: Purpose,
 }
 
+impl Message {
+    /// Whether it answers a datagram that was not heeded, and so must go to wherever that came from.
+    pub fn is_greeting(&self) -> bool {
+        matches!(self.purpose, Purpose::Greet(_))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Purpose {
     /// Asks for the receiver's roster.
     Swap,
     Tell,
+    /// Answers a launcher that did not know the sender's id, and repeats that launcher's own.
+    Greet(Option<u32>),
     Claim(Claim),
     Vote(Claim),
 }
@@ -106,6 +116,8 @@ pub struct Gossip {
     /// See [`Gossip::set_ranks`].
     joined: u32,
     replica_size: Option<u32>,
+    /// See [`Gossip::set_closed`].
+    has_closed: bool,
     has_started: bool,
     /// It ends for lack of a majority. It tells nobody that the job is over, since the job may be well.
     has_given_up: bool,
@@ -127,6 +139,7 @@ impl Gossip {
             uncovered: 0,
             joined: 0,
             replica_size: None,
+            has_closed: false,
             // Without spares the places are known, so there is nothing to wait for.
             has_started: hosts == config.places as usize,
             has_given_up: false,
@@ -190,6 +203,12 @@ impl Gossip {
         self.roster.ending == Some(Ending::Finished)
     }
 
+    /// Adds how far a rank of this host had come when it finished, and returns the furthest on any host.
+    pub fn swap_finished(&mut self, here: Option<Progress>) -> Option<Progress> {
+        self.roster.finished = self.roster.finished.max(here);
+        self.roster.finished
+    }
+
     /// Whether `--host-timeout` has just passed since the start, with no word from any other launcher.
     pub fn is_unanswered(&self) -> bool {
         let known = self.roster.peers.iter().filter(|peer| peer.id.is_some());
@@ -200,6 +219,18 @@ impl Gossip {
     pub fn handle_message(&mut self, now: Duration, message: Message) -> bool {
         let Message { from, roster, purpose } = message;
         if !self.accepts(from, &roster) {
+            return false;
+        }
+        // Only a datagram that has this launcher's id can't have been recorded during an earlier launch.
+        let addressee = match purpose {
+            Purpose::Greet(id) => id,
+            _ => roster.peers[self.me as usize].id,
+        };
+        if addressee != Some(self.id) {
+            if let Purpose::Swap | Purpose::Claim(_) = purpose {
+                self.sign();
+                self.outbox.push((from, Purpose::Greet(roster.peers[from as usize].id)));
+            }
             return false;
         }
         if roster.run > self.roster.run {
@@ -214,7 +245,9 @@ impl Gossip {
             Purpose::Claim(claim) if self.vote(now, claim) => {
                 self.outbox.push((from, Purpose::Vote(claim)));
             }
-            Purpose::Swap | Purpose::Claim(_) => self.outbox.push((from, Purpose::Tell)),
+            Purpose::Swap | Purpose::Greet(_) | Purpose::Claim(_) => {
+                self.outbox.push((from, Purpose::Tell))
+            }
             Purpose::Vote(claim) => self.count(now, from, claim),
         }
         true
@@ -229,6 +262,11 @@ impl Gossip {
         (self.joined, self.replica_size) = (joined, replica_size);
     }
 
+    /// Says whether all of this host's ranks have left the run on purpose, and have done nothing in it since.
+    pub fn set_closed(&mut self, has_closed: bool) {
+        self.has_closed = has_closed;
+    }
+
     /// `health` must be about the run that [`Gossip::duty`] names now.
     pub fn handle_tick(&mut self, now: Duration, health: Health) {
         self.next_tick = now + self.config.host_timeout / SILENT.into();
@@ -237,7 +275,7 @@ impl Gossip {
         self.sign();
         match health {
             Health::Working => self.roster.worked = Some(0),
-            Health::Finished => self.roster.ending = Some(Ending::Finished),
+            Health::Finished => self.finish(),
             Health::Unknown | Health::Lost => {}
         }
         // Ranks are told the hosts of all places as they start, so first let spares fill the empty ones.
@@ -254,7 +292,7 @@ impl Gossip {
     /// Says that this launcher exits, so that a spare can take its place at once.
     pub fn leave(&mut self, health: Health) {
         if health == Health::Finished {
-            self.roster.ending = Some(Ending::Finished);
+            self.finish();
         }
         self.sign();
         self.roster.peers[self.me as usize].has_left = true;
@@ -264,6 +302,14 @@ impl Gossip {
     pub fn poll_message(&mut self) -> Option<(HostIndex, Message)> {
         let (to, purpose) = self.outbox.pop()?;
         Some((to, Message { from: self.me, roster: self.roster.clone(), purpose }))
+    }
+
+    fn finish(&mut self) {
+        self.roster.ending = Some(Ending::Finished);
+        if self.replica_size.is_some() {
+            // The whole job may have passed between two ticks.
+            self.roster.worked.get_or_insert(0);
+        }
     }
 
     /// A host may launch the same command again while others still wind the last launch up. Neither may heed the other.
@@ -289,6 +335,10 @@ impl Gossip {
         let is_uncovered = self.uncovered > u32::from(SILENT / 2);
         let is_lost = health == Health::Lost || self.is_deserted() || is_uncovered;
         let has_majority = self.has_majority();
+        if is_lost && has_majority && self.has_closed {
+            // The ranks failed after the job's end, and their replacements have found it gone. It must not run again.
+            return self.finish();
+        }
         if is_lost && has_majority {
             match self.config.runs.spend(now) {
                 true => (self.roster.run, self.roster.worked) = (self.roster.run + 1, None),
@@ -353,6 +403,7 @@ impl Gossip {
     }
 
     fn vote(&mut self, now: Duration, claim: Claim) -> bool {
+        self.election.release(&self.holders());
         // A launcher that has just started finds everybody silent. It may also have forgotten an earlier vote.
         self.ticks >= SILENT.into()
             && self.vacancies().any(|place| place == claim.place)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use driftsum_ipc::Progress;
 use serde::{Deserialize, Serialize};
 
 /// A line of the hostfile.
@@ -60,6 +61,8 @@ pub struct Roster {
     /// Since any launcher had a rank in this run. `None` until one has joined, and always in a plain job.
     pub worked: Option<Age>,
     pub ending: Option<Ending>,
+    /// The furthest that any rank had come when it finished. A rank that has come as far was not out.
+    pub finished: Option<Progress>,
     pub peers: Vec<Peer>,
     /// The places that have changed hands.
     pub moved: BTreeMap<Place, Title>,
@@ -68,7 +71,7 @@ pub struct Roster {
 impl Roster {
     pub fn new(hosts: usize) -> Roster {
         let peers = vec![Peer { id: None, age: Age::MAX, has_left: false, joined: 0 }; hosts];
-        Roster { run: 0, worked: None, ending: None, peers, moved: BTreeMap::new() }
+        Roster { run: 0, worked: None, ending: None, finished: None, peers, moved: BTreeMap::new() }
     }
 
     pub fn title(&self, place: Place) -> Title {
@@ -97,6 +100,7 @@ impl Roster {
             }
         }
         self.ending = self.ending.max(other.ending);
+        self.finished = self.finished.max(other.finished);
         for (place, title) in other.moved {
             self.moved.insert(place, title.max(self.title(place)));
         }

@@ -356,3 +356,68 @@ fn among_512_hosts_only_the_dead_one_is_replaced() {
     let oldest = roster.peers.iter().map(|it| it.age).filter(|&age| age < SILENT).max();
     assert!(roster.moved.len() == 1 && oldest < Some(SILENT / 2), "{oldest:?}");
 }
+
+#[test]
+fn datagrams_of_an_earlier_launch_change_nothing() {
+    for_each_job(4, 1, |job| {
+        job.report(0, Health::Lost);
+        job.pass(5);
+        job.assert_whole(1);
+        job.host(0).gossip.leave(Health::Unknown);
+        let recorded = Vec::from_iter(std::iter::from_fn(|| job.host(0).gossip.poll_message()));
+
+        job.in_flight.clear();
+        (0..5).for_each(|host| job.boot(host));
+        job.pass(30);
+        let now = job.now;
+        job.in_flight.extend(recorded.into_iter().map(|(to, message)| (now, to, message)));
+        job.pass(30);
+        job.assert_whole(0);
+        assert_eq!(job.host(0).gossip.holders(), [0, 1, 2, 3]);
+    });
+}
+
+#[test]
+fn a_host_hears_the_end_of_a_job_that_was_shorter_than_a_tick() {
+    let (host_timeout, runs) = (TIMEOUT, Budget::new(0, Duration::MAX));
+    let config = Config { slots: vec![1; 2], places: 2, host_timeout, runs };
+    let mut hosts = [0, 1].map(|host| Gossip::new(config.clone(), host, host.into()));
+    let deliver = |hosts: &mut [Gossip; 2]| {
+        while let Some((to, message)) = hosts.iter_mut().find_map(Gossip::poll_message) {
+            hosts[to as usize].handle_message(STEP, message);
+        }
+    };
+    hosts[0].handle_tick(STEP, Health::Unknown);
+    deliver(&mut hosts);
+    hosts[0].set_ranks(0, Some(1));
+    hosts[0].leave(Health::Finished);
+    deliver(&mut hosts);
+    (0..SILENT).for_each(|_| hosts[1].handle_tick(STEP, Health::Unknown));
+    assert!(hosts[1].has_finished() && hosts[1].is_deserted());
+}
+
+#[test]
+fn a_vote_for_a_spare_that_has_won_another_place_is_free_again() {
+    let claim = |host| Election::new(5, TIMEOUT).stand(STEP, 2, Title { term: 1, host }).unwrap();
+    let mut voter = Election::new(5, TIMEOUT);
+    assert!(voter.vote(STEP, claim(3)));
+    voter.release(&[0, 1, 2]);
+    assert!(!voter.vote(STEP, claim(4)));
+    voter.release(&[3, 1, 2]);
+    assert!(voter.vote(STEP, claim(4)));
+}
+
+#[test]
+fn a_run_whose_ranks_had_all_closed_is_not_started_again() {
+    for health in [Health::Lost, Health::Unknown] {
+        for_each_job(3, 0, |job| {
+            for host in 0..3 {
+                job.host(host).gossip.set_closed(true);
+                job.report(host, health);
+            }
+            job.pass(30);
+            job.assert_whole(0);
+            assert!(job.host(0).gossip.has_finished());
+        });
+    }
+}

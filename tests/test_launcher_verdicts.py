@@ -1,0 +1,371 @@
+"""`driftsum run` never reports success after a failure, and never trains again from 0 unasked."""
+
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+from harness import until
+from launching import LIMIT_S, environment, run_on_hosts
+from test_lasting import having, hosts, send  # noqa: F401
+
+PRELUDE = """
+import os, pathlib, signal, sys, time, driftsum
+life = int(os.environ["DRIFTSUM_RESTARTS"])
+
+def train(comm, count, body=lambda it: None):
+    while comm.committed < count:
+        with comm.iteration(lambda: None) as it:
+            comm.barrier()
+            body(it)
+        if it.committed and it.number == 0 and comm.rank == 0:
+            print("began at", 0)
+
+def wait_for(condition):
+    while not condition():
+        time.sleep(0.02)
+
+def wait_for_exit(pid):
+    def is_gone():
+        try:
+            return ") Z " in pathlib.Path(f"/proc/{pid}/stat").read_text()
+        except OSError:
+            return True
+    wait_for(is_gone)
+
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+# The next life starts only once nothing is left of the job, as after a slow `import torch`.
+AFTER_THE_AGENT = """
+if life:
+    wait_for_exit(pathlib.Path("agent").read_text())
+comm = driftsum.init(replica_size=1)
+if not life and comm.rank == 0:
+    pathlib.Path("agent").write_text(str(comm.agent_pid))
+"""
+
+
+def program(*parts):
+    return PRELUDE + "".join(map(textwrap.dedent, parts))
+
+
+def start(folder, options, *command, prefix=(), **variables):
+    words = [*prefix, "driftsum", "run", *options.split(), "--", *command]
+    with (folder / "log").open("w") as log:
+        env = environment() | variables
+        return subprocess.Popen(words, env=env, cwd=folder, stdout=log, stderr=log)
+
+
+def finish(folder, launcher):
+    """Returns the exit code and the output."""
+    try:
+        return launcher.wait(LIMIT_S), (folder / "log").read_text()
+    finally:
+        launcher.kill()
+
+
+def run(folder, options, *parts, **variables):
+    return finish(folder, start(folder, options, "python", "-c", program(*parts), **variables))
+
+
+@pytest.mark.parametrize("option", ["--restart", "--restart-job"])
+def test_a_job_that_fails_after_closing_is_not_trained_again(tmp_path, option):
+    script = "train(comm, 5); comm.close(); sys.exit(3)"
+    code, output = run(tmp_path, f"-n2 {option} --max-restarts=1", AFTER_THE_AGENT, script)
+    assert code and output.count("began at 0") == 1, output
+
+
+def test_a_job_whose_agent_died_as_it_closed_is_not_trained_again(tmp_path):
+    script = "train(comm, 5); os.kill(comm.agent_pid, 9); comm.close(); sys.exit(3)"
+    code, output = run(tmp_path, "--restart --max-restarts=1", AFTER_THE_AGENT, script)
+    assert code and output.count("began at 0") == 1, output
+
+
+@pytest.mark.parametrize("lack", ["the launcher's", "the rank's"])
+def test_a_job_is_not_trained_again_for_want_of_a_temporary_folder(tmp_path, lack):
+    # The second is how a rank in a container sees it.
+    hide = "os.environ['DRIFTSUM_RESTART_DIR'] = '/proc/0'\n" * (lack == "the rank's")
+    script = "train(comm, 5); os.kill(comm.agent_pid, 9); die()"
+    variables = {"TMPDIR": "/proc/0"} if lack == "the launcher's" else {}
+    options = "--restart --max-restarts=1"
+    code, output = run(tmp_path, options, hide, AFTER_THE_AGENT, script, **variables)
+    assert code and output.count("began at 0") == 1 and "StateLost" in output, output
+
+
+def test_a_spare_does_not_begin_the_job_again(hosts):  # noqa: F811
+    script = """
+        comm = driftsum.init()
+        print("agent", comm.agent_pid, "has started")
+        train(comm, 1)
+        time.sleep(3600)
+    """
+    job = hosts(3, "--restart", "--spares=2", program=program(script), replica_size=1)
+    job.until(0, "began at 0")
+    # A launcher votes only after `--host-timeout`. This time lets all hear that the job has begun.
+    with pytest.raises(subprocess.TimeoutExpired):
+        job.launchers[1].wait(9)
+    agent = int(job.log(0).split("agent ")[1].split()[0])
+    send([agent], signal.SIGKILL)
+    job.launchers[0].terminate()
+    spares = [job.launchers[1], job.launchers[2]]
+    has_begun = lambda: "began at 0" in job.log(1) + job.log(2)  # noqa: E731
+    until(lambda: has_begun() or None not in [it.poll() for it in spares])
+    assert not has_begun() and all(job.exit_codes()), job.logs()
+
+
+@pytest.mark.parametrize("replacement", ["fails", "exits quietly"])
+def test_a_rank_that_is_killed_in_the_final_save_fails_the_job(tmp_path, replacement):
+    script = f"""
+        with driftsum.init(replica_size=1) as comm:
+            if life:
+                pathlib.Path("replaced").touch()
+            try:
+                train(comm, 5)
+            except driftsum.Closed:
+                sys.exit({replacement == "fails"})
+            if comm.rank == 0:
+                die()
+            wait_for(pathlib.Path("replaced").exists)
+        time.sleep(1)
+    """
+    code, output = run(tmp_path, "-n2 --restart", script)
+    assert code and "was out" not in output, output
+
+
+LEAVES_EARLY = """
+    if life:
+        time.sleep(3600)
+    def body(it):
+        assert it.number < 20, "the loss is not finite"
+    with driftsum.init(replica_size=1, max_missing=1) as comm:
+        train(comm, 3 if comm.rank == 2 else 100, body)
+"""
+
+
+def test_one_clean_exit_does_not_hide_the_failure_of_the_rest(tmp_path):
+    code, output = run(tmp_path, "-n3 --restart", LEAVES_EARLY)
+    assert code and "was out" not in output, output
+
+
+def test_one_clean_exit_does_not_hide_the_failure_of_other_hosts(hosts):  # noqa: F811
+    job = hosts(3, "--restart", program=program(LEAVES_EARLY))
+    assert job.exit_codes() == [137, 137, 0], job.logs()
+
+
+def test_a_lost_state_is_a_failure_even_if_the_rank_exits_quietly(tmp_path):
+    script = """
+        try:
+            train(comm, 5)
+        except driftsum.StateLost:
+            sys.exit(0)
+        os.kill(comm.agent_pid, 9)
+        die()
+    """
+    code, output = run(tmp_path, "--restart", AFTER_THE_AGENT, script)
+    assert code and "failed as a whole" in output, output
+
+
+def test_a_launcher_that_is_stopped_before_its_ranks_start_has_not_succeeded(hosts):  # noqa: F811
+    job = hosts(2, "--restart", "--spares=1", program="import time; time.sleep(3600)")
+    job.destroy()
+    job.boot(0)
+    status = Path(f"/proc/{job.launchers[0].pid}/status")
+    caught = lambda: int(status.read_text().split("SigCgt:")[1].split()[0], 16)  # noqa: E731
+    until(lambda: caught() >> (signal.SIGTERM - 1) & 1)
+    job.launchers[0].terminate()
+    assert job.exit_codes(0) != [0]
+
+
+def test_a_rank_that_calls_exit_1_is_restarted_into_the_job(tmp_path):
+    script = """
+        comm = driftsum.init(replica_size=1)
+        train(comm, 3)
+        if (comm.rank, life) == (1, 0):
+            sys.exit(1)
+        train(comm, 6)
+    """
+    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", script)
+    assert code == 0 and "rank 1: failed with exit code 1, then finished" in output, output
+    assert "TooManyMissing" not in output
+
+
+@pytest.mark.parametrize("ending", ["pass", "torch.distributed.destroy_process_group()"])
+def test_a_replica_that_calls_exit_1_is_restarted_into_the_job(tmp_path, ending):
+    pytest.importorskip("torch")
+    script = f"""
+        import torch, driftsum.torch
+        comm = driftsum.torch.init_process_group(replica_size=1)
+        model = torch.nn.Linear(4, 4)
+        replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters(), 0.1))
+        try:
+            for _ in replica.iterations(6):
+                if (comm.rank, comm.committed, life) == (1, 3, 0):
+                    sys.exit(1)
+                model(torch.ones(4)).sum().backward()
+        finally:
+            {ending}
+    """
+    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", script)
+    assert code == 0 and "TooManyMissing" not in output, output
+
+
+def test_restarts_go_on_after_the_job_has_recovered_from_too_many_missing(tmp_path):
+    script = """
+        comm = driftsum.init(replica_size=1)
+        def train_on(count):
+            while comm.committed < count:
+                try:
+                    train(comm, count)
+                except driftsum.TooManyMissing:
+                    pathlib.Path(f"told {comm.rank}").touch()
+                    time.sleep(0.1)
+        train_on(3)
+        if (comm.rank, life) == (2, 0):
+            comm.close()
+            wait_for(lambda: len(list(pathlib.Path().glob("told *"))) == 2)
+            os._exit(1)
+        train_on(6)
+        if (comm.rank, life) == (0, 0):
+            die()
+        train_on(9)
+    """
+    launcher = start(tmp_path, "-n3 --restart", "python", "-c", program(script))
+    try:
+        until(lambda: "cannot go on" in (log := (tmp_path / "log").read_text())
+              or "any others go on" in log or launcher.poll() is not None)  # fmt: skip
+        assert launcher.poll() == 0, (tmp_path / "log").read_text()
+    finally:
+        launcher.kill()
+
+
+def test_a_state_that_is_lost_in_set_up_ends_the_restarts(tmp_path):
+    script = "comm.barrier(); train(comm, 3); os.kill(comm.agent_pid, 9); die()"
+    code, output = run(tmp_path, "--restart", AFTER_THE_AGENT, script)
+    assert code and output.count("starting it again") == 1, output
+
+
+def test_a_host_that_comes_back_after_the_end_does_not_wait_for_the_job():
+    script = """
+        if life:
+            time.sleep(3600)
+        def body(it):
+            if (comm.rank, it.number) == (2, 2):
+                os.kill(comm.agent_pid, 9)
+                die()
+        with driftsum.init(replica_size=1, max_missing=1) as comm:
+            train(comm, 5, body)
+    """
+    options = ["--restart", "--host-timeout=8s"]
+    output = run_on_hosts([1, 1, 1], "python", "-c", program(script), options=options)
+    assert "was out when the job finished" in output
+
+
+WAITS = 'touch up; until [ -e stop ]; do sleep 0.05; done; echo "has stopped"'
+
+
+def test_a_launcher_under_nohup_outlives_its_terminal(tmp_path):
+    launcher = start(tmp_path, "", "sh", "-c", WAITS, prefix=["nohup"])
+    until((tmp_path / "up").exists)
+    launcher.send_signal(signal.SIGHUP)
+    with pytest.raises(subprocess.TimeoutExpired):
+        launcher.wait(1)
+    (tmp_path / "stop").touch()
+    assert finish(tmp_path, launcher)[0] == 0
+
+
+def test_a_restart_that_cannot_be_started_harms_no_other_rank(tmp_path):
+    script = (
+        f'[ $RANK = 0 ] || {{ until [ -e up ]; do sleep 0.05; done; rm "$0"; exit 1; }}; {WAITS}'
+    )
+    (tmp_path / "rank").write_text(f"#!/bin/sh\n{script}\n")
+    (tmp_path / "rank").chmod(0o700)
+    launcher = start(tmp_path, "-n2 --restart --max-restarts=1", "./rank")
+    until(lambda: "cannot start ./rank" in (tmp_path / "log").read_text())
+    (tmp_path / "stop").touch()
+    code, output = finish(tmp_path, launcher)
+    assert code == 127 and "[0] has stopped" in output, output
+
+
+def test_a_repeated_sigterm_does_not_kill_the_last_save(tmp_path):
+    launcher = start(tmp_path, "", "sh", "-c", f"trap 'touch asked' TERM; {WAITS}")
+    until((tmp_path / "up").exists)
+    launcher.terminate()
+    until((tmp_path / "asked").exists)
+    launcher.terminate()
+    with pytest.raises(subprocess.TimeoutExpired):
+        launcher.wait(1)
+    (tmp_path / "stop").touch()
+    assert finish(tmp_path, launcher)[0] == 0
+
+
+def test_a_second_ctrl_c_kills(tmp_path):
+    launcher = start(tmp_path, "", "sh", "-c", f"trap '' INT; {WAITS}")
+    until((tmp_path / "up").exists)
+    until(lambda: launcher.send_signal(signal.SIGINT) or launcher.poll() is not None)
+    assert finish(tmp_path, launcher)[0] == 137
+
+
+def sleepers(folder):
+    return having(
+        "cmdline", b"time.sleep", f"\0{folder}\0".encode(), sys.executable.encode() + b"\0"
+    )
+
+
+def sleeper(folder):
+    return f'{sys.executable} -c \'import time; open("up", "w"); time.sleep(600)\' {folder}'
+
+
+def test_a_rank_that_a_script_has_started_dies_with_its_launcher(tmp_path):
+    launcher = start(tmp_path, "", "sh", "-c", f"{sleeper(tmp_path)}; true")
+    try:
+        until((tmp_path / "up").exists)
+        assert sleepers(tmp_path)
+        launcher.kill()
+        launcher.wait()
+        until(lambda: not sleepers(tmp_path))
+    finally:
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
+def test_what_a_rank_leaves_running_outlives_the_launcher(tmp_path):
+    launcher = start(tmp_path, "", "sh", "-c", f"{sleeper(tmp_path)} &")
+    try:
+        assert finish(tmp_path, launcher)[0] == 0
+        until((tmp_path / "up").exists)
+        assert sleepers(tmp_path)
+    finally:
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
+def test_nothing_is_written_through_a_folder_that_has_taken_the_launchers_place(tmp_path):
+    """Any user can make that folder once the launcher has gone, and the agent outlives it."""
+    script = """
+        with driftsum.init(replica_size=1) as comm:
+            train(comm, 3)
+            own = pathlib.Path(os.environ["DRIFTSUM_RESTART_DIR"])
+            precious = os.path.abspath("model")
+            names = [it.name for it in [*own.iterdir(), *own.parent.iterdir()] if it.is_file()]
+            own.parents[1].rename("gone")
+            own.mkdir(parents=True)
+            for name in {*names, f"draft-{os.getpid()}", f"draft-{comm.agent_pid}"}:
+                (own / name).symlink_to(precious)
+                (own.parent / name).symlink_to(precious)
+            train(comm, 6)
+            agent = comm.agent_pid
+        wait_for_exit(agent)
+    """
+    (tmp_path / "model").write_text("weights")
+    code, output = run(tmp_path, "", script, TMPDIR=str(tmp_path))
+    assert code == 0 and (tmp_path / "model").read_text() == "weights", output
+
+
+def test_the_launchers_folder_is_private_whatever_the_umask(tmp_path):
+    script = 'stat -c "mode %a" "$DRIFTSUM_RESTART_DIR/../.."'
+    prefix = ["sh", "-c", 'umask 0; exec "$@"', "sh"]
+    launcher = start(tmp_path, "", "sh", "-c", script, prefix=prefix, TMPDIR=os.fspath(tmp_path))
+    assert "mode 700" in finish(tmp_path, launcher)[1]

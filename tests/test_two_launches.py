@@ -1,0 +1,169 @@
+"""Two launches on the same hosts, with one hostfile and one token, must not sum with each other."""
+
+import contextlib
+import socket
+import subprocess
+
+import pytest
+from harness import until
+from launching import LIMIT_S, environment, free_ports
+
+# It sums VALUE five times. It then stays in the job for as long as the file "hold RANK" exists.
+RANK = """
+import os, sys, time, numpy, driftsum
+value = float(sys.argv[1] if sys.argv[1:] else os.environ["VALUE"])
+print("is starting")
+with driftsum.init() as comm:
+    for _ in range(5):
+        array = numpy.full(1, value)
+        if "DRIFTSUM_REPLICA_SIZE" in os.environ:
+            with comm.iteration(lambda: None):
+                comm.all_reduce(array)
+        else:
+            comm.all_reduce(array)
+        print(f"got {array[0]:.0f}.")
+    while os.path.exists(f"hold {comm.rank}"):
+        time.sleep(0.05)
+"""
+
+
+class Cluster:
+    """Two hosts on loopback. Their agents pick their own ports, so that two jobs fit."""
+
+    def __init__(self, folder):
+        self.folder, self.launchers = folder, []
+        (folder / "hosts").write_text("127.0.0.2\n127.0.0.3\n")
+        self.env = environment() | {"TMPDIR": str(folder)}
+
+    def start(self, host, *arguments, options=(), program=RANK, **variables):
+        command = ["driftsum", "run", "--hostfile=hosts", f"--host-index={host}", *options, "--"]
+        command += ["python", "-c", program, *arguments]
+        path = self.folder / f"{len(self.launchers)}.log"
+        with path.open("w") as log:
+            how = {"env": self.env | variables, "cwd": self.folder, "stdout": log, "stderr": log}
+            self.launchers.append(launcher := subprocess.Popen(command, **how))
+        launcher.log = path.read_text
+        return launcher
+
+    def use_fixed_ports(self):
+        lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(free_ports(2))]
+        (self.folder / "hosts").write_text("".join(lines))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    yield (made := Cluster(tmp_path))
+    for launcher in made.launchers:
+        launcher.kill()
+        launcher.wait()
+
+
+def give_time_to_mix(*launchers):
+    """A new process is held back for 2 s in any case, so this waits longer."""
+    until(lambda: all("is starting" in it.log() for it in launchers))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        launchers[0].wait(4)
+
+
+def assert_sums(launchers, total):
+    for launcher in launchers:
+        code, log = launcher.wait(LIMIT_S), launcher.log()
+        assert (code, log.count(f"got {total}.")) == (0, 5), log
+
+
+def test_two_commands_that_reach_the_hosts_in_opposite_orders(cluster):
+    ones, hundreds = [cluster.start(0, "1")], [cluster.start(1, "100")]
+    give_time_to_mix(*ones, *hundreds)
+    ones.append(cluster.start(1, "1"))
+    hundreds.append(cluster.start(0, "100"))
+    assert_sums(ones, 2)
+    assert_sums(hundreds, 200)
+
+
+@pytest.mark.parametrize(
+    ("options", "variables"), [([], {}), (["--restart"], {"DRIFTSUM_REPLICA_SIZE": "1"})]
+)
+def test_one_command_twice_in_turn(cluster, options, variables):
+    """Host 1 goes on to the second launch while host 0 is still writing the first one's model."""
+    cluster.use_fixed_ports()
+    (hold := cluster.folder / "hold 0").touch()
+    first = [cluster.start(host, options=options, VALUE="1", **variables) for host in range(2)]
+    assert_sums(first[1:], 2)
+    second = [cluster.start(1, options=options, VALUE="100", **variables)]
+    give_time_to_mix(*second)
+    hold.unlink()
+    assert_sums(first[:1], 2)
+    second.append(cluster.start(0, options=options, VALUE="100", **variables))
+    assert_sums(second, 200)
+
+
+def test_one_command_twice_at_once_is_refused_before_any_rank_starts(cluster):
+    cluster.use_fixed_ports()
+    first = [cluster.start(0, VALUE="1")]
+    until(lambda: "is starting" in first[0].log())
+    second = cluster.start(0, VALUE="100")
+    assert second.wait(LIMIT_S) and "is starting" not in second.log(), second.log()
+    assert "is already running on this host" in second.log()
+    assert_sums([*first, cluster.start(1, VALUE="1")], 2)
+
+
+def test_a_host_that_was_drained_comes_back_into_its_job(cluster):
+    program = """if True:
+        import os, signal, sys, time, driftsum
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+        with driftsum.init() as comm:
+            print("joined late" if comm.joined_late else "has joined")
+            time.sleep(3600)
+    """
+    cluster.use_fixed_ports()
+    launchers = [cluster.start(host, program=program) for host in range(2)]
+    until(lambda: all("has joined" in it.log() for it in launchers))
+    launchers[1].terminate()
+    assert launchers[1].wait(LIMIT_S) == 0
+    again = cluster.start(1, program=program)
+    until(lambda: "joined late" in again.log())
+
+
+@pytest.mark.xfail(strict=True, reason="half of each launch looks just like one whole launch")
+def test_one_command_twice_that_reaches_the_hosts_in_opposite_orders(cluster):
+    cluster.use_fixed_ports()
+    halves = [cluster.start(0, VALUE="1"), cluster.start(1, VALUE="100")]
+    until(lambda: any(it.poll() is not None for it in halves))
+    assert "got 101." not in halves[0].log() + halves[1].log()
+
+
+SUM = """if True:
+    import numpy, driftsum
+    driftsum.init().all_reduce(array := numpy.ones(1))
+    print(f"got {array[0]:.0f}.")
+"""
+
+
+def start_rank(env, **how):
+    how |= {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    return subprocess.Popen(["python", "-c", SUM], env=env, **how)
+
+
+def test_ranks_of_mpich_on_one_machine_sum_with_each_other():
+    """Its launcher sets these variables, and gives each rank a socket to itself."""
+    shared, ranks = environment() | {"PMI_SIZE": "3", "MPI_LOCALNRANKS": "3"}, []
+    for rank in "012":
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            own = {"PMI_RANK": rank, "PMI_FD": str(theirs.fileno())}
+            ranks.append(start_rank(shared | own, pass_fds=[theirs.fileno()]))
+    assert [rank.stdout.readline() for rank in ranks] == ["got 3.\n"] * 3
+    assert [rank.communicate() and rank.returncode for rank in ranks] == [0] * 3
+
+
+@pytest.mark.parametrize(
+    ("variables", "advice"),
+    [
+        ({"PMI_RANK": "0", "PMI_SIZE": "4", "MPI_LOCALNRANKS": "2"}, "DRIFTSUM_JOB"),
+        ({"PMIX_RANK": "0"}, "DRIFTSUM_WORLD_SIZE"),
+        ({"PALS_RANKID": "2"}, "DRIFTSUM_WORLD_SIZE"),
+    ],
+)
+def test_a_rank_whose_launcher_says_too_little_is_refused(variables, advice):
+    output = start_rank(environment() | variables).communicate()[0]
+    assert "ConfigError" in output and advice in output, output
