@@ -120,6 +120,30 @@ def test_an_operation_that_fails_unseen_aborts_its_attempt_and_the_next_works(la
     assert job.run(train) == [([0, 1, 1], 2)] * 2
 
 
+def test_a_caught_failure_aborts_its_attempt_unless_the_operation_is_unsupported(launch):
+    def unsupported():
+        return dist.all_reduce(torch.ones(2).bool(), dist.ReduceOp.AVG, async_op=True)
+
+    def train(_):
+        model, seen = torch.nn.Linear(2, 2), []
+        replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters()))
+        for iteration in replica.iterations(3):
+            model(torch.ones(2)).sum().backward()
+            with pytest.raises(NotImplementedError):
+                unsupported().wait()
+            if iteration not in seen and iteration == 1:
+                no_room = mock.patch.object(_collectives, "_pack", side_effect=MemoryError)
+                with no_room, pytest.raises(MemoryError):
+                    sum_of(1)
+            if iteration not in seen and iteration == 2:
+                unsupported()  # Nobody hears of this one.
+            seen.append(iteration)
+        return seen
+
+    start(job := launch([[0], [1]], init=False, replica_size=1), range(2), "cpu")
+    assert job.run(train) == [[0, 1, 1, 2, 2]] * 2
+
+
 @pytest.mark.parametrize("through", ["handle", "work"])
 def test_a_timed_out_operation_can_be_waited_for_again_and_later_ones_follow(job, through):
     def time_out(_):

@@ -107,6 +107,10 @@ class Policy:
                 self.on_counted(name, tensors)
         return True
 
+    def abort_attempt(self, cause: BaseException) -> None:
+        """If all ranks caught a failed operation's error, they would commit without its result."""
+        self._comm._native.note_failed_call(f"{type(cause).__name__}: {cause}")
+
     def check_between_loops(self) -> None:
         if self.needed_all:
             raise _needs_all(self.needed_all)
