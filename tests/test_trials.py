@@ -20,6 +20,8 @@ def test_a_healthy_record_passes_and_its_forgeries_fail(tmp_path, name, seed):
     subprocess.run(command, cwd=Path(__file__).parent.parent, check=True)
 
 
-@pytest.mark.parametrize(("name", "seed"), [("firewalls", 0), ("launches", 0), ("backend", 2)])
+@pytest.mark.parametrize(
+    ("name", "seed"), [("firewalls", 0), ("launches", 0), ("backend", 2), ("checkpoints", 1)]
+)
 def test_the_workloads_for_known_bugs_start_too(tmp_path, name, seed):
     test_a_healthy_record_passes_and_its_forgeries_fail(tmp_path, name, seed)
