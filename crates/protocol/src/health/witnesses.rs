@@ -10,7 +10,7 @@
 //! other lanes to the same neighbour. They have the same processors at both ends, so waiting for those slows all alike.
 //! Only those from the same moments count. Lone frames all take the quickest lane, and the others are used only in bursts.
 //!
-//! One lane can't tell this host's NIC from the far one. So the neighbours vote, and a vote stays open until most agree.
+//! One lane can't tell this host's NIC from the far one. So the neighbours vote, and a vote stays open until nearly all agree.
 
 use std::collections::BTreeMap;
 
@@ -104,12 +104,17 @@ impl Witnesses {
             votes.retain(can_tell);
         }
         let count = |says: fn(&&Lag) -> bool| votes.iter().flatten().filter(says).count();
+        // A slow NIC delays the frames for every neighbour. A bare majority may just be two of three that are slow
+        // themselves, and have yet to say so. So an accusation may overrule only fewer than a quarter of the voters.
+        let overruled = votes.len().checked_sub(1)? / 4;
+        let mut lags = Vec::from_iter(votes.iter().map(|it| it.unwrap_or(Lag::NONE).by_siblings));
+        lags.sort_by(f32::total_cmp);
         let lag = Lag {
-            by_siblings: middle(votes.iter().map(|it| it.unwrap_or(Lag::NONE).by_siblings))?,
+            by_siblings: lags[overruled],
             by_neighbours: 2 * count(|it| it.by_neighbours) > votes.len(),
             is_far_end: false,
         };
-        let is_cleared = 2 * count(|it| it.by_siblings <= USUAL_LAG) >= votes.len();
+        let is_cleared = count(|it| it.by_siblings <= USUAL_LAG) > overruled;
         (lag.by_siblings > USUAL_LAG || is_cleared).then(|| {
             self.neighbours.values_mut().for_each(|it| it.lanes[rail].lag = None);
             lag
@@ -174,10 +179,4 @@ impl Lane {
             is_far_end,
         });
     }
-}
-
-/// The middle value, or the lower of the two.
-fn middle(values: impl Iterator<Item = f32>) -> Option<f32> {
-    // Numbers that aren't negative are in the order of their bits.
-    median(values.map(f32::to_bits)).map(f32::from_bits)
 }

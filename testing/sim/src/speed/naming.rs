@@ -115,3 +115,23 @@ fn the_path_between_the_two_relays_of_a_slow_one_is_not_named() {
         assert_eq!(Vec::from_iter((0..4).filter(warns)), [1], "seed {seed}");
     }
 }
+
+/// Hosts 2, 6, 10 and 14 hold the same shards. Two of them turn slow as a step ends, and so are slow to say so.
+#[test]
+fn a_nic_is_not_blamed_when_two_of_its_three_neighbours_are_slow() {
+    let cluster = "hosts = 16\nranks_per_host = 2\nreplicas = 4\nrails = 4\nrail_mbit = 250\n\
+                   buckets = 20\nbytes = 500000\ncompute_ms = 100\nsteps = 4";
+    let slow = |(host, ms)| {
+        format!(
+            "{{ step = 1, after_ms = {ms}, kind = 'slow_rail', host = {host}, rail = 1, factor = 0.1 }},"
+        )
+    };
+    let late = |(rank, ms)| {
+        format!("{{ step = 1, kind = 'late', ranks = [{rank}], delay_ms = {ms}, for_steps = 3 }},")
+    };
+    let slow = [(9, 118), (10, 115), (14, 66)].map(slow).concat();
+    let late = [(4, 481), (13, 250)].map(late).concat();
+    let text = format!("{cluster}\nevents = [{slow}{late}]");
+    let named = (0..16).flat_map(|seed| named(&text, &Machines::default(), seed));
+    assert_eq!(BTreeSet::from_iter(named), [(9, 1), (10, 1), (14, 1)].into());
+}
