@@ -1,0 +1,19 @@
+# A link that lost only large packets stalled the job for good
+
+Status: fixed
+
+**How it showed.** One host's link began to lose packets of over 1,200 bytes, as a switch port with the wrong MTU does. No step completed again,
+although `max_missing` allowed going on without that host.
+
+**Cause.** Each lane broke after 2 s and was dialled again. Handshakes and pings are small, so the host was heard, and was not silent. No frame moved,
+so it was not slow either.
+
+**Fix.** Both ends pad a lane's handshake to their TCP segment size. Such a path then gets no lane, and is simply dead: steps go round it, or drop the
+host, which comes back after the repair.
+
+**Test.** The two tests `a_path_that_loses_full_size_packets_*` in `crates/agent/src/net/connector/tests.rs`. The simulator has no such fault, and its
+handshakes are as short as before.
+
+**Cost.** A new wire version. A lane's handshake takes one full packet more each way, and an unproved caller can make the agent hold 16 KiB, not 2. A
+job of tiny calls that happened to work over such a path no longer does. Padding ends at 9,216 bytes, so a path that loses only packets larger than
+that, as IPoIB's connected mode might, is not noticed.
