@@ -156,3 +156,28 @@ def test_prefixes_and_exclusions():
 def test_a_job_on_one_machine_keeps_to_loopback():
     output = run_together(["driftsum", "run", "-n", 2, "--", "python", "-c", RANK, 1, 0])
     assert re.search("NICs +lo: in use on 1 of 1 hosts", output)
+
+
+# Rank 2 loses the NIC that the hostfile names, and then its agent.
+COMEBACK = """if True:
+    import os, signal, subprocess, driftsum
+    with driftsum.init() as comm:
+        comm.barrier()
+        if comm.rank == 2:
+            subprocess.run("tc qdisc replace dev eth0 root pfifo limit 0".split(), check=True)
+        comm.barrier()
+        comm.barrier()
+        if comm.rank == 2:
+            os.kill(comm.agent_pid, signal.SIGKILL)
+            try:
+                comm.barrier()
+            except driftsum.AgentLost:
+                comm.rejoin()
+        while comm.step < 6:
+            assert comm.barrier().members == [0, 1, 2]
+"""
+
+
+def test_a_host_whose_seed_address_is_dead_comes_back_on_another_nic():
+    hosts = [Host(rails(host, range(2))) for host in HOSTS]
+    run_wired(hosts, "python", "-c", COMEBACK, timeout="60s")
