@@ -1,6 +1,6 @@
 //! Which of this host's NICs are slow.
 //!
-//! A NIC is slow if frames for most neighbours queue longer at it than at its siblings, and yet it carries less.
+//! A NIC is slow if frames for nearly all neighbours queue longer at it than at its siblings, and yet it carries less.
 //! [`Witnesses`] has the votes on that. Their evidence adds up, so a grave fault is named soon, and a mild one later.
 //! A NIC that loses packets counts as slow too, though TCP may make up for nearly all of it.
 //!
