@@ -40,6 +40,11 @@ def status(job: Job, host: int = 0) -> dict[str, Any]:
     return dict(json.loads(done.stdout))
 
 
+def warnings(log: str) -> list[str]:
+    """On a busy machine ranks take many seconds to start, and agents rightly say so."""
+    return [line for line in log.splitlines() if "start_report: still starting after" not in line]
+
+
 def until_waiting_for(job: Job, **what: object) -> None:
     until(lambda: status(job)["steps"][0]["waiting_for"] == what)
 
@@ -70,7 +75,7 @@ def test_a_change_of_members_is_logged_once(
 ) -> None:
     job = launch([[0], [1], [2, 3]], max_missing=1)
     job.run(step)
-    assert capfd.readouterr().err == ""
+    assert warnings(capfd.readouterr().err) == []
     job[3].kill()
     job.run(step, [0, 1, 2])
     (line,) = capfd.readouterr().err.splitlines()
@@ -134,12 +139,8 @@ exec {prefix} {sys.executable} "$@"
     python.chmod(0o755)
     scenario = SCENARIOS / f"{name}.toml"
     assert_passed(run_lab(scenario, "--python", python, "--logs", logs, *arguments))
-    lines = [line for log in logs.iterdir() for line in log.read_text().splitlines()]
-    seen = Seen(
-        [json.loads(line) for line in answers.read_text().split("\n")[:-1]],
-        # On a busy machine the ranks take many seconds to start, and agents rightly say so.
-        [line for line in lines if "start_report: still starting after" not in line],
-    )
+    lines = [line for log in logs.iterdir() for line in warnings(log.read_text())]
+    seen = Seen([json.loads(line) for line in answers.read_text().split("\n")[:-1]], lines)
     assert any(it["steps"] and all(host["name"] for host in it["hosts"]) for it in seen.answers)
     return seen
 
@@ -201,7 +202,7 @@ def test_a_stopped_host_is_blamed_on_no_path_and_no_nic(tmp_path: Path) -> None:
     """)
     logs = tmp_path / "logs"
     assert_passed(run_lab(scenario, "--logs", logs))
-    assert "".join(log.read_text() for log in logs.iterdir()) == ""
+    assert [line for log in logs.iterdir() for line in warnings(log.read_text())] == []
 
 
 def plainly_late(trace: list[dict[str, Any]]) -> set[int]:
