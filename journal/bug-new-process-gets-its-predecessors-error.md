@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Only a member gets it, so a new process is first let in. The seeds that showed it pass.
 
-**Test.** The simulator's rule that errors have true reasons, and the mutation `deny-a-new-process`.
+**Test.** `test_a_restarted_rank_is_not_told_what_was_meant_for_its_predecessor` in `tests/test_departures.py`.
 
 **Cost.** None known.

@@ -178,3 +178,22 @@ def test_a_replacement_does_not_wait_for_a_job_that_has_ended_without_a_quorum(l
     until(lambda: "has not admitted" in ask(job, 2).stdout)
     job.run(lambda comm: comm.close(), [0, 1, 2])
     replacement.error(driftsum.NoQuorum, "has finished")
+
+
+def test_a_restarted_rank_is_not_told_what_was_meant_for_its_predecessor(launch):
+    job = launch([[0], [1], [2, 3]], replica_size=1, **NEVER)
+    job.run(training.start())
+    job.run(training.train(2))
+    agent = job.agent(0)
+    job[1].exit()
+    job[2].start(training.iterate)
+    job[2].error(driftsum.TooManyMissing)
+    # No view can follow without this host, so the present one goes on listing the old process.
+    pause(agent)
+    job[2].kill()
+    job.restart(2)
+    job[2].run(training.start())
+    job[2].start(training.iterate)
+    time.sleep(1)
+    assert not job[2].is_done()
+    os.kill(agent, signal.SIGCONT)
