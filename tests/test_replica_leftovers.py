@@ -1,5 +1,8 @@
 """What is in no `state_dict` must neither outlast an abort, nor set a healed rank apart."""
 
+import random
+
+import numpy as np
 import pytest
 from harness import MEMORY, until
 
@@ -7,10 +10,11 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from test_replica import batch, die, started  # noqa: E402
-from test_replica_habits import PAIRS, with_a_replacement  # noqa: E402
+from test_replica_habits import PAIRS, wait_for_all, with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
+from torch.distributed.tensor import parallel  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 
@@ -65,3 +69,78 @@ def test_fsdp_forgets_a_body_that_an_abort_ends_after_one_micro_batch(launch, de
         return own_parts(model)
 
     assert_as_undisturbed(launch, PAIRS, 3, train, replica_size=2)
+
+
+def test_ranks_that_drew_alike_do_so_after_a_restart(launch, device):
+    """Each generator is seeded in another pattern, and rank 3 is killed."""
+
+    def train(victim):
+        rank, model, draws = dist.get_rank(), nn.Linear(8, 8, device=device), {}
+        torch.manual_seed(rank // 2)
+        np.random.seed(rank % 2)
+        random.seed(0)
+        if victim is None or not MEMORY.comm.joined_late:
+            # As for initial weights, which a replacement need not make.
+            torch.rand(5, device=device)
+
+        def body(iteration):
+            draws[iteration] = torch.rand((), device=device).item(), np.random.rand()
+            # Seeded alike everywhere, but the replicas draw different amounts from here on.
+            for _ in range(1 + (iteration > 1) * (rank // 2)):
+                last = random.random()
+            draws[iteration] += (last,)
+            model(batch(iteration, rank).to(device)).sum().backward()
+            if iteration == 3:
+                dist.barrier()
+                die(victim)
+
+        Replica(model, optim.SGD(model.parameters())).run(6, body)
+        return draws[4], draws[5]
+
+    results = assert_as_undisturbed(launch, PAIRS, 3, train, replica_size=2)
+    assert results[2][1][0] == results[3][1][0] != results[0][1][0]
+
+
+def test_a_replica_that_was_out_draws_alike_within_itself(launch, tmp_path):
+    def script(_):
+        model, draws = nn.Linear(8, 8), {}
+        replica = Replica(model, optim.SGD(model.parameters()))
+        torch.manual_seed(replica.index)
+        random.seed(0)
+
+        def body(iteration):
+            draws[iteration] = torch.rand(()).item(), random.random()
+            if iteration == 2:
+                die(3)
+
+        replica.run(4, body)
+        wait_for_all(replica, tmp_path / "waits")
+        replica.run(6, body)
+        return draws[5]
+
+    job = started(launch, PAIRS, replica_size=2, max_missing=2)
+    of_replica, of_job = zip(*with_a_replacement(job, 3, script, tmp_path / "waits"), strict=True)
+    assert of_replica[0] == of_replica[1] != of_replica[2] == of_replica[3]
+    assert len(set(of_job)) == 1
+
+
+@pytest.mark.parametrize("killed_in", [0, 2])
+def test_a_rank_comes_back_though_dtensor_broadcasts_its_seed_in_a_body(launch, gpu, killed_in):
+    def train(victim):
+        rank = dist.get_rank()
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Dropout(), nn.Linear(8, 8)).cuda()
+        mesh = init_device_mesh("cuda", (2, 2), mesh_dim_names=("replicate", "tp"))["tp"]
+        parallel.parallelize_module(
+            model[0], mesh, parallel.SequenceParallel(use_local_output=True)
+        )
+        # The broadcast gives all ranks the first one's seed.
+        torch.manual_seed(rank)
+        for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.1)).iterations(4):
+            if iteration == killed_in:
+                die(victim)
+            model(batch(iteration, rank).view(2, 3, 8).cuda()).square().mean().backward()
+        return own_parts(model)
+
+    disturbed = with_a_replacement(started(launch, PAIRS, replica_size=2), 3, lambda _: train(3))
+    assert disturbed == started(launch, PAIRS, replica_size=2).run(lambda _: train(None))

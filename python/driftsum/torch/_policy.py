@@ -64,6 +64,7 @@ class Policy:
         """A call after the last loop that needed all replicas. That is fine at the script's end."""
         self.on_counted: Callable[[str, Sequence[Tensor]], None] = lambda name, tensors: None
         """Hears of each `COUNTED` call across replicas in the body, and may refuse it."""
+        self.seed_broadcast = _setup.SeedBroadcast()
 
     @property
     def unguarded(self) -> str | None:
@@ -95,6 +96,12 @@ class Policy:
                 stacklevel=1,
             )
             return False
+        elif (
+            name == "broadcast"
+            and self.phase is not Phase.BARE
+            and self.seed_broadcast.is_under_way()
+        ):
+            return not (self.seed_broadcast.is_past or self.absent)
         elif spans and name in ("send", "recv") and self.phase is Phase.BODY:
             # Even if no replica can be out, these are likely a pipeline's stages, and no replicas.
             raise _needs_all(name)
