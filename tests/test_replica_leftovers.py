@@ -144,3 +144,35 @@ def test_a_rank_comes_back_though_dtensor_broadcasts_its_seed_in_a_body(launch, 
 
     disturbed = with_a_replacement(started(launch, PAIRS, replica_size=2), 3, lambda _: train(3))
     assert disturbed == started(launch, PAIRS, replica_size=2).run(lambda _: train(None))
+
+
+def test_a_heal_fills_the_tensors_that_the_optimizer_has(launch, device):
+    """The script sets the rate through its own tensor, and on a GPU the step is a CUDA graph."""
+
+    def train(victim):
+        torch.manual_seed(0)
+        model, rate = nn.Linear(8, 8).to(device), torch.tensor(0.1, device=device)
+        weights = list(model.parameters())
+        optimizer = optim.AdamW(weights, lr=rate, capturable=device == "cuda")
+        static = [torch.zeros_like(it) for it in weights]
+        for weight, gradient in zip(weights, static, strict=True):
+            weight.grad = gradient
+        optimizer.step()
+        if device == "cuda":
+            with torch.cuda.graph(graph := torch.cuda.CUDAGraph()):
+                optimizer.step()
+
+        def update():
+            torch._foreach_copy_(static, [it.grad for it in weights])
+            graph.replay() if device == "cuda" else optimizer.step()
+
+        for iteration in Replica(model, optimizer, update=update).iterations(6):
+            rate.mul_(0.5)
+            if iteration == 3:
+                die(victim)
+            model(batch(iteration, dist.get_rank()).to(device)).square().mean().backward()
+        assert optimizer.param_groups[0]["lr"] is rate
+        return own_parts(model), [it["step"].item() for it in optimizer.state.values()]
+
+    first, second = assert_as_undisturbed(launch, [[0], [1]], 1, train)
+    assert first == second and first[1] == [7, 7]
