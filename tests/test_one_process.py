@@ -77,6 +77,7 @@ def cases(layout):
         found += [Case("MasterWeights", torch.bfloat16)]
         found += [Case("AdamW", dtypes[0], network) for network in ("tied", "frozen")]
         found += [Case("AdamW", dtypes[0], network) for network in ("taught", "evaluated")]
+        found += [Case("AdamW", dtypes[0], it) for it in ("cache grows", "cache shrinks")]
     if layout in ("fsdp", "hsdp"):
         found += [Case("AdamW", dtypes[0], "prefetched")]
     if is_whole:
@@ -93,6 +94,20 @@ def cases(layout):
             for how in ("foreach", "fused")
         ]
     return found
+
+
+class Positions(nn.Module):
+    """Caches a table, as rotary embeddings do, and knows its length only by an attribute."""
+
+    def __init__(self):
+        super().__init__()
+        self.length = 1
+        self.register_buffer("table", torch.ones(1), persistent=False)
+
+    def forward(self, inputs, length):
+        if length != self.length:
+            self.length, self.table = length, torch.arange(length).cos()
+        return inputs * self.table.sum()
 
 
 class Network(nn.Module):
@@ -112,12 +127,19 @@ class Network(nn.Module):
             layers = nn.LayerNorm(WIDTH), nn.Linear(WIDTH, 16), nn.Tanh(), nn.Linear(16, WIDTH)
             self.layers = nn.Sequential(*layers).to(case.dtype)
             self.layers[1].weight.requires_grad_(self.kind not in ("frozen", "thawed"))
+        self.positions = Positions() if self.kind.startswith("cache") else None
         # In a list, so that it is no part of the model.
         is_taught = self.kind == "taught"
         self.teachers = [nn.Linear(WIDTH, WIDTH, dtype=case.dtype) for _ in range(is_taught)]
 
     def forward(self, inputs, iteration, reader):
         inputs = inputs.to(self.dtype)
+        if self.kind == "cache grows":
+            # In the attempt that is aborted.
+            inputs = self.positions(inputs, 2 + (iteration >= KILLED_IN))
+        if self.kind == "cache shrinks":
+            # Back to the first length, just as a replacement that knows no other is healed.
+            inputs = self.positions(inputs, 1 + (iteration < BACK_AFTER))
         for teacher in self.teachers:
             with torch.no_grad():
                 inputs = teacher(inputs)

@@ -176,3 +176,35 @@ def test_a_heal_fills_the_tensors_that_the_optimizer_has(launch, device):
 
     first, second = assert_as_undisturbed(launch, [[0], [1]], 1, train)
     assert first == second and first[1] == [7, 7]
+
+
+class Calibrated(nn.Module):
+    """Takes a scale from one batch, and from then on halves its gradient by a hook."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight, self.is_calibrated = nn.Parameter(torch.ones(8)), False
+        self.register_buffer("scale", torch.ones(1))
+
+    def calibrate(self, inputs):
+        if not self.is_calibrated:
+            self.is_calibrated = True
+            self.scale.resize_(8).copy_(inputs[0])
+            self.weight.register_hook(lambda gradient: gradient / 2)
+
+
+def test_an_abort_puts_a_module_s_attributes_and_hooks_back_with_its_buffers(launch):
+    def train(_):
+        model, gradients = Calibrated(), []
+        for iteration in Replica(model, optim.SGD(model.parameters())).iterations(2):
+            if iteration == 1:
+                dist.barrier()
+                die(1)
+                model.calibrate(batch(1, 0))
+            (model.weight * model.scale).sum().backward()
+            gradients.append(model.weight.grad.tolist())
+        return gradients[1:]
+
+    job = started(launch, [[0], [1], [2]], max_missing=1)
+    job.start(train)
+    assert job.results([0, 2]) == [[[0] * 8, (batch(1, 0)[0] / 2).tolist()]] * 2
