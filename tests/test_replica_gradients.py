@@ -8,7 +8,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica import batch, started  # noqa: E402
+from test_replica import batch, die, started  # noqa: E402
 from test_replica_habits import PAIRS  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
@@ -219,3 +219,28 @@ def test_a_cuda_graph_of_backward_trains_or_is_refused(launch, gpu, captured, ha
     else:
         with pytest.raises(driftsum.ConfigError, match="as a CUDA graph of backward does"):
             started(launch, [[0]]).run(train)
+
+
+def test_sync_batch_norm_on_a_gpu_normalises_over_the_replicas_that_are_present(launch, gpu):
+    def network(norm):
+        torch.manual_seed(0)
+        return nn.Sequential(nn.Linear(8, 8), norm(8), nn.Linear(8, 8)).cuda()
+
+    def train(_):
+        model, alone = network(nn.SyncBatchNorm), network(nn.BatchNorm1d)
+        for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.1)).iterations(4):
+            model(batch(iteration, dist.get_rank()).cuda()).square().mean().backward()
+            if iteration == 2:
+                die(0)
+        optimizer = optim.SGD(alone.parameters(), lr=0.1)
+        for iteration, ranks in enumerate([[0, 1, 2]] * 2 + [[1, 2]] * 2):
+            optimizer.zero_grad()
+            alone(
+                torch.cat([batch(iteration, it) for it in ranks]).cuda()
+            ).square().mean().backward()
+            optimizer.step()
+        torch.testing.assert_close(model.state_dict(), alone.state_dict())
+
+    job = started(launch, [[0], [1], [2]], max_missing=1)
+    job.start(train)
+    job.results([1, 2])

@@ -110,7 +110,8 @@ class Policy:
                 raise _needs_all(name)
             if need is Need.ALL and self.phase is Phase.BETWEEN:
                 self.needed_all = name
-            if need is Need.COUNTED and self.phase is Phase.BODY and not self.partial_sums:
+            is_counted = need is Need.COUNTED and self.phase is Phase.BODY
+            if is_counted and not (self.partial_sums or is_batch_norm()):
                 self.on_counted(name, tensors)
         return True
 
@@ -126,6 +127,11 @@ class Policy:
         """Tells the user of a `COUNTED` call that lacked a replica. Python shows each text once."""
         if not self.partial_sums:
             warnings.warn(f"a replica is out, so {text}", stacklevel=1)
+
+
+def is_batch_norm() -> bool:
+    """Whether the caller is `SyncBatchNorm`. It counts its rows, so it is right among fewer."""
+    return _setup.is_called_from(("torch.nn.modules._functions",))
 
 
 def _needs_all(name: str) -> Exception:
