@@ -42,7 +42,7 @@ from torch.utils._pytree import (
 import driftsum
 from driftsum.torch._channel import as_bytes
 from driftsum.torch._checkpoint_folder import Folder
-from driftsum.torch._state import SharedState, Stateful, groups_of, load_exactly, local
+from driftsum.torch._state import Caches, SharedState, Stateful, groups_of, load_exactly, local
 
 Key = tuple[str, ...]
 """The path to an entry. PyTorch joins it with dots."""
@@ -64,6 +64,7 @@ class Contents:
         self._shard, self._size, self._shared = comm.shard, comm.replica_size or 1, shared
         self._model, self._optimizer, self._others = model, optimizer, others
         self._modules = dict(_unwrapped(model))
+        self._caches = Caches(model)
         self._first_buffers = {name: _hash(it) for name, it in self._unsaved_buffers().items()}
         self.note_modes()
 
@@ -236,6 +237,7 @@ class Contents:
             for path, module in self._modules.items()
             for name in sorted(module._non_persistent_buffers_set)
             if (buffer := module._buffers.get(name)) is not None and not buffer.is_meta
+            if not self._caches.holds(module, name)
         }
 
     def _allocate(self, empty: Tensor, device_type: str, layout: list[Any] | None) -> Tensor:
