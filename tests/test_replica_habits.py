@@ -393,3 +393,52 @@ def test_a_script_may_catch_the_loss_of_its_replica_between_loops(launch, tmp_pa
         results = job.run(script)
     assert [it[0] for it in results] == [True, victim == "agent", False, False]
     assert all(it[1:] == results[2][1:] for it in results)
+
+
+def test_a_sum_that_lacks_a_rank_names_its_iteration(launch):
+    def script(_):
+        comm = MEMORY.comm
+        comm.share_state(lambda: 0, lambda _: None)
+        while True:
+            with comm.iteration(lambda: None) as attempt:
+                if attempt.number == 3:
+                    die(2)
+                dist.all_reduce(torch.ones(1))
+
+    job = started(launch, max_missing=1)
+    job.start(script)
+    assert job[0].error(driftsum.Incomplete, "a call in iteration 3 lacks ranks [2]").step == 3
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "run",
+        pytest.param(
+            "iterations",
+            marks=pytest.mark.xfail(
+                strict=True, raises=driftsum.Aborted, reason="a loop can't catch its body's errors"
+            ),
+        ),
+    ],
+)
+def test_a_call_of_the_library_s_own_in_a_body_survives_an_abort(launch, loop):
+    def script(comm):
+        model = nn.Linear(8, 1)
+        replica = Replica(model, optim.SGD(model.parameters()), comm=comm)
+
+        def body(iteration):
+            model(batch(iteration, comm.rank)).sum().backward()
+            if (iteration, comm.rank) == (1, 2):
+                os.kill(os.getpid(), signal.SIGKILL)
+            comm.all_reduce(np.ones(1), op="avg")
+
+        if loop == "run":
+            replica.run(3, body)
+        for iteration in replica.iterations(3):
+            body(iteration)
+        return replica.iteration
+
+    job = launch([[0], [1], [2]], replica_size=1, max_missing=1, patience=HANG_SECONDS)
+    job.start(script)
+    assert job.results([0, 1]) == [3, 3]
