@@ -10,7 +10,7 @@ wrong in silence.
 **Cause.** `Undo` knew only buffers and generators. A buffer and the attribute that describes it were treated apart.
 
 **Fix.** A module whose buffers an aborted body has changed gets its attributes, dicts and hooks back with them. Other modules are left alone, since an
-attribute may record something that we can't undo. A heal leaves a cache alone on both sides, that is an unsaved buffer that was replaced along with an
+attribute may record something that we can't undo. A heal, a checkpoint and DDP's broadcast leave a cache alone on both sides, that is an unsaved buffer that was replaced along with an
 attribute.
 
 **Test.** The cases *cache grows* and *cache shrinks* of `tests/test_one_process.py`; `test_an_abort_puts_a_module_s_attributes_and_hooks_back_with_its_buffers`

@@ -1,0 +1,14 @@
+# `Replica` trained wrongly under sequence parallelism, and with `channels_last` and a fused optimizer
+
+Status: fixed
+
+**How it showed.** With no fault, 293 of 296 weights differed from one process's in the first case, and all 514 in the second.
+
+**Cause.** A gradient's placements and strides were lost in its bucket. A partial sum was taken for a whole one, and a fused optimizer walked two layouts side
+by side.
+
+**Fix.** In 7aff0b9: a gradient is redistributed to its parameter's placements, and handed back with its parameter's strides.
+
+**Test.** The layout *tp* and the cases *channels_last* of `tests/test_one_process.py`.
+
+**Cost.** None known.

@@ -1,0 +1,15 @@
+# `SyncBatchNorm` killed every survivor at the first fault
+
+Status: open
+
+**How it showed.** With `max_missing=1`, its `all_gather` raised `Incomplete` on all ranks, and then came `StateLost`. 7aff0b9 refused such a model in its first
+iteration, and with `partial_sums=True` would have counted one replica's statistics twice.
+
+**Cause.** Its two collectives span the replicas, and were treated as any of the script's.
+
+**Fix.** They are made among the replicas that are present. An absent rank's statistics are zeros, which PyTorch takes for an empty batch, so the norm is
+exactly that of the others' rows.
+
+**Test.** `test_sync_batch_norm_on_a_gpu_normalises_over_the_replicas_that_are_present` in `tests/test_replica_gradients.py`. **It has not run on a GPU yet.**
+
+**Cost.** A `SUM` or a gather across replicas in a body looks at the stack, to see who is calling.
