@@ -13,4 +13,6 @@ none, as documented, but rank 0 says so.
 
 **Test.** `tests/test_secrets.py`, and `an_empty_argument_does_not_override_the_launchers_token` in `crates/driftsum/src/options.rs`.
 
+To try it by hand, ask as another user: `driftsum status` finds the token that your own launcher has made.
+
 **Cost.** None known.

@@ -20,6 +20,7 @@ def make_state():
         "permuted": matrix.reshape(30, 50, 40).copy().transpose(1, 2, 0),
         "strided": matrix.copy().T[::2],
         "masked": np.ma.array([1.0, 2.0], mask=[False, True], fill_value=7, hard_mask=True),
+        "all masked": np.ma.masked,
         "records": np.rec.array([(1, 2.0)], dtype=[("a", "i4"), ("b", "f8")]),
         "mappings": [Counter(a=1), OrderedDict(a=1), defaultdict(int, a=1)],
         "small": [np.zeros((0, 3)), np.array(2.0), np.float32(3), np.str_(""), b"", (1, None)],

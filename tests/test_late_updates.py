@@ -108,3 +108,14 @@ def test_the_loops_test_applies_a_late_update_before_anything_is_cleared(run):
 @pytest.mark.xfail(strict=True, reason="the loop's own lines run while the vote is still open")
 def test_a_late_update_reads_what_the_block_left_in_any_object(run):
     assert run(lambda comm: clear_a_queue_before_each_block(comm, 2)) == 4
+
+
+def test_a_snapshot_leaves_a_librarys_state_alone():
+    """The library is not in this interpreter's own site-packages, as after `pip install --user`."""
+    library = {"__file__": "/elsewhere/library.py", "count": 0}
+    exec("def read(): return count", library)
+    read = library["read"]
+    snapshot = driftsum._snapshot.Snapshot(lambda: read())
+    library["count"] = 1
+    with snapshot.restored():
+        assert read() == 1

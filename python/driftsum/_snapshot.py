@@ -9,6 +9,7 @@ that of an update on time, followed by the program's own lines.
 import contextlib
 import functools
 import numbers
+import os
 import sysconfig
 from collections.abc import Callable, Iterator
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
@@ -21,12 +22,15 @@ from driftsum._reference import Array
 Restore = Callable[[], contextlib.AbstractContextManager[None]]
 
 _UNSET: Any = object()
+_STANDARD = sysconfig.get_path("stdlib")
+# These lead nowhere, and a log may hold millions.
+_LEAVES = {type(None), bool, int, float, str, bytes}
 
 
 class Snapshot:
     """The arrays, variables, attributes, dicts and lists that a function's code leads to.
 
-    It follows calls into the program's own functions, but not into libraries, whose private state
+    It follows calls within the function's own folder, but not into libraries, whose private state
     must never be turned back. So it has no PyTorch tensor's contents.
     """
 
@@ -34,7 +38,8 @@ class Snapshot:
         self._function, self._names = function, set[str]()
         inner: Any = getattr(function, "func", function)
         self._home = getattr(inner, "__globals__", None)
-        self._libraries = tuple(sysconfig.get_path(it) for it in ("stdlib", "purelib", "platlib"))
+        file = (self._home or {}).get("__file__")
+        self._folder = os.path.join(os.path.dirname(file), "") if file else None
         # A function that is found late may name attributes of an object that was passed early.
         known = -1
         while known < len(self._names):
@@ -55,7 +60,7 @@ class Snapshot:
         while waiting:
             if id(item := waiting.pop()) not in found:
                 found[id(item)] = item
-                waiting += self._children(item)
+                waiting += [it for it in self._children(item) if type(it) not in _LEAVES]
         return list(found.values())
 
     def _children(self, item: Any) -> list[Any]:
@@ -72,9 +77,11 @@ class Snapshot:
             return [item.func, item.args, item.keywords]
         if issubclass(kind, list | tuple):
             return list(item)
-        names = (*self._names, "__call__")
-        methods = [vars(base).get(name) for base in kind.__mro__[:-1] for name in names]
-        return [*self._variables(item)[1].values(), *(it for it in methods if callable(it))]
+        if issubclass(kind, type):
+            names = (*self._names, "__call__")
+            methods = [vars(base).get(name) for base in item.__mro__[:-1] for name in names]
+            return [it for it in methods if type(it) is FunctionType]
+        return [kind, *self._variables(item)[1].values()]
 
     def _variables(self, item: Any) -> tuple[Any, dict[Any, Any]]:
         """Where `item` keeps its variables, and the values of those that `update` may read."""
@@ -83,19 +90,21 @@ class Snapshot:
             return (cell := _Cell(item)), {None: cell.get(None, _UNSET)}
         if issubclass(kind, dict):
             return item, dict(item)
-        if kind is FunctionType:
-            scope = item.__globals__
-        else:
-            scope = vars(item) if kind.__dictoffset__ and not issubclass(kind, type) else {}
+        if issubclass(kind, type) or not kind.__dictoffset__:
+            return None, {}
+        scope = item.__globals__ if kind is FunctionType else vars(item)
         if issubclass(kind, FunctionType | ModuleType) and not self._is_own(scope):
             return scope, {}
-        return scope, {name: scope[name] for name in self._names if name in scope}
+        return scope, {name: scope[name] for name in self._names & scope.keys()}
 
     def _is_own(self, scope: dict[str, Any]) -> bool:
         if scope.get("__name__", "").partition(".")[0] == "driftsum":
             return False
-        file = scope.get("__file__")
-        return scope is self._home or (file is not None and not file.startswith(self._libraries))
+        if scope is self._home:
+            return True
+        file = scope.get("__file__") or ""
+        is_library = file.startswith(_STANDARD) or "-packages/" in file
+        return self._folder is not None and file.startswith(self._folder) and not is_library
 
     def _copy(self, item: Any) -> Iterator[Restore]:
         if issubclass(type(item), np.ndarray):
