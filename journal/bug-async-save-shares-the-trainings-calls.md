@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** Found by reading, and then by a test: `torch.distributed.checkpoint.async_save` on the default group, beside an `all_reduce`, ended in `Mismatch`.
+**How it showed.** Found by reading, and then by a test: `torch.distributed.checkpoint.async_save` on the default group, beside an `all_reduce`, hung the job.
 
 **Cause.** It makes its calls on a thread, and counts on Gloo carrying those while NCCL carries the training's. A group of Driftsum's had one order for both, and each rank interleaved them differently.
 
