@@ -220,3 +220,34 @@ def test_a_shared_array_is_made_although_signals_keep_interrupting(launch):
     job = launch([[0]])
     job.run(interrupt_long_allocations)
     job.run(rank)
+
+
+def test_frames_that_wait_for_another_hosts_late_rank_are_counted_in_advance(launch):
+    def call(comm):
+        array = comm.empty(8 << 20, np.float16)
+        array[:] = 1
+        MEMORY.handles = [comm.all_reduce_async(array, borrow=True) for _ in range(20)]
+        # The agent reads a rank's calls in order, so after this it has seen them all.
+        comm.group([comm.rank]).barrier()
+
+    def outcomes(_):
+        found = []
+        for handle in MEMORY.handles:
+            try:
+                found.append(handle.wait().result[-1])
+            except driftsum.OutOfMemory:
+                found.append(None)
+        return found
+
+    job = launch([[0, 1], [2, 3], [4, 5], [6]], threads=1)
+    # A new group has only a few steps under way at once.
+    job.run(lambda comm: [comm.barrier() for _ in range(20)])
+    # The results take 320 MiB. So do the partial sums from two hosts, which wait here for rank 6.
+    limit_addresses(job.agent(0), 560 << 20)
+    job.run(call, [0, 1])
+    job.run(call, [2, 3, 4, 5])
+    time.sleep(3)  # For the frames to arrive.
+    job[6].run(call)
+    first, *others = job.run(outcomes)
+    assert others == [first] * 6 and set(first) == {7, None}
+    job.run(step)

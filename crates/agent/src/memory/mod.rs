@@ -10,6 +10,7 @@ mod results;
 #[cfg(test)]
 mod tests;
 mod value;
+mod waiting;
 
 use std::ops::Range;
 use std::ptr::NonNull;
@@ -24,6 +25,7 @@ pub use results::Buffer;
 use results::Results;
 pub use value::Value;
 use value::{LazySum, WeakSum};
+use waiting::WaitingFrames;
 
 /// What is left of memory is read again each time that the pool of frames has grown by this much.
 const POOL_GROWTH_BYTES: u64 = headroom::MARGIN_BYTES / 16;
@@ -82,6 +84,7 @@ fn address_in(segment: Option<&Segment>, span: Span, offset: u64, len: usize) ->
 #[derive(Default)]
 pub struct HostMemory {
     results: Results,
+    waiting: WaitingFrames,
     /// Whether sums and stores are deferred to [`HostMemory::take_jobs`]. Otherwise a store is made at once, and a sum
     /// when it is first read.
     pub put_off: bool,
@@ -109,9 +112,9 @@ impl HostMemory {
         std::mem::take(&mut self.results.retired)
     }
 
-    /// How much more memory the reserved results will take from the system as they are written.
+    /// How much more memory the reserved results and frames will take from the system as they are written.
     pub fn unwritten_bytes(&self) -> u64 {
-        self.results.unwritten_bytes()
+        self.results.unwritten_bytes() + self.waiting.untaken_bytes()
     }
 
     /// Gets the pages for a result of this size ready on another thread, if memory is ample. Otherwise the first call
@@ -151,6 +154,10 @@ impl Memory for HostMemory {
 
     fn allocate(&mut self, bytes: u64) -> Option<Buffer> {
         self.results.allocate(bytes)
+    }
+
+    fn reserve_for_frames(&mut self, bytes: u64) -> Option<Box<dyn Send>> {
+        Some(Box::new(self.waiting.reserve(bytes, || self.results.unwritten_bytes())?))
     }
 
     fn has_room_for_frames(&mut self) -> bool {

@@ -30,6 +30,11 @@ pub trait Memory {
     /// Room for a result, if there is enough memory. It never fails for 0 bytes, which a commit relies on.
     fn allocate(&mut self, bytes: u64) -> Option<Self::Buffer>;
 
+    /// Sets memory aside for frames that may have to be kept, if there is enough, until the returned guard is dropped.
+    fn reserve_for_frames(&mut self, _bytes: u64) -> Option<Box<dyn Send>> {
+        Some(Box::new(()))
+    }
+
     /// Whether there is memory to go on keeping frames for steps that this host's ranks have yet to call.
     fn has_room_for_frames(&mut self) -> bool {
         true
