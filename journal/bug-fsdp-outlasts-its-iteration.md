@@ -15,5 +15,6 @@ only if the body had raised, and only with a PyTorch that has `reset_iter_state`
 
 **Test.** `test_fsdp_forgets_a_body_that_an_abort_ends_after_one_micro_batch` in `tests/test_replica_leftovers.py`, and the cases *taught*, *evaluated* and
 *prefetched* of `tests/test_one_process.py`.
+The reset by hand has not run on PyTorch 2.11 itself.
 
 **Cost.** A module that the script keeps gathered, such as a teacher, is gathered again in each iteration. The reset uses private names of PyTorch's.

@@ -11,5 +11,6 @@ iteration, and with `partial_sums=True` would have counted one replica's statist
 exactly that of the others' rows.
 
 **Test.** `test_sync_batch_norm_on_a_gpu_normalises_over_the_replicas_that_are_present` in `tests/test_replica_gradients.py`. **It has not run on a GPU yet.**
+`test_the_calls_that_pytorch_makes_only_with_a_gpu_survive_a_fault` in `tests/test_replica_leftovers.py` imitates the calls on the CPU.
 
 **Cost.** A `SUM` or a gather across replicas in a body looks at the stack, to see who is calling.

@@ -1,6 +1,7 @@
 """What is in no `state_dict` must neither outlast an abort, nor set a healed rank apart."""
 
 import random
+import types
 
 import numpy as np
 import pytest
@@ -14,7 +15,7 @@ from test_replica_habits import PAIRS, wait_for_all, with_a_replacement  # noqa:
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
-from torch.distributed.tensor import parallel  # noqa: E402
+from torch.distributed.tensor import _random, parallel  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 
@@ -208,3 +209,44 @@ def test_an_abort_puts_a_module_s_attributes_and_hooks_back_with_its_buffers(lau
     job = started(launch, [[0], [1], [2]], max_missing=1)
     job.start(train)
     assert job.results([0, 2]) == [[[0] * 8, (batch(1, 0)[0] / 2).tolist()]] * 2
+
+
+def as_part_of(module, function):
+    """The function, as if PyTorch's module had defined it. It gets `dist` as an argument."""
+    return types.FunctionType(function.__code__, {"__name__": module})
+
+
+def test_the_calls_that_pytorch_makes_only_with_a_gpu_survive_a_fault(launch, tmp_path):
+    """Imitates those of `SyncBatchNorm`, and the broadcast of DTensor's first random operation."""
+
+    def norm(dist, statistics, of_all):
+        dist.all_gather_into_tensor(of_all, statistics)
+        dist.all_reduce(statistics)
+
+    def spread(dist, seed):
+        dist.broadcast(seed, 0)
+
+    def script(_):
+        rank, model, log = dist.get_rank(), nn.Linear(8, 8), {}
+        replica = Replica(model, optim.SGD(model.parameters()))
+
+        def body(iteration):
+            if not _random._rng_tracker:
+                as_part_of(_random.__name__, spread)(dist, torch.tensor(rank))
+                _random._rng_tracker = object()
+            if iteration == 1:
+                die(1)
+            total, of_all = torch.tensor([rank + 1.0]), torch.empty(1, 3)
+            as_part_of("torch.nn.modules._functions", norm)(dist, total, of_all.view(-1))
+            log[iteration] = of_all[0].tolist(), total.item()
+            model(batch(iteration, rank)).sum().backward()
+
+        replica.run(2, body)
+        wait_for_all(replica, tmp_path / "waits")
+        replica.run(3, body)
+        return log
+
+    job = started(launch, max_missing=1)
+    first, second, third = with_a_replacement(job, 1, script, tmp_path / "waits")
+    assert first[1] == third[1] == ([1, 0, 3], 4)
+    assert first[2] == second[2] == third[2] == ([1, 2, 3], 6)
