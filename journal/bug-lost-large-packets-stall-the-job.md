@@ -17,3 +17,7 @@ handshakes are as short as before.
 **Cost.** A new wire version. A lane's handshake takes one full packet more each way, and an unproved caller can make the agent hold 16 KiB, not 2. A
 job of tiny calls that happened to work over such a path no longer does. Padding ends at 9,216 bytes, so a path that loses only packets larger than
 that, as IPoIB's connected mode might, is not noticed.
+
+**Attempts to break it.** An independent check made this fault 27 times with the fix, and 26 of them cost 2.5 to 7.7 s with a `patience` of 2 s. **In one, no step completed until the repair, 12 s later.**
+There the host's path to one peer led through a TCP proxy, and was never called dead, so the host was still heard. That has not been traced. A guess: behind a proxy only the
+[stall timeout](stalled-lanes.md) ends an open lane, and that doubles from 5 s. `python -m testing.checks.firewalls FOLDER 104 --seconds 270` shows it by chance.
