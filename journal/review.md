@@ -344,3 +344,4 @@ Each was by reading only.
 | Two promises are reworded to give what those fixes cost | Refused, then agreed | Their text stays, with a note on the conflict. |
 | docs/launchers.md: a rank is out only if it has missed a commit, and a hostfile's job is named by its command too | Agreed | Two launches of one command that start at once can still be one job: a known issue, with its test. |
 | Two more status tests leave out the notice of a slow start | Agreed | No test holds that a quick start logs no such notice, since that would time speed. |
+| The simulator's sweeps take turns | Agreed | None. |
