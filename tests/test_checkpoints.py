@@ -438,3 +438,16 @@ def test_a_frameworks_own_save_leaves_its_folder_whole(launch, tmp_path, save):
         return [key for key, _ in itertools.groupby(seen)]
 
     assert started(launch, [[0, 1]], replica_size=None).run(script)[0] == [[1], [2]]
+
+
+def test_a_frameworks_save_may_return_whatever_pytorchs_does(launch, tmp_path):
+    """TorchTitan passes on the metadata that a plain `save` returns."""
+
+    def script(_):
+        from driftsum.torch._checkpoint import write_aside
+
+        state = {"model": {"weight": torch.ones(4, 4)}}
+        write_aside(lambda it: dcp.save(state, checkpoint_id=it), str(tmp_path), 5, None)
+        return saved_weights(tmp_path)
+
+    assert started(launch, [[0]], replica_size=None).run(script) == [[1]]
