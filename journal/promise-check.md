@@ -20,7 +20,7 @@ Their verifiers call nothing in the library. Bounds on waits have an allowance o
 |---|---|---|---|---|---|
 | before most fixes | `everything`, 0 | 45 | 420 | 579,645 | 10 |
 | with most fixes | `everything`, 1 | 45 | 527 | 483,110 | 1 |
-| with those to `Replica`'s state and the agent's memory too | `everything`, 2 | 44 | 580 | 468,017 | 0 |
+| with those to `Replica`'s state and the agent's memory too | `everything`, 2 | 45 | 589 | 479,409 | 0 |
 | with the fixes to checkpoints and the backend, but not to membership or the launcher | the soak | 1, of 30 minutes | 60 | 67,400 | 0 |
 | before the fixes | `thousand`, a plain job | 1 | 15 | 28,798 | 0 |
 
