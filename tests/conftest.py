@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from typing import Any
+from unittest import mock
 
 import pytest
 
@@ -38,6 +39,13 @@ def pytest_runtest_makereport():
 def pytest_make_collect_report():
     forbid_skip(report := (yield))
     return report
+
+
+@pytest.fixture(autouse=True, scope="module")
+def own_environment() -> Iterator[None]:
+    """PyTorch's suite leaves MASTER_ADDR set, which would name the jobs of the tests after it."""
+    with mock.patch.dict(os.environ):
+        yield
 
 
 @pytest.fixture(autouse=True)

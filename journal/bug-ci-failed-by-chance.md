@@ -1,0 +1,21 @@
+# CI failed on commits that had passed in their own checkout
+
+Status: fixed
+
+**How it showed.** Once a fuzzer found a panic only in CI. Once the wheel did not build, with pages of errors from the linker. And some tests failed on a busy machine.
+
+**Cause.** There were several.
+
+- The disk was full: the log says "No space left on device", far above its end.
+- A fuzzer tries other inputs in another folder. Its panic, a step that a lying peer kept open with another size, was real: see [the failed runs](failed-runs.md).
+- Two status tests wanted an empty log, but agents rightly report a start that takes over 5 s.
+- The independent check started a rank, and killed its host before the rank was in that host's namespace.
+- PyTorch's own suite left `MASTER_ADDR` set for whichever tests its worker ran next.
+- The simulator's sweeps each took every core, all at once, for a load of 150.
+
+**Fix.** `.ci/run` checks for room first, runs every task, and ends with a line that names what failed and the free space. The status tests leave that one notice out,
+the check waits for the namespace, each file of tests restores the environment, and the sweeps take turns. The fuzzers have [run for longer](tests-and-chance.md#fuzzing), in two builds.
+
+**Test.** `.ci/run` on a fresh clone.
+
+**Cost.** A run that fails early no longer ends early.
