@@ -9,7 +9,7 @@ It needed no crash: a slow writer was dropped, another replica saved iteration 6
 
 **Fix.** Each save writes to a subfolder of its own, syncs it, and publishes it by one rename of `.metadata`. A later save cancels the earlier ones before it publishes,
 so a writer that wakes can't. `python/driftsum/torch/_checkpoint_folder.py` has the argument. `driftsum.torch.titan` publishes TorchTitan's saves in the same way, since two replicas may write
-the last one. That is tested around PyTorch's `save` and `async_save`, and has yet to run in TorchTitan itself (`./x frameworks`).
+the last one. That is tested around PyTorch's `save` and `async_save`, and in TorchTitan itself by `./x frameworks`.
 
 **Test.** In `tests/test_checkpoints.py`: the folder is read before every file operation of a real save; two writers are paused at every pair of their operations; a real
 writer is stopped, overtaken and woken; and the calls of `fsync` are checked against the rename. No power was cut, and no NFS or object store was tried.

@@ -11,5 +11,5 @@ writing fails, every replica warns.
 
 **Test.** `test_a_checkpoint_is_written_whatever_befalls_its_first_writer` in `tests/test_checkpoints.py`, with a writer that is slow, killed or paused.
 
-**Cost.** `save_checkpoint` must be called on every rank, as the documents always said: `if rank == 0` now waits for the others. A writer whose disk hangs holds the job up for half an hour, and not for
+**Cost.** `save_checkpoint` must be called on every rank, as the documents always said: [`if rank == 0` now waits for the others](bug-a-save-on-one-rank-stops-the-job.md). A writer whose disk hangs holds the job up for `timeout`, and not for
 `patience`. If writing itself kills a replica, as for lack of memory, it now kills two. Each save makes two or more small calls.

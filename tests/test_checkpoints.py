@@ -3,6 +3,7 @@
 `test_one_process.py` resumes every optimizer, type and layout.
 """
 
+import errno
 import functools
 import itertools
 import os
@@ -23,7 +24,7 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 import torch.distributed.checkpoint as dcp  # noqa: E402
-from test_replica import started  # noqa: E402
+from test_replica import started, started_warm  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.checkpoint.state_dict import get_state_dict  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
@@ -451,3 +452,100 @@ def test_a_frameworks_save_may_return_whatever_pytorchs_does(launch, tmp_path):
         return saved_weights(tmp_path)
 
     assert started(launch, [[0]], replica_size=None).run(script) == [[1]]
+
+
+@pytest.mark.parametrize("end", ["break", "error"])
+def test_a_sharded_replica_saves_after_its_loop_was_cut_short(launch, tmp_path, end):
+    """After an abort its ranks can make no calls. A killed job has left its own meeting behind."""
+    (stale := tmp_path / f"save-2-{'0' * 16}").mkdir()
+    (stale / ".replica-0-meets-here").touch()
+    (stale / ".answer-1").write_bytes(pickle.dumps((["another word"], (stale.name, set()))))
+    stale.with_suffix(".ticket").touch()
+
+    def script(_):
+        replica, train = counter()
+        train(2)
+        if end == "break":
+            for _ in replica.iterations(3):
+                break
+        elif replica.index == 1:
+            MEMORY.comm.close()
+            return False
+        else:
+            with pytest.raises(driftsum.Error):
+                train(3)
+        return replica.save_checkpoint(tmp_path)
+
+    def resume(_):
+        replica, train = counter()
+        replica.load_checkpoint(tmp_path)
+        train(3)
+        return replica._model.weight.to_local().unique().tolist()
+
+    assert started(launch, PAIRS, replica_size=2).run(script) == [True, True, False, False]
+    assert saved_weights(tmp_path) == [2]
+    if end == "break":
+        assert started(launch, [[0, 1]], replica_size=2).run(resume) == [[3], [3]]
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_a_full_disk_is_reported_and_leaves_the_last_checkpoint(launch, tmp_path, is_aborted):
+    def script(_):
+        def fail(_, path):
+            if path.endswith(".distcp") and dist.get_rank() == 1:
+                raise OSError(errno.ENOSPC, "full")
+
+        replica, train = counter()
+        train(1)
+        replica.save_checkpoint(tmp_path)
+        train(2)
+        for _ in replica.iterations(2 + is_aborted):
+            break
+        before_each_file_operation(fail)
+        try:
+            return replica.save_checkpoint(tmp_path)
+        except (OSError, dcp.CheckpointException) as error:
+            return "full" in str(error) or "full" in repr(error.failures)
+
+    results = started(launch, [[0, 1]], replica_size=2).run(script)
+    assert results == [not is_aborted, True] and saved_weights(tmp_path) == [1]
+
+
+def test_the_wait_for_a_writer_whose_disk_hangs_times_out(launch, tmp_path):
+    def script(_):
+        def hang(_, path):
+            if path.endswith(".distcp"):
+                threading.Event().wait()
+
+        replica, train = counter()
+        train(1)
+        if replica.index == 0:
+            before_each_file_operation(hang)
+        return replica.save_checkpoint(tmp_path)
+
+    job = started_warm(launch, [[0], [1]], timeout=15)
+    job.start(script)
+    job[1].error(driftsum.Timeout, "`timeout` must cover the writing")
+
+
+def test_another_replicas_own_initial_weights_are_never_saved(launch, tmp_path):
+    """A job that resumed from them would lack the pretrained weights that the first has read."""
+
+    def script(_):
+        replica, _ = counter()
+        return MEMORY.comm.close() if replica.index == 0 else replica.save_checkpoint(tmp_path)
+
+    assert not started(launch, [[0], [1]]).run(script)[1]
+    assert not (tmp_path / ".metadata").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="the writer waits for all ranks")
+def test_the_first_replica_alone_may_save(launch, tmp_path):
+    def script(_):
+        replica, train = counter()
+        train(1)
+        if replica.index == 0:
+            replica.save_checkpoint(tmp_path)
+        train(2)
+
+    started_warm(launch, [[0], [1]], timeout=10).run(script)

@@ -12,7 +12,7 @@ from ports import free_port
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica import batch, die, replace, start, started, state_of  # noqa: E402
+from test_replica import batch, die, replace, start, started, started_warm, state_of  # noqa: E402
 from test_replica_habits import PAIRS, with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
@@ -301,3 +301,27 @@ def test_a_result_from_across_replicas_may_decide_a_call_in_another_library(laun
 
     stores = [f"127.0.0.1:{free_port()}" for _ in PAIRS]
     half_aborted(launch, tmp_path / "summed", branch, replica_store=stores)
+
+
+def test_a_job_never_starts_from_another_replicas_initial_weights(launch, tmp_path):
+    """The others' wait for the first replica runs out. They try again, and it comes at last."""
+    marker = tmp_path / "has timed out"
+
+    def script(_):
+        model = linear()
+        if dist.get_rank() == 0:
+            until(marker.exists)
+            nn.init.constant_(model.weight, PRETRAINED)
+        replica = Replica(model, optim.SGD(model.parameters(), lr=0))
+        while not replica.iteration:
+            try:
+                replica.run(1, functools.partial(learn, model))
+            except driftsum.Timeout as error:
+                if "waiting for the first replica" in str(error):
+                    marker.touch()
+        marker.touch()
+        replica.wait_for_all(HANG_SECONDS)
+        return model.weight.mean().item()
+
+    job = started_warm(launch, [[0], [1]], max_missing=1, patience=2, timeout=15)
+    assert job.run(script) == [PRETRAINED] * 2

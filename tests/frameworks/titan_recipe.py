@@ -60,6 +60,7 @@ def recipe():
         return config
     os.environ["DRIFTSUM_REPLICA_STORE"] = f"127.0.0.1:{OPTIONS['ports'][RANK // size]}"
     patience = {"last_save_seconds": 1} if OPTIONS.get("last_writer_dies") else {}
+    patience |= {"last_wait_seconds": 0} if OPTIONS.get("writer_dies_in") else {}
     return with_replicas(config, replica_size=size, **patience)
 
 
@@ -119,6 +120,12 @@ def note_the_data_or_die(engine, _, microbatch_groups, **__):
 @after(CheckpointManager, "_purge_stale_checkpoints")
 def die_before_the_last_checkpoint(*_, saving_step):
     if OPTIONS.get("last_writer_dies") and (RANK, saving_step) == (0, OPTIONS["steps"]):
+        os.kill(os.getpid(), 9)
+
+
+@after(CheckpointManager, "_purge_stale_checkpoints")
+def die_before_a_periodic_checkpoint(*_, saving_step):
+    if (RANK, saving_step) == (0, OPTIONS.get("writer_dies_in")):
         os.kill(os.getpid(), 9)
 
 

@@ -127,6 +127,14 @@ def test_another_replica_writes_the_last_checkpoint_if_the_first_dies(tmp_path):
     assert "SIGKILL" in output and (tmp_path / "checkpoint/step-2/.metadata").exists(), output
 
 
+def test_another_replica_writes_a_periodic_checkpoint_if_the_first_dies(tmp_path):
+    options = {"folder": str(tmp_path), "steps": 3, "checkpoint_every": 2, "replica_size": 2}
+    options |= {"ports": free_ports(2), "writer_dies_in": 2}
+    launcher = ["sh", "-c", '! "$@"', "-", "driftsum", "run", "-n", 4, "--"]
+    output = run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s")
+    assert "SIGKILL" in output and (tmp_path / "checkpoint/step-2/.metadata").exists(), output
+
+
 def test_what_is_not_handled_is_refused_at_the_start():
     # In a process of its own, since TorchTitan must be imported with the stand-in for a GPU.
     run_together(["python", "tests/frameworks/titan_refusals.py"])

@@ -17,8 +17,6 @@ import driftsum
 from driftsum._iteration import Agree
 
 _BEAT_S = 0.1
-# After that the thread stops answering, so a writer whose disk hangs is late like any other rank.
-_LONGEST_S = 1800
 # If writing is what kills a replica, it must not kill one after the other.
 _MOST_WRITERS = 2
 _OUT_OF_THE_JOB = (
@@ -86,7 +84,9 @@ class Turns:
 
     def _run(self, task: Task) -> _Status:
         """The task stays on the caller's thread, which has its GPU and its streams."""
-        status, ended, deadline = _Status.FAILED, threading.Event(), time.monotonic() + _LONGEST_S
+        status, ended = _Status.FAILED, threading.Event()
+        # Then the thread stops answering, so a writer whose disk hangs is late like any other rank.
+        deadline = time.monotonic() + self._comm._native.timeout_s()
         outcome: concurrent.futures.Future[_Status] = concurrent.futures.Future()
 
         def answer() -> None:
@@ -122,6 +122,12 @@ class Turns:
                 self._replicas = [it for it in self._replicas if lost and it not in lost]
             except _OUT_OF_THE_JOB:
                 break
+            except driftsum.Timeout as error:
+                raise driftsum.Timeout(
+                    "save_checkpoint has waited in vain for other ranks. Every rank must call it, "
+                    f"and `timeout` must cover the writing. The cause: {error}",
+                    ranks=error.ranks,
+                ) from error
         self._replicas = []
         return _Status.FAILED
 

@@ -6,7 +6,6 @@ leaves its weights alone.
 
 import contextlib
 import time
-import warnings
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -19,9 +18,6 @@ import driftsum
 from driftsum._iteration import Agree
 from driftsum.torch._state import local
 
-# How long the job waits. Nobody can tell a first replica that is slow from one that is gone.
-_LONGEST_S = 120.0
-
 
 class InitialWeights:
     def __init__(self, comm: driftsum.Communicator, model: nn.Module, agree: Agree | None) -> None:
@@ -29,7 +25,7 @@ class InitialWeights:
         self.are_spread = isinstance(model, DistributedDataParallel)
         """Whether this rank has the weights that the job starts from. DDP spreads them itself."""
         self._deadline: float | None = None
-        self._are_in_doubt = self._are_lost = False
+        self._are_in_doubt = self._are_lost = self._are_overdue = False
 
     def heal(self, load: Callable[[], None], are_spread: bool) -> None:
         """`load` takes the state of a donor, of which `are_spread` speaks."""
@@ -55,8 +51,8 @@ class InitialWeights:
 
     def are_awaited(self, present: Sequence[int]) -> bool:
         """All ranks of an attempt at iteration 0 ask. If so, the attempt runs no body."""
-        self._deadline = self._deadline or time.monotonic() + _LONGEST_S
-        is_late = time.monotonic() > self._deadline
+        self._deadline = self._deadline or time.monotonic() + self._comm._native.timeout_s()
+        is_late, self._are_overdue = time.monotonic() > self._deadline, False
         flags = np.array([not self.are_spread, is_late, self._are_in_doubt], np.uint8)
         has_heard = np.zeros(1, np.int64)
         with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost):
@@ -71,15 +67,19 @@ class InitialWeights:
             return True
         if not are_needed or present[0] == 0:
             return False
-        if is_late:
-            warnings.warn(
-                f"replica 0 is out, so the job starts from the weights of replica {present[0]}",
-                stacklevel=1,
-            )
-        return not is_late
+        self._are_overdue = is_late
+        return True
 
     def raise_if_lost(self) -> None:
         """Only once an attempt has committed is it sure that all ranks know."""
+        if self._are_overdue:
+            self._deadline, self._are_overdue = None, False
+            raise driftsum.Timeout(
+                "iteration 0 has timed out waiting for the first replica, whose initial weights "
+                "the job starts from. Start it, or raise DRIFTSUM_TIMEOUT. To start without it, "
+                "have every rank call load_checkpoint",
+                ranks=range(self._comm.replica_size or 1),
+            )
         if self._are_lost:
             raise driftsum.StateLost(
                 "the first replica was restarted before it had spread its initial weights. It has "

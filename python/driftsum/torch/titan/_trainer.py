@@ -244,8 +244,11 @@ class ReplicaTrainer(Trainer):
             tokens = extra["n_tokens_seen"] * shares // step
             extra |= {"n_tokens_seen": tokens, "replicas": len(commit.replicas)}
             self._log_step(step, *figures, extra_metrics=extra)
-        if step < config.training.steps and engine.replica.index == commit.replicas[0]:
-            engine.save_checkpoint()
+        is_due = config.checkpointer and engine.checkpointer._should_save(step)
+        if is_due and step < config.training.steps:
+            engine.replica._turns.take(
+                commit.replicas, lambda: True, lambda _: engine.save_checkpoint()
+            )
         if config.validator and self.validator.should_validate(step):
             self.validator.validate(engine.model_parts, step)
         engine.step_profiler()
