@@ -345,3 +345,4 @@ Each was by reading only.
 | docs/launchers.md: a rank is out only if it has missed a commit, and a hostfile's job is named by its command too | Agreed | Two launches of one command that start at once can still be one job: a known issue, with its test. |
 | Two more status tests leave out the notice of a slow start | Agreed | No test holds that a quick start logs no such notice, since that would time speed. |
 | The simulator's sweeps take turns | Agreed | None. |
+| The expected failure for a late first replica gives way to a test that passes: the job now waits, and never trains without it | Agreed | The new test would have failed on any other `Timeout`, and now tries again. |

@@ -2,7 +2,6 @@
 
 import functools
 import threading
-import warnings
 from datetime import timedelta
 
 import pytest
@@ -188,27 +187,6 @@ def test_a_first_replica_is_restarted_before_it_has_spread_its_weights(launch, i
     else:
         for rank in job:
             rank.error(driftsum.StateLost, "initial weights")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for it has an end")
-def test_the_initial_weights_are_the_first_replicas_however_late_it_is(launch, tmp_path):
-    def script(_):
-        from driftsum.torch import _initial_weights
-
-        _initial_weights._LONGEST_S = 0
-        warnings.simplefilter("ignore")
-        return fine_tune(lambda: until(marker.exists))
-
-    def watch(_):
-        def touch():
-            until(lambda: hasattr(MEMORY, "replica") and MEMORY.replica.iteration)
-            marker.touch()
-
-        threading.Thread(target=touch, daemon=True).start()
-
-    job, marker = started(launch, [[0], [1]], max_missing=1, patience=2), tmp_path / "has begun"
-    job[1].run(watch)
-    assert job.run(script) == [PRETRAINED] * 2
 
 
 def test_two_threads_may_be_the_first_to_use_a_replicas_store(launch):
