@@ -14,3 +14,5 @@ write only through the open files. What a launcher or `driftsum status` reads fr
 `test_the_launchers_folder_is_private_whatever_the_umask`.
 
 **Cost.** The folder's files have a new format. Each rank and agent holds two more descriptors.
+
+**Attempts to break it.** An independent check read the fix and ran its tests again, and found nothing. It tried no new case.

@@ -17,3 +17,6 @@ started has not succeeded, nor has a job whose state is lost.
 
 **Cost.** Three small reads or writes of an open file for each commit, with no sync; not measured. If a rank dies and the others stop without another
 commit, that now counts as a failure: nothing tells it from a death in the final save.
+
+**Attempts to break it.** An independent check ran ranks that close after an error, and programs of two jobs. Every failure gave a code other than 0.
+It found that a clean early exit [sends the spares away](bug-early-finish-sends-the-spares-away.md).

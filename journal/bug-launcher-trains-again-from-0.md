@@ -18,3 +18,7 @@ ranks had all closed takes the job's absence for its end, and not for a loss.
 
 **Cost.** A rank that can't reach the folder, and fails before its first `init`, ends the job with `StateLost`. Under `--restart-job`, a job in which
 all of one host's ranks close on an error, and whose state is lost before they commit again, ends instead of restarting.
+
+**Attempts to break it.** An independent check ran `finally: close()` after an error on one rank and on all, with either option, and programs of two
+jobs with a crash inside the second or before it. Nothing was trained again. But a rank that [dies between two
+jobs](bug-rank-dies-between-two-jobs.md) now always ends the program with an error.

@@ -13,3 +13,5 @@ names it, `init` asks for `DRIFTSUM_JOB`. A process that has another launcher's 
 `test_a_rank_whose_launcher_says_too_little_is_refused`. They stand in for the launcher.
 
 **Cost.** A process that is meant to run alone under such a launcher must set `DRIFTSUM_WORLD_SIZE=1`.
+
+**Attempts to break it.** An independent check read the fix and ran its tests again, and found nothing. It tried no new case.

@@ -15,3 +15,5 @@ job's id does that.
 **Test.** `tests/test_two_launches.py`: `test_one_command_twice_that_reaches_the_hosts_in_opposite_orders`, which is expected to fail.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent check read the argument, and found no way round it.

@@ -12,3 +12,5 @@ weighed](which-job-a-rank-joins.md#after-torchrun-is-launched-again).
 **Test.** `tests/test_identity.py`: `test_a_relaunched_worker_waits_for_the_orphans_of_an_earlier_torchrun`.
 
 **Cost.** An orphan that makes no call holds the new launch up until `timeout`.
+
+**Attempts to break it.** Read only, by an independent check, which found nothing.

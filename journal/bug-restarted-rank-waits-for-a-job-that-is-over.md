@@ -15,3 +15,6 @@ at the end, or that UDP does not reach, still hears nothing, and restarts its ra
 `a_host_hears_the_end_of_a_job_that_was_shorter_than_a_tick`.
 
 **Cost.** `--restart` on several hosts uses a UDP port.
+
+**Attempts to break it.** An independent check confirmed the case that is left, which has [its own
+page](bug-launcher-that-missed-the-end-restarts-its-ranks.md). The rest was read only.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/test_launcher_verdicts.py`: `test_a_state_that_is_lost_in_set_up_ends_the_restarts`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix and ran its tests again, and found nothing. It tried no new case.

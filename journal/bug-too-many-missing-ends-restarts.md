@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/test_launcher_verdicts.py`: `test_restarts_go_on_after_the_job_has_recovered_from_too_many_missing`.
 
 **Cost.** If the missing rank is gone for good, the others are restarted once before the job ends.
+
+**Attempts to break it.** An independent check read the fix and ran its tests again, and found nothing. It tried no new case.

@@ -14,5 +14,10 @@ And one that finishes leaves the number of its run in a file, so that the next l
 **Test.** `tests/test_two_launches.py`: the first three tests. The fourth checks that a drained host still comes back.
 
 **Cost.** Hosts of one job that run different commands now need `DRIFTSUM_JOB`; without it they wait for `timeout`. So does a host whose ranks have
-exited with 0, unasked, and that is to come back into the running job. A small file stays in the temporary directory. Launches with different `TMPDIR`
-don't see each other's files.
+exited with 0, unasked, and that is to come back into the running job. A small file stays in `/tmp`.
+
+**Attempts to break it.** An independent check got a second launch into the first [with another
+`TMPDIR`](bug-relaunch-with-another-tmpdir-joins-the-last-launch.md), which is fixed, and [after a
+failure](bug-second-launch-replaces-a-failed-host.md), which is open. Hosts with different arguments were told only of two names that looked random.
+The warning after 5 s and the error now say why, and what to set (`test_hosts_whose_commands_differ_are_told_what_to_do`). By reading only: another
+user's file or link is ignored, and the file keeps ranks out of just one run, so it can't block a new job.

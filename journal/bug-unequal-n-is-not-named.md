@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `tests/test_mistakes.py`: `test_hosts_with_unequal_n_say_so`.
 
 **Cost.** None known.
+
+**Attempts to break it.** Read only, by an independent check, which found nothing.

@@ -214,6 +214,21 @@ def test_a_replica_that_calls_exit_1_is_restarted_into_the_job(tmp_path, ending)
     assert code == 0 and "TooManyMissing" not in output, output
 
 
+def test_exit_1_is_a_crash_also_if_multiprocessing_was_imported_after_driftsum(tmp_path):
+    """As `import torch` does. Its handler at exit then runs before ours."""
+    script = """
+        assert "multiprocessing.util" not in sys.modules
+        import multiprocessing.util
+        comm = driftsum.init(replica_size=1)
+        train(comm, 3)
+        if (comm.rank, life) == (1, 0):
+            sys.exit(1)
+        train(comm, 6)
+    """
+    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", script)
+    assert code == 0 and "TooManyMissing" not in output, output
+
+
 def test_restarts_go_on_after_the_job_has_recovered_from_too_many_missing(tmp_path):
     script = """
         comm = driftsum.init(replica_size=1)

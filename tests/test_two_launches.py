@@ -97,6 +97,29 @@ def test_one_command_twice_in_turn(cluster, options, variables):
     assert_sums(second, 200)
 
 
+def test_one_command_twice_in_turn_with_another_temporary_directory(cluster):
+    cluster.use_fixed_ports()
+    (hold := cluster.folder / "hold 0").touch()
+    (other := cluster.folder / "other").mkdir()
+    program = RANK.replace("    for _ in", "    assert not comm.joined_late\n    for _ in")
+    first = [cluster.start(host, program=program, VALUE="1") for host in range(2)]
+    assert_sums(first[1:], 2)
+    second = [cluster.start(1, program=program, VALUE="100", TMPDIR=str(other))]
+    give_time_to_mix(*second)
+    assert second[0].poll() is None, second[0].log()
+    hold.unlink()
+    assert_sums(first[:1], 2)
+    second.append(cluster.start(0, program=program, VALUE="100", TMPDIR=str(other)))
+    assert_sums(second, 200)
+
+
+def test_hosts_whose_commands_differ_are_told_what_to_do(cluster):
+    cluster.use_fixed_ports()
+    launchers = [cluster.start(host, str(host)) for host in range(2)]
+    until(lambda: "belongs to the job" in launchers[0].log())
+    assert "after its hostfile and its command" in launchers[0].log()
+
+
 def test_one_command_twice_at_once_is_refused_before_any_rank_starts(cluster):
     cluster.use_fixed_ports()
     first = [cluster.start(0, VALUE="1")]

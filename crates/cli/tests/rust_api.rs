@@ -189,3 +189,16 @@ fn a_replacement_takes_the_state_of_a_blocked_rank() {
         assert!(loaded.try_iter().eq(is_replacement.then(|| state().to_vec())));
     });
 }
+
+/// It passes for as long as the fault shows. The README lists it as a known issue.
+#[test]
+fn still_open_a_rank_that_returns_an_error_has_left_for_good() {
+    job(patient(), |comm, _| {
+        if comm.rank() == 1 {
+            // As `?` does in `main`. After `abort()`, the others would wait for a replacement.
+            return drop(comm);
+        }
+        let kind = comm.barrier().unwrap_err().kind();
+        assert_eq!(kind, ErrorKind::TooManyMissing, "the fault no longer shows");
+    });
+}

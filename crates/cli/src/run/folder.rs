@@ -20,6 +20,9 @@ pub const JOB_FILE: &str = "job.env";
 /// A file whose name begins so holds the number of a run that has finished on this host.
 const FINISHED_PREFIX: &str = "driftsum-finished-";
 
+/// Where such a file goes, if it can. The next launch must find it, and may have another `TMPDIR`.
+const FINISHED_ROOT: &str = "/tmp";
+
 /// Such a file is needed until the other hosts have finished too. Later launchers remove it after this long.
 const KEEP_FINISHED: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -79,14 +82,14 @@ impl Folder {
 
     /// The run in which the last launch with this tag has finished. Other hosts may still be in it.
     pub fn finished_run(&self) -> Option<u64> {
-        own_entries(&self.finished_prefix())
+        finished_entries(&self.finished_prefix())
             .find_map(|entry| fs::read_to_string(entry.path()).ok()?.parse().ok())
     }
 
     /// See [`Folder::finished_run`].
     pub fn set_finished_run(&self, run: u64) -> io::Result<()> {
         let prefix = self.finished_prefix();
-        for entry in own_entries(FINISHED_PREFIX) {
+        for entry in finished_entries(FINISHED_PREFIX) {
             let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
             let is_old = matches!(age, Ok(Ok(age)) if age > KEEP_FINISHED);
             if is_old || entry.file_name().to_string_lossy().starts_with(&prefix) {
@@ -94,8 +97,13 @@ impl Folder {
             }
         }
         let root = self.path.path().parent().expect("the folder is in a root");
-        let (mut file, _) = Builder::new().prefix(&prefix).tempfile_in(root)?.keep()?;
-        write!(file, "{run}")
+        let write_in = |root: &Path| {
+            let mut file = Builder::new().prefix(&prefix).tempfile_in(root)?;
+            write!(file, "{run}")?;
+            file.keep()?;
+            Ok(())
+        };
+        write_in(FINISHED_ROOT.as_ref()).or_else(|_: io::Error| write_in(root))
     }
 
     fn finished_prefix(&self) -> String {
@@ -110,8 +118,16 @@ fn roots() -> [PathBuf; 2] {
 
 /// What this user has in the temporary directories, with names that begin so. Anybody can make such a name there.
 pub fn own_entries(prefix: &str) -> impl Iterator<Item = DirEntry> + use<> {
+    own_entries_in(roots().into(), prefix)
+}
+
+fn finished_entries(prefix: &str) -> impl Iterator<Item = DirEntry> + use<> {
+    own_entries_in(vec![FINISHED_ROOT.into()], prefix).chain(own_entries(prefix))
+}
+
+fn own_entries_in(roots: Vec<PathBuf>, prefix: &str) -> impl Iterator<Item = DirEntry> + use<> {
     let (prefix, user) = (prefix.to_owned(), rustix::process::geteuid().as_raw());
-    let entries = roots().into_iter().flat_map(fs::read_dir).flatten().flatten();
+    let entries = roots.into_iter().flat_map(fs::read_dir).flatten().flatten();
     entries.filter(move |entry| {
         entry.file_name().to_string_lossy().starts_with(&prefix)
             && entry.metadata().is_ok_and(|it| it.uid() == user && !it.is_symlink())

@@ -10,7 +10,7 @@ mod roster;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftsum_ipc::Progress;
@@ -35,6 +35,9 @@ const PEERS_A_TICK: usize = 2;
 
 /// A launcher that exits can't repeat its last news later, so it sends this many copies.
 const FAREWELLS: usize = 32;
+
+/// A datagram that has been overtaken by this many of its sender's counts as lost.
+const OVERTAKERS: usize = 16;
 
 /// What is the same for all launchers of a job.
 #[derive(Clone)]
@@ -77,6 +80,9 @@ pub enum Duty {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub from: HostIndex,
+    to: HostIndex,
+    /// How many datagrams the sender had sent before it.
+    number: u64,
     roster: Roster,
     purpose: Purpose,
 }
@@ -123,6 +129,9 @@ pub struct Gossip {
     has_given_up: bool,
     rng: fastrand::Rng,
     outbox: Vec<(HostIndex, Purpose)>,
+    sent: u64,
+    /// For each launcher's host and id, the highest numbers that have come from it.
+    received: BTreeMap<(HostIndex, Option<u32>), BTreeSet<u64>>,
 }
 
 impl Gossip {
@@ -145,6 +154,8 @@ impl Gossip {
             has_given_up: false,
             rng,
             outbox: Vec::new(),
+            sent: 0,
+            received: BTreeMap::new(),
             config,
         }
     }
@@ -215,10 +226,10 @@ impl Gossip {
         self.ticks == u32::from(SILENT) && self.roster.peers.len() > 1 && known.count() == 1
     }
 
-    /// Returns whether the message was from this launch of the job.
+    /// Returns whether the message was from this launch of the job, and no replay.
     pub fn handle_message(&mut self, now: Duration, message: Message) -> bool {
-        let Message { from, roster, purpose } = message;
-        if !self.accepts(from, &roster) {
+        let Message { from, to, number, roster, purpose } = message;
+        if to != self.me || !self.accepts(from, &roster) {
             return false;
         }
         // Only a datagram that has this launcher's id can't have been recorded during an earlier launch.
@@ -231,6 +242,9 @@ impl Gossip {
                 self.sign();
                 self.outbox.push((from, Purpose::Greet(roster.peers[from as usize].id)));
             }
+            return false;
+        }
+        if !self.is_new(from, roster.peers[from as usize].id, number) {
             return false;
         }
         if roster.run > self.roster.run {
@@ -301,7 +315,16 @@ impl Gossip {
 
     pub fn poll_message(&mut self) -> Option<(HostIndex, Message)> {
         let (to, purpose) = self.outbox.pop()?;
-        Some((to, Message { from: self.me, roster: self.roster.clone(), purpose }))
+        let number = self.sent;
+        self.sent += 1;
+        Some((to, Message { from: self.me, to, number, roster: self.roster.clone(), purpose }))
+    }
+
+    /// Each datagram is heeded at most once. Replays would otherwise make a dead host look alive, and keep the spare waiting.
+    fn is_new(&mut self, from: HostIndex, id: Option<u32>, number: u64) -> bool {
+        let highest = self.received.entry((from, id)).or_default();
+        highest.insert(number)
+            && (highest.len() <= OVERTAKERS || highest.pop_first() != Some(number))
     }
 
     fn finish(&mut self) {

@@ -378,6 +378,24 @@ fn datagrams_of_an_earlier_launch_change_nothing() {
 }
 
 #[test]
+fn replayed_datagrams_do_not_keep_a_dead_hosts_place_from_the_spare() {
+    for_each_job(4, 1, |job| {
+        let now = job.now - job.host(0).began;
+        let gossip = &mut job.host(0).gossip;
+        gossip.handle_tick(now, Health::Working);
+        let recorded = Vec::from_iter(std::iter::from_fn(|| gossip.poll_message()));
+        job.kill(&[0]);
+        for _ in 0..40 {
+            for (_, message) in &recorded {
+                job.in_flight.extend((1..5).map(|to| (job.now, to, message.clone())));
+            }
+            job.pass(1);
+        }
+        job.assert_whole(0);
+    });
+}
+
+#[test]
 fn a_host_hears_the_end_of_a_job_that_was_shorter_than_a_tick() {
     let (host_timeout, runs) = (TIMEOUT, Budget::new(0, Duration::MAX));
     let config = Config { slots: vec![1; 2], places: 2, host_timeout, runs };
@@ -420,4 +438,30 @@ fn a_run_whose_ranks_had_all_closed_is_not_started_again() {
             assert!(job.host(0).gossip.has_finished());
         });
     }
+}
+
+// Each of the following passes for as long as its fault shows. The README lists them as known issues.
+
+#[test]
+fn still_open_one_rank_that_finishes_early_sends_the_spares_away() {
+    for_each_job(4, 1, |job| {
+        job.report(0, Health::Finished);
+        job.pass(5);
+        assert!(job.launchers[4].is_none(), "the fault no longer shows");
+    });
+}
+
+#[test]
+fn still_open_a_host_that_is_cut_off_for_a_minute_as_the_job_starts_again_ends() {
+    for_each_job(4, 0, |job| {
+        // The new run's ranks have yet to join when the cut comes.
+        (0..4).for_each(|host| job.host(host).says = Some((1, Health::Unknown)));
+        let now = job.now - job.host(1).began;
+        job.host(1).gossip.handle_tick(now, Health::Lost);
+        job.pass(5);
+        job.assert_whole(1);
+        job.host(0).side = 1;
+        job.pass(60);
+        assert!(job.launchers[0].is_none(), "the fault no longer shows");
+    });
 }

@@ -1,0 +1,82 @@
+"""Known faults of `driftsum run`. Each test is expected to fail, and has a page in the journal."""
+
+import signal
+import time
+
+import pytest
+from harness import until
+from test_lasting import hosts, send  # noqa: F401
+from test_launcher_verdicts import run, sleeper, sleepers, start
+from test_two_launches import RANK, cluster  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, reason="the second launch looks just like a repaired host")
+def test_a_second_launch_stays_out_of_a_first_that_has_failed_on_one_host(cluster):  # noqa: F811
+    cluster.use_fixed_ports()
+    crash = "    if os.environ.get('CRASH'): os._exit(1)\n    for _ in"
+    program = RANK.replace("    for _ in", crash)
+    first = cluster.start(0, program=program, VALUE="1")
+    cluster.start(1, program=program, VALUE="1", CRASH="yes").wait()
+    cluster.start(1, program=program, VALUE="100")
+    until(lambda: first.poll() is not None)
+    assert "got 101." not in first.log()
+
+
+@pytest.mark.xfail(strict=True, reason="close() says that the rank leaves on purpose")
+def test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for(tmp_path):
+    script = """
+        if life:
+            wait_for(pathlib.Path("left").exists)
+        comm = driftsum.init(replica_size=1)
+        try:
+            train(comm, 3)
+            if (comm.rank, life) == (1, 0):
+                raise MemoryError
+            train(comm, 6)
+        finally:
+            comm.close()
+            if comm.rank == 0:
+                pathlib.Path("left").touch()
+    """
+    options = "-n2 --restart --max-restarts=1"
+    assert "TooManyMissing" not in run(tmp_path, options, script, DRIFTSUM_TIMEOUT="30s")[1]
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a rank that would train the first job again")
+def test_a_rank_that_dies_between_two_jobs_is_restarted_into_the_second(tmp_path):
+    script = """
+        if not life:
+            with driftsum.init(replica_size=1, job="first") as comm:
+                train(comm, 2)
+            die()
+        with driftsum.init(replica_size=1, job="second") as comm:
+            train(comm, 2)
+    """
+    code, output = run(tmp_path, "--restart --max-restarts=1", script)
+    assert code == 0, output
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel signals only the launcher's child's group")
+def test_a_rank_in_a_process_group_of_its_own_dies_with_its_launcher(tmp_path):
+    launcher = start(tmp_path, "", "sh", "-c", f"timeout 600 {sleeper(tmp_path)}; true")
+    try:
+        until((tmp_path / "up").exists)
+        launcher.kill()
+        launcher.wait()
+        time.sleep(1)
+        assert not sleepers(tmp_path)
+    finally:
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
+@pytest.mark.xfail(strict=True, reason="an ended job looks like one whose hosts have yet to start")
+def test_a_launcher_that_was_down_at_the_end_does_not_restart_its_ranks(hosts):  # noqa: F811
+    job = hosts(3, "--restart", "--max-restarts=1", replica_size=1, max_missing=1)
+    job.until(2, "run 0 has 3 ranks")
+    send(job.processes(2), signal.SIGKILL)
+    job.finish(0, 1)
+    job.launchers[2].wait()
+    job.env["DRIFTSUM_TIMEOUT"] = "1s"
+    job.boot(2)
+    job.exit_codes(2)
+    assert "starting it again" not in job.log(2)
