@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `a_job_goes_on_after_every_lane_has_lost_bytes` in `crates/agent/src/tests/swallowed.rs`.
 
 **Cost.** A host that is paused for over 5 s loses its lanes, and makes new ones when it resumes.
+
+**Attempts to break it.** An independent check had a proxy swallow frames nine times between real agents, and the job always went on. But [the timeout stayed doubled](bug-stall-timeout-stays-doubled.md), which is fixed.
