@@ -16,3 +16,6 @@ In one run of 20,000, each started within 5 s.
 
 **Cost.** A new wire version. A start that drags on sends some messages twice. A host that reaches no seed, and is no seed itself, still cannot be
 found.
+
+**Attempts to break it.** An independent check garbled 30% of all messages in 200 launches with long detours (`garbled_messages_on_detours_never_panic`), and nothing panicked.
+By reading: routes and both lists are bounded, and a route that passes an agent twice can make it dial itself, which it hangs up.
