@@ -251,3 +251,28 @@ def test_frames_that_wait_for_another_hosts_late_rank_are_counted_in_advance(lau
     first, *others = job.run(outcomes)
     assert others == [first] * 6 and set(first) == {7, None}
     job.run(step)
+
+
+def test_a_call_of_another_kind_leaves_the_room_of_waiting_frames_alone(launch):
+    def call(comm):
+        array = comm.empty(8 << 20, np.float16)
+        array[:] = 1
+        MEMORY.handles = [comm.all_reduce_async(array, borrow=True) for _ in range(16)]
+        comm.group([comm.rank]).barrier()
+
+    def take_the_rest(comm):
+        alone, array, MEMORY.kept = comm.group([comm.rank]), comm.empty(4 << 20), []
+        with pytest.raises(driftsum.OutOfMemory):
+            for _ in range(100):
+                MEMORY.kept.append(alone.all_gather_async(None, array).wait())
+
+    job = launch([[0, 1], [2, 3], [4, 5], [6]], threads=1)
+    job.run(lambda comm: [comm.barrier() for _ in range(20)])
+    # The sums' results take 256 MiB, and twice as much is reserved for their waiting frames.
+    limit_addresses(job.agent(0), 1200 << 20)
+    job.run(call, [0, 1])
+    job[0].run(take_the_rest)
+    job.run(call, [2, 3, 4, 5])
+    time.sleep(3)  # For the frames to arrive.
+    job[6].run(call)
+    assert job.run(lambda _: {it.wait().result[-1] for it in MEMORY.handles}) == [{7}] * 7

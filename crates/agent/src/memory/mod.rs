@@ -153,6 +153,7 @@ impl Memory for HostMemory {
     type Buffer = Buffer;
 
     fn allocate(&mut self, bytes: u64) -> Option<Buffer> {
+        self.results.set_aside_bytes = self.waiting.untaken_bytes();
         self.results.allocate(bytes)
     }
 

@@ -15,6 +15,10 @@ use super::results::LIMIT_LASTS;
 /// the margin that results leave covers them.
 const SPARE_BYTES: u64 = headroom::MARGIN_BYTES / 2;
 
+/// Frames take more than their share of the slices comes to: blocks are rounded up to a power of two, and slices move here
+/// from hosts that fall behind. On a busy machine they took up to 1.7 times as much.
+const ALLOWANCE: u64 = 2;
+
 #[derive(Default)]
 pub struct WaitingFrames {
     reserved: Arc<AtomicU64>,
@@ -34,6 +38,7 @@ impl Drop for Reservation {
 impl WaitingFrames {
     /// `unwritten`: the bytes that results have reserved, and that the system still counts as free.
     pub fn reserve(&mut self, bytes: u64, unwritten: impl FnOnce() -> u64) -> Option<Reservation> {
+        let bytes = bytes.checked_mul(ALLOWANCE)?;
         let total = self.reserved.load(Ordering::Relaxed).checked_add(bytes)?;
         let lacking = total.saturating_sub(blocks::pool_bytes());
         let is_ample = |(at, most): (Instant, u64)| total <= most && at.elapsed() < LIMIT_LASTS;
