@@ -12,3 +12,5 @@ fail.
 **Test.** `test_an_agent_that_runs_out_of_addresses_fails_calls_and_goes_on` and the tests after it in `tests/test_shared_memory.py`.
 
 **Cost.** The agent's threads share at most 8 heaps. Messages for a view that has yet to arrive are still bounded only by 4 GiB.
+
+**Attempts to break it.** An independent check only ran its tests again.

@@ -14,3 +14,5 @@ addresses, in turn.
 
 **Cost.** Two more probes a second from each searcher, while such a host is absent. A new agent on another port or machine is still found only through
 the seeds, so those should name two NICs if a spare may have a dead one.
+
+**Attempts to break it.** An independent check read it and ran its test. It found nothing beyond the limit above, and did not run an agent on another port.

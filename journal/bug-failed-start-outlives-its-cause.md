@@ -15,3 +15,5 @@ would not do, since they infect each other.
 
 **Cost.** A new wire version. A rank that comes more than 3 s after the failure, when the others have gone, gets `Timeout` and not the cause. It did
 before too, unless earlier ones had kept an agent alive.
+
+**Attempts to break it.** An independent check only read the fix and ran its test, and found nothing.

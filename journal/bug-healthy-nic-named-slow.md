@@ -14,3 +14,5 @@ Of 320 such jobs, none then named a healthy NIC or path.
 
 **Cost.** Naming takes a little more evidence. In the 64 jobs, where each fault lasts three steps, 350 slow NICs were named in time instead of 354. Routing does not use these names.
 A host with a single neighbour, or with none that is healthy on that rail, still can't tell which end is slow.
+
+**Attempts to break it.** An independent check only read the fix and ran its test, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `no_task_byte_or_thread_is_left_behind` in `crates/agent/src/workers/idle_spells.rs`, and the `loom` models in `workers/tests.rs`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only ran its tests again.

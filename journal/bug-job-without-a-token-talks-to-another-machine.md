@@ -13,3 +13,5 @@ machine then gives the same `ConfigError` as an early one.
 **Test.** `tests/test_no_token.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only read the fix and ran its test, and found nothing.

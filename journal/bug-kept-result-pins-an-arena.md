@@ -12,3 +12,5 @@ Status: fixed
 `crates/agent/src/memory/results/tests.rs`.
 
 **Cost.** A kept result still holds the pages of one peak, which later results use again.
+
+**Attempts to break it.** An independent check only ran its tests again.

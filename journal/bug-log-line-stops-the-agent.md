@@ -18,3 +18,5 @@ Rust has opened is.
 **Cost.** One more thread. An agent that is killed may lose its last lines, and one whose log is stuck ends a second later. Not covered: a file that C
 code has opened as descriptor 2 without `O_CLOEXEC` can't be told from standard error. And the loop still closes a rank's standard error when the rank
 leaves, which may wait if that is a file on a hung NFS server.
+
+**Attempts to break it.** An independent check read it and ran its tests. It found only that [bad settings were ignored in silence](bug-log-settings-are-ignored-in-silence.md).

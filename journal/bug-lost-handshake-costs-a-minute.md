@@ -14,3 +14,5 @@ connection resets it.
 **Test.** `a_dialler_finds_out_that_the_listener_has_given_the_handshake_up` in `crates/agent/src/net/connector/tests.rs`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only read the fix and ran its test, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_one_shared_array_too_many_is_an_error_and_the_rank_stays` in `tests/test_shared_memory.py`.
 
 **Cost.** The limit of 7,000 arrays at once remains.
+
+**Attempts to break it.** An independent check only ran its tests again.

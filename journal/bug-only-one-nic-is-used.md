@@ -12,3 +12,5 @@ the NICs are named.
 **Test.** `tests/test_nics.py`.
 
 **Cost.** A job may now use a network that its owner didn't think of, such as a public one: see [security](../docs/security.md#the-token).
+
+**Attempts to break it.** An independent check only ran its tests again.

@@ -14,3 +14,5 @@ does everything when memory is short.
 run.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only read the fix and ran its test, and found nothing.

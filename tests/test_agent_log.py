@@ -97,3 +97,20 @@ def test_a_file_that_took_the_place_of_standard_error_is_left_alone(job, tmp_pat
     job.run(lambda comm: comm.close(), [0, 1])
     until(lambda: not job.agents())
     assert (tmp_path / "data").read_bytes() == b""
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("DRIFTSUM_LOG_FILE", "/no/such/folder/log"),
+        ("DRIFTSUM_LOG", "driftsum_agent=loud"),
+        ("DRIFTSUM_LOG", "warning"),  # It would pass for a module's name, and silence all others.
+    ],
+)
+def test_a_setting_that_cannot_be_used_is_reported_and_warnings_go_on(job, tmp_path, name, value):
+    (log := tmp_path / "stderr").touch()
+    job.run(lambda _: os.dup2(os.open(log, os.O_WRONLY | os.O_APPEND), 2))
+    job.run(lambda _: os.environ.update({name: value}))
+    lose_a_rank(job)
+    until(lambda: "members changed" in log.read_text())
+    assert f"{name} is ignored" in log.read_text()
