@@ -103,6 +103,14 @@ def test_a_loop_that_clears_its_sum_after_a_timeout_keeps_the_state(launch, edge
     assert stall_the_last_vote(launch, edges, "clear") == "the weight is 3"
 
 
+def test_no_update_runs_late_on_inputs_that_the_program_has_changed(launch, edges):
+    assert stall_the_last_vote(launch, edges, "rate") in ("the weight is 3", "the state is lost")
+
+
+def test_committing_again_after_a_timeout_keeps_the_state(launch, edges):
+    assert stall_the_last_vote(launch, edges, "again") == "the weight is 3"
+
+
 def test_no_agent_is_run_that_another_user_has_planted(edges, tmp_path):
     (tmp_path / "alice").mkdir()
     mark = plant(planted := tmp_path / "driftsum", planted)

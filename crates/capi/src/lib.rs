@@ -7,7 +7,6 @@ mod codes;
 mod collectives;
 mod comm;
 mod iteration;
-mod open_vote;
 mod status;
 
 use std::ffi::{CStr, c_char};

@@ -12,11 +12,11 @@
 #include <unistd.h>
 
 static driftsum_comm *comm;
-static float weight, gradient;
+static float weight, gradient, rate = 1;
 
 static bool update(void *context) {
     (void)context;
-    weight += gradient;
+    weight += rate * gradient;
     return true;
 }
 
@@ -82,6 +82,31 @@ static void free_after_a_timeout(bool clears_early) {
     printf("the weight is %g\n", weight);
 }
 
+// The loop clears an input of `update` that is no call's result before each attempt.
+static void change_the_rate_after_a_timeout(bool commits_again) {
+    bool has_stalled = false;
+    while (driftsum_committed(comm) < 3) {
+        driftsum_iteration *iteration;
+        rate = 0;
+        driftsum_status status = driftsum_iteration_begin(comm, &iteration);
+        if (status == DRIFTSUM_TIMEOUT) continue;
+        if (status == DRIFTSUM_STATE_LOST) {
+            puts("the state is lost");
+            return;
+        }
+        rate = gradient = 1;
+        bool stalls = weight == 2 && !has_stalled;
+        has_stalled |= stalls;
+        if (stalls) ask("stop");
+        status = driftsum_iteration_commit(iteration, update, NULL);
+        if (stalls) ask("continue");
+        while (commits_again && status == DRIFTSUM_TIMEOUT)
+            status = driftsum_iteration_commit(iteration, update, NULL);
+        driftsum_iteration_free(iteration);
+    }
+    printf("the weight is %g\n", weight);
+}
+
 int main(int count, char **words) {
     driftsum_status status;
     assert(count == 2);
@@ -93,5 +118,7 @@ int main(int count, char **words) {
     if (!strcmp(words[1], "fork")) fork_after_a_commit();
     if (!strcmp(words[1], "free")) free_after_a_timeout(false);
     if (!strcmp(words[1], "clear")) free_after_a_timeout(true);
+    if (!strcmp(words[1], "rate")) change_the_rate_after_a_timeout(false);
+    if (!strcmp(words[1], "again")) change_the_rate_after_a_timeout(true);
     driftsum_close(comm);
 }

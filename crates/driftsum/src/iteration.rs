@@ -189,13 +189,6 @@ impl Iteration {
         self.session().is_open(self.block_id)
     }
 
-    /// For a binding that runs `update` late: the addresses of the results of this attempt's calls, unless one was
-    /// borrowed. The program may have freed them since.
-    #[doc(hidden)]
-    pub fn outputs(&self) -> Option<Vec<std::ops::Range<usize>>> {
-        self.session().outputs(self.block_id)
-    }
-
     /// A view of `group` whose calls belong to this attempt, whenever they are made. Give it to a thread that may
     /// outlast the attempt. Its late calls then fail, where they would otherwise enter a later one.
     pub fn bind(&self, group: &Communicator) -> Communicator {
