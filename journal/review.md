@@ -346,3 +346,4 @@ Each was by reading only.
 | Two more status tests leave out the notice of a slow start | Agreed | No test holds that a quick start logs no such notice, since that would time speed. |
 | The simulator's sweeps take turns | Agreed | None. |
 | The expected failure for a late first replica gives way to a test that passes: the job now waits, and never trains without it | Agreed | The new test would have failed on any other `Timeout`, and now tries again. |
+| A C loop that frees a timed-out iteration is expected to lose its state again, since that fix gave wrong updates and is undone | Agreed | The bug is open, and among the known issues. |

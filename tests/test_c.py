@@ -90,6 +90,7 @@ def stall_the_last_vote(launch, *command):
     return line
 
 
+@pytest.mark.xfail(strict=True, reason="nothing shows that what `update` reads is unchanged")
 def test_freeing_an_iteration_whose_commit_has_timed_out_keeps_the_state(launch, edges):
     assert stall_the_last_vote(launch, edges, "free") == "the weight is 3"
 
