@@ -8,8 +8,10 @@ between two ranks cut one in half.
 **Cause.** All such types travelled as `uint8`.
 
 **Fix.** A call's signature can name an opaque type, by its item size and a hash of its description. It is compared like any other, and no
-split may cut an item. This is for NumPy arrays: PyTorch's backend hands over plain bytes.
+split may cut an item. PyTorch's backend has [a fix of its own](bug-backend-copies-one-type-into-another.md).
 
 **Test.** `test_types_that_cannot_be_summed_are_compared_too` in `tests/test_exchanges.py`.
 
 **Cost.** The wire has a new version. A program that sent one type and received another on purpose must now pass views of one type.
+
+**Attempts to break it.** An independent check found the same fault under PyTorch, where it is now fixed too.

@@ -152,3 +152,22 @@ def test_a_replica_comes_back_from_a_crash_in_backward(launch, device, victim):
         start(job, [3], device)
         job[3].start(healthy)
     assert len(set(job.results())) == 1
+
+
+@pytest.mark.parametrize("call", ["broadcast", "all_gather", "all_to_all", "send"])
+def test_calls_that_only_copy_compare_their_tensors_types(launch, device, call):
+    def run(_):
+        rank = dist.get_rank()
+        tensor = torch.ones(2, dtype=(torch.float16, torch.bfloat16)[rank], device=device)
+        calls = {
+            "broadcast": lambda: dist.broadcast(tensor, 0),
+            "all_gather": lambda: dist.all_gather_into_tensor(tensor.new_empty(4), tensor),
+            "all_to_all": lambda: dist.all_to_all_single(tensor.new_empty(2), tensor),
+            "send": lambda: dist.recv(tensor, 0) if rank else dist.send(tensor, 1),
+        }
+        with pytest.raises(driftsum.Mismatch):
+            calls[call]()
+
+    job = launch([[0, 1]], init=False)
+    start(job, range(2), device)
+    job.run(run)

@@ -22,6 +22,7 @@ _TYPES = ("bfloat16", *_NUMPY_TYPES)
 # Looked up on every call, and `dtype.name` is slow.
 _NAMES = {np.dtype(name): name for name in _NUMPY_TYPES}
 _OPS = get_args(Op)
+_CARRIED = "driftsum's carried type"
 
 BARRIER: "Call" = ("barrier", None, "uint8", (0, 0), (0, 0), ())
 
@@ -40,7 +41,14 @@ def copy(name: str, out: Array | None, array: Array, argument: "Argument" = None
     """A collective without arithmetic, which can carry any plain type as bytes."""
     source, target = _locate_both(name, out, array)
     dtype = _NAMES.get(array.dtype) or (array.itemsize, zlib.crc32(_describe(array.dtype).encode()))
+    if metadata := array.dtype.metadata:
+        dtype = metadata.get(_CARRIED, dtype)
     return name, argument, dtype, source, target, (out, array)
+
+
+def bytes_of(name: str) -> np.dtype[np.uint8]:
+    """`uint8` for the bytes of another library's type, whose `name` the ranks then compare."""
+    return np.dtype(np.uint8, metadata={_CARRIED: (1, zlib.crc32(name.encode()))})
 
 
 def _describe(dtype: np.dtype[Any]) -> str:
