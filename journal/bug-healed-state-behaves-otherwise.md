@@ -16,3 +16,6 @@ first fault.
 
 **Cost.** The state's description has a new format, and so the wire a new version. Views that interleave send the bytes between them too. A
 `bytearray` is held twice for a moment.
+
+**Attempts to break it.** An independent check healed a subclass with arithmetic of its own, which [was lost in
+silence](bug-load-keeps-a-base-class.md). That is fixed.

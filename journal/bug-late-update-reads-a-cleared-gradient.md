@@ -17,4 +17,7 @@ What the snapshot can't see [is still open](bug-late-update-reads-what-no-snapsh
 **Test.** `tests/test_late_updates.py`.
 
 **Cost.** Only after such a timeout: a copy of the arrays that `update` names, the weights among them. If there is no room for it, the rank
-counts as crashed. `comm.committed` may then wait for `timeout`, and run `update`, so read it before you copy the state for a checkpoint.
+counts as crashed. The loop's test of `comm.committed` may then wait for `timeout`, and run `update`.
+
+**Attempts to break it.** An independent check broke it twice, and both are fixed: [objects that the snapshot
+lacks](bug-late-update-reads-a-changed-object.md), and [a checkpoint that reads the count last](bug-count-is-ahead-of-a-copied-state.md).

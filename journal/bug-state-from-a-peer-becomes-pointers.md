@@ -13,3 +13,6 @@ overflow, and never frees a part that an array uses.
 **Test.** The two tests named `test_a_peer_cannot_...` in `tests/test_carried_state.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check fed the receiver 84,000 mutated descriptions. None crashed it. Some raised another error than
+`Mismatch`, and now only `MemoryError` can: `test_any_malformed_description_is_a_mismatch`.

@@ -1,6 +1,8 @@
 """What `load` gets must behave as what `save` gave, and no peer can make it unsafe to touch."""
 
-from collections import Counter, OrderedDict, defaultdict
+import json
+from collections import Counter, OrderedDict, defaultdict, namedtuple
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -87,3 +89,32 @@ def test_a_peer_cannot_describe_an_array_beyond_the_bytes_that_it_sent(shape, st
     for size in (0, 32):
         with pytest.raises(ValueError, match="outside"):
             driftsum._state._lay_over(np.zeros(size, np.uint8), offset, "'<u8'", shape, strides)
+
+
+@pytest.mark.parametrize("fault", ["nesting", "mask"])
+def test_any_malformed_description_is_a_mismatch(fault):
+    values = [["value", it] for it in ([1, 2, 3], [True, False], 0, False)]
+    text = {"nesting": "[" * 100_000, "mask": json.dumps([["masked", *values], [], {}])}[fault]
+    with pytest.raises(driftsum.Mismatch, match="malformed"):
+        driftsum._state.unpack([SimpleNamespace(take_bytes=text.encode)])
+
+
+@pytest.mark.parametrize("makes_it_again", [False, True])
+def test_a_subclass_that_computes_otherwise_is_never_lost_in_silence(launch, makes_it_again):
+    def start(comm):
+        class Saturating(np.ndarray):
+            def __iadd__(self, other):
+                return np.minimum(self + other, 1, out=self)
+
+        def load(saved):
+            state[:] = saved[0].view(Saturating) if makes_it_again else saved[0], saved[1]
+
+        # A plain tuple does all that this does, or else raises.
+        state = [np.zeros(1).view(Saturating), namedtuple("Pair", "a b")(1, 2)]
+        comm.share_state(lambda: state, load)
+
+    job = heal(launch, start)
+    if makes_it_again:
+        job.results()
+    else:
+        job[1].error(driftsum.InvalidArgument, "Saturating")

@@ -3,38 +3,42 @@
 If the wait for a vote's outcome fails, the program goes on, and may clear its gradient for the next
 attempt before `update` has applied it. So the data that `update` names is copied at the failure.
 What has changed since is put back while `update` runs, and changed again afterwards. The effect is
-that of an update on time, followed by the program's own lines.
+that of an update on time, followed by the program's own lines. If something has changed
+that can't be put back, `update` must not run at all.
 """
 
 import contextlib
+import dataclasses
 import functools
 import numbers
 import os
 import sysconfig
+from collections import deque
 from collections.abc import Callable, Iterator
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType
+from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 
+from driftsum._inputs import LEAVES, Inputs, names_in
 from driftsum._reference import Array
 
 Restore = Callable[[], contextlib.AbstractContextManager[None]]
 
 _UNSET: Any = object()
 _STANDARD = sysconfig.get_path("stdlib")
-# These lead nowhere, and a log may hold millions.
-_LEAVES = {type(None), bool, int, float, str, bytes}
 
 
 class Snapshot:
     """The arrays, variables, attributes, dicts and lists that a function's code leads to.
 
     It follows calls within the function's own folder, but not into libraries, whose private state
-    must never be turned back. So it has no PyTorch tensor's contents.
+    must never be turned back. Of PyTorch's tensors it keeps only which `grad` each had.
+    `inputs` covers the rest, and `others`, which the function reads too.
     """
 
-    def __init__(self, function: Callable[[], object]) -> None:
+    def __init__(self, function: Callable[[], object], *others: object) -> None:
+        self.inputs = Inputs(function, *others)
         self._function, self._names = function, set[str]()
         inner: Any = getattr(function, "func", function)
         self._home = getattr(inner, "__globals__", None)
@@ -46,6 +50,8 @@ class Snapshot:
             known = len(self._names)
             found = self._walk()
         self._parts = [part for item in found for part in self._copy(item)]
+        leaves = (it for it in self.inputs.tensors() if it.is_leaf)
+        self._parts += [functools.partial(_restore_gradient, it, it.grad) for it in leaves]
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:
@@ -60,7 +66,7 @@ class Snapshot:
         while waiting:
             if id(item := waiting.pop()) not in found:
                 found[id(item)] = item
-                waiting += [it for it in self._children(item) if type(it) not in _LEAVES]
+                waiting += [it for it in self._children(item) if type(it) not in LEAVES]
         return list(found.values())
 
     def _children(self, item: Any) -> list[Any]:
@@ -68,14 +74,14 @@ class Snapshot:
         if kind is FunctionType:
             if not self._is_own(item.__globals__):
                 return []
-            self._names.update(_names_in(item.__code__))
+            self._names.update(names_in(item.__code__))
             defaults = [item.__defaults__, item.__kwdefaults__]
             return [*(item.__closure__ or ()), *defaults, *self._variables(item)[1].values()]
         if kind is MethodType:
             return [item.__func__, item.__self__]
         if kind is functools.partial:
             return [item.func, item.args, item.keywords]
-        if issubclass(kind, list | tuple):
+        if issubclass(kind, list | tuple | deque):
             return list(item)
         if issubclass(kind, type):
             names = (*self._names, "__call__")
@@ -112,8 +118,10 @@ class Snapshot:
             if array.flags.writeable and array.nbytes and not array.dtype.hasobject:
                 elements = array.view(f"V{array.itemsize}")
                 yield functools.partial(_restore_array, elements, elements.copy())
-        elif type(item) is list:
-            yield functools.partial(_restore_list, item, item.copy())
+        elif type(item) in (list, deque):
+            yield functools.partial(_restore_list, item, list(item))
+        elif type(item) is dict and all(map(_is_data, item.values())):
+            yield functools.partial(_restore_dict, item, item.copy())
         else:
             scope, values = self._variables(item)
             for name, value in values.items():
@@ -140,17 +148,12 @@ class _Cell:
         del self._cell.cell_contents
 
 
-def _names_in(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _names_in(constant)
-
-
 def _is_data(value: Any) -> bool:
     """Anything else, such as a file, may have been replaced because the old one is of no use."""
-    plain = issubclass(type(value), numbers.Number | list | tuple | dict)
-    return plain or value is None or hasattr(type(value), "__array__")
+    kind = type(value)
+    plain = kind in LEAVES or issubclass(kind, numbers.Number | list | tuple | dict | deque)
+    is_record = kind is SimpleNamespace or dataclasses.is_dataclass(kind)
+    return plain or is_record or hasattr(kind, "__array__")
 
 
 @contextlib.contextmanager
@@ -165,17 +168,49 @@ def _restore_array(array: Array, saved: Array) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _restore_list(items: list[Any], saved: list[Any]) -> Iterator[None]:
-    """A list that has only grown is left alone. It may be a log, to which `update` adds too."""
-    later = items.copy()
-    if len(later) >= len(saved) and all(a is b for a, b in zip(later, saved, strict=False)):
+def _restore_list(items: list[Any] | deque[Any], saved: list[Any]) -> Iterator[None]:
+    """A list that has only grown may be a log, to which `update` adds too. Both additions stay."""
+    later = list(items)
+    has_grown = len(later) >= len(saved) and all(a is b for a, b in zip(later, saved, strict=False))
+    if has_grown and len(later) == len(saved):
         yield
         return
-    items[:] = saved
+    items.clear()
+    items.extend(saved)
     try:
         yield
     finally:
-        items[:] = later
+        if not has_grown:
+            items.clear()
+        items.extend(later[len(saved) :] if has_grown else later)
+
+
+@contextlib.contextmanager
+def _restore_dict(items: dict[Any, Any], saved: dict[Any, Any]) -> Iterator[None]:
+    """The keys get their old order too, on which the bits of a sum over them depend."""
+    later = items.copy()
+    written = {key: it for key, it in later.items() if saved.get(key, _UNSET) is not it}
+    if list(later) != list(saved) or written:
+        items.clear()
+        items.update(saved)
+    try:
+        yield
+    finally:
+        for key in saved.keys() - later.keys():
+            items.pop(key, None)
+        items.update(written)
+
+
+@contextlib.contextmanager
+def _restore_gradient(tensor: Any, saved: Any) -> Iterator[None]:
+    if (later := tensor.grad) is saved:
+        yield
+        return
+    tensor.grad = saved
+    try:
+        yield
+    finally:
+        tensor.grad = later
 
 
 @contextlib.contextmanager

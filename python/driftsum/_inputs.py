@@ -1,0 +1,226 @@
+"""Tells whether anything that an `update` can reach has changed since the vote.
+
+A snapshot puts back only what can safely be turned back. This is the check behind it, and so errs
+the other way: it looks into every kind of object, whether `update` would read it or not.
+"""
+
+import contextlib
+import gc
+import hashlib
+import sys
+import weakref
+from collections import deque
+from collections.abc import Iterable, Iterator
+from pathlib import PurePath
+from types import CodeType, FrameType, FunctionType, MemberDescriptorType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from driftsum import _arrays
+
+# These lead nowhere, and a log may hold millions.
+LEAVES = {type(None), bool, int, float, str, bytes}
+# Their objects change by themselves, or carry output away. A deterministic `update` reads none.
+_IGNORED_PACKAGES = {
+    *("driftsum", "io", "_io", "logging", "socket", "threading", "_thread"),
+    *("tqdm", "tensorboard", "tensorboardX", "wandb"),
+}
+# These bases have no method that reads an attribute by itself.
+_PASSIVE_BASES = {
+    "object",
+    "ABC",
+    "Generic",
+    "Protocol",
+    "SimpleNamespace",
+    "Namespace",
+    "_AttributeHolder",
+}
+# Code that uses one of these may read an attribute without naming it.
+_REFLECTION = {"getattr", "vars", "__dict__", "asdict", "astuple", "attrgetter", "globals"}
+
+
+class Inputs:
+    """All that `roots` lead to: by the names in the program's code, and whole inside libraries.
+
+    It can't see a library's global variables, memory that native code keeps to itself, or a write
+    to a GPU's tensor that PyTorch doesn't count.
+    """
+
+    def __init__(self, *roots: object) -> None:
+        self._roots, self._names = roots, set[str]()
+        # A program may be installed like a library. Its `update` says which package it is.
+        modules = (getattr(getattr(it, "func", it), "__module__", None) for it in roots)
+        self._own = {_package(name) for name in modules} - {"torch", "numpy", "driftsum"}
+        # A function that is found late may name attributes of an object that was passed early.
+        known = -1
+        while known < len(self._names):
+            known = len(self._names)
+            self._found = self._walk()
+        self._contents = [_contents(item) for item, _ in self._found.values()]
+
+    def tensors(self) -> list[Any]:
+        return [item for item, _ in self._found.values() if _is_tensor(item)]
+
+    def first_change(self) -> str | None:
+        """The name of the type of an object that has changed, if one has."""
+        for (item, before), contents in zip(self._found.values(), self._contents, strict=True):
+            now = self._children(item)
+            is_same = len(now) == len(before) and all(map(_is_same, now, before))
+            if not is_same or _contents(item) != contents:
+                return type(item).__name__
+        return None
+
+    def _walk(self) -> dict[int, tuple[Any, list[Any]]]:
+        """By id, each object and its children."""
+        found: dict[int, tuple[Any, list[Any]]] = {}
+        waiting = list(self._roots)
+        while waiting:
+            if id(item := waiting.pop()) not in found:
+                found[id(item)] = item, (children := self._children(item))
+                waiting += [it for it in children if type(it) not in LEAVES]
+        return found
+
+    def _children(self, item: Any) -> list[Any]:
+        return [None if _is_ignored(it) else it for it in self._all_children(item)]
+
+    def _all_children(self, item: Any) -> Iterator[Any]:
+        kind = type(item)
+        if kind in (list, tuple, dict):
+            yield from _items(item)
+        elif kind is FunctionType:
+            yield from (*(item.__closure__ or ()), item.__defaults__, item.__kwdefaults__)
+            if self._is_own(item.__globals__):
+                self._names.update(names := set(names_in(item.__code__)))
+                yield from _entries(item.__globals__, None if "globals" in names else names)
+                yield from _entries(vars(item), self._names)
+        elif issubclass(kind, ModuleType):
+            yield from _entries(vars(item), self._names) if self._is_own(vars(item)) else ()
+        elif issubclass(kind, type):
+            for base in filter(self._is_own_class, item.__mro__):
+                # An operator calls its method without naming it.
+                special = (name for name, it in vars(base).items() if _is_operator(name, it))
+                yield from _entries(vars(base), {*self._names, *special})
+        elif issubclass(kind, weakref.ref):
+            yield item()
+        # A path never changes, but fills its caches as it is used.
+        elif not _is_ignored(item) and not issubclass(kind, PurePath):
+            yield kind
+            yield from _items(item)
+            yield from _entries(_attributes(item), self._readable_names(kind))
+
+    def _readable_names(self, kind: type) -> set[str] | None:
+        """None stands for all names: a library's methods may read any attribute."""
+        bases = [it for it in kind.__mro__ if it.__name__ not in _PASSIVE_BASES]
+        is_plain = all(map(self._is_own_class, bases))
+        return self._names if is_plain and not self._names & _REFLECTION else None
+
+    def _is_own_class(self, kind: type) -> bool:
+        module = sys.modules.get(kind.__module__)
+        return module is None or self._is_own(vars(module))
+
+    def _is_own(self, scope: dict[str, Any]) -> bool:
+        package, file = _package(scope.get("__name__")), scope.get("__file__") or ""
+        if package == "driftsum" or package in sys.stdlib_module_names:
+            return False
+        return package in self._own or "-packages/" not in file
+
+
+def names_in(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from names_in(constant)
+
+
+def _package(module: object) -> str:
+    return str(module).partition(".")[0]
+
+
+def _is_ignored(item: Any) -> bool:
+    kind = type(item)
+    if kind is FrameType or kind is CodeType:
+        return True
+    if kind in LEAVES or kind in (list, tuple, dict):
+        return False
+    # A call's report and handle lead to its result.
+    if _package(kind.__module__) == "driftsum" and kind.__name__ in ("Report", "Handle"):
+        return False
+    return _package(kind.__module__) in _IGNORED_PACKAGES or ".tensorboard." in kind.__module__
+
+
+def _is_operator(name: str, value: object) -> bool:
+    is_special = name.startswith("__") and name not in ("__init__", "__annotate_func__")
+    return is_special and type(value) is FunctionType
+
+
+def _is_tensor(item: Any) -> bool:
+    return issubclass(type(item), getattr(sys.modules.get("torch"), "Tensor", ()))
+
+
+def _is_same(a: Any, b: Any) -> bool:
+    return a is b or (type(a) is type(b) and type(a) in LEAVES and repr(a) == repr(b))
+
+
+def _entries(scope: Any, names: Iterable[str] | None) -> Iterator[Any]:
+    for name in sorted(scope.keys() if names is None else scope.keys() & names, key=str):
+        yield from (name, scope[name])
+
+
+def _attributes(item: Any) -> dict[str, Any]:
+    kind = type(item)
+    attributes = dict(object.__getattribute__(item, "__dict__")) if kind.__dictoffset__ else {}
+    for base in kind.__mro__:
+        for name, slot in vars(base).items() if "__slots__" in vars(base) else ():
+            if type(slot) is MemberDescriptorType:
+                with contextlib.suppress(AttributeError):
+                    attributes[name] = slot.__get__(item)
+    return attributes
+
+
+def _items(item: Any) -> list[Any]:
+    """What an object holds other than by its attributes."""
+    kind: Any = type(item)
+    if issubclass(kind, dict):
+        return [it for pair in list(dict.items(item)) for it in pair]
+    if issubclass(kind, set):
+        return sorted(set.__iter__(item), key=id)
+    if issubclass(kind, list | tuple | deque):
+        return list(item)
+    if issubclass(kind, np.ndarray):
+        return list(np.asarray(item).flat) if item.dtype == object else []
+    if _is_tensor(item):
+        return [item.grad] if item.is_leaf else []
+    if kind.__module__ == "functools" and hasattr(kind, "func"):
+        return [item.func, item.args, item.keywords]
+    return [] if kind.__dictoffset__ or hasattr(kind, "__slots__") else gc.get_referents(item)
+
+
+def _contents(item: Any) -> object:
+    """Something small that differs if the bytes of an array, a tensor or a buffer do."""
+    if _is_tensor(item):
+        if item.is_cpu and _has_storage(item):
+            storage = item.untyped_storage()
+            return _contents(_arrays.at_address(storage.data_ptr(), storage.nbytes(), storage))
+        # To read a GPU's memory could wait for ever, behind a kernel that is stuck.
+        return None if item.is_inference() else item._version
+    if issubclass(type(item), np.ndarray):
+        is_fixed_file = isinstance(item, np.memmap) and not item.flags.writeable
+        if item.dtype.hasobject or is_fixed_file or not item.nbytes:
+            return None
+        item = np.asarray(item).ravel("K").view(np.uint8)
+    try:
+        view = memoryview(item)
+    except (TypeError, ValueError, BufferError):
+        return None
+    with view:
+        data = view if view.c_contiguous else view.tobytes()
+        return hashlib.sha1(data, usedforsecurity=False).digest()
+
+
+def _has_storage(tensor: Any) -> bool:
+    """Sparse tensors have none, and neither do those that wrap another, such as a `DTensor`."""
+    try:
+        return bool(tensor.data_ptr() and tensor.untyped_storage().nbytes())
+    except RuntimeError:
+        return False
