@@ -347,3 +347,4 @@ Each was by reading only.
 | The simulator's sweeps take turns | Agreed | None. |
 | The expected failure for a late first replica gives way to a test that passes: the job now waits, and never trains without it | Agreed | The new test would have failed on any other `Timeout`, and now tries again. |
 | A C loop that frees a timed-out iteration is expected to lose its state again, since that fix gave wrong updates and is undone | Agreed | The bug is open, and among the known issues. |
+| A late update from a deque is no longer expected to fail | Agreed | None: only the marker went. |

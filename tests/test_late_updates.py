@@ -90,7 +90,6 @@ def test_a_late_update_reads_what_the_block_left(run, timeouts):
 
 
 def clear_a_queue_before_each_block(comm, timeouts):
-    """No snapshot covers a deque."""
     total, gradients, stall = np.zeros(1), deque(), Stall(comm, timeouts)
 
     def update():
@@ -108,7 +107,6 @@ def test_the_loops_test_applies_a_late_update_before_anything_is_cleared(run):
     assert run(lambda comm: clear_a_queue_before_each_block(comm, 1)) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="the loop's own lines run while the vote is still open")
 def test_a_late_update_reads_what_the_block_left_in_any_object(run):
     assert run(lambda comm: clear_a_queue_before_each_block(comm, 2)) == 4
 
