@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_calls_that_only_copy_compare_their_tensors_types` in `tests/test_torch_faults.py`. It was run on the CPU only.
 
 **Cost.** A script that sends one type and receives another on purpose must pass views of one type. That holds for empty tensors too.
+
+**Attempts to break it.** None yet by anybody but its author.

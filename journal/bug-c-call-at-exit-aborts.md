@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_calls_work_in_an_atexit_handler` in `tests/test_c.py`.
 
 **Cost.** A thread that ends leaks its last report and error text.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

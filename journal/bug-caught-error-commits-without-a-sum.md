@@ -14,3 +14,6 @@ it.
 
 **Cost.** A body that catches such an error and makes the call in another way now loses that attempt, as the documents always said. If it
 does so every time, the job ends in `TooManyAborts`, with the cause. Each Python call passes through one more function.
+
+**Attempts to break it.** An independent check caught 13 more kinds of bad argument inside a block, in tags, roots, sizes, types and
+outputs. None of those attempts committed.

@@ -13,3 +13,5 @@ state as it is. A checkpoint that is written before every block, and ahead of an
 **Test.** `test_a_checkpoints_count_is_that_of_the_state_copied_before_it` in `tests/test_late_updates.py`.
 
 **Cost.** Each read of the count, and each call of `iteration`, notes its caller's line.
+
+**Attempts to break it.** None yet by anybody but its author.

@@ -13,3 +13,5 @@ were.
 **Test.** `test_entering_has_one_deadline_however_often_it_is_interrupted` in `tests/test_iterations.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_forked_childs_writes_to_a_shared_array_stay_its_own` in `tests/test_shared_memory.py`.
 
 **Cost.** A fork remaps each shared array. The child gets no snapshot: it may see the parent's later writes.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

@@ -13,3 +13,5 @@ largest number for the step.
 `tests/test_c.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

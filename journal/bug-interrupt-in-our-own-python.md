@@ -13,3 +13,5 @@ attempt if its Python part raises without a vote.
 **Test.** `tests/test_interrupted_code.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

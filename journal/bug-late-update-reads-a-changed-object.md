@@ -20,3 +20,6 @@ and `test_a_changed_input_is_put_back_or_noticed`. Nothing was run on a GPU.
 `update` names, such as a `queue.Queue`, now needs a peer's state too, and gets `StateLost` if all replicas do. Files, loggers and progress
 bars are left out. Speed: a `Timeout` or Ctrl-C in the wait for a vote comes later by the time for the snapshot and the hashes. That was 8 s
 for a log of 200,000 dicts on a busy machine.
+
+**Attempts to break it.** A second check changed 14 kinds of object behind a snapshot. Changes in a `threading.local` and a `BytesIO` went
+unseen, and are now noticed. Those of a random generator's state still do.

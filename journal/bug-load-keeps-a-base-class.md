@@ -13,3 +13,5 @@ other arithmetic than its peers.
 **Test.** `test_a_subclass_that_computes_otherwise_is_never_lost_in_silence` in `tests/test_carried_state.py`.
 
 **Cost.** The state's description has one more field. A newcomer that keeps the base class is refused even if `update` never uses the override.
+
+**Attempts to break it.** None yet by anybody but its author.

@@ -14,3 +14,5 @@ not checked.
 **Test.** The tests named `..._that_another_user_has_planted` in `tests/test_secrets.py` and `tests/test_c.py`.
 
 **Cost.** An agent that a third user has installed is found only through the `PATH` or `DRIFTSUM_AGENT`.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

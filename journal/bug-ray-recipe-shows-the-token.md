@@ -12,3 +12,5 @@ command line.
 **Test.** `test_the_ray_example_keeps_the_token_off_command_lines` in `tests/test_secrets.py`, against a stand-in for Ray.
 
 **Cost.** On a Ray cluster, the token must be exported before `ray start`.
+
+**Attempts to break it.** An independent check only read the test, for want of Ray.

@@ -16,3 +16,7 @@ none, as documented, but rank 0 says so.
 To try it by hand, ask as another user: `driftsum status` finds the token that your own launcher has made.
 
 **Cost.** None known.
+
+**Attempts to break it.** The script that first showed this still reports it for an empty token, and an independent check found the script
+at fault. It asks with `driftsum status` as the job's owner, which now reads the token from the launcher's own folder. With another `TMPDIR`
+and `HOME` the same user is turned away, and so is another user.

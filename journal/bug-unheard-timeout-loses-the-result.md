@@ -11,3 +11,5 @@ Status: fixed
 **Test.** The tests named `test_a_call_whose_timeout_nobody_saw_...` in `tests/test_late_results.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

@@ -12,3 +12,5 @@ Status: fixed
 `tests/test_late_results.py`.
 
 **Cost.** A pipe for each rank.
+
+**Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.

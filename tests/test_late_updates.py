@@ -1,9 +1,11 @@
 """A loop that goes on after leaving a block has timed out, so that `update` runs late."""
 
 import contextlib
+import io
 import logging
 import os
 import signal
+import threading
 from collections import Counter, deque
 from dataclasses import dataclass
 from functools import partial
@@ -160,6 +162,8 @@ def ways_to_hold_a_gradient():
     counts, objects, base = Counter(), np.zeros(1, object), np.zeros(1)
     view, grown, keyed, holder = np.broadcast_to(base, 1), [], {}, None
 
+    local, stream = threading.local(), io.BytesIO(b"0")
+
     def rebind(value):
         nonlocal holder
         holder = Plain()
@@ -176,6 +180,8 @@ def ways_to_hold_a_gradient():
         "new object": (rebind, lambda: holder.value),
         "set": (lambda it: members.add(1) if it else members.clear(), lambda: len(members)),
         "bytearray": (partial(buffer.__setitem__, 0), lambda: buffer[0]),
+        "thread's own": (partial(setattr, local, "value"), lambda: local.value),
+        "stream": (lambda it: stream.getbuffer().__setitem__(0, it), lambda: stream.getvalue()[0]),
         "bound method": (partial(base.__setitem__, 0), base.sum),
         "read-only view": (partial(base.__setitem__, 0), lambda: view[0]),
         "array of objects": (partial(objects.__setitem__, 0), lambda: objects[0]),

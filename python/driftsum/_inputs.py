@@ -7,7 +7,9 @@ the other way: it looks into every kind of object, whether `update` would read i
 import contextlib
 import gc
 import hashlib
+import io
 import sys
+import threading
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -141,7 +143,7 @@ def _is_ignored(item: Any) -> bool:
     kind = type(item)
     if kind is FrameType or kind is CodeType:
         return True
-    if kind in LEAVES or kind in (list, tuple, dict):
+    if kind in LEAVES or kind in (list, tuple, dict, threading.local, io.BytesIO):
         return False
     # A call's report and handle lead to its result.
     if _package(kind.__module__) == "driftsum" and kind.__name__ in ("Report", "Handle"):
@@ -169,6 +171,8 @@ def _entries(scope: Any, names: Iterable[str] | None) -> Iterator[Any]:
 
 def _attributes(item: Any) -> dict[str, Any]:
     kind = type(item)
+    if issubclass(kind, threading.local):
+        return dict(vars(item))
     attributes = dict(object.__getattribute__(item, "__dict__")) if kind.__dictoffset__ else {}
     for base in kind.__mro__:
         for name, slot in vars(base).items() if "__slots__" in vars(base) else ():
@@ -210,7 +214,7 @@ def _contents(item: Any) -> object:
             return None
         item = np.asarray(item).ravel("K").view(np.uint8)
     try:
-        view = memoryview(item)
+        view = memoryview(item.getvalue() if type(item) is io.BytesIO else item)
     except (TypeError, ValueError, BufferError):
         return None
     with view:
