@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_fake_group_is_not_taken_for_another_library` in `tests/test_replica_places.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only ran its test again.

@@ -15,3 +15,5 @@ A replacement still can't join if a later `Replica` lacks the earlier one's para
 For the wait, `test_a_scaler_and_epochs_that_a_replacement_has_missed` in `tests/test_replica_habits.py`.
 
 **Cost.** If ranks may be healed, training an earlier `Replica` after a later one was made is refused. The pipeline's fix sets private flags of PyTorch's, and has run only on 2.16. It costs one more inference of shapes after each change.
+
+**Attempts to break it.** An independent check killed or paused a replica in the second of three loops, with `max_missing=1`, and brought it back in the third. It found its place. The pipeline's fix was read only.

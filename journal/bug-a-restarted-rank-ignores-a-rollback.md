@@ -12,3 +12,5 @@ was replaced in the second loop took that for the first.
 **Test.** `test_a_job_goes_back_to_a_checkpoint_between_two_loops` in `tests/test_replica_places.py`, with a kill in either loop.
 
 **Cost.** Two loops with the same count on the same line still can't be told apart, as docs/pytorch.md says.
+
+**Attempts to break it.** An independent check killed or paused the first or the last of three replicas before a rollback, with `max_missing=1`, and brought it back after that. All four runs ended with the right weights.

@@ -15,3 +15,6 @@ the last one. That is tested around PyTorch's `save` and `async_save`, and in To
 writer is stopped, overtaken and woken; and the calls of `fsync` are checked against the rename. No power was cut, and no NFS or object store was tried.
 
 **Cost.** A folder that is used again needs room for two checkpoints. The data files are now in a subfolder, which PyTorch's own readers follow.
+
+**Attempts to break it.** An independent check filled a real disk during the second save to a folder. The writer raised, the other replica warned, and the first checkpoint still loaded. In TorchTitan itself
+the fix [deleted every plain save](bug-torchtitans-checkpoints-are-deleted.md), which is fixed.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_two_threads_may_be_the_first_to_use_a_replicas_store` in `tests/test_replica_places.py`. A thread stands in for NCCL's: the fix has not run with NCCL.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only ran its test again, and had no NCCL.

@@ -13,3 +13,7 @@ writing fails, every replica warns.
 
 **Cost.** `save_checkpoint` must be called on every rank, as the documents always said: [`if rank == 0` now waits for the others](bug-a-save-on-one-rank-stops-the-job.md). A writer whose disk hangs holds the job up for `timeout`, and not for
 `patience`. If writing itself kills a replica, as for lack of memory, it now kills two. Each save makes two or more small calls.
+
+**Attempts to break it.** An independent check saved inside a body, after `break`, after an exception, after `NoQuorum`, on one rank only, and to a disk that hangs. The wait for that disk ignored `timeout`, and no longer does
+(`test_the_wait_for_a_writer_whose_disk_hangs_times_out`). It also found that [a sharded replica couldn't save after a failure](bug-a-sharded-replica-cannot-save-after-a-failure.md), and that
+[TorchTitan still skipped a checkpoint](bug-torchtitan-skips-a-killed-writers-checkpoint.md). Both are fixed. [A save on one rank](bug-a-save-on-one-rank-stops-the-job.md) stays open.

@@ -17,3 +17,6 @@ Also `test_a_job_never_starts_from_another_replicas_initial_weights` there, and 
 
 **Cost.** A job whose first replica dies for good before iteration 0 fails, whatever `max_missing` is, and even if all replicas have built the same weights, unless DDP has spread them or a checkpoint was loaded. It has trained nothing by then. That `StateLost` also ends an unseeded job that any weights would have served. One more small call in iteration 0.
 A heal's header has changed.
+
+**Attempts to break it.** An independent check killed the first or the second of three replicas in the body of iteration 0, with `max_missing` at 0 and at 1, and the pretrained weights held. The first fix went on after two minutes
+with a warning, and let another replica save its own weights. Both are closed as above.

@@ -303,3 +303,33 @@ def test_a_job_never_starts_from_another_replicas_initial_weights(launch, tmp_pa
 
     job = started_warm(launch, [[0], [1]], max_missing=1, patience=2, timeout=15)
     assert job.run(script) == [PRETRAINED] * 2
+
+
+@pytest.mark.parametrize("is_loaded_first", [False, True])
+def test_a_replacement_never_trains_with_another_teacher_than_the_jobs(launch, is_loaded_first):
+    """Only the first shard reads the teacher's weights, and `parallelize_module` spreads them."""
+
+    def script(_):
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "tp"))
+        student, teacher = linear(), linear()
+        if MEMORY.comm.shard == 0:
+            nn.init.constant_(teacher.weight, PRETRAINED)
+        parallel.parallelize_module(teacher, mesh["tp"], parallel.ColwiseParallel())
+
+        def body(iteration):
+            if iteration == 1:
+                die(3)
+            if is_loaded_first:
+                teacher.weight.data.fill_(PRETRAINED)
+            learn(student, iteration, teacher(batch(iteration, 0)).mean().detach())
+
+        Replica(student, optim.SGD(student.parameters())).run(3, body)
+
+    job = started(launch, PAIRS, replica_size=2)
+    job.start(script)
+    replace(job, 3)
+    job[3].start(script)
+    if is_loaded_first:
+        job.results()
+    else:
+        job[3].error(driftsum.ConfigError, "another Linear.weight")
