@@ -16,5 +16,4 @@ It also holds the modes of the last update, and the buffers that have changed.
 **Cost.** The format has changed. Older checkpoints still load, with whatever they had lost, but older code can't load the new. One with state by shard needs the same `replica_size`.
 In a replica of several ranks, a save hashes every tensor that isn't sharded. Each update notes every module's mode. Loading sets which parameters are frozen.
 
-**Attempts to break it.** An independent check resumed two pipeline stages with the same names, each under FSDP2, bit for bit, also from a save after `break`. From reading only: going back to a checkpoint
-leaves alone a buffer that isn't persistent and first changed after that checkpoint.
+**Attempts to break it.** An independent check resumed two pipeline stages with the same names, each under FSDP2, bit for bit, also from a save after `break`. It found that [going back keeps a buffer's later value](bug-a-rollback-keeps-a-later-buffer.md), which is open.

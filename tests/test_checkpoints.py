@@ -549,3 +549,16 @@ def test_the_first_replica_alone_may_save(launch, tmp_path):
         train(2)
 
     started_warm(launch, [[0], [1]], timeout=10).run(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint lacks the buffer")
+def test_going_back_restores_an_unsaved_buffer_that_first_changed_later(launch, tmp_path):
+    def script(_):
+        model = Stage()
+        replica = Replica(model, optim.SGD(model.parameters()))
+        replica.save_checkpoint(tmp_path)
+        replica.run(2, lambda iteration: model(iteration).backward())
+        replica.load_checkpoint(tmp_path)
+        return model.calls.item()
+
+    assert started(launch, [[0]]).run(script) == [0]
