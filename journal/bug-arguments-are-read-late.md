@@ -13,3 +13,5 @@ Status: fixed
 `tests/cuda_checks.py` needs a GPU.
 
 **Cost.** A view for each tensor of a call.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

@@ -12,3 +12,5 @@ Status: fixed
 
 **Cost.** The thread is known by the name that PyTorch gives it. The refusal also meets a script that waits for the save at once, which can call `save` instead. It comes from the save's future, and as a warning.
 A save that begins between two loops must end before the second.
+
+**Attempts to break it.** Read only, by an independent check, which found nothing.

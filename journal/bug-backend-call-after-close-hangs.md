@@ -13,3 +13,5 @@ closed, and never joins its own thread.
 **Test.** In `tests/test_torch_order.py`: `test_a_call_after_a_fork_or_an_abort_raises`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check aborted while sixteen threads waited for operations that kept timing out. All got `Closed`.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `tests/test_torch_order.py`: `test_a_broadcast_only_reads_the_roots_tensor`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

@@ -16,3 +16,6 @@ they work with any number of buckets. Any other hook gets the same by calling `w
 `test_a_callback_may_make_a_call_unless_later_ones_were_started`.
 
 **Cost.** Those three hooks don't overlap their sums with backward. For other hooks the refusal comes only when the race is lost.
+
+**Attempts to break it.** An independent check ran the per-tensor quantization hook and ZeRO's interleaved hook with three buckets and one slower rank, and both ranks had the same weights
+(`test_pytorchs_hooks_that_call_again_give_all_ranks_the_same_weights`). It broke the refusal, which [came after the harm](bug-late-callback-meets-a-later-call.md).

@@ -18,3 +18,5 @@ check `stops_after_failing_to_stage` in `tests/cuda_checks.py` needs a GPU.
 For the abort: `test_a_caught_failure_aborts_its_attempt_unless_the_operation_is_unsupported`.
 
 **Cost.** The group also stops if every rank made the same mistake with later operations under way, since no rank can tell that.
+
+**Attempts to break it.** An independent check started two operations in `on_commit`, of which the first timed out unseen. The second raised without making its call, and no wrong sum came.

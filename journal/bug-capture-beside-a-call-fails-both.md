@@ -11,3 +11,5 @@ Status: fixed
 **Test.** The check `completes_beside_a_capture` in `tests/cuda_checks.py` needs a GPU.
 
 **Cost.** None known.
+
+**Attempts to break it.** Read only, by an independent check without a GPU, which found nothing.

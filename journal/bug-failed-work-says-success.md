@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `tests/test_torch_order.py`: `test_polling_a_failed_operation_raises`.
 
 **Cost.** Gloo's `is_completed()` returns True there, so a script that polls must expect the error in another place.
+
+**Attempts to break it.** An independent check polled from three threads while operations timed out and went on. No poll said yes before the result was in place.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `tests/test_torch_order.py`: `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks`.
 
 **Cost.** The file is written twice.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `tests/test_torch_order.py`: `test_a_timeout_of_thirty_minutes_and_a_barriers_own_count`.
 
 **Cost.** A framework that passes its own 30 minutes now overrides `DRIFTSUM_TIMEOUT`, as any other value did.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

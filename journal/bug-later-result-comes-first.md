@@ -12,3 +12,6 @@ lacked its result 37 to 40 times of 40.
 **Test.** In `tests/test_torch_order.py`: `test_an_earlier_result_is_in_place_when_a_later_operation_completes`.
 
 **Cost.** A small operation waits for the copy of a large one before it.
+
+**Attempts to break it.** An independent check waited for three operations at a time in random order, through timeouts, and found no wrong result. The documents promised too much for an
+earlier operation that has *failed*: its `Work` keeps the error, and a later one can succeed.

@@ -15,3 +15,5 @@ messages to `patience`.
 `test_a_program_that_just_ends_makes_the_calls_that_it_has_started`.
 
 **Cost.** A message that is still unmatched `patience` after a destroy fails with `Closed` on the rank that has left.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

@@ -18,3 +18,8 @@ a later one succeeds. An output that was resized meanwhile is refused.
 
 **Cost.** A paused operation keeps its thread and its tensors until it is waited for, or until `rejoin()`, the next iteration or closing. A
 wait that begins after an unseen timeout may take a whole timeout more.
+
+**Attempts to break it.** An independent check ran 900 sums with a timeout of 5 ms and random delays in each of three ways: with three threads waiting on each `Work`,
+with waits, futures and polls mixed, and under a storm of SIGINT. All results were right. It raced `abort()` and `rejoin()` with sixteen waiting threads, and `rejoin()`
+[broke it](bug-given-up-operation-stays-bound.md). In `on_commit`, waiting on the handle of a `Timeout` gave the right sums. A script that skipped a call there instead got
+`Mismatch` or `Timeout` in each later `on_commit`, and no wrong sum.

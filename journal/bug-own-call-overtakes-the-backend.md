@@ -12,3 +12,5 @@ rounds gave [101, 101] for [2, 200].
 **Test.** In `tests/test_torch_order.py`: `test_the_communicators_own_calls_keep_their_place`.
 
 **Cost.** Such a call, even an asynchronous one, waits until the GPU has computed the inputs of the default group's earlier operations.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `tests/test_torch_order.py`: `test_a_receive_may_be_posted_long_before_its_message`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

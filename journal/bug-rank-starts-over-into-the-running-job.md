@@ -14,3 +14,5 @@ state applied only to a process's first communicator.
 
 **Cost.** Ranks that all abort and start over together get that `ConfigError` too if they find the old job still running, since none can
 tell that it is not alone. They must call `rejoin()`, or take a new `DRIFTSUM_JOB`.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

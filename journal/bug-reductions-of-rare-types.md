@@ -15,3 +15,5 @@ only for `all_reduce`, and has no indexing for those integers.
 **Test.** In `tests/test_torch_order.py`: `test_reductions_of_rare_types_are_right_or_refused`.
 
 **Cost.** `all_reduce` of integers by `PREMUL_SUM`, which rounded through floats, is refused too.
+
+**Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.

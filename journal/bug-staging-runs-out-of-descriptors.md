@@ -12,3 +12,5 @@ be staged at all, see [the shifted calls](bug-calls-shift-after-a-failed-operati
 **Test.** The check `stages_many_calls_with_few_descriptors` in `tests/cuda_checks.py` needs a GPU.
 
 **Cost.** Those calls take one more copy on the CPU.
+
+**Attempts to break it.** Read only, by an independent check without a GPU, which found nothing.

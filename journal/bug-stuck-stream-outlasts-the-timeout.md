@@ -13,3 +13,5 @@ watchdog would have ended it.
 check `times_out_behind_a_stuck_stream` in `tests/cuda_checks.py` needs a GPU.
 
 **Cost.** A short-lived thread for each operation whose inputs aren't ready when its turn comes.
+
+**Attempts to break it.** Read only, by an independent check without a GPU, which found nothing.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_tensor_can_be_resized_after_a_collective` in `tests/test_replica_habits.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** Read only, by an independent check, which found nothing.

@@ -22,7 +22,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook  # noqa: E
 
 import driftsum  # noqa: E402
 import driftsum.torch  # noqa: E402
-from driftsum.torch import _collectives, _staging  # noqa: E402
+from driftsum.torch import _collectives, _staging, _task  # noqa: E402
 from driftsum.torch._backend import group_or_default  # noqa: E402
 
 
@@ -236,6 +236,21 @@ def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_w
     assert job[0].run(go_on) == [[1, 10]] * 3
 
 
+@pytest.mark.parametrize("name", ["all_gather_into_tensor", "reduce_scatter_tensor"])
+def test_a_coalesced_operation_that_fails_half_done_leaves_its_outputs_as_they_were(job, name):
+    def run(_):
+        # The second call's sizes differ between the ranks.
+        sizes = [(2 * each, each) for each in (1, 1 + dist.get_rank())]
+        sizes = sizes if "gather" in name else [it[::-1] for it in sizes]
+        outputs = [torch.zeros(size) for size, _ in sizes]
+        with pytest.raises(driftsum.Mismatch), dist._coalescing_manager():
+            for output, (_, size) in zip(outputs, sizes, strict=True):
+                getattr(dist, name)(output, torch.ones(size))
+        return values(*outputs)
+
+    assert job.run(run) == [[[0], [0]]] * 2
+
+
 def test_an_output_that_is_freed_after_a_timeout_is_never_written(job):
     def time_out(_):
         with impatient(), pytest.raises(driftsum.Timeout) as caught:
@@ -245,6 +260,28 @@ def test_an_output_that_is_freed_after_a_timeout_is_never_written(job):
             caught.value.handle.wait(1)
 
     job[0].run(time_out)
+
+
+def test_an_operation_that_is_given_up_as_it_times_out_does_not_stay_bound(job):
+    def run(_):
+        is_paused, has_ended, is_told = (threading.Event() for _ in range(3))
+        announce = _task.Task._announce
+
+        def the_timeout_first(task, outcome, error):
+            is_timeout = isinstance(error, driftsum.Timeout)
+            (is_paused if is_timeout else has_ended).set()
+            assert (has_ended if is_timeout else is_told).wait(HANG_SECONDS)
+            announce(task, outcome, error)
+            is_told.set()
+
+        with impatient(), mock.patch.object(_task.Task, "_announce", the_timeout_first):
+            work = group_or_default(None).allreduce(torch.ones(1))
+            assert is_paused.wait(HANG_SECONDS)
+            work._task.give_up()
+            with pytest.raises(driftsum.Closed, match="given up"):
+                work.wait()
+
+    job[0].run(run)
 
 
 def test_a_receive_may_be_posted_long_before_its_message(job):
@@ -301,6 +338,37 @@ def test_an_error_goes_to_its_own_work_unless_that_was_dropped(job):
         dist.barrier()
 
     job.run(run)
+
+
+def test_a_dropped_works_error_comes_from_another_groups_wait_or_from_the_end(job):
+    def drop(group):
+        uneven = torch.ones(1 + dist.get_rank())
+        dist.all_reduce(uneven, group=group, async_op=True).get_future_result().wait()
+
+    def run(_):
+        group = dist.new_group()
+        drop(group)
+        with pytest.raises(driftsum.Mismatch, match="nobody has waited"):
+            dist.barrier()
+        dist.barrier()
+        drop(group)
+        with pytest.raises(driftsum.Mismatch, match="nobody has waited"):
+            dist.destroy_process_group()
+        dist.destroy_process_group()
+        assert not dist.is_initialized()
+
+    job.run(run)
+
+
+def test_a_program_that_just_ends_shows_a_timeout_that_nobody_heard_of(capfd, launch):
+    def run(_):
+        with impatient():
+            until(group_or_default(None).allreduce(torch.ones(1))._task.outcome.done)
+
+    start(job := launch([[0], [1]], init=False, patience=1), range(2), "cpu")
+    job[0].run(run)
+    job[0].exit()
+    assert "nobody has waited for it" in capfd.readouterr().err
 
 
 def test_polling_a_failed_operation_raises(job):

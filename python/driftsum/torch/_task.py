@@ -20,7 +20,6 @@ import torch
 import driftsum
 from driftsum.torch._interrupts import Outcome, settle
 from driftsum.torch._observer import Ended
-from driftsum.torch._staging import finish_copies
 
 Run = Callable[[Callable[[], None]], None]
 """Runs a function on a worker's thread."""
@@ -54,6 +53,7 @@ class Task:
         self.call_count = 0
         self.number = 0
         """Its place in its line, from 1."""
+        self.started_at = time.monotonic()
         self.is_dropped: Callable[[], bool] = lambda: False
         """Whether the caller has let go of its `Work`."""
         self.report: driftsum.Report | None = None
@@ -106,6 +106,9 @@ class Task:
 
     def end(self, error: BaseException | None) -> None:
         with self._changed:
+            if self._state is _State.PAUSED:
+                # The pause's error may still be on its way to the present outcome.
+                self.outcome = concurrent.futures.Future()
             outcome = self._stop_running(_State.ENDED)
             self.is_heard |= self._is_given_up
             self._outputs, self._pending = [], []
@@ -120,10 +123,6 @@ class Task:
         return report
 
     def _pause(self, error: driftsum.Error, step: int) -> None:
-        # The outputs are the caller's during the pause, and a call delivers its result only once.
-        delivered = [it.clone() for it in self._outputs] if self.report else []
-        if delivered and delivered[0].is_cuda:
-            finish_copies()
         places = _places(self._outputs)
         error.handle = _Handle(self, step)
         with self._changed:
@@ -139,8 +138,6 @@ class Task:
                 )
         if places != _places(self._outputs):
             raise driftsum.ConfigError("an output was resized, so the result has no place to go")
-        for output, copy in zip(self._outputs, delivered, strict=False):
-            output.copy_(copy)
 
     def _stop_running(self, state: _State) -> Outcome:
         self._renew_outcome()
