@@ -348,3 +348,4 @@ Each was by reading only.
 | The expected failure for a late first replica gives way to a test that passes: the job now waits, and never trains without it | Agreed | The new test would have failed on any other `Timeout`, and now tries again. |
 | A C loop that frees a timed-out iteration is expected to lose its state again, since that fix gave wrong updates and is undone | Agreed | The bug is open, and among the known issues. |
 | A late update from a deque is no longer expected to fail | Agreed | None: only the marker went. |
+| docs/pytorch.md: a kept `Work` keeps its own error, and `Work.wait(timeout)` leaves its operation running | Agreed | Both narrow sentences that were new, and said more than the code and its tests. |
