@@ -2,6 +2,7 @@
 
 mod cuts;
 mod failures;
+mod open;
 mod random;
 mod scale;
 mod start;

@@ -1,0 +1,74 @@
+//! Faults that are known, and not yet fixed. Each test passes for as long as its fault shows, so that CI lists it.
+
+use std::sync::Arc;
+
+use driftsum_protocol::membership::{Agreement, Voters};
+use driftsum_protocol::{Group, Rank};
+
+use crate::world::{State, World, ms};
+
+/// A restarted rank may be the start of a relaunch, so its agent keeps it waiting, and then has no rank to stay for.
+#[test]
+fn still_open_crashes_during_a_pause_of_half_of_the_hosts_end_the_job_after_a_minute() {
+    for hosts in [2, 4] {
+        let mut world = World::started(hosts as u32, 1, hosts as u32 / 2);
+        (hosts / 2..hosts).for_each(|at| world.agents[at].state = State::Paused);
+        for at in 0..hosts / 2 {
+            world.end_rank(at, at as u32, false);
+            world.run(ms(3000));
+            let is_welcome = world.agents[at].membership.welcomes(world.now, at as u32, world.now);
+            assert!(!is_welcome, "the fault no longer shows");
+        }
+        world.run(ms(50_000));
+        assert_eq!(world.running().count(), hosts / 2, "they wait for a minute");
+        world.run(ms(15_000));
+        assert_eq!(world.running().count(), 0, "the fault no longer shows");
+    }
+}
+
+/// A dead agent's machine gives the same answer, and then the error is due within a second.
+#[test]
+fn still_open_without_replacements_one_refusal_makes_a_live_rank_count_as_departed() {
+    let mut world = World::started(2, 1, 0);
+    let other = world.agents[1].addr.id;
+    world.cut_paths = [(0, 1)].into();
+    world.tell(0, |membership, now| {
+        membership.expect_no_replacements();
+        membership.handle_refused(now, other);
+    });
+    world.run(ms(100));
+    let lost = world.agents[0].membership.quorum_lost_with(world.now);
+    assert!(lost.is_some_and(|hosts| hosts.contains(1)), "the fault no longer shows");
+    // It is taken back, so a program that waits on the error's handle gets its result.
+    world.cut_paths.clear();
+    world.run_until(ms(3000), |world| world.agents[0].membership.departed().is_none());
+}
+
+/// The hosts that work on can't tell this from a crash. The first death begins a view change, and the next ones take its quorum.
+#[test]
+fn still_open_hosts_that_are_killed_before_they_say_that_they_have_finished_stop_the_rest() {
+    let mut world = World::started(6, 1, 0);
+    world.kill(0);
+    world.run_until(ms(1000), |world| world.agents[5].wedges > 0);
+    (1..4).for_each(|at| world.kill(at));
+    world.run(ms(20_000));
+    let is_wedged = world.agents[5].view.as_ref().is_some_and(|view| view.epoch == 0);
+    assert!(is_wedged, "the fault no longer shows");
+}
+
+/// Each group counts with its list of ranks. Here all share one list, so the test needs little memory.
+#[test]
+fn still_open_a_report_of_over_a_gibibyte_is_ignored() {
+    const RANKS: u32 = 4096;
+    let world = World::started(2, RANKS / 2, 0);
+    let voters = Arc::new(Voters::new(world.newest().clone(), 0));
+    let ranks: Arc<[Rank]> = (0..RANKS).collect();
+    let is_taken = |groups: u32| {
+        let group = |number: u32| Group { ranks: ranks.clone(), name: number.to_string().into() };
+        let mut sender = Agreement::new(voters.clone(), 0);
+        sender.wedge(Vec::from_iter((0..groups).map(|number| (group(number), 1))));
+        Agreement::new(voters.clone(), 1).merge(sender.round())
+    };
+    assert!(is_taken(100));
+    assert!(!is_taken((1 << 30) / (4 * RANKS)), "the fault no longer shows");
+}

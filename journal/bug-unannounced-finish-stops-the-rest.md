@@ -1,0 +1,14 @@
+# Hosts that are killed before they say that they have finished stop the rest
+
+Status: open
+
+**How it showed.** In a test of membership alone, four agents of six die within a moment, and none has announced a departure. The other two stay wedged.
+
+**Cause.** That is just what a crash of those hosts looks like. The first death begins a view change, and the later ones take its quorum. A wedge stops every
+group, and can't be taken back.
+
+**Fix.** None yet. `close()` could wait until another host has heard of it. That would make every exit depend on the network, and was not tried.
+
+**Test.** `still_open_hosts_that_are_killed_before_they_say_that_they_have_finished_stop_the_rest` in `crates/protocol/tests/membership/open.rs`.
+
+**Cost.** Work in a group of the remaining hosts ends with an error. No sum is wrong.
