@@ -12,3 +12,5 @@ was owed `TooManyMissing` within one.
 **Test.** `a_host_says_that_its_last_rank_has_closed_before_a_launcher_can_kill_it`, in `crates/protocol/tests/membership/failures.rs`.
 
 **Cost.** At the end of a job, up to one more message from each host to each neighbour.
+
+**Attempts to break it.** An independent check read the fix, and ran its test. It tried nothing more.

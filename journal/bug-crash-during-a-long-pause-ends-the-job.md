@@ -6,12 +6,10 @@ Status: open
 exited, and the rank that woke got `NoQuorum`.
 
 **Cause.** An agent that hears of no rank can't tell a pause of the others from a power cut, and so can't tell a restarted rank from a relaunch. It keeps
-the process waiting, and exits after a minute, with a vote that the job needs. [The fix for relaunches](bug-dead-run-swallows-its-relaunch.md) has widened
-this: a restarted rank now also waits while other ranks on its side live, so they need not all be down at once.
+the process waiting, and exits after a minute, with a vote that the job needs.
 
-**Fix.** None yet. One attempt had `Run::is_stuck` spare an agent whose vote is needed, unless a new agent has claimed a silent host. It failed on two
-hosts, where `Linger::welcomes` keeps the rank waiting too. If both gave way, a dead run would swallow its relaunch after a power cut. A full fix needs
-the process to say which launch it belongs to.
+**Fix.** None yet. [A restarted rank is taken in](bug-restarted-rank-waits-out-a-pause.md) as long as any rank on its side lives. If it were taken in without
+that, a dead run would swallow its relaunch after a power cut. A full fix needs the process to say which launch it belongs to.
 
 **Test.** `still_open_crashes_during_a_pause_of_half_of_the_hosts_end_the_job_after_a_minute` in `crates/protocol/tests/membership/open.rs`.
 

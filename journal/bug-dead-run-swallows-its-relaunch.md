@@ -15,3 +15,6 @@ for ever that it had none.
 **Test.** `a_run_that_has_lost_its_majority_lets_go_of_its_relaunch`, in `crates/protocol/tests/membership/failures.rs`.
 
 **Cost.** A rank that is restarted alone into such a run waits for a new job until `timeout`, where it got `NoQuorum`.
+
+**Attempts to break it.** An independent check tried long pauses, which look like dead hosts. It found that the fix [turned away restarted ranks that
+the job needed](bug-restarted-rank-waits-out-a-pause.md), which is fixed.

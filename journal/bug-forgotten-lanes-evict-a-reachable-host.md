@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `a_dead_paths_lane_is_written_to_at_every_timeout` in `crates/protocol/src/transport/tests.rs`.
 
 **Cost.** One small packet for each lane of a dead path, at each timeout.
+
+**Attempts to break it.** None aimed at this fix. An independent check ran 37,500 fresh seeds across all families of the simulator, and none failed.

@@ -13,3 +13,5 @@ independent check's case the job now goes on after 7 s.
 that a standstill needs a cause.
 
 **Cost.** A host that reaches nobody in its row or column may be evicted, and then comes back.
+
+**Attempts to break it.** None aimed at this fix. An independent check ran 37,500 fresh seeds across all families of the simulator, and none failed.

@@ -17,3 +17,7 @@ list the ranks that closed, and those on absent hosts don't count against the qu
 **Cost.** Once a rank has left, a dead host is left out 0.1 to 0.2 s later. Dead hosts that nothing needs stay voters, and so count against a later
 majority. `View` gains a field, so the wire's version is raised. If every finishing host is killed before any has said that its ranks closed, it still
 looks like a crash of most hosts.
+
+**Attempts to break it.** An independent check ran 1,800 fresh seeds of `finishers`. On real processes, it had four hosts of a transactional job
+finish and be killed, while two summed in their own group for 9 s, with `replacements` on and off. All passed. [Hosts that are killed before they
+have spoken](bug-unannounced-finish-stops-the-rest.md) still stop the rest.

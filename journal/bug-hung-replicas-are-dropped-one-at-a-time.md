@@ -12,3 +12,5 @@ check's case now takes 2.2 s.
 **Test.** `test_hung_replicas_are_dropped_together` in `tests/test_stalls.py`, and the mutation `restart-every-clock`.
 
 **Cost.** It may cost a second abort, of an attempt that has just begun.
+
+**Attempts to break it.** None aimed at this fix. An independent check ran 37,500 fresh seeds across all families of the simulator, and none failed.

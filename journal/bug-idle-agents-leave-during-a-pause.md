@@ -18,3 +18,6 @@ confirmed before a new process is let in. The simulator now checks the wait.
 **Cost.** Such an agent can't tell a pause from a power cut. After a power cut it stays for a minute and not two seconds, and a relaunch on its host
 waits for it. If all ranks crash and some agents are killed too, the other agents stay for `patience`. Ranks that close, and jobs with `replacements`
 off, keep the two seconds.
+
+**Attempts to break it.** An independent check ran fresh seeds of every family, and none failed. On real processes, [a pause of over a
+minute](bug-crash-during-a-long-pause-ends-the-job.md) still ended a job on two hosts.

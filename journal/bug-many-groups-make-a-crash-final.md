@@ -15,3 +15,7 @@ change may gather 1 GiB of them, and not 64 MiB.
 
 **Cost.** A new message on the wire. Such a change is slow: that case now takes 7 s. Nothing above 20 MB of reports has been run, and a job with over
 1 GiB, about four million groups, would still stop at its first crash.
+
+**Attempts to break it.** On real processes with 6 MB of reports, an independent check killed a host, and 80 ms later killed a second and paused a third
+for 7 s. The job went on, and took both back. Forged and repeated pieces were considered by reading only: no panic was found, and a peer can make a host
+hold only what it sends. [The limit of 1 GiB](bug-too-many-groups-stop-a-view-change.md) comes sooner with large groups.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_restarted_rank_is_not_told_what_was_meant_for_its_predecessor` in `tests/test_departures.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** None aimed at this fix. An independent check ran 37,500 fresh seeds across all families of the simulator, and none failed.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `test_a_host_that_wakes_after_the_job_has_ended_does_not_wait_for_it` in `tests/test_departures.py`.
 
 **Cost.** The error takes `patience`, and at least 5 s. If the other machines are silent, the wait still lasts until `timeout`.
+
+**Attempts to break it.** None aimed at this fix. An independent check ran 37,500 fresh seeds across all families of the simulator, and none failed.

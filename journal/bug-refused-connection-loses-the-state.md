@@ -22,3 +22,7 @@ README's limits.
 **Cost.** By the code, the view after a host's death comes 40 ms, and 3 ms for each neighbour, later. A true `StateLost` or `GroupLost` after a host's
 death comes `patience` later, unless that host is replaced. `NoQuorum` for dead agents takes `patience` where that is more than 5 s: by default 10 s.
 With `replacements` off, a refusal that leaves no quorum still raises `TooManyMissing` at once.
+
+**Attempts to break it.** An independent check ran 12,000 fresh seeds of `firewalls` and 4,800 of `partings`, and none failed. It ran 3,800 more with
+`replacements` off. None gave a wrong sum, but about one in seven [ended early](bug-firewall-ends-a-job-without-replacements.md). [A long
+rejection](bug-long-firewall-loses-the-state.md) is still open too.

@@ -13,3 +13,5 @@ case now dropped nobody in 10 runs.
 `step-out-without-a-warning`.
 
 **Cost.** A host at a tenth of the speed is out after 0.6 to 1.1 s, and not 0.4 to 0.5 s.
+
+**Attempts to break it.** An independent check ran 1,500 fresh seeds of `blips` and 900 of `slowdowns`, and none failed.

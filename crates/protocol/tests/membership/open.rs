@@ -13,9 +13,9 @@ fn still_open_crashes_during_a_pause_of_half_of_the_hosts_end_the_job_after_a_mi
     for hosts in [2, 4] {
         let mut world = World::started(hosts as u32, 1, hosts as u32 / 2);
         (hosts / 2..hosts).for_each(|at| world.agents[at].state = State::Paused);
+        (0..hosts / 2).for_each(|at| world.end_rank(at, at as u32, false));
+        world.run(ms(3000));
         for at in 0..hosts / 2 {
-            world.end_rank(at, at as u32, false);
-            world.run(ms(3000));
             let is_welcome = world.agents[at].membership.welcomes(world.now, at as u32, world.now);
             assert!(!is_welcome, "the fault no longer shows");
         }
