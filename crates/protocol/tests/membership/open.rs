@@ -64,7 +64,7 @@ fn still_open_a_report_of_over_a_gibibyte_is_ignored() {
     let voters = Arc::new(Voters::new(world.newest().clone(), 0));
     let ranks: Arc<[Rank]> = (0..RANKS).collect();
     let is_taken = |groups: u32| {
-        let group = |number: u32| Group { ranks: ranks.clone(), name: number.to_string().into() };
+        let group = |number: u32| Group { ranks: ranks.clone(), name: number.to_string() };
         let mut sender = Agreement::new(voters.clone(), 0);
         sender.wedge(Vec::from_iter((0..groups).map(|number| (group(number), 1))));
         Agreement::new(voters.clone(), 1).merge(sender.round())
