@@ -20,6 +20,4 @@ that, as IPoIB's connected mode might, is not noticed.
 
 **Attempts to break it.** An independent check made this fault 27 times with the fix, and 26 of them cost 2.5 to 7.7 s with a `patience` of 2 s. **In one, no step completed until the repair, 12 s later.**
 There the host's path to one peer led through a TCP proxy, which hides the loss from TCP. Only the [stall timeout](stalled-lanes.md) ends such a lane, and until then the host
-can be heard on it. So behind a proxy this fault costs up to 5 s more: 20 traced ones cost 2.5 to 6.4 s. In the long one, the same proxy had swallowed frames 34 s before, and
-[that can leave a lane with a timeout of 10 s](bug-stall-timeout-stays-doubled.md), which is now fixed. That is the likely cause. The run had no detailed log, and nine tries of those two faults in a row did
-not repeat it. CI runs that check without faults, so this can't fail it.
+can be heard on it. That delay [is still open](bug-lost-large-packets-behind-a-proxy.md), though [one part of it](bug-stall-timeout-stays-doubled.md) is fixed. This page's `fixed` means only that the stall is no longer for good.

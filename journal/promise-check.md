@@ -1,7 +1,7 @@
 # Every promise, checked against records
 
 Someone who wrote none of the library checked [the list of promises](../docs/promises.md) against records of real processes under faults.
-**With the fixes in, no record has a wrong sum, a wrong state, a bad checkpoint or a wrong exit code.** One record has [a stall](#a-stall-that-is-left), whose likely cause has since been fixed. Other promises are broken by
+**With the fixes in, no record has a wrong sum, a wrong state, a bad checkpoint or a wrong exit code.** One record has [a stall](#a-stall-that-is-left), which is open. Other promises are broken by
 the README's [known issues](../README.md#known-issues), which no record provokes. Many were not checked by any record.
 
 ## How
@@ -74,7 +74,7 @@ In `firewalls` with seed 104, host 1 lost all incoming packets of over 1,200 byt
 The bound is 8.5 s. Its connections to host 2 went through the check's proxy, which keeps TCP healthy, and that path was never called dead.
 
 In 39 trials of that fault, steps went on after 2.4 to 7.7 s, and once after 9.8 s, again on a host behind the proxy. The likely cause is that such a lane ends only by the timer for lanes that make no progress,
-which takes 5 s and doubles, and that the host is heard through it meanwhile. The bound was left as it is. Later, that timer was found to [stay doubled](bug-stall-timeout-stays-doubled.md), which is fixed. The runs above were made before that.
+which takes 5 s and doubles, and that the host is heard through it meanwhile. The bound was left as it is. Later, that timer was found to [stay doubled](bug-stall-timeout-stays-doubled.md), which is fixed. But seed 104 then still stalled for 10.4 s, so [this is open](bug-lost-large-packets-behind-a-proxy.md).
 
 ## Every failed run
 
@@ -82,7 +82,7 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 |---|---|---|---|
 | `firewalls` 0, 100, 101 (twice) | before the fixes | a rejected NIC dropped a replica; a rejected path lost the state; a rejected host hung the job for good; lost large packets, and agents without ranks, stopped steps | known bugs, since fixed |
 | `firewalls` 0, 1 | before the fix for large packets | steps stopped for 12 and 6.8 s | the same |
-| `firewalls` 104, and one trial of that fault alone | after it | steps stopped for 12 and 9.8 s | above: the likely cause is fixed |
+| `firewalls` 104, and one trial of that fault alone | after it | steps stopped for 12 and 9.8 s | **open**, above |
 | `launches` 0, 1 (twice), 2 | before the fixes | exit code 0 after a kill in the final save; training began again at 0; `sys.exit(1)` ended the job; two launches were summed together; relaunches hung | known bugs, since fixed |
 | `launches` 1, in a draft | before the fixes | launchers ran for ever beside a rank that kept failing | The draft's script waited for that rank, and `max_missing` let the job go on. That story now has `max_missing` 0 |
 | `backend` 0 (twice), 1 | before the fixes | calls were paired wrongly, also with no fault; a timeout of 4 s took 19 | known bugs, since fixed |
