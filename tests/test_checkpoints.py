@@ -3,6 +3,7 @@
 `test_one_process.py` resumes every optimizer, type and layout.
 """
 
+import copy
 import errno
 import functools
 import itertools
@@ -24,7 +25,7 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 import torch.distributed.checkpoint as dcp  # noqa: E402
-from test_replica import started, started_warm  # noqa: E402
+from test_replica import batch, started, started_warm, state_of  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.checkpoint.state_dict import get_state_dict  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
@@ -277,6 +278,26 @@ class Oddities:
 
     def load_state_dict(self, values):
         self.values = values
+
+
+def test_a_checkpoint_is_saved_though_pytorch_returns_only_part_of_its_metadata(launch, tmp_path):
+    """Imitates PyTorch 2.11, whose writer completes a copy."""
+
+    def script(_):
+        finish = dcp.FileSystemWriter.finish
+        dcp.FileSystemWriter.finish = lambda self, metadata, results: finish(
+            self, copy.copy(metadata), results
+        )
+        model = nn.Linear(8, 8)
+        replica = Replica(model, optim.SGD(model.parameters()))
+        replica.run(1, lambda _: model(batch(0, 0)).sum().backward())
+        saved = state_of(model)
+        assert replica.save_checkpoint(tmp_path)
+        nn.init.zeros_(model.weight)
+        replica.load_checkpoint(tmp_path)
+        assert state_of(model) == saved
+
+    started(launch, [[0]]).run(script)
 
 
 def test_each_rank_resumes_its_own_state_whatever_that_holds(launch, tmp_path):

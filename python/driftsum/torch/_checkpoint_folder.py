@@ -73,10 +73,14 @@ class Save:
 
     def publish(self, metadata: Metadata) -> bool:
         """Says whether the folder now holds this save, on the disk, or was taken by a later one."""
-        for place in metadata.storage_data.values():
-            place.relative_path = f"{self.name}/{place.relative_path}"
         draft, published = self._draft(self.name), f"{self._folder}/.metadata"
         try:
+            if metadata.storage_data is None:
+                # What `save` returns in PyTorch 2.11 doesn't say where the tensors lie.
+                written = self._files.cat_file(f"{self._folder}/{self.name}/.metadata")
+                metadata = pickle.loads(written)
+            for place in metadata.storage_data.values():
+                place.relative_path = f"{self.name}/{place.relative_path}"
             self._files.pipe_file(draft, pickle.dumps(metadata))
             self._sync(draft, f"{self._folder}/{self.name}", self._folder)
             # Whoever takes the ticket after this line also deletes the draft, and the rename fails.
