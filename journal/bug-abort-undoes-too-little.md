@@ -10,10 +10,13 @@ wrong in silence.
 **Cause.** `Undo` knew only buffers and generators. A buffer and the attribute that describes it were treated apart.
 
 **Fix.** A module whose buffers an aborted body has changed gets its attributes, dicts and hooks back with them. Other modules are left alone, since an
-attribute may record something that we can't undo. A heal, a checkpoint and DDP's broadcast leave a cache alone on both sides, that is an unsaved buffer that was replaced along with an
-attribute.
+attribute may record something that we can't undo. A heal and a checkpoint [keep an unsaved buffer and its attributes together](bug-a-running-mean-is-taken-for-a-cache.md).
 
 **Test.** The cases *cache grows* and *cache shrinks* of `tests/test_one_process.py`; `test_an_abort_puts_a_module_s_attributes_and_hooks_back_with_its_buffers`
 in `tests/test_replica_leftovers.py`; and `test_a_scaler_and_epochs_that_a_replacement_has_missed` in `tests/test_replica_habits.py`.
 
-**Cost.** Each attempt makes shallow copies of the dicts of every module that has buffers.
+**Cost.** Each attempt makes shallow copies of the dicts of every module: about 4 ms for a thousand modules, on a busy machine.
+
+**Attempts to break it.** An independent check broke it twice. The first fix left out of a heal every unsaved buffer that had been replaced along with
+an attribute, [a running mean too](bug-a-running-mean-is-taken-for-a-cache.md). And a module's first buffer outlasted the aborted body that had registered it, with
+the stand-in that it was made from. Now every module is noted before a body: `test_a_buffer_that_a_body_registers_is_undone_and_healed`.

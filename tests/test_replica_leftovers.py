@@ -250,3 +250,159 @@ def test_the_calls_that_pytorch_makes_only_with_a_gpu_survive_a_fault(launch, tm
     first, second, third = with_a_replacement(job, 1, script, tmp_path / "waits")
     assert first[1] == third[1] == ([1, 0, 3], 4)
     assert first[2] == second[2] == third[2] == ([1, 2, 3], 6)
+
+
+class Centred(nn.Module):
+    """Subtracts a running mean that no `state_dict` has. It is no cache: nothing rebuilds it."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight, self.count = nn.Parameter(torch.ones(8)), 0
+        self.register_buffer("mean", torch.zeros(8), persistent=False)
+
+    def forward(self, inputs):
+        self.count += 1
+        self.mean = self.mean + (inputs.mean(0) - self.mean) / self.count
+        return ((inputs - self.mean) * self.weight).square().mean()
+
+
+class Shaped(nn.Module):
+    """Caches a table, and knows its shape only by a tuple."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight, self.shape = nn.Parameter(torch.ones(8)), (1, 8)
+        self.register_buffer("table", torch.ones(1, 8), persistent=False)
+
+    def forward(self, inputs):
+        # The replacement's first batch has the shape that it started with, and the donor has not.
+        inputs = inputs[: 1 if torch.equal(inputs, batch(2, 0)) else None]
+        if inputs.shape != self.shape:
+            self.shape, self.table = tuple(inputs.shape), torch.ones(inputs.shape).cumsum(0)
+        return (inputs * self.table * self.weight).square().mean()
+
+
+class Halved(nn.Module):
+    """Only half of its cache is in a buffer, so a heal must leave all of it alone."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight, self.length, self.sines = nn.Parameter(torch.ones(8)), 1, torch.zeros(1, 1)
+        self.register_buffer("cosines", torch.ones(1, 1), persistent=False)
+
+    def forward(self, inputs):
+        if len(inputs) != self.length:
+            angles = torch.arange(len(inputs))[:, None]
+            self.length, self.cosines, self.sines = len(inputs), angles.cos(), angles.sin()
+        return ((inputs * self.cosines + self.sines) * self.weight).square().mean()
+
+
+def test_a_heal_keeps_unsaved_buffers_and_the_attributes_beside_them_together(launch):
+    def train(victim):
+        model = nn.ModuleList([Centred(), Shaped(), Halved()])
+        for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.1)).iterations(4):
+            if iteration == 2:
+                die(victim)
+            sum(it(batch(iteration, 0)) for it in model).backward()
+        return own_parts(model), model[0].mean.tolist(), model[0].count
+
+    assert_as_undisturbed(launch, [[0], [1]], 1, train)
+
+
+def test_a_running_mean_with_a_counter_is_broadcast_by_ddp_and_is_in_a_checkpoint(launch, tmp_path):
+    def train(resumes):
+        model, seen = Centred(), {}
+        model.register_forward_pre_hook(lambda *_: seen.update({model.count: model.mean.tolist()}))
+        ddp = nn.parallel.DistributedDataParallel(model)
+
+        def on_commit(_):
+            if replica.iteration == 2:
+                replica.save_checkpoint(tmp_path)
+
+        replica = Replica(ddp, optim.SGD(ddp.parameters(), lr=0.1), on_commit=on_commit)
+        if resumes:
+            replica.load_checkpoint(tmp_path)
+        replica.run(4, lambda iteration: ddp(batch(iteration, replica.index)).backward())
+        return own_parts(model), seen.get(2), seen.get(3)
+
+    job = started(launch, [[0], [1]])
+    first, second = job.run(lambda _: train(resumes=False))
+    resumed = job.run(lambda _: train(resumes=True))
+    assert resumed[0] == first
+    assert resumed[1] == second == first
+
+
+class Standardised(nn.Module):
+    """Has no buffer until it takes a scale from the first batch that it sees."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight, self.has_scale = nn.Parameter(torch.ones(8)), False
+
+    def forward(self, inputs):
+        if not self.has_scale:
+            dist.all_reduce(scale := inputs.std(0), dist.ReduceOp.AVG)
+            self.register_buffer("scale", scale, persistent=False)
+            self.has_scale = True
+        return (inputs * self.scale * self.weight).square().mean()
+
+
+@pytest.mark.parametrize("killed_in", [1, 2])
+def test_a_buffer_that_a_body_registers_is_undone_and_healed(launch, killed_in):
+    def train(victim):
+        model = Standardised()
+        for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.1)).iterations(4):
+            if iteration == killed_in:
+                dist.barrier()
+                die(victim)
+            if iteration:
+                model(batch(iteration, dist.get_rank())).backward()
+        return own_parts(model), model.scale.tolist()
+
+    assert_as_undisturbed(launch, [[0], [1]], 1, train)
+
+
+class Interleaved(optim.Optimizer):
+    """Its two moments are the columns of one table, through which it decays them."""
+
+    def __init__(self, weight):
+        super().__init__([weight], {})
+        self.weight, self.table = weight, torch.zeros(*weight.shape, 2)
+        self.state[weight].update(first=self.table[..., 0], second=self.table[..., 1])
+
+    @torch.no_grad()
+    def step(self):
+        self.table.mul_(0.5)
+        self.weight.sub_(self.state[self.weight]["first"].add_(self.weight.grad))
+
+
+def test_a_heal_fills_an_optimizer_s_views_of_a_larger_tensor(launch):
+    def train(_):
+        model = nn.Linear(1, 2, bias=False)
+        nn.init.zeros_(model.weight)
+        for iteration in Replica(model, Interleaved(model.weight)).iterations(4):
+            if iteration == 2:
+                die(1)
+            model.weight.sum().backward()
+        return model.weight.tolist()
+
+    moments = [1, 1.5, 1.75, 1.875]
+    assert with_a_replacement(started(launch, [[0], [1]]), 1, train) == [[[-sum(moments)]] * 2] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only comparisons see a new seed")
+def test_ranks_that_were_seeded_apart_in_the_middle_of_a_run_stay_apart(launch):
+    def train(_):
+        model = nn.Linear(8, 8)
+        torch.manual_seed(0)
+        for iteration in Replica(model, optim.SGD(model.parameters())).iterations(6):
+            if iteration == 3:
+                torch.manual_seed(1 + dist.get_rank())
+            if iteration == 4:
+                dist.barrier()
+                die(1)
+            draws = torch.rand(4).tolist()
+        return draws
+
+    first, second = with_a_replacement(started(launch, [[0], [1]]), 1, train)
+    assert first != second

@@ -165,11 +165,17 @@ class Contents:
             moments = _renamed(moments, dict(zip(numbers, self._parameters(), strict=True)))
         # A buffer that isn't persistent is the script's to build, until training changes it.
         buffers = self._unsaved_buffers().items()
+        changed = {at: it for at, it in buffers if _hash(it) != self._first_buffers.get(at)}
+        beside = self._caches.attributes(self._modules.items())
+        # A buffer may have been replaced by its first value, and its attributes need it.
+        beside = {path: it for path, it in beside.items() if it["replaced"]}
+        changed |= {at: it for at, it in buffers if at[0] in beside}
         return {
             "model": get_model_state_dict(self._model),
             "optimizer": moments,
             "state": [other.state_dict() for other in self._others],
-            "buffers": {at: it for at, it in buffers if _hash(it) != self._first_buffers.get(at)},
+            "buffers": changed,
+            "attributes": beside,
             "modes": self._modes,
         }
 
@@ -200,9 +206,7 @@ class Contents:
         load_exactly(self._optimizer, moments)
         for other, state in zip(self._others, tree["state"], strict=True):
             load_exactly(other, state)
-        for (path, name), value in tree["buffers"].items():
-            if (module := self._modules.get(path)) is not None:
-                _set_buffer(module, name, value)
+        self._caches.load(self._modules, tree["buffers"], tree.get("attributes", {}))
         for path, module in self._modules.items():
             module.training, trained = tree["modes"].get(path, (module.training, {}))
             for name, parameter in _own(module):
@@ -270,14 +274,6 @@ def _unwrapped(module: nn.Module, path: str = "") -> Iterator[tuple[str, nn.Modu
 
 def _own(module: nn.Module) -> Iterator[tuple[str, Tensor]]:
     return ((name, it) for name, it in module._parameters.items() if it is not None)
-
-
-def _set_buffer(module: nn.Module, name: str, value: Tensor) -> None:
-    buffer = module._buffers.get(name)
-    if buffer is not None and (buffer.shape, buffer.dtype) == (value.shape, value.dtype):
-        local(buffer).copy_(local(value))
-    else:
-        module.register_buffer(name, value, persistent=False)
 
 
 def _is_usual(moments: dict[str, Any]) -> bool:
