@@ -1,6 +1,6 @@
 # Capturing a CUDA graph while an earlier operation was under way failed both
 
-Status: fixed
+Status: open
 
 **How it showed.** A script started an all-reduce, and captured one addition while the sum ended.
 
@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** The backend's threads use CUDA's relaxed mode of capture.
 
-**Test.** The check `completes_beside_a_capture` in `tests/cuda_checks.py` needs a GPU.
+**Test.** The check `completes_beside_a_capture` in `tests/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** None known.
 

@@ -10,6 +10,8 @@ offload on PyTorch 2.11 all 6 were, and with a branch of the model on a side str
 **Fix.** Each hook notes its stream. The copy waits for those streams, and tells the allocator that it uses the gradients' memory.
 
 **Test.** `test_a_branch_of_the_model_runs_on_another_of_the_gpu_s_streams` and `test_fsdp_is_still_reducing_on_a_stream_of_its_own`, in
-`tests/test_replica_gradients.py`. **It has not run on a GPU yet.**
+`tests/test_replica_gradients.py`. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** With CPU offload, backward's thread waits for the GPU once a bucket.
+
+**Attempts to break it.** An independent check read the fix, and found nothing. It had no GPU.

@@ -12,3 +12,5 @@ by side.
 **Test.** The layout *tp* and the cases *channels_last* of `tests/test_one_process.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix, and found nothing. It had no GPU.

@@ -12,3 +12,5 @@ Status: fixed
 `test_parameters_lie_on_the_cpu_and_on_a_gpu` has real threads of PyTorch's. **That one has not run on a GPU yet.**
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix, and found nothing. It had no GPU.

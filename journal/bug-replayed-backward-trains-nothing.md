@@ -10,6 +10,6 @@ Status: open
 two lines that make the script right. `Replica` can't take the gradients itself: any clipping after the replay would already have missed them.
 
 **Test.** `gradients_written_to_tensors_from_before_the_loop` in `tests/test_replica_refusals.py`, on the CPU.
-`test_a_cuda_graph_of_backward_trains_or_is_refused` in `tests/test_replica_gradients.py` has real graphs. **That one has not run on a GPU yet.**
+`test_a_cuda_graph_of_backward_trains_or_is_refused` in `tests/test_replica_gradients.py` has real graphs. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** Gradients from before the loop stay in memory until the first body has ended.

@@ -17,3 +17,6 @@ of the outermost.
 *sometimes* of `tests/test_one_process.py`.
 
 **Cost.** Two elements more for each parameter. A rank that lacks a gradient reads the flags, which on a GPU waits for its stream.
+
+**Attempts to break it.** An independent check killed a rank in a job with an unused layer, a sparse embedding that only one replica used, and clipping in the
+body. The weights were an undisturbed run's.
