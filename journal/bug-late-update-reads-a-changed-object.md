@@ -23,3 +23,4 @@ for a log of 200,000 dicts on a busy machine.
 
 **Attempts to break it.** A second check changed 14 kinds of object behind a snapshot. Changes in a `threading.local` and a `BytesIO` went
 unseen, and are now noticed. Those of a random generator's state still do.
+Its author found that a dataclass's generated methods made every field an input, which cost states for nothing. They are now left out.

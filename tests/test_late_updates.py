@@ -314,3 +314,15 @@ def test_a_checkpoints_count_is_that_of_the_state_copied_before_it(run, where):
         return [*checkpoints, (len(updates), comm.committed)]
 
     assert all(state == count for state, count in run(rank))
+
+
+def test_a_dataclasss_field_that_update_does_not_name_may_change():
+    @dataclass
+    class Progress:
+        steps: int = 0
+        timeouts: int = 0
+
+    progress = Progress()
+    snapshot = driftsum._snapshot.Snapshot(lambda: progress.steps)
+    progress.timeouts += 1
+    assert not snapshot.inputs.first_change()

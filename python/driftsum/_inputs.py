@@ -152,8 +152,11 @@ def _is_ignored(item: Any) -> bool:
 
 
 def _is_operator(name: str, value: object) -> bool:
-    is_special = name.startswith("__") and name not in ("__init__", "__annotate_func__")
-    return is_special and type(value) is FunctionType
+    """Not those that `dataclass` writes: they name every field, and would make each an input."""
+    if type(value) is not FunctionType or not name.startswith("__"):
+        return False
+    is_generated = value.__code__.co_filename == "<string>" or name == "__replace__"
+    return not is_generated and name not in ("__init__", "__repr__", "__annotate_func__")
 
 
 def _is_tensor(item: Any) -> bool:
