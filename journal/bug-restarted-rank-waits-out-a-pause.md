@@ -15,3 +15,5 @@ so once a new agent has claimed one of them, which is what a relaunch does.
 
 **Cost.** Suppose that half of the hosts lose power, and a relaunch reaches an old agent while an old rank still lives, and before any such claim. That rank
 then waits in the old run until `timeout`.
+
+**Attempts to break it.** A second reader, who only read it, found no wrong sum. They noted that no test shows the cost above.

@@ -349,3 +349,4 @@ Each was by reading only.
 | A C loop that frees a timed-out iteration is expected to lose its state again, since that fix gave wrong updates and is undone | Agreed | The bug is open, and among the known issues. |
 | A late update from a deque is no longer expected to fail | Agreed | None: only the marker went. |
 | docs/pytorch.md: a kept `Work` keeps its own error, and `Work.wait(timeout)` leaves its operation running | Agreed | Both narrow sentences that were new, and said more than the code and its tests. |
+| The new test of crashes during a long pause now has them come at once, since crashes in turn were fixed | Agreed, after it had landed | It was changed in the same commit as the fix. |
