@@ -16,3 +16,6 @@ another object in an attribute has changed too is it left alone, since no heal c
 
 **Cost.** Heals and checkpoints hold cached tables, and one more entry. If the ranks of a replica have cached different tables, their checkpoint needs the same
 `replica_size`. Under DDP's broadcast, replicas must have tables of one size, as they must without `Replica`.
+
+**Attempts to break it.** A second check broke the first version with a rotary table whose length starts as a number and becomes a tensor: the table was carried
+without it. That is a cache again: `test_a_heal_leaves_a_cache_alone_whose_length_has_become_a_tensor`.

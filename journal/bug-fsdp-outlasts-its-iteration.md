@@ -15,6 +15,9 @@ only if the body had raised, and only with a PyTorch that has `reset_iter_state`
 
 **Test.** `test_fsdp_forgets_a_body_that_an_abort_ends_after_one_micro_batch` in `tests/test_replica_leftovers.py`, and the cases *taught*, *evaluated* and
 *prefetched* of `tests/test_one_process.py`.
-The reset by hand has not run on PyTorch 2.11 itself.
 
 **Cost.** A module that the script keeps gathered, such as a teacher, is gathered again in each iteration. The reset uses private names of PyTorch's.
+
+**Attempts to break it.** An independent check ran the reset by hand on PyTorch 2.11 itself, on the CPU. The first test above passed. So did, from
+`tests/test_one_process.py`, the kill under *fsdp* and the resume under *hsdp*, without `Rprop`, which 2.11 can't step on DTensors. The kill under *hsdp* was
+refused in its first iteration, as intended: in float16 and float64, HSDP averages by a `SUM`, and 2.11 has no hook to correct that for an absent replica.

@@ -332,6 +332,34 @@ def test_a_running_mean_with_a_counter_is_broadcast_by_ddp_and_is_in_a_checkpoin
     assert resumed[1] == second == first
 
 
+class Stretched(nn.Module):
+    """Rescales its frequencies for a long batch, and then has that length as a tensor."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight, self.longest = nn.Parameter(torch.ones(8)), 2
+        self.register_buffer("frequencies", torch.ones(8), persistent=False)
+
+    def forward(self, length):
+        if length > self.longest:
+            self.longest, self.frequencies = torch.tensor(length), torch.ones(8) / length
+        if length <= 2 < self.longest:
+            self.longest, self.frequencies = 2, torch.ones(8)
+        return (self.frequencies * self.weight).sum()
+
+
+def test_a_heal_leaves_a_cache_alone_whose_length_has_become_a_tensor(launch):
+    def train(victim):
+        model = Stretched()
+        for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.5)).iterations(4):
+            if iteration == 2:
+                die(victim)
+            model(8 if iteration < 2 else 1).backward()
+        return own_parts(model)
+
+    assert_as_undisturbed(launch, [[0], [1]], 1, train)
+
+
 class Standardised(nn.Module):
     """Has no buffer until it takes a scale from the first batch that it sees."""
 
