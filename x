@@ -151,8 +151,7 @@ task_fuzz() {
 task_families() {
     install_tools
     task_install
-    rm -rf target/records
-    step python -m testing.checks brief target/records "$@"
+    run_families "$@"
 }
 
 ## rdma [ARGS]    the RDMA transport under faults, in emulated hosts; as root on Debian; ARGS go to pytest
@@ -165,23 +164,31 @@ task_memory() {
     in_guests tests/rdma/memory_limit.py "$@"
 }
 
-## deep           mutations, fuzz and families, side by side
+## deep           mutations, fuzz, gate and families, side by side
 task_deep() {
-    # The first two keep every core busy, and the families' processes have deadlines.
+    install_tools
+    task_install
+    # The first three keep every core busy, and the families' processes have deadlines.
     local running=() failed=0 job
     nice -n 19 testing/mutations/run & running+=($!)
     nice -n 19 testing/fuzz/run & running+=($!)
-    task_families & running+=($!)
+    nice -n 19 python benchmarks/gate.py --jobs $(($(nproc) / 4 + 1)) & running+=($!)
+    run_families & running+=($!)
     for job in "${running[@]}"; do
         wait "$job" || failed=1
     done
-    ((!failed)) || die "a mutation was MISSED, or a fuzzer or a family FAILED: see above"
+    ((!failed)) || die "a mutation was MISSED, a row of the gate was LOST, or a fuzzer or a family FAILED: see above"
 }
 
 ## help           this list
 task_help() {
     echo "usage: ./x TASK"
     sed -n 's/^## /  /p' x
+}
+
+run_families() {
+    rm -rf target/records
+    step python -m testing.checks brief target/records "$@"
 }
 
 in_guests() {
