@@ -13,3 +13,5 @@ was lost. `import driftsum` followed by `import torch` is such an order.
 **Test.** `tests/test_launcher_verdicts.py`: `test_exit_1_is_a_crash_also_if_multiprocessing_was_imported_after_driftsum`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix and reran its test, and found nothing.

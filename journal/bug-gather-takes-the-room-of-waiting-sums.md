@@ -12,3 +12,5 @@ allocation failed, and the agent died. No sum was wrong.
 **Test.** `test_a_call_of_another_kind_leaves_the_room_of_waiting_frames_alone` in `tests/test_shared_memory.py`. It limits addresses. No real limit on memory was tried.
 
 **Cost.** Where memory is tight, a call that is made while large sums are under way may get `OutOfMemory` sooner.
+
+**Attempts to break it.** An independent check read the fix and reran its test, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** In `tests/test_torch_order.py`: `test_an_operation_that_is_given_up_as_it_times_out_does_not_stay_bound`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only read the fix, and found nothing.

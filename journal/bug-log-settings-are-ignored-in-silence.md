@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_setting_that_cannot_be_used_is_reported_and_warnings_go_on` in `tests/test_agent_log.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only read the fix, and found nothing.

@@ -13,3 +13,5 @@ the second, whose rank joined the first as a replacement.
 
 **Cost.** A file of a few bytes in `/tmp`. Launches in containers that share no `/tmp` still don't see each other's. Nor do two that run at once with
 different `TMPDIR` refuse each other.
+
+**Attempts to break it.** An independent check read the fix and reran its test, and found nothing.

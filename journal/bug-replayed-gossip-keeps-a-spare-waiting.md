@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `crates/cli/src/run/gossip/tests.rs`: `replayed_datagrams_do_not_keep_a_dead_hosts_place_from_the_spare`.
 
 **Cost.** A new format for the datagrams, which are a few bytes longer. Somebody who can hold datagrams back can still deliver each once, late.
+
+**Attempts to break it.** An independent check only read the fix, and found nothing.

@@ -17,3 +17,5 @@ so once a new agent has claimed one of them, which is what a relaunch does.
 then waits in the old run until `timeout`.
 
 **Attempts to break it.** A second reader, who only read it, found no wrong sum. They noted that no test shows the cost above.
+
+**Attempts to break it.** An independent check only read the fix, and found no fault beyond that cost.

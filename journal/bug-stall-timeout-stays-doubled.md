@@ -12,3 +12,5 @@ that had been carrying frames again was hung up only after 10 s without an ack, 
 **Test.** `a_frame_that_gets_through_ends_the_doubling_for_the_open_lane_too` in `crates/protocol/src/transport/tests.rs`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only read the fix, and found nothing.

@@ -87,6 +87,9 @@ A peer that held the token could also announce a huge step, and make a host spen
 [bounded](what-to-take-on-trust.md) since. `node` was still
 finding new code at the end, so it deserves longer.
 
+Later, with no finding: `node` ran for 2 processor-hours (1.3 million inputs), and the other four for 14 minutes each. That was before the
+[fixes to membership and start-up](README.md#bugs). After most of those, in a second build, `node` ran for 22 minutes and `handshake` for 11.
+
 ## Mutations, fuzzers and fault families in CI
 
 CI ran only the model's mutations, and a test that lacked namespaces or a package was skipped without a word. The aim was to run
