@@ -206,6 +206,28 @@ def test_an_operation_that_times_out_between_its_calls_holds_later_ones_back(job
     assert job[0].run(go_on) == ([11] * 3, 102) and job[1].result() == 102
 
 
+def test_an_operation_that_was_queued_behind_such_a_one_is_never_left_out_in_silence(job):
+    def sparse(value):
+        return torch.full((3,), float(value)).to_sparse()
+
+    def time_out(_):
+        with impatient():
+            MEMORY.first = dist.all_reduce(sparse(1), async_op=True)
+            with pytest.raises(driftsum.Timeout):
+                dist.all_reduce(torch.tensor([2.0]), async_op=True).wait()
+            with pytest.raises(driftsum.Timeout):
+                MEMORY.first.wait()
+
+    def go_on(_):
+        MEMORY.first.wait()
+        with pytest.raises(driftsum.Error, match="may no longer match"):
+            return sum_of(3)
+
+    job[0].run(time_out)
+    job[1].start(lambda _: (dist.all_reduce(sparse(10)), sum_of(200), sum_of(300)))
+    job[0].run(go_on)
+
+
 def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_wait(job):
     def gather(_):
         dist.all_gather_into_tensor(torch.empty(2), torch.tensor([10.0]))

@@ -1,0 +1,14 @@
+# An operation that was queued behind a sparse sum could be left out, and later calls were then paired wrongly
+
+Status: fixed
+
+**How it showed.** In [the check of every promise](promise-check.md), `backend` with seed 12: after a pause, one rank's sum met the others' next one, and all four reported success.
+
+**Cause.** A sparse sum makes several calls, and had timed out between them. An asynchronous operation behind it raised `Timeout`, and was not made. Since that was the
+group's last operation, the group went on, so that the program could make the call again. But after any other `Timeout` a call stays bound, and this program went on to the next.
+
+**Fix.** Only a call that the program starts after it has heard of the sparse sum's timeout can be made again. One that was queued earlier stops the group until `rejoin()`.
+
+**Test.** `test_an_operation_that_was_queued_behind_such_a_one_is_never_left_out_in_silence`, in `tests/test_torch_order.py`.
+
+**Cost.** Such an operation can't be waited for again, as one behind a dense sum can.
