@@ -1,13 +1,13 @@
 # Every promise, checked against records
 
 Someone who wrote none of the library checked [the list of promises](../docs/promises.md) against records of real processes under faults.
-**With the fixes in, no record has a wrong sum, a wrong state, a bad checkpoint or a wrong exit code.** One record has [a stall](#a-stall-that-is-left), which is open. Other promises are broken by
+With the fixes in, **one record had a wrong sum**, whose cause is [since fixed](bug-queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code. One record has [a stall](#a-stall-that-is-left), which is open. Other promises are broken by
 the README's [known issues](../README.md#known-issues), which no record provokes. Many were not checked by any record.
 
 ## How
 
 ```sh
-testing/checks/everything /tmp/records 3     # the number picks the seeds; 0, 1 and 2 are used below
+testing/checks/everything /tmp/records 3     # the number picks the seeds; 0 to 3 are used below
 python -m testing.checks.thousand /tmp/records 1 --seconds 40
 python -m testing.soak /tmp/soak --faults 60 --gap 30 --host-timeout 10 --seed 1
 ```
@@ -21,6 +21,7 @@ Their verifiers call nothing in the library. Bounds on waits have an allowance o
 | before most fixes | `everything`, 0 | 45 | 420 | 579,645 | 10 |
 | with most fixes | `everything`, 1 | 45 | 527 | 483,110 | 1 |
 | with those to `Replica`'s state and the agent's memory too | `everything`, 2 | 45 | 589 | 479,409 | 0 |
+| 9b8249b, which lacks only the fix for that wrong sum | `everything`, 3 | 45 | 567 | not counted | 2 |
 | with the fixes to checkpoints and the backend, but not to membership or the launcher | the soak | 1, of 30 minutes | 60 | 67,400 | 0 |
 | before the fixes | `thousand`, a plain job | 1 | 15 | 28,798 | 0 |
 
@@ -33,6 +34,9 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 *Held* means that no record broke the promise, under the faults above. It says nothing of the parts in the last column. *Broken* by a known issue is taken from that issue's test.
 
+These verdicts were drawn up before the last row of runs, and before most of the known issues were found. Each known issue breaks its promise, whatever its row says here. In particular,
+those under "Wrong answers" break P2, P45, P55, P65, P68 and P69, and those on lost state break P7, P34, P57, P60 and P64.
+
 | promises | verdict | by | not covered |
 |---|---|---|---|
 | P1, P3, P4, P5 | held | every workload | |
@@ -42,7 +46,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 | P53, P55, P59 | **broken**: a late `update` may read a cleared tensor. Otherwise held | the transactional families, `callers`, `firewalls`, `launches` | |
 | P57, P107 | **broken**: a replacement can't join a second model's training, and a body's own `comm.all_reduce` may end the survivors. Otherwise P57 held | the same, and `habits` | the refusals of P107 |
 | P63, P109 | **broken**: an abort may part a replica's ranks in another library. Otherwise P63 held | `partnered` | Gloo or NCCL inside |
-| P68 | **broken**: a first replica that is over two minutes late loses its initial weights. Otherwise held | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
+| P68 | **broken**: a replacement can draw another rank's random numbers. Otherwise held | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
 | P71 | **broken** in C: freeing an iteration whose commit has timed out can lose the state | | no record has C, Rust, CUDA or RDMA |
 | P6, P7, P8, P91 | held | all families; `firewalls` and `thousand` pause a host for 31 s | the bound itself: the families allow 5 s more |
 | P9, P11 | held | all families | every order of arrival; times |
@@ -89,3 +93,5 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `checkpoints` 0, 1 (twice), 2, 3 | before the fixes | a torn checkpoint, or one saved while a layer was frozen, didn't load; one resumed with a wrong state | known bugs, since fixed |
 | `habits` 0 | once unused weights kept `grad=None` | other weights than the replay's | The replay imitated the old zeros in clipping's norm. It now does what one process does, and that record passes. A second reader agreed |
 | `thousand` 1, in a draft | before the fixes | the verifier missed a forged digest | It trusted the digests. It now computes them, and that record passes |
+| `backend` 12 | 9b8249b | a wrong sum passed for a success | [a queued operation was left out](bug-queued-operation-is-left-out.md), since fixed |
+| `flood` 2214 | 9b8249b | a rank died of "can't start new thread" | not yet traced |
