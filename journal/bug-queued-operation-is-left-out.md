@@ -12,3 +12,7 @@ group's last operation, the group went on, so that the program could make the ca
 **Test.** `test_an_operation_that_was_queued_behind_such_a_one_is_never_left_out_in_silence`, in `tests/test_torch_order.py`.
 
 **Cost.** Such an operation can't be waited for again, as one behind a dense sum can.
+
+**Attempts to break it.** An independent check reran seed 12, which passed, and found two gaps: a future of the sparse sum counted as news of its timeout, and the communicator's own calls
+were not covered. Both are closed (`test_no_call_is_left_out_in_silence_behind_a_pause_that_no_wait_has_told_of`). A program that has heard of that timeout, is told that its next call
+"was not made", and still leaves that call out, pairs its later calls wrongly, as with any call that it skips.

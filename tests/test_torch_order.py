@@ -228,6 +228,29 @@ def test_an_operation_that_was_queued_behind_such_a_one_is_never_left_out_in_sil
     job[0].run(go_on)
 
 
+@pytest.mark.parametrize("way", ["future", "communicator"])
+def test_no_call_is_left_out_in_silence_behind_a_pause_that_no_wait_has_told_of(job, way):
+    def sparse(value):
+        return torch.full((3,), float(value)).to_sparse()
+
+    def time_out(_):
+        with impatient():
+            MEMORY.first = dist.all_reduce(sparse(1), async_op=True)
+            if way == "future":
+                until(MEMORY.first.get_future().done)
+            with pytest.raises(driftsum.Timeout):
+                sum_of(2) if way == "future" else MEMORY.comm.all_reduce(np.ones(12, np.float32))
+
+    def go_on(_):
+        MEMORY.first.wait()
+        with pytest.raises(driftsum.Error, match="may no longer match"):
+            sum_of(3)
+
+    job[0].run(time_out)
+    job[1].start(lambda _: (dist.all_reduce(sparse(10)), sum_of(200), sum_of(300)))
+    job[0].run(go_on)
+
+
 def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_wait(job):
     def gather(_):
         dist.all_gather_into_tensor(torch.empty(2), torch.tensor([10.0]))

@@ -49,6 +49,8 @@ class Task:
         self.ended: Ended = concurrent.futures.Future()
         self.is_heard = False
         """Whether somebody has got the error in `outcome`, or has a future that will."""
+        self.is_told = False
+        """Whether a wait has got it. The program may not look at a future until much later."""
         self.aborted = self.has_called = False
         self.call_count = 0
         self.number = 0
@@ -175,6 +177,7 @@ class Task:
         """Says whether to pass `outcome` on. It is stale if the operation has gone on since."""
         with self._changed:
             self.is_heard |= outcome is self.outcome
+            self.is_told |= outcome is self.outcome
             return outcome is self.outcome
 
     def wait(self, outcome: Outcome, sleep: Callable[[Outcome], object]) -> BaseException | None:
@@ -244,7 +247,7 @@ class Task:
         """A pause uses an outcome up, and so does Ctrl-C, while the operation goes on."""
         if self.outcome.done():
             self.outcome = concurrent.futures.Future()
-            self.is_heard = False
+            self.is_heard = self.is_told = False
 
 
 class _Handle(driftsum.Handle):
