@@ -21,7 +21,7 @@ Their verifiers call nothing in the library. Bounds on waits have an allowance o
 | before most fixes | `everything`, 0 | 45 | 420 | 579,645 | 10 |
 | with most fixes | `everything`, 1 | 45 | 527 | 483,110 | 1 |
 | with those to `Replica`'s state and the agent's memory too | `everything`, 2 | 45 | 589 | 479,409 | 0 |
-| 9b8249b, which lacks only the fix for that wrong sum | `everything`, 3 | 45 | 567 | not counted | 2 |
+| 9b8249b, which lacks only the fixes for that wrong sum | `everything`, 3 | 45 | 567 | not counted | 2 |
 | with the fixes to checkpoints and the backend, but not to membership or the launcher | the soak | 1, of 30 minutes | 60 | 67,400 | 0 |
 | before the fixes | `thousand`, a plain job | 1 | 15 | 28,798 | 0 |
 
@@ -94,4 +94,4 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `habits` 0 | once unused weights kept `grad=None` | other weights than the replay's | The replay imitated the old zeros in clipping's norm. It now does what one process does, and that record passes. A second reader agreed |
 | `thousand` 1, in a draft | before the fixes | the verifier missed a forged digest | It trusted the digests. It now computes them, and that record passes |
 | `backend` 12 | 9b8249b | a wrong sum passed for a success | [a queued operation was left out](bug-queued-operation-is-left-out.md), since fixed |
-| `flood` 2214 | 9b8249b | a rank died of "can't start new thread" | not yet traced |
+| `flood` 2214 | 9b8249b | a rank died of "can't start new thread" | The check was wrong. As its namespace ended, the kernel refused a thread of the workload's. It now kills the ranks first |

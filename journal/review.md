@@ -352,3 +352,4 @@ Each was by reading only.
 | The new test of crashes during a long pause now has them come at once, since crashes in turn were fixed | Agreed, after it had landed | It was changed in the same commit as the fix. |
 | A mutation that no seed caught gives way to a test of a restarted rank's first entry (read only after its commit) | Agreed | The new test caught that mutation in 2 of 2 runs. |
 | The gate records two rows that have become slower | Agreed | The loss was not traced to one fix: see [what the fixes cost](what-the-fixes-cost.md). |
+| The independent check kills its ranks before its namespace ends | Agreed | Only as that namespace's process 1. It comes after the last event that is judged. |

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -155,6 +157,11 @@ def main() -> int:
         job = json.loads((options.folder / "job.json").read_text())
         _, kind = JOBS.get(job["seed"] // 100, (draw_job, Job))
         kind(options.folder, job).run(options.seconds)
+        # When process 1 exits, the kernel refuses new threads a moment before it kills the others.
+        # A rank that started one just then would record a crash.
+        if os.getpid() == 1:  # So this reaches only the run's own namespace.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(-1, signal.SIGKILL)
     elif options.command == "brief":
         passed = run_briefly(options.folder, options.seconds, options.jobs)
     elif options.command == "verify":
