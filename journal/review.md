@@ -353,3 +353,4 @@ Each was by reading only.
 | A mutation that no seed caught gives way to a test of a restarted rank's first entry (read only after its commit) | Agreed | The new test caught that mutation in 2 of 2 runs. |
 | The gate records two rows that have become slower | Agreed | The loss was not traced to one fix: see [what the fixes cost](what-the-fixes-cost.md). |
 | The independent check kills its ranks before its namespace ends | Agreed | Only as that namespace's process 1. It comes after the last event that is judged. |
+| Results from before a rank's `AgentLost` don't show that the job is whole | Agreed | The race is narrower, and not closed: see failed-runs.md. |

@@ -136,7 +136,8 @@ class Job:
                 file.seek(max(0, path.stat().st_size - 20_000))
                 lines = file.read().split(b"\n")[1:-1]
             for event in map(json.loads, reversed(lines)):
-                if event["at"] < since:
+                # A rank still collects the results that its agent had delivered before it died.
+                if event["at"] < since or event.get("error") == "AgentLost":
                     break
                 if is_final(event, self.work.replica_size) and not event["missing"]:
                     return True
