@@ -11,10 +11,12 @@ Status: fixed
 - Two status tests wanted an empty log, but agents rightly report a start that takes over 5 s.
 - The independent check started a rank, and killed its host before the rank was in that host's namespace.
 - PyTorch's own suite left `MASTER_ADDR` set for whichever tests its worker ran next.
+- The independent check could take a dead agent's last results for a recovery, or record a crash as its namespace ended.
+- QEMU spoilt an emulated host's flags, which crashed its kernel.
 - The simulator's sweeps each took every core, all at once, for a load of 150.
 
 **Fix.** `.ci/run` checks for room first, runs every task, and ends with a line that names what failed and the free space. The status tests leave that one notice out,
-the check waits for the namespace, each file of tests restores the environment, and the sweeps take turns. The fuzzers have [run for longer](tests-and-chance.md#fuzzing), in two builds, with no further finding.
+the check waits for the namespace, each file of tests restores the environment, and the sweeps take turns. [The failed runs](failed-runs.md) have the rest, and the race that is left in the check. The fuzzers have [run for longer](tests-and-chance.md#fuzzing), in two builds, with no further finding.
 
 **Test.** `.ci/run` on a fresh clone.
 

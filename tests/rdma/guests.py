@@ -64,7 +64,9 @@ class Guest:
             command += ["-netdev", f"tap,id={port},ifname={port},script=no,downscript=no"]
             command += ["-device", f"virtio-net-pci,netdev={port},romfile=,mac={mac}"]
         # The kernel's check of its timer fails if the emulator has to wait for a processor.
-        command += ["-append", "console=ttyS0 quiet panic=-1 mitigations=off no_timer_check"]
+        options = "console=ttyS0 quiet panic=-1 mitigations=off no_timer_check"
+        # QEMU 7.2 can spoil the flags after a cmpxchg16b, which the kernel's allocator uses.
+        command += ["-append", f"{options} clearcpuid=cx16"]
         prctl = ctypes.CDLL(None).prctl
         self.process = subprocess.Popen(
             command,
