@@ -355,3 +355,4 @@ Each was by reading only.
 | The independent check kills its ranks before its namespace ends | Agreed | Only as that namespace's process 1. It comes after the last event that is judged. |
 | Results from before a rank's `AgentLost` don't show that the job is whole | Agreed | The race is narrower, and not closed: see failed-runs.md. |
 | The emulated hosts' kernel does without `cmpxchg16b` | Agreed | None. |
+| A test of carried state tries an aborted attempt again | Agreed | None. |

@@ -45,19 +45,21 @@ def use(state):
 
 
 def heal(launch, start):
-    """Replaces rank 1, and has both ranks enter a block."""
+    """Replaces rank 1, and has both ranks go through the next iteration."""
 
-    def enter(comm):
-        with comm.iteration(lambda: None):
-            comm.barrier()
+    def train(comm, until):
+        # Rank 0 may enter before the view without its old peer is in. That attempt is aborted.
+        while comm.committed < until:
+            with comm.iteration(lambda: None):
+                comm.barrier()
 
     job = launch([[0, 1]], replica_size=1)
     job.run(start)
-    job.run(enter)
+    job.run(lambda comm: train(comm, 1))
     job[1].kill()
     job.restart(1)
     job[1].run(start)
-    job.start(enter)
+    job.start(lambda comm: train(comm, 2))
     return job
 
 
