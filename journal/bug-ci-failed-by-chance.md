@@ -12,6 +12,7 @@ Status: fixed
 - The independent check started a rank, and killed its host before the rank was in that host's namespace.
 - PyTorch's own suite left `MASTER_ADDR` set for whichever tests its worker ran next.
 - The independent check could take a dead agent's last results for a recovery, or record a crash as its namespace ended.
+- Tests made one attempt at an iteration just after a kill, which a view change could still abort.
 - QEMU spoilt an emulated host's flags, which crashed its kernel.
 - The simulator's sweeps each took every core, all at once, for a load of 150.
 
