@@ -15,4 +15,4 @@ group's last operation, the group went on, so that the program could make the ca
 
 **Attempts to break it.** An independent check reran seed 12, which passed, and found two gaps: a future of the sparse sum counted as news of its timeout, and the communicator's own calls
 were not covered. Both are closed (`test_no_call_is_left_out_in_silence_behind_a_pause_that_no_wait_has_told_of`). A program that has heard of that timeout, is told that its next call
-"was not made", and still leaves that call out, pairs its later calls wrongly, as with any call that it skips.
+"was not made", and still leaves that call out, pairs its later calls wrongly, as with any call that it skips. If that call was asynchronous, it [now stops the group](bug-skipped-operation-shifts-later-calls.md).

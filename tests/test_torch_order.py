@@ -661,3 +661,41 @@ def test_inputs_that_the_gpu_never_computes_end_in_a_timeout(job):
         return sum_of(1)
 
     assert job.run(run) == [2, 2]
+
+
+@pytest.mark.parametrize("cause", ["a stuck GPU", "a sparse sum"])
+def test_no_call_takes_the_step_of_an_asynchronous_one_that_timed_out_unmade(job, cause):
+    """After any other timeout an operation is still bound, and a script can go on without it."""
+
+    def sparse(value):
+        if cause == "a sparse sum":
+            dist.all_reduce(torch.full((3,), float(value)).to_sparse())
+
+    def time_out(_):
+        MEMORY.handle = None
+        with impatient(), contextlib.ExitStack() as stack:
+            if cause == "a stuck GPU":
+                stack.callback((is_computed := threading.Event()).set)
+                stuck = mock.Mock(query=lambda: False, synchronize=is_computed.wait)
+                stack.enter_context(mock.patch.object(_staging, "_use"))
+                init = lambda it, _: vars(it).update(gpu=None, _inputs_ready=stuck)  # noqa: E731
+                stack.enter_context(mock.patch.object(_staging.Placement, "__init__", init))
+            else:
+                with pytest.raises(driftsum.Timeout) as caught:
+                    sparse(1)
+                MEMORY.handle = caught.value.handle
+            work = dist.all_reduce(transposed(2), async_op=True)
+            with pytest.raises(driftsum.Timeout, match="not made"):
+                work.wait()
+
+    def go_on(_):
+        if MEMORY.handle:
+            MEMORY.handle.wait()
+        with pytest.raises(driftsum.Timeout, match="may no longer match"):
+            sum_of(3)
+        MEMORY.comm.rejoin()
+        return sum_of(2)
+
+    job[0].run(time_out)
+    job[1].start(lambda _: (sparse(10), sum_of(200))[1])
+    assert job[0].run(go_on) == job[1].result() == 202
