@@ -1,4 +1,4 @@
-# A firewall that rejects a shard's last holder for longer than `patience` loses the state
+# A firewall that resets a shard's last holder's connections for longer than `patience` loses the state
 
 Status: open
 
@@ -7,8 +7,12 @@ in `StateLost`, though no rank had died.
 
 **Cause.** The others see broken connections, refusals and silence. They would see the same if the agent had died, and then `StateLost` is promised.
 
-**Fix.** None is possible that keeps both halves of the promise, since a firewall can send the very packets that a dead agent's machine sends. Waiting
-for ever would turn every true loss into a hang. `patience` sets how long a firewall may last.
+**Fix.** [Firewalls that reject by ICMP](bug-icmp-rejection-is-taken-for-a-death.md), which is the default, are now told apart. For one that sends TCP resets, no fix is possible
+that keeps both halves of the promise. A killed agent with unread bytes also resets its connections, and its machine answers each new one with a reset. So the other hosts get the same
+packets in both cases for as long as the firewall lasts, and must raise `StateLost` in one and not in the other.
+
+Only the length of the wait can be chosen, and `patience` sets it. Half of `timeout` would outlast more firewalls. But a true loss would then take five minutes to be reported, and
+`tests/test_rejoin_groups.py` requires that report with a `timeout` of an hour. So that was not written.
 
 **Test.** `still_open_a_firewall_that_outlasts_patience_loses_the_last_copy_of_a_shard` in the simulator's `regressions/open.rs`.
 

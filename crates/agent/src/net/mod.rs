@@ -237,7 +237,7 @@ impl Network {
             return self.events.push(Event::DialFailed { peer, rail, refused });
         }
         let found = match error {
-            DialError::Refused => Found::ClosedPort,
+            DialError::Refused | DialError::Rejected => Found::ClosedPort,
             DialError::Unreachable => Found::Nothing,
             DialError::NeedsToken => Found::NeedsToken,
             DialError::Handshake(Failure::WrongToken) => Found::OtherToken,

@@ -75,6 +75,12 @@ pub fn least_rtt(socket: &Socket) -> Option<Duration> {
     Some(Duration::from_micros(micros.into()))
 }
 
+/// Whether the kernel has sent segments, and has had none back. One that counts neither says no.
+pub fn is_unanswered(socket: &Socket) -> bool {
+    let info = tcp_info(socket);
+    info.tcpi_segs_out > 0 && info.tcpi_segs_in == 0
+}
+
 /// The bytes that have been written, and that the far kernel has yet to acknowledge.
 pub fn backlog(socket: &Socket) -> Option<u64> {
     let mut bytes: libc::c_int = 0;
