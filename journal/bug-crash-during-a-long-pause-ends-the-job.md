@@ -1,6 +1,6 @@
-# A crash while half of the hosts are paused ends the job after a minute
+# A crash while half of the hosts are paused ended the job after a minute
 
-Status: open
+Status: fixed
 
 **How it showed.** On real processes, one agent of two was paused for 68 s. The other host's rank was killed, and restarted 3 s later. That host's agent
 exited, and the rank that woke got `NoQuorum`.
@@ -8,9 +8,11 @@ exited, and the rank that woke got `NoQuorum`.
 **Cause.** An agent that hears of no rank can't tell a pause of the others from a power cut, and so can't tell a restarted rank from a relaunch. It keeps
 the process waiting, and exits after a minute, with a vote that the job needs.
 
-**Fix.** None yet. [A restarted rank is taken in](bug-restarted-rank-waits-out-a-pause.md) as long as any rank on its side lives. If it were taken in without
-that, a dead run would swallow its relaunch after a power cut. A full fix needs the process to say which launch it belongs to.
+**Fix.** A relaunch also starts agents in place of the lost ones, and they greet the seeds. So the agent still keeps the process waiting, but stays for it: until a minute after it last asked,
+and at most for `timeout`. If an agent from outside the view asks for a place, the old minute applies. So [a pause in which the paused host is replaced
+too](bug-replacements-look-like-a-relaunch.md) is still open.
 
-**Test.** `still_open_crashes_during_a_pause_of_half_of_the_hosts_end_the_job_after_a_minute` in `crates/protocol/tests/membership/open.rs`.
+**Test.** In `crates/protocol/tests/membership/failures.rs`: `ranks_that_crash_together_during_a_long_pause_of_half_of_the_hosts_are_taken_back`, with a pause of 500 s. The two
+tests after it show that a relaunch still starts, and that the agent does end.
 
-**Cost.** The job must be launched again. The ranks that were paused keep their state, and can write a checkpoint.
+**Cost.** After a power cut, a relaunch whose agents never meet the old one, since it has other seeds, waits for it up to `timeout`, and not a minute. A `DRIFTSUM_JOB` of its own avoids that.

@@ -1,4 +1,4 @@
-# With `replacements` off, a short rejection by a firewall makes a live rank count as gone
+# With `replacements` off, a firewall that resets connections for half a second makes a live rank count as gone
 
 Status: open
 
@@ -7,9 +7,13 @@ transactional job ended 0.2 s after a firewall began to reject a host that it ne
 
 **Cause.** A step that needs a dead agent's rank must raise `TooManyMissing` within a second, and a refusal is the only sign of that death.
 
-**Fix.** None is possible for a rejection of over a second while that promise stands, since the packets are the same. A wait of under a second would
-spare the shortest ones, and was not tried. The departure is taken back once the host is heard again.
+**Fix.** Two parts are fixed. [A firewall that rejects by ICMP](bug-icmp-rejection-is-taken-for-a-death.md) is waited for, however long it lasts. And with `replacements` off
+a refusal now counts only once the next dial, half a second later, is refused too, or a view has left that host out.
 
-**Test.** `still_open_without_replacements_one_refusal_makes_a_live_rank_count_as_departed` in `crates/protocol/tests/membership/open.rs`.
+For resets that last longer, no fix is possible while that promise stands. The packets are those of a dead agent's machine, and the rest of the second is needed for the view change and
+for telling the ranks. The departure is taken back once the host is heard again.
 
-**Cost.** A script that doesn't catch the error ends. No sum is wrong.
+**Test.** In `crates/protocol/tests/membership`: `without_replacements_a_rejection_that_is_over_by_the_next_dial_costs_nothing`, and for what remains,
+`still_open_without_replacements_resets_for_half_a_second_make_a_live_rank_count_as_departed`.
+
+**Cost.** With `replacements` off, an agent's death is noticed half a second later: the error came after 0.6 to 0.7 s on 2, 3 and 9 hosts. A rank's death is noticed as before. After longer resets, a script that doesn't catch the error ends. No sum is wrong.

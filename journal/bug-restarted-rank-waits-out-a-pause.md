@@ -14,7 +14,7 @@ so once a new agent has claimed one of them, which is what a relaunch does.
 `a_claim_to_a_silent_host_shows_that_a_new_rank_belongs_to_a_relaunch`, in `crates/protocol/tests/membership/failures.rs`.
 
 **Cost.** Suppose that half of the hosts lose power, and a relaunch reaches an old agent while an old rank still lives, and before any such claim. That rank
-then waits in the old run until `timeout`.
+then waits in the old run until `timeout`, which [breaks no promise](bug-replacements-look-like-a-relaunch.md).
 
 **Attempts to break it.** A second reader, who only read it, found no wrong sum. They noted that no test shows the cost above.
 

@@ -4,6 +4,7 @@
 //! the accused can disprove it: by being heard here, or by taking part in view changes through other hosts.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Bits;
 use crate::view::View;
@@ -58,5 +59,33 @@ impl Refusals {
     pub fn dead_hosts(&self, view: &View) -> Bits {
         let dead = self.0.keys().filter(|&&agent| self.is_dead(agent));
         dead.filter_map(|&agent| view.host_of(agent)).collect()
+    }
+}
+
+/// A second refusal confirms the first if it comes at least this much later. The next dial does, after half a second,
+/// and those on other rails don't.
+const CONFIRMED_AFTER: Duration = Duration::from_millis(400);
+
+/// When each agent first refused a connection, if it has not been heard since.
+///
+/// Where no replacement can come, one refusal would end the job. So there it takes two, which leaves a firewall as much
+/// time as the promise of an error within a second allows.
+#[derive(Default)]
+pub(super) struct FirstRefusals(BTreeMap<AgentId, Time>);
+
+impl FirstRefusals {
+    /// Says whether this refusal confirms an earlier one.
+    pub fn handle_refused(&mut self, now: Time, agent: AgentId) -> bool {
+        *self.0.entry(agent).or_insert(now) + CONFIRMED_AFTER <= now
+    }
+
+    pub fn handle_heard(&mut self, agent: AgentId) {
+        self.0.remove(&agent);
+    }
+
+    /// Returns the agents that the view lacks. That confirms their refusals too, since nobody dials them again.
+    pub fn handle_view(&mut self, view: &View) -> Vec<AgentId> {
+        let gone = self.0.extract_if(.., |&agent, _| view.host_of(agent).is_none());
+        gone.map(|(agent, _)| agent).collect()
     }
 }
