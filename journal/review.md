@@ -356,3 +356,4 @@ Each was by reading only.
 | Results from before a rank's `AgentLost` don't show that the job is whole | Agreed | The race is narrower, and not closed: see failed-runs.md. |
 | The emulated hosts' kernel does without `cmpxchg16b` | Agreed | None. |
 | A test of carried state tries an aborted attempt again | Agreed | None. |
+| The open tests of a refusal without replacements and of crashes during a pause follow their fixes | Agreed | The second refusal takes half of the promised second. |

@@ -5,38 +5,20 @@ use std::sync::Arc;
 use driftsum_protocol::membership::{Agreement, Voters};
 use driftsum_protocol::{Group, Rank};
 
+use crate::failures::{ask_for, crashes_while_half_are};
 use crate::world::{State, World, ms};
 
-/// A restarted rank may be the start of a relaunch, so its agent keeps it waiting, and then has no rank to stay for.
+/// A dead agent's machine gives the same answers, and then the error is due within a second.
 #[test]
-fn still_open_crashes_during_a_pause_of_half_of_the_hosts_end_the_job_after_a_minute() {
-    for hosts in [2, 4] {
-        let mut world = World::started(hosts as u32, 1, hosts as u32 / 2);
-        (hosts / 2..hosts).for_each(|at| world.agents[at].state = State::Paused);
-        (0..hosts / 2).for_each(|at| world.end_rank(at, at as u32, false));
-        world.run(ms(3000));
-        for at in 0..hosts / 2 {
-            let is_welcome = world.agents[at].membership.welcomes(world.now, at as u32, world.now);
-            assert!(!is_welcome, "the fault no longer shows");
-        }
-        world.run(ms(50_000));
-        assert_eq!(world.running().count(), hosts / 2, "they wait for a minute");
-        world.run(ms(15_000));
-        assert_eq!(world.running().count(), 0, "the fault no longer shows");
-    }
-}
-
-/// A dead agent's machine gives the same answer, and then the error is due within a second.
-#[test]
-fn still_open_without_replacements_one_refusal_makes_a_live_rank_count_as_departed() {
+fn still_open_without_replacements_resets_for_half_a_second_make_a_live_rank_count_as_departed() {
     let mut world = World::started(2, 1, 0);
     let other = world.agents[1].addr.id;
     world.cut_paths = [(0, 1)].into();
-    world.tell(0, |membership, now| {
-        membership.expect_no_replacements();
-        membership.handle_refused(now, other);
-    });
-    world.run(ms(100));
+    world.tell(0, |membership, _| membership.expect_no_replacements());
+    for wait in [500, 100] {
+        world.tell(0, |membership, now| membership.handle_refused(now, other));
+        world.run(ms(wait));
+    }
     let lost = world.agents[0].membership.quorum_lost_with(world.now);
     assert!(lost.is_some_and(|hosts| hosts.contains(1)), "the fault no longer shows");
     // It is taken back, so a program that waits on the error's handle gets its result.
@@ -71,4 +53,12 @@ fn still_open_a_report_of_over_a_gibibyte_is_ignored() {
     };
     assert!(is_taken(100));
     assert!(!is_taken((1 << 30) / (4 * RANKS)), "the fault no longer shows");
+}
+
+/// A relaunch after a power cut looks just the same, and the agent must make way for that.
+#[test]
+fn still_open_a_crash_during_a_long_pause_ends_the_job_if_the_paused_host_is_replaced_too() {
+    let mut world = crashes_while_half_are(State::Paused, 2);
+    world.launch(2, [1]);
+    assert_eq!(ask_for(&mut world, 0..1, 65), 0, "the fault no longer shows");
 }

@@ -70,6 +70,8 @@ pub struct World {
     pub now: Time,
     pub random: Random,
     pub settings: Settings,
+    /// For the agents that are launched from now on.
+    pub timeout: Duration,
     pub seeds: Vec<usize>,
     pub agents: Vec<Agent>,
     pub views: BTreeMap<Epoch, Arc<View>>,
@@ -109,6 +111,7 @@ impl World {
                 max_slowdown: None,
                 replica_size: None,
             },
+            timeout: ms(60_000),
             seeds,
             agents: Vec::new(),
             views: BTreeMap::new(),
@@ -147,7 +150,7 @@ impl World {
             rails: [address(machine)].into(),
         };
         let seeds = self.seeds.iter().copied().map(address).collect();
-        let (settings, timeout) = (self.settings.clone(), ms(60_000));
+        let (settings, timeout) = (self.settings.clone(), self.timeout);
         let config = Config { me: me.clone(), seeds, settings, timeout };
         let at = self.agents.len();
         self.by_id.insert(me.id, at);
