@@ -1,6 +1,6 @@
-# The simulator's check takes a link to work once one end has given its connection up
+# The simulator's check took a link to work once one end had given its connection up
 
-Status: open
+Status: fixed
 
 **How it showed.** Seed 20601053513 fails with `Cause: view 4 evicts host 0`. It was one of 4.4 million.
 
@@ -9,10 +9,10 @@ host 0 at 8.634 s, and `Network::close` ends that connection's stalls in both di
 Host 0 still holds it, and so doesn't dial. Host 4 times out and dials at 8.834 s, and the next cut begins at 8.860 s. So the check counts 0.23 s of contact
 where there were 0.03, and that is more than the eighth of `patience` which ends a silence.
 
-**Fix.** None yet. A stall should last until both ends have closed, or a newer connection of that link has delivered. That excuses more, so it needs a second
-reader and a run of the mutations.
+**Fix.** Closing one end no longer ends the stall of what the other end is sending. That lasts until the sender closes too, its segment arrives, or another connection of the link delivers,
+and at most 2 s more. Those 2 s count from the close, and so are longer than TCP's own timeout, but the sender's close comes first unless its host is paused or off.
 
-**Test.** `still_open_the_check_takes_a_link_to_work_once_one_end_has_given_its_connection_up` in the simulator's `regressions/open.rs`. It runs 40 timings of
-that seed, of which 14 fail.
+**Test.** `a_link_does_not_work_just_because_one_end_has_given_its_connection_up` in the simulator's `regressions/evictions.rs` runs 40 timings of that seed, of which 14 failed.
+`testing/net/src/tcp.rs` tests the ways in which such a stall ends.
 
-**Cost.** A rare false alarm.
+**Cost.** The check excuses a little more.

@@ -14,5 +14,5 @@ mutation `count-rounds-without-a-majority`.
 
 **Cost.** More messages while a host is silent: 1,462 and not 1,085 for the mean host of 1,000.
 
-**Attempts to break it.** An independent check ran 6,000 fresh seeds of `cuts`, and none failed. The one old seed that still fails is [the check's
+**Attempts to break it.** An independent check ran 6,000 fresh seeds of `cuts`, and none failed. The one old seed that still failed was [the check's
 fault](bug-check-counts-a-broken-link-as-working.md).

@@ -357,3 +357,4 @@ Each was by reading only.
 | The emulated hosts' kernel does without `cmpxchg16b` | Agreed | None. |
 | A test of carried state tries an aborted attempt again | Agreed | None. |
 | The open tests of a refusal without replacements and of crashes during a pause follow their fixes | Agreed | The second refusal takes half of the promised second. |
+| The simulator's check lets a stall outlast the close of its receiver | Agreed | It excuses up to 2 s more, so the mutations about evictions were run again. |

@@ -48,20 +48,3 @@ fn still_open_a_firewall_that_outlasts_patience_loses_the_last_copy_of_a_shard()
     let losses = (FIRST_LOOP_SEED..FIRST_LOOP_SEED + 20).filter(loses).count();
     assert!(losses > 0, "the fault no longer shows");
 }
-
-/// The fault is the check's. Host 0 is cut off twice, and in between has no connection that works. But one of them times
-/// out at its end 0.2 s before it does at the other, and the check takes the link to work from the first of those moments.
-/// So it finds no cause for the eviction. It needs a rare history of cuts, so this varies the timing of the one seed with that.
-#[test]
-fn still_open_the_check_takes_a_link_to_work_once_one_end_has_given_its_connection_up() {
-    let is_blamed = |&number: &u64| {
-        let run = run_adjusted(20_601_053_513, None, |case| {
-            case.cluster.local_delay += Duration::from_micros(20 * number);
-        });
-        let Err(violation) = run.outcome else { return false };
-        assert!(violation.detail.ends_with("evicts host 0"), "variant {number}: {violation}");
-        true
-    };
-    let blamed = (0..40).filter(is_blamed).count();
-    assert!(blamed > 0, "the fault no longer shows");
-}
