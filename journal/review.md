@@ -359,3 +359,4 @@ Each was by reading only.
 | The open tests of a refusal without replacements and of crashes during a pause follow their fixes | Agreed | The second refusal takes half of the promised second. |
 | The simulator's check lets a stall outlast the close of its receiver | Agreed | It excuses up to 2 s more, so the mutations about evictions were run again. |
 | docs/safety.md and agent.md: rejections by ICMP, two refusals, and an agent that stays for a restarted rank | Agreed | No promise is narrower. The costs are in the bugs' pages. |
+| Only a call made after a repair shows that the job is whole | Agreed | It closes the race of the row on `AgentLost`. |

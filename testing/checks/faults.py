@@ -22,6 +22,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from .cluster import Machine, address, make_switches, run_queue_seconds, send
 from .families import workload
 from .losses import is_final
+from .tails import Tail
 
 PATIENCE, TIMEOUT = 2.0, 6.0
 RECOVERY_SECONDS = 60
@@ -62,6 +63,7 @@ class Job:
         self._log = (folder / "faults.jsonl").open("w", buffering=1)
         self._sampling, self._sample = threading.Lock(), ({}, time.time())
         self._numbers = itertools.count(len(self.layout))
+        self._tails: dict[Path, Tail] = {}
         make_switches(self.rails)
         self.machines = [Machine(number, self.rails) for number in range(len(self.layout))]
         # These keep their addresses, so that a newcomer always has a live seed.
@@ -121,6 +123,8 @@ class Job:
 
     def recovers(self) -> bool:
         since, waiting = time.time(), list(range(self.world))
+        paths = self.folder.glob("rank-*.jsonl")
+        self._tails = {path: Tail(path, since, path.stat().st_size) for path in paths}
         self.log("repaired")
         while waiting and time.time() < since + RECOVERY_SECONDS:
             time.sleep(0.1)
@@ -132,16 +136,22 @@ class Job:
     def saw_whole_step(self, rank: int, since: float) -> bool:
         # The last three, because an evicted twin may have been started after the survivor.
         for path in sorted(self.folder.glob(f"rank-{rank}-*.jsonl"))[-3:]:
-            with path.open("rb") as file:
-                file.seek(max(0, path.stat().st_size - 20_000))
-                lines = file.read().split(b"\n")[1:-1]
-            for event in map(json.loads, reversed(lines)):
-                # A rank still collects the results that its agent had delivered before it died.
-                if event["at"] < since or event.get("error") == "AgentLost":
-                    break
-                if is_final(event, self.work.replica_size) and not event["missing"]:
-                    return True
+            if self.shows_whole_step(self._tails.setdefault(path, Tail(path, since))):
+                return True
         return False
+
+    def shows_whole_step(self, tail: Tail) -> bool:
+        is_whole = False
+        for event in tail.news():
+            if event["event"] in ("call", "voted"):
+                tail.calls.add(event.get("salt"))
+            elif event.get("error") in ("AgentLost", "FellBehind"):
+                is_whole = False
+                tail.calls.clear()
+            elif is_final(event, self.work.replica_size) and not event["missing"]:
+                # A commit has no salt. It is that of the attempt before it.
+                is_whole |= event["salt"] in tail.calls if "salt" in event else bool(tail.calls)
+        return is_whole
 
     def episode(self) -> None:
         if self.rng.random() < 0.08:

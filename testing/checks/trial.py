@@ -25,6 +25,7 @@ from types import ModuleType
 
 from .cluster import ISOLATE, network_of
 from .faults import Job
+from .tails import Tail
 
 # Ranks are forked from a process that has imported the workload, so that a restart is quick.
 FORKS = multiprocessing.get_context("forkserver")
@@ -85,12 +86,15 @@ class Trial(Job):
         """Also replaces the ranks that have left by themselves."""
         for host, machine in enumerate(self.machines):
             self.start(host, [r for r, process in machine.ranks.items() if process.exitcode == 0])
-        for path in sorted(self.folder.glob(f"rank-{rank}-*.jsonl"))[-3:]:
-            with path.open("rb") as file:
-                file.seek(max(0, path.stat().st_size - 20_000))
-                events = map(json.loads, file.read().split(b"\n")[1:-1])
-            if any(it["at"] > since and it.get("whole") for it in events):
+        return super().saw_whole_step(rank, since)
+
+    def shows_whole_step(self, tail: Tail) -> bool:
+        for event in tail.news():
+            if event.get("whole") and event.get("ticket") in tail.calls:
                 return True
+            # A `Replica` draws no tickets, but begins an iteration only after the last commit.
+            if event["event"] in ("drew", "commit"):
+                tail.calls.add(event.get("ticket"))
         return False
 
 
