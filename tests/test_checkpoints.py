@@ -488,6 +488,8 @@ def test_a_sharded_replica_saves_after_its_loop_was_cut_short(launch, tmp_path, 
         train(2)
         if end == "break":
             for _ in replica.iterations(3):
+                # A rank that entered after another's `break` would wait in the next attempt.
+                dist.barrier()
                 break
         elif replica.index == 1:
             MEMORY.comm.close()
@@ -521,6 +523,7 @@ def test_a_full_disk_is_reported_and_leaves_the_last_checkpoint(launch, tmp_path
         replica.save_checkpoint(tmp_path)
         train(2)
         for _ in replica.iterations(2 + is_aborted):
+            dist.barrier()
             break
         before_each_file_operation(fail)
         try:
