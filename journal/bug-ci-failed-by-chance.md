@@ -17,7 +17,7 @@ Status: fixed
 - The simulator's sweeps each took every core, all at once, for a load of 150.
 
 **Fix.** `.ci/run` checks for room first, runs every task, and ends with a line that names what failed and the free space. The status tests leave that one notice out,
-the check waits for the namespace, each file of tests restores the environment, and the sweeps take turns. [The failed runs](failed-runs.md) have the rest, and the race that is left in the check. The fuzzers have [run for longer](tests-and-chance.md#fuzzing), in two builds, with no further finding.
+the check waits for the namespace, each file of tests restores the environment, and the sweeps take turns. [The failed runs](failed-runs.md) have the rest. The fuzzers have [run for longer](tests-and-chance.md#fuzzing), in two builds, with no further finding.
 
 **Test.** `.ci/run` on a fresh clone.
 

@@ -360,3 +360,4 @@ Each was by reading only.
 | The simulator's check lets a stall outlast the close of its receiver | Agreed | It excuses up to 2 s more, so the mutations about evictions were run again. |
 | docs/safety.md and agent.md: rejections by ICMP, two refusals, and an agent that stays for a restarted rank | Agreed | No promise is narrower. The costs are in the bugs' pages. |
 | Only a call made after a repair shows that the job is whole | Agreed | It closes the race of the row on `AgentLost`. |
+| Two tests of checkpoints call `dist.barrier()` before `break` | Agreed | The old tests were not wrong. They met [a bug of the library](bug-a-late-rank-misses-the-break.md) by chance, which now has a test of its own. |

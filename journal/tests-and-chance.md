@@ -47,6 +47,14 @@ Smoothing was my first guess. The queue can't be left out either: by rate alone,
 **The Rust example failed** because it took the agent that an older build had left beside it. That test now names
 the installed one.
 
+## Ranks that are early or late
+
+CI later failed because a replacement came sooner than it ever had on our busy machine. Running a test again only repeats the usual order, so we forced unusual ones. Three rules came of it.
+
+- **After a kill, an attempt may be aborted.** Loop on `comm.committed`.
+- **Entering an attempt waits for nobody.** A rank that is 30 ms late can miss an aborted attempt altogether. If a test counts attempts, or leaves with `break`, make a call of all ranks first.
+- **A result may be older than the fault.** Only a call that was made after a repair shows that the job is whole.
+
 ## Two tests that were too loose
 
 **The C test** accepted any number of `FellBehind`s. Its members make steps without a pause, so they can really outrun a

@@ -1,0 +1,31 @@
+"""Every rank leaves a `Replica`'s loop with `break`, but one comes to that iteration late."""
+
+import pytest
+from harness import MEMORY, until
+
+torch = pytest.importorskip("torch")
+
+from test_replica import started_warm  # noqa: E402
+from test_status import status  # noqa: E402
+
+import driftsum  # noqa: E402
+from driftsum.torch import Replica  # noqa: E402
+
+
+@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="it is in the next attempt, alone")
+def test_a_rank_that_is_late_reaches_the_break_that_the_others_have_taken(launch):
+    def train(_):
+        model = torch.nn.Linear(1, 1)
+        MEMORY.replica = Replica(model, torch.optim.SGD(model.parameters()))
+        MEMORY.replica.run(2, lambda _: model(torch.ones(1)).sum().backward())
+
+    def stop(_):
+        for _ in MEMORY.replica.iterations(9):
+            break
+
+    job = started_warm(launch, [[0, 1]], timeout=5)
+    job.run(train)
+    epoch = status(job)["epoch"]
+    job[0].run(stop)
+    until(lambda: status(job)["epoch"] > epoch)
+    job[1].run(stop)
