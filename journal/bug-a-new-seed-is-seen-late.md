@@ -1,15 +1,19 @@
 # A replacement drew another replica's random numbers, if the script had lately seeded the two apart
 
-Status: open
+Status: fixed
 
 **How it showed.** A script seeded two replicas alike, and in iteration 3 apart. One was killed in iteration 4. From then on both drew the same numbers, with no
 error. An independent check found it in [the fix for generators](bug-restart-splits-generators.md).
 
-**Cause.** The job learns which ranks draw alike only when it compares the replicas, by default in every 200th iteration. Nobody else knows a dead rank's last seed.
+**Cause.** The job learnt which ranks draw alike only when it compared the replicas, by default in every 200th iteration, and never while a replica was out. Nobody else knows a dead rank's last seed.
 
-**Fix.** None yet. Exchanging the digests in every attempt would close it, for one more step of all ranks in each iteration. That changes the calls of every
-script, and there was no time to test it. The earlier fix stays, since without it the ranks of a tensor-parallel group come to hold different models.
+**Fix.** The ranks exchange their generators' digests before every body, and again before they vote. The second counts only if the attempt commits, since an abort undoes the body's seeds. A rank that is out
+stays with those that it was alike with, until they part. Two replacements would still both have started from the script's first seed, so one that is back at a state which it shared with ranks that are now apart takes a new seed.
 
-**Test.** `test_ranks_that_were_seeded_apart_in_the_middle_of_a_run_stay_apart` in `tests/test_replica_leftovers.py`, which is expected to fail.
+No exchange can cover a seeding that the lost rank never reported: one in `on_commit` or between loops that it didn't outlive until the next body, or one that it missed while it was out. It then counts as alike with those that it
+was alike with before, unless those have parted.
 
-**Cost.** None known.
+**Test.** In `tests/test_replica_leftovers.py`: `test_ranks_that_were_seeded_apart_in_the_middle_of_a_run_stay_apart`, `test_a_seed_is_known_from_the_next_vote_or_body_on` and
+`test_replacements_stay_apart_though_a_replica_was_out_at_the_seeding`.
+
+**Cost.** Two more steps of all ranks in every iteration, each of 32 bytes for each rank of the job, and one more with each comparison. No body begins until all ranks have entered the attempt. The state that a heal carries has two more parts.

@@ -15,7 +15,7 @@ Ranks of other replicas are never touched. An abort now also puts back the gener
 **Test.** `test_ranks_that_drew_alike_do_so_after_a_restart` and `test_a_replica_that_was_out_draws_alike_within_itself`, in `tests/test_replica_leftovers.py`.
 
 **Cost.** One more step with each comparison, of 128 bytes for each rank of the job, and a second after a heal. The state that a heal carries has two more
-parts. Ranks that a script first seeds alike in the middle of a run are known to be so only from the next comparison on.
+parts. The digests have since come to be [exchanged in every attempt](bug-a-new-seed-is-seen-late.md).
 
 **Attempts to break it.** An independent check killed the first and the last rank in iteration 0, seeded anew every other iteration, seeded pairs alike
 only in the first body, and paused a rank until its replica was dropped. Ranks drew alike or apart as they should. [One script broke

@@ -2,7 +2,8 @@
 
 The ranks of a tensor-parallel group must draw the same masks for dropout, or their replicated
 weights part. But a replacement's generators start afresh, and a donor's are no substitute for
-them, since a script may have seeded each replica apart.
+them, since a script may have seeded each replica apart. It may do so at any line, and nobody can
+ask a dead rank. So the ranks tell each other how they stand before and after every body.
 """
 
 import contextlib
@@ -55,19 +56,38 @@ class Generators:
         # For each rank and kind, a digest of its state when it was last known. Ranks with the same
         # digest draw alike. It is 0 for a rank that has not taken part yet.
         self._marks = np.zeros((comm.world_size, len(self._kinds)), np.int64)
+        # How many notes are in `_marks`. An abort may keep the last one from some ranks.
+        self._version = 0
+        # Each rank's digests when it first took part. A replacement starts from those again.
+        self._first = np.zeros_like(self._marks)
+        # The digests at the end of the last body. An abort undoes that body's seeds and draws.
+        self._uncommitted: _Integers | None = None
         self.is_stale = comm._joined_late
         """Whether this rank has missed draws that others have made. A commit ends that."""
 
     def state_dict(self) -> list[Any]:
-        return [self._world.rank, torch.from_numpy(self._marks)]
+        tables = torch.from_numpy(np.stack([self._marks, self._first]))
+        return [self._world.rank, self._version, tables]
 
     def load_state_dict(self, state: list[Any]) -> None:
-        donor, marks = state
-        self._marks = marks.numpy().copy()
+        donor, self._version, tables = state
+        self._marks, self._first = tables.numpy().copy()
         self.is_stale |= donor != self._world.rank
 
+    def note_start(self) -> None:
+        """All ranks of an attempt call it before the body, unless they `align`."""
+        self._note(self._gather())
+
+    def note_end(self) -> None:
+        """All ranks of an attempt call it before they vote, so no commit has an unknown seed."""
+        self._uncommitted = self._gather()
+
+    def note_commit(self) -> None:
+        self._note(self._uncommitted)
+        self.is_stale = False
+
     def align(self, iteration: int) -> None:
-        """All ranks of an attempt call it, before the body. If none is stale, nothing changes."""
+        """As `note_start`, but also brings stale ranks back in step, if there are any."""
         changes = None
         with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost):
             changes = self._exchange()
@@ -83,20 +103,46 @@ class Generators:
                 origin = [int(self._marks[first, change.kind]), first, iteration]
                 self._kinds[change.kind].seed(_digest(json.dumps(origin).encode()))
 
+    def _states(self) -> list[bytes]:
+        return [json.dumps(it.get(), default=np.ndarray.tolist).encode() for it in self._kinds]
+
+    def _gather(self) -> _Integers | None:
+        """Every rank's digests, and 0 for one that is out. None after an abort."""
+        digests = np.zeros_like(self._marks)
+        digests[self._world.rank] = [*map(_digest, self._states())]
+        try:
+            self._world.all_reduce(digests, op="max")
+        except (driftsum.Aborted, driftsum.AgentLost):
+            return None
+        return digests
+
+    def _note(self, digests: _Integers | None) -> None:
+        if digests is not None:
+            kinds = zip(self._marks.T, digests.T, strict=True)
+            self._marks = np.stack([_renewed(*it, self._replica_size) for it in kinds], axis=1)
+            self._version += 1
+
     def _exchange(self) -> list[tuple[_Change, bytes | None]]:
         """This rank's changes, each with the state that it copies."""
         rank = self._world.rank
-        states = [json.dumps(it.get(), default=np.ndarray.tolist).encode() for it in self._kinds]
+        states = self._states()
         # Ranks that were cut off by an abort may know older marks, so those are agreed on too.
-        table = np.zeros((4, *self._marks.shape), np.int64)
-        marks, digests, lengths, are_stale = table
-        marks[:], are_stale[rank] = self._marks, self.is_stale
+        self._world.all_reduce(newest := np.array([self._version], np.int64), op="max")
+        table = np.zeros((5, *self._marks.shape), np.int64)
+        marks, first, digests, lengths, are_stale = table
+        marks[:] = self._marks if self._version == newest[0] else 0
+        first[:], are_stale[rank] = self._first, self.is_stale
         digests[rank], lengths[rank] = [*map(_digest, states)], [*map(len, states)]
         self._world.all_reduce(table, op="max")
 
-        is_healthy = digests.all() and not are_stale.any()
-        self._marks = digests.copy() if is_healthy else np.where(marks, marks, digests)
+        for late, kind in np.argwhere((marks == 0) & (digests != 0)):
+            # It takes part for the first time, and belongs with those that began as it does.
+            theirs = set(marks[first[:, kind] == digests[late, kind], kind])
+            marks[late, kind] = theirs.pop() if len(theirs) == 1 else digests[late, kind]
+        self._marks, self._first = marks, np.where(first, first, digests)
+        self._version = int(newest[0]) + 1
         if not are_stale.any():
+            self._note(digests)
             return []
         changes = [
             change
@@ -121,7 +167,11 @@ class Generators:
         """`ranks` drew alike when that was last known. Touches as few of them as it can."""
         stale = [it for it in ranks if are_stale[it]]
         current = [it for it in ranks if not are_stale[it]]
-        if not stale or len(set(digests[ranks])) == 1:
+        if not stale:
+            return
+        if len(set(digests[ranks])) == 1:
+            if not current and self._would_repeat_others(kind, ranks, digests[ranks[0]]):
+                yield _Change(kind, ranks, None)
             return
         replicas = _grouped(ranks, np.arange(len(digests)) // self._replica_size)
         if len(set(digests[current])) == 1:
@@ -133,11 +183,32 @@ class Generators:
         else:
             yield _Change(kind, ranks, None)
 
+    def _would_repeat_others(self, kind: int, ranks: list[int], digest: int) -> bool:
+        """Whether `ranks` are back at a first state that they shared with ranks now apart."""
+        marks, began_so = self._marks[:, kind], self._first[:, kind] == digest
+        own = marks[ranks[0]]
+        return bool(own != digest and began_so[ranks].all() and (marks[began_so] != own).any())
+
+
+def _renewed(marks: _Integers, digests: _Integers, replica_size: int) -> _Integers:
+    """One kind's marks, once the ranks that are present have told their digests.
+
+    A rank that is out stays with those that it was alike with. If they have parted, it is taken to
+    be alike only with those of its own replica.
+    """
+    renewed, is_out = np.where(digests, digests, marks), digests == 0
+    for mark in np.intersect1d(marks[is_out], marks[~is_out]):
+        theirs = np.unique(digests[~is_out & (marks == mark)])
+        for rank in np.flatnonzero(is_out & (marks == mark)):
+            alone = _digest(f"{mark} {rank // replica_size}".encode())
+            renewed[rank] = theirs[0] if len(theirs) == 1 else alone
+    return renewed
+
 
 def _global_generators(model: nn.Module) -> list[_Generator]:
     def of_torch(find: Callable[[], torch.Generator | None]) -> _Generator:
         return _Generator(
-            lambda: (it := find()) and it.get_state().tolist(),
+            lambda: (it := find()) and it.get_state().numpy().tobytes().hex(),
             lambda state: state and (it := find()) and it.set_state(_bytes(state)),
             lambda seed: (it := find()) and it.manual_seed(seed),
         )
@@ -159,8 +230,8 @@ def _global_generators(model: nn.Module) -> list[_Generator]:
     ]
 
 
-def _bytes(values: list[int]) -> torch.Tensor:
-    return torch.tensor(values, dtype=torch.uint8, device="cpu")
+def _bytes(digits: str) -> torch.Tensor:
+    return torch.from_numpy(np.frombuffer(bytearray.fromhex(digits), np.uint8))
 
 
 def _grouped(ranks: Iterable[int], labels: _Integers) -> list[list[int]]:
