@@ -1,14 +1,15 @@
-# Going back to a checkpoint keeps a buffer's later value
+# Going back to a checkpoint kept a buffer's later value
 
-Status: open
+Status: fixed
 
 **How it showed.** A buffer with `persistent=False` was still as it had been built when a checkpoint was saved, and training changed it afterwards. `load_checkpoint` between two loops then left the later value, with no error.
-A new job that resumes is right, since it builds the buffer again.
+A new job that resumes was right, since it builds the buffer again.
 
-**Cause.** A checkpoint holds only those of such buffers that have changed.
+**Cause.** A checkpoint holds only those of such buffers that have changed. To save them all would tie it to its `replica_size` whenever they differ between shards.
 
-**Fix.** None yet, and two were weighed but not built. To save them all would tie a checkpoint to its `replica_size` whenever they differ between shards. To keep the built values in memory fails in a replacement, which may never have had them.
+**Fix.** Each rank copies those buffers when training begins: once it has the first replica's, or else before its first load. A load puts back those that the checkpoint lacks, with their modules' plain attributes, and removes those that
+were registered later. The copies are part of the state that a heal carries, so a replacement has the job's, and not what it has built itself.
 
-**Test.** `test_going_back_restores_an_unsaved_buffer_that_first_changed_later` in `tests/test_checkpoints.py` is expected to fail.
+**Test.** `test_going_back_restores_an_unsaved_buffer_that_first_changed_later` and `test_going_back_gives_every_rank_the_unsaved_buffers_that_the_job_began_with` in `tests/test_checkpoints.py`.
 
-**Cost.** None known.
+**Cost.** A copy of the unsaved buffers in each rank's host memory, and in each heal. Checkpoints are as they were.

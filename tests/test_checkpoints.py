@@ -25,7 +25,8 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 import torch.distributed.checkpoint as dcp  # noqa: E402
-from test_replica import batch, started, started_warm, state_of  # noqa: E402
+from test_replica import batch, die, started, started_warm, state_of  # noqa: E402
+from test_replica_habits import with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.checkpoint.state_dict import get_state_dict  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
@@ -575,7 +576,6 @@ def test_the_first_replica_alone_may_save(launch, tmp_path):
     started_warm(launch, [[0], [1]], timeout=10).run(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint lacks the buffer")
 def test_going_back_restores_an_unsaved_buffer_that_first_changed_later(launch, tmp_path):
     def script(_):
         model = Stage()
@@ -586,3 +586,40 @@ def test_going_back_restores_an_unsaved_buffer_that_first_changed_later(launch, 
         return model.calls.item()
 
     assert started(launch, [[0]]).run(script) == [0]
+
+
+class Settling(nn.Module):
+    """From iteration 1 on it changes one unsaved buffer, fills a second and registers a third."""
+
+    def __init__(self, scale):
+        super().__init__()
+        self.weight, self.has_settled = nn.Parameter(torch.ones(4)), False
+        self.register_buffer("scale", torch.full((4,), scale), persistent=False)
+        self.register_buffer("offset", None, persistent=False)
+
+    def forward(self, iteration):
+        if iteration and not self.has_settled:
+            self.has_settled, self.offset = True, torch.ones(4)
+            self.scale *= 3
+            self.register_buffer("floor", torch.zeros(4), persistent=False)
+        return (self.weight * self.scale).sum()
+
+
+def test_going_back_gives_every_rank_the_unsaved_buffers_that_the_job_began_with(launch, tmp_path):
+    """Those are the first replica's. The second has built others, and so has the replacement."""
+
+    def script(_):
+        def body(iteration):
+            if iteration == 2:
+                die(2)
+            model(iteration).backward()
+
+        model = Settling(scale=2.0 + dist.get_rank())
+        replica = Replica(model, optim.SGD(model.parameters()))
+        replica.run(1, body)
+        replica.save_checkpoint(tmp_path)
+        replica.run(3, body)
+        replica.load_checkpoint(tmp_path)
+        return model.scale.tolist(), model.offset, hasattr(model, "floor"), model.has_settled
+
+    assert with_a_replacement(started(launch), 2, script) == [([2] * 4, None, False, False)] * 3

@@ -40,6 +40,7 @@ from torch.utils._pytree import (
 )
 
 import driftsum
+from driftsum.torch._built_buffers import BuiltBuffers
 from driftsum.torch._channel import as_bytes
 from driftsum.torch._checkpoint_folder import Folder
 from driftsum.torch._state import Caches, SharedState, Stateful, groups_of, load_exactly, local
@@ -60,11 +61,12 @@ class Contents:
         model: nn.Module,
         optimizer: Optimizer,
         others: Sequence[Stateful],
+        built: BuiltBuffers,
     ) -> None:
         self._shard, self._size, self._shared = comm.shard, comm.replica_size or 1, shared
         self._model, self._optimizer, self._others = model, optimizer, others
         self._modules = dict(_unwrapped(model))
-        self._caches = Caches(model)
+        self._caches, self._built = Caches(model), built
         self._first_buffers = {name: _hash(it) for name, it in self._unsaved_buffers().items()}
         self.note_modes()
 
@@ -196,6 +198,7 @@ class Contents:
                 )
 
     def _set(self, tree: dict[str, Any], now: dict[str, Any]) -> None:
+        self._built.restore(but_for={(self._modules.get(at), name) for at, name in tree["buffers"]})
         now["model"].update(tree["model"])
         set_model_state_dict(self._model, now["model"])
         if _is_usual(moments := tree["optimizer"]):
@@ -215,6 +218,7 @@ class Contents:
 
     def _load_without_tree(self, reader: Any) -> None:
         """Reads a checkpoint of version 0.1.0, whose "rest" is all of `state`."""
+        self._built.note()
         weights, moments = get_state_dict(self._model, self._optimizer)
         state: dict[str, Any] = {"model": weights, "optimizer": moments, "rest": b""}
         _read(state, reader)

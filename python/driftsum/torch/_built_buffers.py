@@ -1,0 +1,98 @@
+"""A model's unsaved buffers as they were when its training began.
+
+A checkpoint leaves out those that are still so, since a new job builds them again. A job that goes
+back to the checkpoint takes them from here. A heal carries them, since a replacement may have built
+others.
+"""
+
+from collections.abc import Container
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from driftsum.torch._state import Caches, local
+
+
+class BuiltBuffers:
+    def __init__(self, model: nn.Module) -> None:
+        self._modules, self._caches = dict(model.named_modules()), Caches(model)
+        self._built: dict[str, Any] | None = None
+
+    def state_dict(self) -> dict[str, Any] | None:
+        return self._built
+
+    def load_state_dict(self, built: dict[str, Any] | None) -> None:
+        self._built = built
+
+    def note(self) -> None:
+        """Only the first call counts."""
+        if self._built is None:
+            self._built = {
+                path: {
+                    "names": names,
+                    "copies": {
+                        name: _copy(module._buffers.get(name))
+                        for name in names
+                        if not self._is_left_alone(module, name)
+                    },
+                    "attributes": self._caches.changed_attributes(module),
+                }
+                for path, module in self._modules.items()
+                if (names := sorted(module._non_persistent_buffers_set))
+            }
+
+    def restore(self, but_for: Container[tuple[nn.Module | None, str]]) -> None:
+        """A module's plain attributes go back with its buffers, since they may describe those."""
+        self.note()
+        for path, module in self._modules.items():
+            built = (self._built or {}).get(path, {"names": [], "copies": {}, "attributes": {}})
+            new = module._non_persistent_buffers_set - set(built["names"])
+            changed = [
+                name
+                for name in (*new, *built["copies"])
+                if (module, name) not in but_for and not self._is_left_alone(module, name)
+                if name in new or not _is_same(module._buffers.get(name), built["copies"][name])
+            ]
+            for name in changed:
+                if name in new:
+                    delattr(module, name)
+                else:
+                    _put_back(module, name, built["copies"][name])
+            if changed:
+                self._caches.set_attributes(module, built["attributes"])
+
+    def _is_left_alone(self, module: nn.Module, name: str) -> bool:
+        buffer = module._buffers.get(name)
+        return self._caches.holds(module, name) or (buffer is not None and buffer.is_meta)
+
+
+# The type of a buffer's device, and this rank's part of its value. A buffer may be None.
+_Copy = tuple[str, Tensor] | None
+
+
+def _copy(buffer: Tensor | None) -> _Copy:
+    return None if buffer is None else (buffer.device.type, local(buffer).to("cpu", copy=True))
+
+
+def _fits(buffer: Tensor, value: Tensor) -> bool:
+    return (local(buffer).shape, buffer.dtype) == (value.shape, value.dtype)
+
+
+def _is_same(buffer: Tensor | None, copy: _Copy) -> bool:
+    if buffer is None or copy is None:
+        return buffer is None and copy is None
+    _, value = copy
+    return _fits(buffer, value) and torch.equal(local(buffer).cpu().to_dense(), value.to_dense())
+
+
+def _put_back(module: nn.Module, name: str, copy: _Copy) -> None:
+    buffer = module._buffers.get(name)
+    if copy is None:
+        return module.register_buffer(name, None, persistent=False)
+    device, value = copy
+    if buffer is not None and buffer.layout == torch.strided and _fits(buffer, value):
+        local(buffer).copy_(value)
+    else:
+        value = value.to(device if buffer is None else buffer.device, copy=True)
+        module.register_buffer(name, value, persistent=False)
