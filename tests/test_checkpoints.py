@@ -620,6 +620,29 @@ def test_going_back_gives_every_rank_the_unsaved_buffers_that_the_job_began_with
         replica.save_checkpoint(tmp_path)
         replica.run(3, body)
         replica.load_checkpoint(tmp_path)
-        return model.scale.tolist(), model.offset, hasattr(model, "floor"), model.has_settled
+        traces = model.offset is not None, hasattr(model, "floor"), model.has_settled
+        return model.scale.tolist(), *traces
 
-    assert with_a_replacement(started(launch), 2, script) == [([2] * 4, None, False, False)] * 3
+    assert with_a_replacement(started(launch), 2, script) == [([2] * 4, False, False, False)] * 3
+
+
+def test_the_others_give_up_once_a_writer_has_used_up_timeout(launch, tmp_path):
+    """They must not wait for another `timeout` then. The writer's clock jumps as its disk hangs."""
+
+    def script(_):
+        from driftsum.torch import _checkpoint_turns
+
+        def hang(_, path):
+            if path.endswith(".distcp"):
+                _checkpoint_turns.time = SimpleNamespace(monotonic=lambda: float("inf"))
+                threading.Event().wait()
+
+        replica, train = counter()
+        train(1)
+        if replica.index == 0:
+            before_each_file_operation(hang)
+        return replica.save_checkpoint(tmp_path)
+
+    job = started(launch, [[0], [1]], timeout=10 * HANG_SECONDS)
+    job.start(script)
+    assert list(job[1].error(driftsum.Timeout, "while replica 0 was writing").ranks) == [0]

@@ -37,6 +37,8 @@ class _Status(enum.IntEnum):
     DONE = 0
     FAILED = 1
     BUSY = 2
+    OVERDUE = 3
+    """The writer has used up `timeout`, and the job can't go on without it."""
 
 
 class Turns:
@@ -47,6 +49,8 @@ class Turns:
         self._groups: dict[tuple[int, ...], driftsum.Group] = {}
         # Those that still take part. It is empty once this one doesn't.
         self._replicas: list[int] = []
+        # When the present writer's turn has lasted for `timeout`.
+        self._deadline = 0.0
 
     def take(self, present: Sequence[int], announce: Task, write: Callable[[bool], bool]) -> bool:
         """Says whether a writer is known to have succeeded. All ranks of `present` call it.
@@ -60,6 +64,7 @@ class Turns:
                 break
             writer = self._replicas[0]
             is_own = writer == self._comm.replica
+            self._deadline = time.monotonic() + self._comm._native.timeout_s()
             is_done = self._wait_for(announce if is_own else None)
             if writer not in self._replicas:
                 if is_own:
@@ -85,15 +90,16 @@ class Turns:
     def _run(self, task: Task) -> _Status:
         """The task stays on the caller's thread, which has its GPU and its streams."""
         status, ended = _Status.FAILED, threading.Event()
-        # Then the thread stops answering, so a writer whose disk hangs is late like any other rank.
-        deadline = time.monotonic() + self._comm._native.timeout_s()
         outcome: concurrent.futures.Future[_Status] = concurrent.futures.Future()
 
         def answer() -> None:
             try:
                 while not ended.wait(_BEAT_S):
-                    if time.monotonic() < deadline:
+                    if time.monotonic() < self._deadline:
                         self._beat(_Status.BUSY)
+                    elif self._is_needed():
+                        self._beat(_Status.OVERDUE)
+                    # Otherwise a writer whose disk hangs falls silent, and is dropped for that.
                 outcome.set_result(self._until_idle(status))
             except BaseException as error:
                 outcome.set_exception(error)
@@ -106,6 +112,11 @@ class Turns:
             thread.join()
         return outcome.result()
 
+    def _is_needed(self) -> bool:
+        """Whether other replicas wait for this one, and `max_missing` lets no more be out."""
+        others = (len(self._replicas) - 1) * self._size
+        return 0 < others < self._comm.world_size - self._comm.max_missing
+
     def _until_idle(self, own: _Status) -> _Status:
         while (status := self._beat(own)) is _Status.BUSY:
             pass
@@ -116,7 +127,6 @@ class Turns:
         while self._comm.replica in self._replicas:
             try:
                 self._group().all_reduce(status := np.array([own], np.uint8), op="max")
-                return _Status(status[0])
             except (driftsum.Incomplete, driftsum.TooManyMissing) as error:
                 lost = {rank // self._size for rank in error.ranks} & set(self._replicas)
                 self._replicas = [it for it in self._replicas if lost and it not in lost]
@@ -128,6 +138,15 @@ class Turns:
                     f"and `timeout` must cover the writing. The cause: {error}",
                     ranks=error.ranks,
                 ) from error
+            else:
+                if status[0] != _Status.OVERDUE:
+                    return _Status(status[0])
+                first = self._replicas[0] * self._size
+                raise driftsum.Timeout(
+                    f"save_checkpoint has timed out while replica {self._replicas[0]} was writing. "
+                    "Check its disk: `timeout` must cover the writing",
+                    ranks=range(first, first + self._size),
+                )
         self._replicas = []
         return _Status.FAILED
 
