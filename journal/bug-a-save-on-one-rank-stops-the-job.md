@@ -1,15 +1,20 @@
-# A `save_checkpoint` that only some ranks call stops the job
+# A `save_checkpoint` that only the first replica called stopped the job
 
-Status: open
+Status: fixed
 
 **How it showed.** With `if rank == 0: replica.save_checkpoint(...)` in `on_commit`, all ranks stood for `timeout` and failed, and nothing was written. The documents have always asked for the call on every rank,
-but such a script used to work while no rank failed. It still does if the others close the job next, or after an exception in a body.
+but such a script used to work while no rank failed.
 
-**Cause.** Since [the fix for missing checkpoints](bug-checkpoints-are-silently-missing.md) the writer waits for the others in the save, while they wait for it in the next iteration.
+**Cause.** Since [the fix for missing checkpoints](bug-checkpoints-are-silently-missing.md) the writer waited for the others in the save, while they waited for it in the next iteration.
 
-**Fix.** None, but the writer's error now says that every rank must call it. A writer could stop waiting after a few seconds: a trial showed that the job survives a call that is never answered. But if a rank is then lost,
-the others can't know whether the writer has gone on, so a right script would lose the takeover by the next replica. The earlier fix stays, since that bug was silent.
+**Fix.** A save begins with a roll call. A writer that gets no answer in 3 s writes alone, puts the outcome into a call that it doesn't wait for, and goes on. A rank that was only late reads the outcome from that call, and
+takes over if the writer was lost. So the 3 s decide only when the writing begins. If a third replica is lost, those calls fail, and nobody knows whether the writer has gone on. Then the roll call is repeated, and nobody waits in it for over 3 s.
 
-**Test.** `test_the_first_replica_alone_may_save` in `tests/test_checkpoints.py` is expected to fail.
+Some saves still wait for `timeout` unless all ranks call them: one in a body, one that a replica makes without the first, and one to a folder that holds a later iteration. For that last one the writer must know that it is still in the job.
 
-**Cost.** None known.
+**Test.** `test_the_first_replica_alone_may_save` in `tests/test_checkpoints.py`, and `tests/test_lone_saves.py`. All tests of checkpoints also passed once with a writer that never waits.
+
+**Cost.** Three more small calls in each save, and a fourth in a sharded writer. After a loss, a replica that is over 3 s early for the save warns that it can't confirm it, and doesn't take over.
+
+A lone save takes 3 s longer, and its calls stay unanswered until a rank of theirs leaves. They count as held up, so `close` may wait `patience` for them, and in a job of two replicas the second may be dropped if it computes for `patience` without a call.
+If one `on_commit` has a lone save and then one by all, the others take the first one's outcome for that of the second.

@@ -11,9 +11,9 @@ writing fails, every replica warns.
 
 **Test.** `test_a_checkpoint_is_written_whatever_befalls_its_first_writer` in `tests/test_checkpoints.py`, with a writer that is slow, killed or paused.
 
-**Cost.** `save_checkpoint` must be called on every rank, as the documents always said: [`if rank == 0` now waits for the others](bug-a-save-on-one-rank-stops-the-job.md). A writer whose disk hangs holds the job up for `timeout`, and not for
+**Cost.** [A save under `if rank == 0`](bug-a-save-on-one-rank-stops-the-job.md) now waits 3 s for the others. A writer whose disk hangs holds the job up for `timeout`, and not for
 `patience`. So `timeout` must cover a save. If writing itself kills a replica, as for lack of memory, it now kills two. Each save makes two or more small calls.
 
 **Attempts to break it.** An independent check saved inside a body, after `break`, after an exception, after `NoQuorum`, on one rank only, and to a disk that hangs. The wait for that disk ignored `timeout`, and no longer does
 (`test_the_wait_for_a_writer_whose_disk_hangs_times_out`). It also found that [a sharded replica couldn't save after a failure](bug-a-sharded-replica-cannot-save-after-a-failure.md), and that
-[TorchTitan still skipped a checkpoint](bug-torchtitan-skips-a-killed-writers-checkpoint.md). Both are fixed. [A save on one rank](bug-a-save-on-one-rank-stops-the-job.md) stays open.
+[TorchTitan still skipped a checkpoint](bug-torchtitan-skips-a-killed-writers-checkpoint.md). Both are fixed, and so is [a save on one rank](bug-a-save-on-one-rank-stops-the-job.md).

@@ -564,7 +564,6 @@ def test_another_replicas_own_initial_weights_are_never_saved(launch, tmp_path):
     assert not (tmp_path / ".metadata").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="the writer waits for all ranks")
 def test_the_first_replica_alone_may_save(launch, tmp_path):
     def script(_):
         replica, train = counter()
@@ -630,7 +629,9 @@ def test_the_others_give_up_once_a_writer_has_used_up_timeout(launch, tmp_path):
     """They must not wait for another `timeout` then. The writer's clock jumps as its disk hangs."""
 
     def script(_):
-        from driftsum.torch import _checkpoint_turns
+        from driftsum.torch import _checkpoint_roll_call, _checkpoint_turns
+
+        _checkpoint_roll_call._ALONE_AFTER_S = HANG_SECONDS
 
         def hang(_, path):
             if path.endswith(".distcp"):

@@ -19,7 +19,7 @@ from driftsum._iteration import Agree
 _BEAT_S = 0.1
 # If writing is what kills a replica, it must not kill one after the other.
 _MOST_WRITERS = 2
-_OUT_OF_THE_JOB = (
+OUT_OF_THE_JOB = (
     driftsum.Aborted,
     driftsum.AgentLost,
     driftsum.Closed,
@@ -130,14 +130,10 @@ class Turns:
             except (driftsum.Incomplete, driftsum.TooManyMissing) as error:
                 lost = {rank // self._size for rank in error.ranks} & set(self._replicas)
                 self._replicas = [it for it in self._replicas if lost and it not in lost]
-            except _OUT_OF_THE_JOB:
+            except OUT_OF_THE_JOB:
                 break
             except driftsum.Timeout as error:
-                raise driftsum.Timeout(
-                    "save_checkpoint has waited in vain for other ranks. Every rank must call it, "
-                    f"and `timeout` must cover the writing. The cause: {error}",
-                    ranks=error.ranks,
-                ) from error
+                raise waited_in_vain(error) from error
             else:
                 if status[0] != _Status.OVERDUE:
                     return _Status(status[0])
@@ -156,3 +152,11 @@ class Turns:
         if ranks not in self._groups:
             self._groups[ranks] = self._comm.group(ranks, name=self._name)
         return self._groups[ranks]
+
+
+def waited_in_vain(error: driftsum.Timeout) -> driftsum.Timeout:
+    return driftsum.Timeout(
+        "save_checkpoint has waited in vain for other ranks. Every rank must call it, and "
+        f"`timeout` must cover the writing. The cause: {error}",
+        ranks=error.ranks,
+    )
