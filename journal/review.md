@@ -361,3 +361,4 @@ Each was by reading only.
 | docs/safety.md and agent.md: rejections by ICMP, two refusals, and an agent that stays for a restarted rank | Agreed | No promise is narrower. The costs are in the bugs' pages. |
 | Only a call made after a repair shows that the job is whole | Agreed | It closes the race of the row on `AgentLost`. |
 | Two tests of checkpoints call `dist.barrier()` before `break` | Agreed | The old tests were not wrong. They met [a bug of the library](bug-a-late-rank-misses-the-break.md) by chance, which now has a test of its own. |
+| The test of a save by the first replica alone has the usual `timeout`, and checks the checkpoint | Agreed | A rank that calls over 3 s late must still get a right outcome: see `tests/test_lone_saves.py`. |

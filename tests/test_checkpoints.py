@@ -572,7 +572,8 @@ def test_the_first_replica_alone_may_save(launch, tmp_path):
             replica.save_checkpoint(tmp_path)
         train(2)
 
-    started_warm(launch, [[0], [1]], timeout=10).run(script)
+    started(launch, [[0], [1]]).run(script)
+    assert saved_weights(tmp_path) == [1]
 
 
 def test_going_back_restores_an_unsaved_buffer_that_first_changed_later(launch, tmp_path):
