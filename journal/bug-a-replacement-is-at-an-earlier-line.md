@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** The state counts the finished waits, and says which `Replica` it is of. A replacement passes the earlier ones, and keeps the state until it has made the right one. After any change of members,
 all schedules exchange their shapes again.
 
-A replacement still can't join if a later `Replica` lacks the earlier one's parameters, since nothing could heal those. It now gets `ConfigError` at once. The README lists that.
+A later `Replica` that lacks the earlier one's parameters has [a page of its own](bug-a-replacement-cannot-join-a-second-model.md).
 
 **Test.** In `tests/test_replica_places.py`: `test_a_replacement_passes_the_replicas_that_the_job_has_finished`, `test_two_replica_objects_cannot_train_by_turns` and `test_a_pipeline_takes_a_replacement_for_one_stage`.
 For the wait, `test_a_scaler_and_epochs_that_a_replacement_has_missed` in `tests/test_replica_habits.py`.

@@ -1,5 +1,6 @@
 """A replacement is at an earlier line of the script than the job, and has built its own tensors."""
 
+import copy
 import functools
 import threading
 from datetime import timedelta
@@ -15,6 +16,7 @@ from test_replica import batch, die, replace, start, started, started_warm, stat
 from test_replica_habits import PAIRS, with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.distributed.tensor import parallel  # noqa: E402
 
 import driftsum  # noqa: E402
@@ -114,12 +116,39 @@ def two_models_in_a_row(_):
             learn(model, iteration)
 
 
-@pytest.mark.xfail(strict=True, raises=driftsum.ConfigError, reason="nothing heals the first model")
 def test_a_replacement_joins_the_training_of_a_second_model(launch):
     job = started(launch, [[0], [1]])
     job.start(two_models_in_a_row)
     replace(job, 1)
     job[1].run(two_models_in_a_row)
+
+
+def test_a_replacement_trains_a_third_model_but_cannot_use_those_that_it_has_missed(launch):
+    """All three share their first layer. The first one's last layer is sharded."""
+
+    def evaluate(head):
+        return head(batch(0, 0))
+
+    def script(victim):
+        shared, heads = linear(), []
+        mesh = init_device_mesh("cpu", (2, 1), mesh_dim_names=("replicate", "shard"))
+        for phase in range(3):
+            heads.append(linear(1 + phase) if phase else fully_shard(linear(1), mesh=mesh))
+            model = nn.Sequential(shared, heads[-1])
+            for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.1)).iterations(3):
+                if (phase, iteration) == (2, 1):
+                    die(victim)
+                learn(model, iteration)
+        if victim == dist.get_rank():
+            for head in heads[:2]:
+                for use in (lambda it: copy.deepcopy(it.weight), nn.Module.state_dict, evaluate):
+                    with pytest.raises(driftsum.ConfigError, match="missed the training"):
+                        use(head)
+        return state_of(model)
+
+    job = started(launch, [[0], [1]])
+    first, second = with_a_replacement(job, 1, lambda _: script(1))
+    assert [first, second] == started(launch, [[0], [1]]).run(lambda _: script(None))
 
 
 @pytest.mark.parametrize("killed_in", ["first", "second"])

@@ -4,9 +4,37 @@ import weakref
 from collections.abc import Iterable
 from typing import Any
 
-from torch import Tensor
+from torch import Tensor, nn
+from torch.distributed.tensor import DTensor
 
 import driftsum
+
+_MISSED = (
+    "this rank has missed the training of an earlier Replica, and the job's present one lacks some "
+    "of that model's parameters, so nothing can heal them. Keep the earlier model in this one or "
+    "in `state`, or use it only in its own Replica's `on_commit`"
+)
+
+
+def _refuse(*arguments: Any, **options: Any) -> Any:
+    raise driftsum.ConfigError(_MISSED)
+
+
+class _MissedParameter(nn.Parameter):
+    """The job has trained it without this rank. Whatever is computed from it would be wrong."""
+
+    __torch_function__ = classmethod(_refuse)
+
+
+class _MissedShard(DTensor):
+    """The same for a sharded parameter."""
+
+    __slots__ = ()
+    __torch_function__ = classmethod(_refuse)
+    to_local = _refuse
+
+
+_BARRED: dict[type, type] = {nn.Parameter: _MissedParameter, DTensor: _MissedShard}
 
 
 class Place:
@@ -21,19 +49,32 @@ class Place:
         """The number of its newest `Replica`, from 1."""
         self.kept: list[Any] | None = None
         """The job's state, if that is of a `Replica` that this process has yet to reach."""
+        self.left_behind: list[list[int]] = []
+        """By each earlier `Replica`'s number, the indices of its parameters that the next lacks."""
         self._parameters: list[weakref.ref[Tensor]] = []
+        self._barred: set[int] = set()
 
     def add_replica(self, parameters: Iterable[Tensor]) -> None:
         """`parameters` are all that a heal of the new `Replica` brings."""
         known = {id(it): it for it in parameters}
-        if self.kept and any(id(it()) not in known for it in self._parameters):
-            raise driftsum.ConfigError(
-                "this rank has missed the training of an earlier Replica, and the job's present "
-                "one lacks some of that model's parameters, so nothing can heal them. Keep the "
-                "earlier model in this one or in `state`, or train each in a job of its own"
-            )
+        left = [index for index, it in enumerate(self._parameters) if id(it()) not in known]
+        if self.kept and not self._barred.issuperset(left):
+            raise driftsum.ConfigError(_MISSED)
+        self.left_behind.append(left)
         self.newest += 1
-        self._parameters = [weakref.ref(it) for it in known.values()]
+        self._parameters, self._barred = [weakref.ref(it) for it in known.values()], set()
+
+    def bar(self, left_behind: list[list[int]]) -> None:
+        """Makes each use fail of those of the newest `Replica`'s parameters that no heal brings.
+
+        `left_behind` is a donor's, which has gone on to a later one. A script that has finished
+        with those parameters can then join that. Another library's subclass can't be barred.
+        """
+        for index in left_behind[self.newest]:
+            parameter = self._parameters[index]()
+            if barred := _BARRED.get(type(parameter)):
+                parameter.__class__ = barred
+                self._barred.add(index)
 
 
 _places = weakref.WeakKeyDictionary[driftsum.Communicator, Place]()
