@@ -5,14 +5,12 @@ from harness import MEMORY, until
 
 torch = pytest.importorskip("torch")
 
-from test_replica import started_warm  # noqa: E402
+from test_replica import started  # noqa: E402
 from test_status import status  # noqa: E402
 
-import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
 
 
-@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="it is in the next attempt, alone")
 def test_a_rank_that_is_late_reaches_the_break_that_the_others_have_taken(launch):
     def train(_):
         model = torch.nn.Linear(1, 1)
@@ -23,9 +21,15 @@ def test_a_rank_that_is_late_reaches_the_break_that_the_others_have_taken(launch
         for _ in MEMORY.replica.iterations(9):
             break
 
-    job = started_warm(launch, [[0, 1]], timeout=5)
+    def can_do_no_more():
+        now = status(job)
+        awaited = [step["waiting_for"] for step in now["steps"]]
+        return now["epoch"] > epoch or {"kind": "calls", "ranks": [1]} in awaited
+
+    job = started(launch, [[0, 1]])
     job.run(train)
     epoch = status(job)["epoch"]
-    job[0].run(stop)
-    until(lambda: status(job)["epoch"] > epoch)
+    job[0].start(stop)
+    until(can_do_no_more)
     job[1].run(stop)
+    job[0].result()
