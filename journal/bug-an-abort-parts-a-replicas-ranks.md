@@ -9,7 +9,8 @@ Status: open
 **Fix.** A small reduction that is aborted gives the rank's own input, so the usual checks pass. If an error still makes some ranks skip calls, they notice within 30 s and raise, and the replica is restarted.
 
 What stays open: a body that *branches* on a result from across replicas can still part them, until the other library's timeout. The shards can't agree on each call's outcome, since not all make it: in a pipeline only
-the last stage has a loss.
+the last stage has a loss. Two ways to end the wait sooner were weighed, and not built. The limit of 30 s could follow every abort, but a mate that is only paused looks the same, and its replica is promised to come back without a restart.
+The counts of calls could be compared after every abort, but a pipeline's differ by nature, so each fault would restart all of its replicas and lose the state.
 
 **Test.** `tests/test_replica_inside.py` for the errors, and `test_a_shard_whose_check_is_aborted_gets_its_own_value_and_not_zero` in `tests/test_replica_places.py`.
 `test_a_result_from_across_replicas_may_decide_a_call_in_another_library` is expected to fail.
