@@ -7,6 +7,7 @@ nor see anything but what it started, and all of that ends with it.
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import os
 import subprocess
 import time
@@ -63,6 +64,12 @@ class Machine:
     def start(self, rank: int, command: list[str], env: dict[str, str]) -> None:
         env = env | {"DRIFTSUM_RANK": str(rank)}
         self.ranks[rank] = subprocess.Popen([*self._enter, *command], env=env)
+
+    def enter(self) -> None:
+        """Moves the calling thread, and whatever it starts from now on, into this network."""
+        with open(f"/proc/{self._holder.pid}/ns/net") as network:
+            if ctypes.CDLL(None).setns(network.fileno(), 0):
+                raise OSError(f"cannot enter {network.name}")
 
     def processes(self) -> list[int]:
         pids = [int(path.name) for path in Path("/proc").glob("[0-9]*")]

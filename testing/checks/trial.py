@@ -3,6 +3,7 @@
 A workload is a module with `draw(seed)`, `rank_main(job, note)`, `violations(job, events, counts)`
 and `FORGERIES`. Each forgery spoils one event of a record that has passed, and must be noticed.
 A workload with faults of its own also has `JOB`, a subclass of `Trial`.
+One that must build something first has `prepare(folder)`.
 """
 
 from __future__ import annotations
@@ -163,6 +164,8 @@ def main(name: str) -> int:
         os._exit(0)  # An ordinary exit would wait for the ranks.
     if not options.verify:
         folder.mkdir(parents=True)
+        if hasattr(workload, "prepare"):
+            workload.prepare(folder)
         command = [*ISOLATE, sys.executable, "-m", name, *sys.argv[1:], "--inside"]
         with (folder / "output.txt").open("w") as output:
             env = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
