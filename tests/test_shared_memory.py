@@ -10,7 +10,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import MEMORY, check_sum, data, step
+from harness import MEMORY, check_sum, data, step, until
 
 import driftsum
 
@@ -276,3 +276,24 @@ def test_a_call_of_another_kind_leaves_the_room_of_waiting_frames_alone(launch):
     time.sleep(3)  # For the frames to arrive.
     job[6].run(call)
     assert job.run(lambda _: {it.wait().result[-1] for it in MEMORY.handles}) == [{7}] * 7
+
+
+def mapped_segments(pid):
+    with open(f"/proc/{pid}/maps") as file:
+        return {line.split()[4] for line in file if "memfd:" in line}
+
+
+@pytest.mark.xfail(strict=True, reason="no thread of an idle rank reads what its agent says")
+def test_an_idle_rank_lets_go_of_a_segment_that_its_agent_has_freed(launch):
+    job = launch([[0, 1]], threads=1)
+    job.run(lambda comm: step(comm, SIZE))
+    # A rank gives a result back with its next call, and the barrier shows that both have.
+    job.run(lambda comm: comm.barrier())
+    agent, idle = job.agent(0), job[1].run(lambda _: os.getpid())
+    shared = mapped_segments(agent) & mapped_segments(idle)
+    # The first segment is too small for this, so it is freed now, and not after two idle minutes.
+    job[0].run(lambda comm: comm.group([0]).all_reduce(np.ones(100 << 20, np.uint8)))
+    until(lambda: shared - mapped_segments(agent))
+    freed = shared - mapped_segments(agent)
+    time.sleep(2)  # For the rank to notice.
+    assert not freed & mapped_segments(idle)
