@@ -1,20 +1,21 @@
 # Every promise, checked against records
 
 Someone who wrote none of the library checked [the list of promises](../docs/promises.md) against records of real processes under faults.
-With the fixes in, **one record had a wrong sum**, whose cause is [since fixed](bug-queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code. One record has [a stall](#a-stall-that-is-left), which is open. Other promises are broken by
-the README's [known issues](../README.md#known-issues), which no record provokes. Many were not checked by any record.
+With the fixes in, **one record had a wrong sum**, whose cause is [since fixed](bug-queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code.
+Records show [a stall](#a-stall-that-is-left) and [memory that isn't freed](bug-idle-ranks-keep-freed-results.md), which are open. Other promises are broken by the README's
+[known issues](../README.md#known-issues), which no record provokes. [Each promise has a verdict](#verdicts).
 
 ## How
 
 ```sh
-testing/checks/everything /tmp/records 3     # the number picks the seeds; 0 to 3 are used below
+testing/checks/everything /tmp/records 4     # the number picks the seeds; those used so far are below
 python -m testing.checks.thousand /tmp/records 1 --seconds 40
 python -m testing.soak /tmp/soak --faults 60 --gap 30 --host-timeout 10 --seed 1
 ```
 
 Every rank and agent is a process of its own, and hosts are network namespaces on one machine. Its 32 cores were shared with other work, at a load of
-mostly 30 to 95. [Five workloads](../testing/checks/README.md#further-workloads) are new: `firewalls`, `backend`, `checkpoints`, `launches` and `thousand`.
-Their verifiers call nothing in the library. Bounds on waits have an allowance of 3 s, and that on an agent's end has 10 s.
+mostly 30 to 95, and briefly up to 180. The verifiers of [the workloads](../testing/checks/README.md#further-workloads)
+call nothing in the library. Bounds on waits have an allowance of 3 s, and that on an agent's end has 10 s.
 
 | library | what | runs | faults | results | failed runs |
 |---|---|---|---|---|---|
@@ -24,53 +25,143 @@ Their verifiers call nothing in the library. Bounds on waits have an allowance o
 | 9b8249b, which lacks only the fixes for that wrong sum | `everything`, 3 | 45 | 567 | not counted | 2 |
 | with the fixes to checkpoints and the backend, but not to membership or the launcher | the soak | 1, of 30 minutes | 60 | 67,400 | 0 |
 | before the fixes | `thousand`, a plain job | 1 | 15 | 28,798 | 0 |
+| 00ecaa5 | `everything`, 4, still without the six workloads of the next row | 45 | 557 | not counted | 0 |
+| 00ecaa5 | `compiled`, `voters`, `partings`, `watchers`, `intruders` and `hoarders`, with their drafts | 32 | not counted | not counted | 6 |
+| 00ecaa5 | `backend`, `checkpoints`, `habits` and `launches` from seed 200, and `firewalls` from 90, four each | 20 | not counted | not counted | 0 |
+| just after 00ecaa5 | `thousand`, a transactional job, on 8 shared cores | 1 | 3 | 3,984 | 1 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one. **None of this ran on the final commit**, unless a later row says so.
 
-**The verifiers can fail.** After each run that passes, the five new ones forge its record in 3 to 12 ways, such as a bit, a member, a state, an exit code or a wait,
+**The verifiers can fail.** After each run that passes, the further workloads forge its record in several ways, such as a bit, a member, a state, an exit code or a wait,
 and the run fails unless each is noticed. And before the fixes, four of them found the bugs that they were written for: see [the failed runs](#every-failed-run).
 
 ## Verdicts
 
-*Held* means that no record broke the promise, under the faults above. It says nothing of the parts in the last column. *Broken* by a known issue is taken from that issue's test.
+**64 held, 35 are broken, and 14 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
+have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
-These verdicts were drawn up before the last row of runs, and before most of the known issues were found. Each known issue breaks its promise, whatever its row says here. In particular,
-those under "Wrong answers" break P2, P45, P55, P65, P68 and P69, and those on lost state break P7, P34, P57, P60 and P64.
+When an issue is fixed, take it out of the third column. If that leaves none, the promise held if the fourth column names a record, and otherwise was not checked.
+"The families" are the seeds of `python -m testing.checks`, and [its README](../testing/checks/README.md) has all the names.
 
-| promises | verdict | by | not covered |
-|---|---|---|---|
-| P1, P3, P4, P5 | held | every workload | |
-| P2, P45 | **broken**: one command that is launched twice at once may be summed with itself. Otherwise held | every workload; `launches` has two different commands at once and in turn, and relaunches | |
-| P12, P33 | **broken** in time, [by a record](#a-stall-that-is-left). Safety held, and steps always went on once faults had stopped | all families; `firewalls` | |
-| P34 | **broken**: a host whose frames take longer than `patience` is dropped. Otherwise held | all families; `firewalls` | |
-| P53, P55, P59 | **broken**: a late `update` may read a cleared tensor. Otherwise held | the transactional families, `callers`, `firewalls`, `launches` | |
-| P57, P107 | **broken**: a replacement can't join a second model's training, and a body's own `comm.all_reduce` may end the survivors. Otherwise P57 held | the same, and `habits` | the refusals of P107 |
-| P63, P109 | **broken**: an abort may part a replica's ranks in another library. Otherwise P63 held | `partnered` | Gloo or NCCL inside |
-| P68 | **broken**: a replacement can draw another rank's random numbers. Otherwise held | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
-| P71 | **broken** in C: freeing an iteration whose commit has timed out can lose the state | | no record has C, Rust, CUDA or RDMA |
-| P6, P7, P8, P91 | held | all families; `firewalls` and `thousand` pause a host for 31 s | the bound itself: the families allow 5 s more |
-| P9, P11 | held | all families | every order of arrival; times |
-| P10 | held, **before the fixes** | `thousand` | cuts; counts of messages |
-| P13, P14, P16, P20, P24, P25, P85, P94 | held | the families, `callers`, `backend` | the GIL; 65,000 groups |
-| P17, P18, P19, P21, P22, P23, P28, P30, P86 | held | the families, `callers`, `backend` | which step a queued call's error names |
-| P31, P32, P35, P36, P37, P39, P40, P42, P93 | held | the families, `firewalls`, `callers` | over 32 hosts, but for `thousand` |
-| P38 | held | a frozen host that wakes beside its replacement | other strays |
-| P41 | held | `slowdown` | whether a slow host is left out is only reported |
-| P43, P44, P46, P49, P50, P51, P60, P61 | held | `endings`, `encore`, `leaving`, `launches`, `firewalls` | faults during the first start; SIGTERM to an agent |
-| P52, P64, P98, P99 | held | `launches`, the soak | which code a failure has; cut-off majorities |
-| P54, P56, P58, P62 | held | the transactional families | |
-| P65, P66, P67 | held | `backend`: ten kinds of operation, with errors on one rank and waits after timeouts | other types and operations, frameworks, Ctrl-C, `average_hook` |
-| P69 | held | `checkpoints` | a writer that is slower than `patience` every time |
-| P75, P78, P90 | held | `buckets`; `firewalls` idles for 130 s, and loses, repeats, damages and swallows bytes | forged checksums |
-| P89 | held | `terrain` | the syntax of `DRIFTSUM_NICS` |
-| P95, P103, P104, P105, P106 | held | `callers`, `habits`, `checkpoints` | limits on arrays and memory; optimizers but SGD and AdamW |
-| P15, P26, P27, P92, P96 | not checked | | The records have these calls and errors, but no verifier judges their times or their choice of kind |
-| P29, P47, P48, P84, P100, P101, P102, P108 | not checked | | They need mistakes that the workloads don't make. Only direct tests do |
-| P70, P110, P111 | not checked | | No workload has torchft, TorchTitan or the profiler |
-| P72, P73, P74 | not checked | | No workload runs out of memory, or measures it |
-| P76, P77, P79, P80, P81, P82, P87, P113 | not checked | | No workload has an attacker, another user or encryption |
-| P83, P88, P112 | not checked | | No workload reads the status or the metrics |
-| P97 | not checked | | These runs had no racks, and nothing shows that a duty moved |
+| promise | verdict | broken by | held in the records of | not covered |
+|---|---|---|---|---|
+| P1 | held | | every workload | |
+| P2 | **broken** | [two launches at once](bug-one-command-launched-twice-at-once.md), [two launches in turn](bug-second-launch-replaces-a-failed-host.md), [a late callback](bug-late-callback-meets-a-later-call.md) | every workload; `launches` has two different commands at once and in turn, and relaunches | |
+| P3 | held | | every workload | |
+| P4 | held | | the families, `callers`, `compiled`, `backend` | |
+| P5 | held | | every workload | |
+| P6 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | the families, within 5 s more; `compiled`, `partings` and `backend`, within 3 s more | the half second itself |
+| P7 | held | | the families; `firewalls` pauses a host for 31 s | a subgroup of a plain job, which never takes a rank back |
+| P8 | held | | the families | two hosts, which can't lose one |
+| P9 | held | | the families, which kill any host | every order of arrival; counts of messages |
+| P10 | not checked | | | `thousand` passed only before the fixes. Its one run since then failed a bound on time, with too few cores |
+| P11 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `terrain` | times |
+| P12 | **broken** | [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a crash in a long pause](bug-crash-during-a-long-pause-ends-the-job.md), [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
+| P13 | held | | the families | |
+| P14 | held | | the families, `compiled`, `backend` | |
+| P15 | held | | `compiled` | barriers of subgroups |
+| P16 | held | | `exchanges`, `messages`, `callers` | |
+| P17 | held | | `flood`, `callers` | dropped handles |
+| P18 | **broken** | [CUDA: late arguments](bug-arguments-are-read-late.md) | the families from 1500, `callers`, `compiled` | |
+| P19 | held | | the families from 3000, `compiled`, `hoarders` | after `close` |
+| P20 | held | | `flood`, `mesh`, `callers`, `compiled` | |
+| P21 | held | | `callers` | a child that outlives its parent |
+| P22 | held | | the families, `callers`, `compiled`, `hoarders` | |
+| P23 | held | | the families, `partings`; every workload looks for panics | |
+| P24 | held | | the families, `compiled` (`Incomplete`), `hoarders` (`OutOfMemory`) | `Mismatch` in a plain job |
+| P25 | held | | the families from 3000, `compiled` | differing types, roots and splits |
+| P26 | held | | `partings`; `compiled`, that none comes early | transactional jobs' choice of kind |
+| P27 | held | | `partings`, within 3 s more | a new process that takes the rank |
+| P28 | held | | the families, `callers`, `compiled` | |
+| P29 | held | | `compiled` | any bad argument but a null pointer |
+| P30 | held | | the families from 1500, `voters` | how soon a wait ends |
+| P31 | held | | the families, `firewalls` | |
+| P32 | held | | the families, `callers` | |
+| P33 | **broken** | [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
+| P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `firewalls`, `intruders` | everyone late together |
+| P35 | held | | the families, `detour`, `firewalls` | over 32 hosts |
+| P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a crash in a long pause](bug-crash-during-a-long-pause-ends-the-job.md) | the families, `watchers` | |
+| P37 | held | | the families, `rolling` | |
+| P38 | held | | a frozen host that wakes beside its replacement | other strays |
+| P39 | held | | the plain families, `callers`, `compiled` | |
+| P40 | held | | the families, `compiled` | |
+| P41 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | `slowdown` | whether a slow host is left out is only reported |
+| P42 | held | | `subgroups` | |
+| P43 | **broken** | [an unannounced finish](bug-unannounced-finish-stops-the-rest.md) | `partings`, `watchers`, `launches` | |
+| P44 | held | | `endings`, `emptied` | the death of every agent of a plain job |
+| P45 | **broken** | [two launches at once](bug-one-command-launched-twice-at-once.md), [two launches in turn](bug-second-launch-replaces-a-failed-host.md) | `launches`, `encore`, `intruders` | |
+| P46 | held | | every workload's start | faults during the first start; ranks that never come |
+| P47 | held | | `partings` (settings, one rank twice), `intruders` (token, `encrypt`) | versions |
+| P48 | held | | the families, which kill the rank that started an agent | an agent that can't start |
+| P49 | held | | `few`, `leaving`, `callers` | |
+| P50 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md) | `encore`, `callers` | |
+| P51 | **broken** | [a crash in a long pause](bug-crash-during-a-long-pause-ends-the-job.md) | `launches`, within 10 s; `firewalls` | SIGTERM to an agent |
+| P52 | **broken** | [a death between jobs](bug-rank-dies-between-two-jobs.md), [a rank in its own group](bug-rank-in-its-own-group-outlives-the-launcher.md) | `launches`, the soak | which code a failure has |
+| P53 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
+| P54 | held | | the transactional families, `callers`, `compiled` | |
+| P55 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
+| P56 | held | | the transactional families | |
+| P57 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [a second model](../README.md#stalls-needless-drops-and-others), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | `ambush`, `sharded`, `habits` | |
+| P58 | held | | `sharded`, `endings` | |
+| P59 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [a freed vote in C](bug-freed-vote-loses-the-state.md) | the transactional families, `voters`, `compiled` | |
+| P60 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [closing after an error](bug-closing-after-an-error-ends-the-job.md), [a freed vote in C](bug-freed-vote-loses-the-state.md), [a long firewall](bug-long-firewall-loses-the-state.md) | `endings`, `firewalls`, `launches` | |
+| P61 | **broken** | [a missed end](bug-launcher-that-missed-the-end-restarts-its-ranks.md) | `endings` | |
+| P62 | held | | the families from 3000 | |
+| P63 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside |
+| P64 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md), [a death between jobs](bug-rank-dies-between-two-jobs.md), [a missed end](bug-launcher-that-missed-the-end-restarts-its-ranks.md) | `launches`, the soak | |
+| P65 | **broken** | [a late callback](bug-late-callback-meets-a-later-call.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md) | `backend`: ten kinds of operation | other types and operations; frameworks |
+| P66 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `backend` | Ctrl-C |
+| P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
+| P68 | **broken** | [a new seed](bug-a-new-seed-is-seen-late.md), [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
+| P69 | **broken** | [a rollback](bug-a-rollback-keeps-a-later-buffer.md) | `checkpoints` | a writer that is always slower than `patience` |
+| P70 | not checked | | | No workload has torchft |
+| P71 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md), [a freed vote in C](bug-freed-vote-loses-the-state.md), [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
+| P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
+| P73 | **broken** | [idle ranks](bug-idle-ranks-keep-freed-results.md) | `intruders`, that strangers don't make an agent grow | the 512 MiB, the 4 GiB, and a heal's memory |
+| P74 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md) | | No workload reaches these limits |
+| P75 | held | | `buckets`; `firewalls` and `hoarders` idle for 130 s | |
+| P76 | held | | `intruders` | guessing the token offline |
+| P77 | held | | `intruders` | a job without a token |
+| P78 | held | | `firewalls`, `intruders` | |
+| P79 | held | | `intruders` | nonces; whether the cryptography is sound |
+| P80 | not checked | | | The check's namespaces have only one user |
+| P81 | held | | `intruders`: noise from a rank, and its writes to results | well-formed lies from a peer or a rank, which only the fuzzers tell |
+| P82 | held | | `intruders`, for the metrics' port | a forged state |
+| P83 | held | | `watchers`, within 3 s more | what a step waits for, but for missing ranks; that a healthy job prints nothing |
+| P84 | not checked | | | No workload has a rival setting, or another launcher |
+| P85 | held | | the families, `compiled` | the GIL |
+| P86 | held | | the families, `callers` | which step a queued call's error names |
+| P87 | not checked | | | No workload leaks a token, or has RDMA |
+| P88 | held | | `watchers`, 6.5 s after a fault began | slow paths; reports; whether a punctual rank is named |
+| P89 | held | | `terrain` | the syntax of `DRIFTSUM_NICS`; a job without a token |
+| P90 | held | | `firewalls`, `intruders` | |
+| P91 | held | | the transactional families, within 5 s more | |
+| P92 | held | | `partings`, within 3 s more | that a rank keeps its state |
+| P93 | held | | the families, `callers`, `partnered` | |
+| P94 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md) | `callers` | 65,000 groups |
+| P95 | held | | `callers`, for forks | 7,000 arrays; that a kept result costs no more memory |
+| P96 | not checked | | | No workload drops a handle |
+| P97 | not checked | | | No record shows that a duty moved |
+| P98 | **broken** | [an early finish](bug-early-finish-sends-the-spares-away.md) | the soak | a spare in a minority |
+| P99 | **broken** | [an early finish](bug-early-finish-sends-the-spares-away.md), [a cut-off launcher](bug-cut-off-launcher-gives-up-in-a-whole-restart.md) | `launches`, the soak | a cut-off majority |
+| P100 | not checked | | | No workload counts restarts |
+| P101 | not checked | | | No workload has torchrun |
+| P102 | not checked | | | No workload reads the log, or makes these mistakes |
+| P103 | held | | `habits` | optimizers but SGD and AdamW; other types |
+| P104 | **broken** | [a new seed](bug-a-new-seed-is-seen-late.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
+| P105 | held | | `habits` | |
+| P106 | held | | `habits`, `checkpoints` | |
+| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [a second model](../README.md#stalls-needless-drops-and-others), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | | No workload makes these mistakes |
+| P108 | not checked | | | No workload lets replicas differ |
+| P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
+| P110 | not checked | | | No workload has TorchTitan |
+| P111 | not checked | | | No workload has the profiler |
+| P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
+| P113 | not checked | | | No workload attacks a launcher |
+
+Two known issues break no row: [a save on only some ranks](bug-a-save-on-one-rank-stops-the-job.md), which the documents never allowed, and
+[a fault in the simulator's own check](bug-check-counts-a-broken-link-as-working.md).
 
 ## A stall that is left
 
@@ -95,3 +186,8 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `thousand` 1, in a draft | before the fixes | the verifier missed a forged digest | It trusted the digests. It now computes them, and that record passes |
 | `backend` 12 | 9b8249b | a wrong sum passed for a success | [a queued operation was left out](bug-queued-operation-is-left-out.md), since fixed |
 | `flood` 2214 | 9b8249b | a rank died of "can't start new thread" | The check was wrong. As its namespace ended, the kernel refused a thread of the workload's. It now kills the ranks first |
+| `hoarders` 100 (a draft), 101, 102 | 00ecaa5 | idle hosts kept 63 to 348 MiB | **open**: [idle ranks keep freed results](bug-idle-ranks-keep-freed-results.md). Only 102 says whose memory it was, and the draft also counted the ranks' copies of their inputs |
+| `watchers` 1, in a draft | 00ecaa5 | a repaired NIC was still named | The check was wrong. It froze the job 0.4 s after the repair, and a verdict changes only while data moves. It now waits for the verdict to go, and bounds that wait |
+| `watchers` 0, in a draft | 00ecaa5 | the status of a stalled transactional job named no step | The check was wrong. No step is under way then, and the status said that too few replicas were present |
+| `compiled` 5, in a draft | 00ecaa5 | the job never became whole | The check was wrong. A frozen host woke in time, its replacement was rightly refused, and the check then killed the one and didn't restart the other. It now does, as for ranks in Python |
+| `thousand` 2 | just after 00ecaa5 | after a pause of 31 s, the job took 47 s to become whole, where the bound is 30. All sums were right | **Not settled.** The load reached 880 on 8 cores, and ranks' sleeps of 1 s took up to 9. Whether the library or other work made that load was not measured. One agent also exited as it started, and was replaced |
