@@ -28,6 +28,7 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 00ecaa5 | `everything`, 4, still without the six workloads of the next row | 45 | 557 | not counted | 0 |
 | 00ecaa5 | `compiled`, `voters`, `partings`, `watchers`, `intruders` and `hoarders`, with their drafts | 32 | not counted | not counted | 6 |
 | 00ecaa5 | `backend`, `checkpoints`, `habits` and `launches` from seed 200, and `firewalls` from 90, four each | 20 | not counted | not counted | 0 |
+| just after 00ecaa5 | `everything`, 19, stopped to take newer fixes in | 4 | 33 | not counted | 0 |
 | just after 00ecaa5 | `thousand`, a transactional job, on 8 shared cores | 1 | 3 | 3,984 | 1 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one. **None of this ran on the final commit**, unless a later row says so.
@@ -57,7 +58,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P9 | held | | the families, which kill any host | every order of arrival; counts of messages |
 | P10 | not checked | | | `thousand` passed only before the fixes. Its one run since then failed a bound on time, with too few cores |
 | P11 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `terrain` | times |
-| P12 | **broken** | [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a crash in a long pause](bug-crash-during-a-long-pause-ends-the-job.md), [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
+| P12 | **broken** | [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a proxy](bug-lost-large-packets-behind-a-proxy.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `firewalls` | |
 | P13 | held | | the families | |
 | P14 | held | | the families, `compiled`, `backend` | |
 | P15 | held | | `compiled` | barriers of subgroups |
@@ -81,8 +82,8 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P33 | **broken** | [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
 | P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `firewalls`, `intruders` | everyone late together |
 | P35 | held | | the families, `detour`, `firewalls` | over 32 hosts |
-| P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a crash in a long pause](bug-crash-during-a-long-pause-ends-the-job.md) | the families, `watchers` | |
-| P37 | held | | the families, `rolling` | |
+| P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `watchers` | |
+| P37 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `rolling` | |
 | P38 | held | | a frozen host that wakes beside its replacement | other strays |
 | P39 | held | | the plain families, `callers`, `compiled` | |
 | P40 | held | | the families, `compiled` | |
@@ -96,7 +97,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P48 | held | | the families, which kill the rank that started an agent | an agent that can't start |
 | P49 | held | | `few`, `leaving`, `callers` | |
 | P50 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md) | `encore`, `callers` | |
-| P51 | **broken** | [a crash in a long pause](bug-crash-during-a-long-pause-ends-the-job.md) | `launches`, within 10 s; `firewalls` | SIGTERM to an agent |
+| P51 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | `launches`, within 10 s; `firewalls` | SIGTERM to an agent |
 | P52 | **broken** | [a death between jobs](bug-rank-dies-between-two-jobs.md), [a rank in its own group](bug-rank-in-its-own-group-outlives-the-launcher.md) | `launches`, the soak | which code a failure has |
 | P53 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
 | P54 | held | | the transactional families, `callers`, `compiled` | |
@@ -113,8 +114,8 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P65 | **broken** | [a late callback](bug-late-callback-meets-a-later-call.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md) | `backend`: ten kinds of operation | other types and operations; frameworks |
 | P66 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `backend` | Ctrl-C |
 | P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
-| P68 | **broken** | [a new seed](bug-a-new-seed-is-seen-late.md), [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
-| P69 | **broken** | [a rollback](bug-a-rollback-keeps-a-later-buffer.md) | `checkpoints` | a writer that is always slower than `patience` |
+| P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
+| P69 | held | | `checkpoints` | a writer that is always slower than `patience` |
 | P70 | not checked | | | No workload has torchft |
 | P71 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md), [a freed vote in C](bug-freed-vote-loses-the-state.md), [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
 | P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
@@ -149,19 +150,16 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P101 | not checked | | | No workload has torchrun |
 | P102 | not checked | | | No workload reads the log, or makes these mistakes |
 | P103 | held | | `habits` | optimizers but SGD and AdamW; other types |
-| P104 | **broken** | [a new seed](bug-a-new-seed-is-seen-late.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
+| P104 | **broken** | [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
 | P105 | held | | `habits` | |
 | P106 | held | | `habits`, `checkpoints` | |
-| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [a second model](../README.md#stalls-needless-drops-and-others), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | | No workload makes these mistakes |
+| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [a second model](../README.md#stalls-needless-drops-and-others), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [a missed `break`](bug-a-late-rank-misses-the-break.md) | | No workload makes these mistakes |
 | P108 | not checked | | | No workload lets replicas differ |
 | P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
 | P110 | not checked | | | No workload has TorchTitan |
 | P111 | not checked | | | No workload has the profiler |
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | not checked | | | No workload attacks a launcher |
-
-Two known issues break no row: [a save on only some ranks](bug-a-save-on-one-rank-stops-the-job.md), which the documents never allowed, and
-[a fault in the simulator's own check](bug-check-counts-a-broken-link-as-working.md).
 
 ## A stall that is left
 
