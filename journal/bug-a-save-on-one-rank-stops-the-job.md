@@ -10,7 +10,7 @@ but such a script used to work while no rank failed.
 **Fix.** A save begins with a roll call. A writer that gets no answer in 3 s writes alone, puts the outcome into a call that it doesn't wait for, and goes on. A rank that was only late reads the outcome from that call, and
 takes over if the writer was lost. So the 3 s decide only when the writing begins. If a third replica is lost, those calls fail, and nobody knows whether the writer has gone on. Then the roll call is repeated, and nobody waits in it for over 3 s.
 
-Some saves still wait for `timeout` unless all ranks call them: one in a body, one that a replica makes without the first, and one to a folder that holds a later iteration. For that last one the writer must know that it is still in the job.
+[Some other saves](bug-some-partial-saves-stop-the-job.md) still need all ranks.
 
 **Test.** `test_the_first_replica_alone_may_save` in `tests/test_checkpoints.py`, and `tests/test_lone_saves.py`. All tests of checkpoints also passed once with a writer that never waits.
 

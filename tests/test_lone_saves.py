@@ -11,7 +11,9 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from test_checkpoints import PAIRS, before_each_file_operation, counter, saved_weights  # noqa: E402
-from test_replica import die, started  # noqa: E402
+from test_replica import die, started, started_warm  # noqa: E402
+
+import driftsum  # noqa: E402
 
 
 def with_no_wait(**options):
@@ -86,3 +88,15 @@ def test_a_late_replica_takes_over_from_a_writer_that_began_alone(launch, tmp_pa
     job = started(launch, [[0], [1]], max_missing=1)
     job.start(script)
     assert job[1].result() and saved_weights(tmp_path / "latest") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="it waits for the first replica")
+def test_a_replica_may_call_the_save_without_the_first(launch, tmp_path):
+    def script(_):
+        replica, train = counter()
+        train(1)
+        if replica.index == 1:
+            replica.save_checkpoint(tmp_path)
+        train(2)
+
+    started_warm(launch, [[0], [1]], timeout=5).run(script)
