@@ -35,12 +35,13 @@ class Cluster:
         (folder / "hosts").write_text("127.0.0.2\n127.0.0.3\n")
         self.env = environment() | {"TMPDIR": str(folder)}
 
-    def start(self, host, *arguments, options=(), program=RANK, **variables):
+    def start(self, host, *arguments, options=(), program=RANK, is_new_login=False, **variables):
         command = ["driftsum", "run", "--hostfile=hosts", f"--host-index={host}", *options, "--"]
         command += ["python", "-c", program, *arguments]
         path = self.folder / f"{len(self.launchers)}.log"
         with path.open("w") as log:
             how = {"env": self.env | variables, "cwd": self.folder, "stdout": log, "stderr": log}
+            how["start_new_session"] = is_new_login
             self.launchers.append(launcher := subprocess.Popen(command, **how))
         launcher.log = path.read_text
         return launcher
