@@ -1,16 +1,20 @@
-# A second launch of one command is summed with the first if the first has failed on that host
+# A second launch of one command was summed with the first if the first had failed on that host
 
-Status: open
+Status: fixed
 
 **How it showed.** The first launch's rank crashed on host 1, and the next launch began there, with another value in a variable. Host 0 summed its 1
-with the new launch's 100.
+with the new launch's 100. A loop such as `for LR in …` on each host does that at the first crash.
 
-**Cause.** Running the same command again is also how a repaired host comes back into its job.
+**Cause.** Running the same command again is also how a repaired host comes back into its job, and nothing else was compared.
 
-**Fix.** None is possible without more from the user: the two do and see the same. We looked at comparing the variables with the failed launch's. That
-would keep repaired hosts out, since each login and each start by systemd has variables of its own. Give each launch its own `DRIFTSUM_JOB`, or start
-the second only when the first has ended on all hosts.
+**Fix.** A launcher that fails or is stopped leaves its run's number, its session, and a hash of each variable and of its directory. Within one
+session, such as a shell and its scripts, only the user changes those. So a launch from that session that differs is a new job. It says what differs,
+its ranks wait for the old run to end, and it ignores the old launchers' gossip, which could give it a place in their next run. The old job is not
+harmed: a new agent may admit such a rank before it knows the run, and the rank then leaves as if it had crashed. [Where nothing shows that the user has
+changed the launch](bug-second-launch-looks-like-a-repair.md), the bug remains.
 
-**Test.** `tests/test_launcher_limits.py`: `test_a_second_launch_stays_out_of_a_first_that_has_failed_on_one_host`, which is expected to fail.
+**Test.** `tests/test_two_launches.py`: `test_a_second_launch_stays_out_of_a_first_that_has_failed_on_one_host`. The two after it check that a repair
+still works. `crates/cli/src/run/gossip/tests.rs`: `a_launcher_of_another_launch_gets_no_place_in_this_one_or_in_its_next_run`.
 
-**Cost.** None.
+**Cost.** A repair from the same shell with another variable, such as `NCCL_DEBUG` or a count of attempts, needs the `DRIFTSUM_JOB` that the launcher
+prints. Without that it waits. A file of a few KB stays in `/tmp` after a failed launch.

@@ -18,6 +18,6 @@ exited with 0, unasked, and that is to come back into the running job. A small f
 
 **Attempts to break it.** An independent check got a second launch into the first [with another
 `TMPDIR`](bug-relaunch-with-another-tmpdir-joins-the-last-launch.md), which is fixed, and [after a
-failure](bug-second-launch-replaces-a-failed-host.md), which is open. Hosts with different arguments were told only of two names that looked random.
+failure](bug-second-launch-replaces-a-failed-host.md), which is fixed as far as a launcher can tell it from a repair. Hosts with different arguments were told only of two names that looked random.
 The warning after 5 s and the error now say why, and what to set (`test_hosts_whose_commands_differ_are_told_what_to_do`). By reading only: another
 user's file or link is ignored, and the file keeps ranks out of just one run, so it can't block a new job.

@@ -1,6 +1,7 @@
 """Two launches on the same hosts, with one hostfile and one token, must not sum with each other."""
 
 import contextlib
+import functools
 import socket
 import subprocess
 
@@ -146,6 +147,76 @@ def test_a_host_that_was_drained_comes_back_into_its_job(cluster):
     assert launchers[1].wait(LIMIT_S) == 0
     again = cluster.start(1, program=program)
     until(lambda: "joined late" in again.log())
+
+
+# After a first sum, CRASH ends the rank, or else its agent too. Rank 0 then needs a replacement.
+CRASHES = """
+import os, time, numpy, driftsum
+print("is starting")
+with driftsum.init() as comm:
+    if not comm.joined_late:
+        comm.barrier()
+        open(f"through {comm.rank}", "w").close()
+    if crash := os.environ.get("CRASH"):
+        while not os.path.exists("through 0"):
+            time.sleep(0.05)
+        if crash == "with its agent":
+            os.kill(comm.agent_pid, 9)
+        os._exit(1)
+    for _ in range(5):
+        comm.all_reduce(array := numpy.full(1, float(os.environ["VALUE"])))
+        print(f"got {array[0]:.0f}.")
+"""
+
+
+@pytest.mark.parametrize("options", [[], ["--restart", "--max-restarts=0"]])
+def test_a_second_launch_stays_out_of_a_first_that_has_failed_on_one_host(cluster, options):
+    """As when each host runs `for VALUE in 1 100`."""
+    cluster.use_fixed_ports()
+    start = functools.partial(cluster.start, program=CRASHES, options=options)
+    first = start(0, VALUE="1")
+    assert start(1, VALUE="1", CRASH="alone").wait(LIMIT_S)
+    second = [start(1, VALUE="100")]
+    give_time_to_mix(*second)
+    assert "got" not in first.log() + second[0].log()
+    assert "differs from the last in CRASH, VALUE" in second[0].log()
+    first.terminate()
+    first.wait(LIMIT_S)
+    second.append(start(0, VALUE="100"))
+    assert_sums(second, 200)
+
+
+@pytest.mark.parametrize("way", ["from another login", "as advised"])
+def test_a_repaired_host_comes_back_with_other_variables(cluster, way):
+    cluster.use_fixed_ports()
+    start = functools.partial(cluster.start, program=CRASHES, VALUE="1", DRIFTSUM_PATIENCE="1h")
+    first = start(0)
+    assert start(1, CRASH="alone").wait(LIMIT_S)
+    if way == "from another login":
+        return assert_sums([first, start(1, is_new_login=True)], 2)
+    held = start(1)
+    give_time_to_mix(held)
+    held.terminate()
+    held.wait(LIMIT_S)
+    name = held.log().split("DRIFTSUM_JOB=")[1].split()[0]
+    assert_sums([first, start(1, DRIFTSUM_JOB=name)], 2)
+
+
+def test_a_second_launch_whose_new_agent_finds_the_first_job_does_not_end_it(cluster):
+    """That agent needs a majority to admit it, hence the third host."""
+    cluster.use_fixed_ports()
+    with (cluster.folder / "hosts").open("a") as hostfile:
+        print(f"127.0.0.4:{free_ports(1)[0]}", file=hostfile)
+    program = CRASHES.replace('os.path.exists("through 0")', "all(map(os.path.exists, THROUGH))")
+    program = 'THROUGH = "through 0", "through 2"' + program
+    start = functools.partial(cluster.start, program=program, VALUE="1")
+    first = [start(0), start(2)]
+    assert start(1, CRASH="with its agent").wait(LIMIT_S)
+    second = start(1, VALUE="100")
+    give_time_to_mix(second)
+    second.terminate()
+    second.wait(LIMIT_S)
+    assert_sums([*first, start(1, is_new_login=True)], 3)
 
 
 @pytest.mark.xfail(strict=True, reason="half of each launch looks just like one whole launch")

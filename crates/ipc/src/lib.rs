@@ -30,7 +30,9 @@ pub use options::{
     DEFAULT_PORT, FALLBACK_PORTS, MAX_JOB_NAME_BYTES, Options, REPORT_START_AFTER, RUN_VARIABLE,
     Token, Transport, fingerprint, job_in_run, job_without_run,
 };
-pub use restart_dir::{Progress, RESTART_DIR_VARIABLE, RESTARTS_VARIABLE, RankState, RestartDir};
+pub use restart_dir::{
+    EarlierRun, Progress, RESTART_DIR_VARIABLE, RESTARTS_VARIABLE, RankState, RestartDir,
+};
 pub use segment::{Attachment, Segment};
 pub use version::{WIRE_VERSION, version};
 

@@ -1,7 +1,7 @@
 //! The launcher's private folder: what `driftsum status` needs to know, and a restart directory for each set of ranks.
 //!
 //! Folders are also how launches of one command on one host know of each other. A folder's name has the launch's tag. It is
-//! locked while its launcher runs, and a launcher that has finished leaves a small file behind.
+//! locked while its launcher runs, and a launcher that has been in a job leaves a small file behind.
 
 use std::fs::{self, DirEntry, File, Permissions, TryLockError};
 use std::io::{self, Write};
@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 
 use tempfile::{Builder, TempDir};
 
+use super::last_launch::LastLaunch;
+
 /// The folder is in one of [`roots`], and its name begins so.
 pub const PREFIX: &str = "driftsum-run-";
 
 /// Holds lines of `NAME=value`.
 pub const JOB_FILE: &str = "job.env";
 
-/// A file whose name begins so holds the number of a run that has finished on this host.
+/// A file whose name begins so holds a [`LastLaunch`].
 const FINISHED_PREFIX: &str = "driftsum-finished-";
 
 /// Where such a file goes, if it can. The next launch must find it, and may have another `TMPDIR`.
@@ -80,14 +82,14 @@ impl Folder {
         false
     }
 
-    /// The run in which the last launch with this tag has finished. Other hosts may still be in it.
-    pub fn finished_run(&self) -> Option<u64> {
+    /// How the last launch with this tag has ended. Other hosts may still be in its job.
+    pub fn last_launch(&self) -> Option<LastLaunch> {
         finished_entries(&self.finished_prefix())
-            .find_map(|entry| fs::read_to_string(entry.path()).ok()?.parse().ok())
+            .find_map(|entry| serde_json::from_slice(&fs::read(entry.path()).ok()?).ok())
     }
 
-    /// See [`Folder::finished_run`].
-    pub fn set_finished_run(&self, run: u64) -> io::Result<()> {
+    /// See [`Folder::last_launch`].
+    pub fn set_last_launch(&self, launch: &LastLaunch) -> io::Result<()> {
         let prefix = self.finished_prefix();
         for entry in finished_entries(FINISHED_PREFIX) {
             let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
@@ -99,7 +101,7 @@ impl Folder {
         let root = self.path.path().parent().expect("the folder is in a root");
         let write_in = |root: &Path| {
             let mut file = Builder::new().prefix(&prefix).tempfile_in(root)?;
-            write!(file, "{run}")?;
+            file.write_all(&serde_json::to_vec(launch)?)?;
             file.keep()?;
             Ok(())
         };

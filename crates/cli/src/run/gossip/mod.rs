@@ -110,6 +110,8 @@ pub struct Gossip {
     config: Config,
     me: HostIndex,
     id: u32,
+    /// See [`Gossip::shun_launch_of`].
+    shunned: Option<u32>,
     roster: Roster,
     election: Election,
     /// Silence is counted in ticks, and missed ones are not made up. So a host that was paused finds nobody silent.
@@ -140,6 +142,7 @@ impl Gossip {
         Gossip {
             me,
             id: rng.u32(..),
+            shunned: None,
             roster: Roster::new(hosts),
             election: Election::new(hosts, config.host_timeout),
             ticks: 0,
@@ -158,6 +161,16 @@ impl Gossip {
             received: BTreeMap::new(),
             config,
         }
+    }
+
+    pub fn id(&self) -> u32 {
+        self.id
+    }
+
+    /// Ignores all launchers that know of an earlier one on this host by this id. They belong to another launch, and would
+    /// give this launcher a place in their job, or in its next run.
+    pub fn shun_launch_of(&mut self, id: u32) {
+        self.shunned = Some(id);
     }
 
     pub fn duty(&self) -> Duty {
@@ -347,6 +360,7 @@ impl Gossip {
             roster.ending.is_some() && known.is_some() && known != id
         };
         is_sound
+            && self.shunned.is_none_or(|id| theirs.peers[self.me as usize].id != Some(id))
             && !shuts_out(theirs, self.me, Some(self.id))
             && !shuts_out(ours, from, theirs.peers[from as usize].id)
     }

@@ -1,0 +1,71 @@
+//! What a launcher leaves for the next launch of the same command on its host.
+//!
+//! The two have one job name, and the other hosts may still be in the first one's job. The second must stay out of that job,
+//! unless it has been started to replace this host's ranks there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{env, fs};
+
+use driftsum_ipc::fingerprint;
+use serde::{Deserialize, Serialize};
+
+/// A shell changes these by itself, or a repair does, and no program computes something else because of them.
+const HARMLESS: [&str; 8] =
+    ["_", "PWD", "OLDPWD", "SHLVL", "COLUMNS", "LINES", "TMPDIR", "CUDA_VISIBLE_DEVICES"];
+
+/// How a launch has ended on this host.
+#[derive(Serialize, Deserialize)]
+pub enum LastLaunch {
+    /// It has done its part of this run.
+    Finished { run: u64 },
+    /// It has failed or was stopped, so its job may be waiting for this host. A spare knows no `run`, and a launcher has an
+    /// `id` only with `--restart`.
+    Unfinished { run: Option<u64>, id: Option<u32>, origin: Origin },
+}
+
+/// How a launcher was started, apart from its command.
+#[derive(Serialize, Deserialize)]
+pub struct Origin {
+    session: Option<String>,
+    /// A hash of each variable, and of the working directory.
+    inputs: BTreeMap<String, String>,
+}
+
+impl Origin {
+    /// `salt` is a secret, since variables may hold passwords.
+    pub fn of_this_process(salt: &str) -> Origin {
+        let variables = env::vars_os().map(|(name, value)| (name.display().to_string(), value));
+        // The agents compare those of our own settings that must agree.
+        let variables =
+            variables.filter(|(it, _)| !HARMLESS.contains(&&**it) && !it.starts_with("DRIFTSUM_"));
+        let directory = env::current_dir().unwrap_or_default().into_os_string();
+        let inputs = variables.chain([("the working directory".to_owned(), directory)]);
+        let inputs = inputs.map(|(name, value)| (name, fingerprint(&format!("{salt}{value:?}"))));
+        Origin { session: session(), inputs: inputs.collect() }
+    }
+
+    /// The inputs that the user is known to have changed since `earlier`.
+    ///
+    /// That is known only within one session, such as a shell with its scripts. Each login and each start of a service has
+    /// variables of its own, and a repaired host must get back in with those.
+    pub fn changes_since<'a>(&'a self, earlier: &'a Origin) -> Vec<&'a str> {
+        if self.session.is_none() || self.session != earlier.session {
+            return Vec::new();
+        }
+        let names = BTreeSet::from_iter(self.inputs.keys().chain(earlier.inputs.keys()));
+        let has_changed = |name: &&String| self.inputs.get(*name) != earlier.inputs.get(*name);
+        names.into_iter().filter(has_changed).map(String::as_str).collect()
+    }
+}
+
+/// Names this process's session. Its number alone comes again after a reboot, and in each new container.
+fn session() -> Option<String> {
+    // Fields are numbered as in proc(5). The second is the program's name, which may hold spaces.
+    let field = |process: &str, number: usize| {
+        let text = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+        Some(text.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.to_owned())
+    };
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let (number, container_began) = (field("self", 6)?, field("1", 22));
+    Some(format!("{number} {container_began:?} {boot}"))
+}

@@ -1,0 +1,27 @@
+# A second launch from another login is summed with the first if the first has failed on that host
+
+Status: open
+
+**How it showed.** As in [the case that is fixed](bug-second-launch-replaces-a-failed-host.md), but the second launch comes from another login or
+service, or differs only in a file. It also happens if the first launcher was killed, or its ranks had yet to join, since it then leaves no note.
+
+**Cause.** Running the same command again is also how a repaired host comes back into its job.
+
+**Fix.** None is possible in general. Take two executions. In both, host 1's rank crashes and its launcher exits, while host 0 waits for a
+replacement. The user logs in to host 1, edits a file or sets a variable, and runs the command again.
+
+| what the user meant | must end in |
+|---|---|
+| a repair: the edit mends what made the rank crash | a sum of both hosts |
+| a new launch: the edit changes the experiment, and host 0 is to follow in an hour | no such sum |
+
+For that hour, every process on both hosts has the same inputs in the two, so they end alike. To refuse the second is to refuse the first, which
+[the documents promise](../docs/launchers.md#spare-hosts). Comparing variables across logins would even refuse a repair with no edit at all, since each
+login and each start by systemd has variables of its own, and no list of them is complete.
+
+A note that is written as soon as a rank joins would cover a launcher that is killed while its shell lives on. That is not done. Give each launch its
+own `DRIFTSUM_JOB`, or start the second only when the first has ended on all hosts.
+
+**Test.** `tests/test_launcher_limits.py`: `test_a_second_launch_from_another_login_stays_out_of_a_failed_first`, which is expected to fail.
+
+**Cost.** None.
