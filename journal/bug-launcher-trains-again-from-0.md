@@ -21,4 +21,4 @@ all of one host's ranks close on an error, and whose state is lost before they c
 
 **Attempts to break it.** An independent check ran `finally: close()` after an error on one rank and on all, with either option, and programs of two
 jobs with a crash inside the second or before it. Nothing was trained again. But a rank that [dies between two
-jobs](bug-rank-dies-between-two-jobs.md) now always ends the program with an error.
+jobs](bug-rank-dies-between-two-jobs.md) then always ended the program with an error, which is fixed.

@@ -42,7 +42,6 @@ def test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for(tmp_path):
     assert "TooManyMissing" not in run(tmp_path, options, script, DRIFTSUM_TIMEOUT="30s")[1]
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a rank that would train the first job again")
 def test_a_rank_that_dies_between_two_jobs_is_restarted_into_the_second(tmp_path):
     script = """
         if not life:

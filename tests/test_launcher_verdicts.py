@@ -86,6 +86,48 @@ def test_a_job_whose_agent_died_as_it_closed_is_not_trained_again(tmp_path):
     assert code and output.count("began at 0") == 1, output
 
 
+# Rank 0 dies once the agent of the job that it has just closed is gone.
+DIES_AFTER = """
+def do(job, is_fatal=False):
+    with driftsum.init(replica_size=1, job=job) as comm:
+        train(comm, 2)
+        agent = comm.agent_pid
+    if is_fatal and comm.rank == 0:
+        wait_for_exit(agent)
+        sys.exit(3)
+"""
+
+
+def test_ranks_go_on_to_their_second_job_after_one_has_died_before_it(tmp_path):
+    script = """
+        if not life:
+            do("first", is_fatal=True)
+        do("second")
+    """
+    code, output = run(tmp_path, "-n2 --restart", DIES_AFTER, script)
+    assert (code, output.count("began at 0")) == (0, 2), output
+
+
+@pytest.mark.parametrize(
+    "replacement",
+    [
+        "do('first')",
+        "do('second')",
+        "with contextlib.suppress(driftsum.StateLost): do('second')",
+    ],
+)
+def test_a_failure_after_the_last_job_stands_and_no_job_is_done_again(tmp_path, replacement):
+    script = f"""
+        import contextlib
+        if not life:
+            do("first")
+            do("second", is_fatal=True)
+        {replacement}
+    """
+    code, output = run(tmp_path, "--restart-job", DIES_AFTER, script)
+    assert (code, output.count("began at 0")) == (3, 2), output
+
+
 @pytest.mark.parametrize("lack", ["the launcher's", "the rank's"])
 def test_a_job_is_not_trained_again_for_want_of_a_temporary_folder(tmp_path, lack):
     # The second is how a rank in a container sees it.

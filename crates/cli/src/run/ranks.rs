@@ -45,6 +45,8 @@ struct Rank {
     last_failure: Option<(ExitStatus, Option<Progress>)>,
     /// How far the rank had come when one of its processes last exited after closing.
     closed_at: Option<Progress>,
+    /// That process's exit status.
+    closed_with: Option<ExitStatus>,
     restart_dir: RestartDir,
     budget: Budget,
     /// The launcher has killed the rank's process for another host's sake, so its exit is not its own fault.
@@ -74,6 +76,11 @@ impl Rank {
         self.restart_dir.shape().is_some() && self.finished_at().is_some()
     }
 
+    /// Whether the rank has left the job on purpose, and no replacement has committed since.
+    fn has_closed(&self) -> bool {
+        self.closed_at.is_some() && self.closed_at == self.restart_dir.progress()
+    }
+
     /// Whether the job is known to have finished with commits that came after `progress`.
     fn has_missed_commits(&self, progress: Option<Progress>) -> bool {
         progress.map(|it| it.committed) < self.finished_at()
@@ -93,13 +100,15 @@ impl Rank {
 
     /// The exit code, as a shell reports it, if the rank has failed for good.
     fn failure(&self) -> Option<u8> {
+        let state = self.restart_dir.read();
         let status = match (self.exits.last(), self.last_failure) {
             _ if self.was_out() => return None,
             (None, _) => return Some(1),
+            // The rank failed after its job, and its replacement has only found that job gone.
+            _ if self.has_closed() && state == Some(RankState::Failed) => self.closed_with?,
             // A replacement that came too late to take the state has not done what its predecessor failed at.
             (_, Some((status, progress)))
-                if self.restart_dir.read() == Some(RankState::WasOut)
-                    && !self.has_missed_commits(progress) =>
+                if state == Some(RankState::WasOut) && !self.has_missed_commits(progress) =>
             {
                 status
             }
@@ -159,6 +168,7 @@ impl Ranks {
                 exits: Vec::new(),
                 last_failure: None,
                 closed_at: None,
+                closed_with: None,
                 restart_dir: made.and_then(Result::ok).unwrap_or_default(),
                 budget,
                 is_excused: false,
@@ -181,7 +191,10 @@ impl Ranks {
 
     /// The ranks take the place of another host's. If they find no job, they must not begin one.
     pub fn mark_as_replacements(&self) {
-        self.ranks.iter().for_each(|rank| rank.restart_dir.write(RankState::Restarted));
+        for rank in &self.ranks {
+            rank.restart_dir.write(RankState::Restarted);
+            rank.restart_dir.add_unknown_jobs();
+        }
     }
 
     /// How far the job had come, if it has [finished](Health::Finished) here.
@@ -193,11 +206,8 @@ impl Ranks {
         self.ranks.iter().all(|rank| matches!(rank.state, State::Ended))
     }
 
-    /// Whether every rank has left the job on purpose, and no replacement has committed since.
     pub fn have_closed(&self) -> bool {
-        self.ranks
-            .iter()
-            .all(|it| it.closed_at.is_some() && it.closed_at == it.restart_dir.progress())
+        self.ranks.iter().all(Rank::has_closed)
     }
 
     /// Whether some rank has failed, and will not be started again.
@@ -321,7 +331,7 @@ impl Ranks {
         rank.exits.push(status);
         rank.state = State::Ended;
         if rank_state == Some(RankState::Closed) {
-            rank.closed_at = rank.restart_dir.progress();
+            (rank.closed_at, rank.closed_with) = (rank.restart_dir.progress(), Some(status));
         }
         match rank.restart_dir.progress() {
             progress if !status.success() => rank.last_failure = Some((status, progress)),
