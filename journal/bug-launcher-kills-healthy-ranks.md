@@ -14,7 +14,7 @@ exits.
 
 **Test.** `tests/test_launcher_verdicts.py`: `test_a_launcher_under_nohup_outlives_its_terminal`, and the five tests that follow it.
 
-**Cost.** A second SIGTERM no longer kills the ranks; SIGKILL does. A rank that leaves its process group, as by `setsid`, still outlives the launcher.
+**Cost.** A second SIGTERM no longer kills the ranks; SIGKILL does.
 
 **Attempts to break it.** An independent check killed the launcher of a rank that Python's `subprocess` had started, with the pipe closed. The rank
-died. One under `timeout` or `setsid` [did not](bug-rank-in-its-own-group-outlives-the-launcher.md). The handling of signals was read only.
+died. One under `timeout` or `setsid` [did not](bug-rank-in-its-own-group-outlives-the-launcher.md), which is fixed. The handling of signals was read only.

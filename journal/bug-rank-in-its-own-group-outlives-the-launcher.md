@@ -1,14 +1,18 @@
-# A rank in a process group of its own outlives a launcher that is killed
+# A rank in a process group of its own outlived its launcher
 
-Status: open
+Status: fixed
 
-**How it showed.** A script started the rank under `setsid`, or under `timeout`, which also makes a group. The rank went on.
+**How it showed.** A script started the rank under `setsid`, or under `timeout`, which also makes a group. The launcher was killed, or ended by
+SIGTERM, and the rank went on.
 
 **Cause.** The launcher's signals, and the pipe that kills when the launcher dies, reach only the group of the launcher's child.
 
-**Fix.** None yet. A pipe of the rank's own would also kill it when the launcher ends in order, perhaps during its last save. It would take a thread
-or a process that watches. Use `timeout --foreground`, or `exec timeout`.
+**Fix.** Each child gets its own value in `DRIFTSUM_LIFELINE`, which all its descendants inherit but the agent. If a signal from the launcher ends the
+child, the launcher sends it to those in other groups too. If the launcher is killed, a watchdog process sees its pipe close, and kills them. What a rank
+has left running when it exits by itself still goes on.
 
-**Test.** `tests/test_launcher_limits.py`: `test_a_rank_in_a_process_group_of_its_own_dies_with_its_launcher`, which is expected to fail.
+**Test.** `tests/test_launcher_verdicts.py`: `test_a_rank_that_has_left_its_process_group_ends_with_its_launcher`.
 
-**Cost.** None.
+**Cost.** One idle process for each launcher. A daemon that a rank has started now ends in those cases too, unless it drops the variable. Out of reach
+are a rank outside the group whose script has cleared its environment, or runs it as another user or through a container's daemon; and any such rank
+if the watchdog is killed with the launcher.

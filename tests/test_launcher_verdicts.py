@@ -389,6 +389,30 @@ def test_a_rank_that_a_script_has_started_dies_with_its_launcher(tmp_path):
         send(sleepers(tmp_path), signal.SIGKILL)
 
 
+@pytest.mark.parametrize("wrapper", ["timeout 600", "setsid --wait"])
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+def test_a_rank_that_has_left_its_process_group_ends_with_its_launcher(tmp_path, wrapper, number):
+    launcher = start(tmp_path, "", "sh", "-c", f"{wrapper} {sleeper(tmp_path)}; true")
+    try:
+        until((tmp_path / "up").exists)
+        assert sleepers(tmp_path)
+        launcher.send_signal(number)
+        finish(tmp_path, launcher)
+        until(lambda: not sleepers(tmp_path))
+    finally:
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
+def test_the_agent_does_not_count_as_one_of_its_first_ranks_processes(tmp_path):
+    script = """
+        with driftsum.init() as comm:
+            variables = pathlib.Path(f"/proc/{comm.agent_pid}/environ").read_bytes()
+        assert variables and os.environ["DRIFTSUM_LIFELINE"].encode() not in variables
+    """
+    code, output = run(tmp_path, "", script)
+    assert code == 0 and "no setting" not in output, output
+
+
 def test_what_a_rank_leaves_running_outlives_the_launcher(tmp_path):
     launcher = start(tmp_path, "", "sh", "-c", f"{sleeper(tmp_path)} &")
     try:

@@ -36,6 +36,9 @@ enum Command {
     /// Serve one host's ranks. The first of them starts this.
     #[command(hide = true)]
     Agent,
+    /// End a killed launcher's ranks. The launcher starts this.
+    #[command(hide = true)]
+    Watchdog,
 }
 
 fn main() -> ExitCode {
@@ -52,6 +55,7 @@ fn dispatch() -> anyhow::Result<ExitCode> {
     }
     match Cli::parse().command {
         Command::Agent => Ok(driftsum_agent::main()),
+        Command::Watchdog => Ok(run::watchdog::main()),
         Command::Bench(args) => bench::main(args),
         Command::Status(args) => status::main(&args),
         Command::Run(args) => run::main(args),

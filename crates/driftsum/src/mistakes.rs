@@ -18,6 +18,7 @@ const OTHER_VARIABLES: &[&str] = &[
     "DRIFTSUM_LOG",
     "DRIFTSUM_LOG_FILE",
     "DRIFTSUM_REPLICA_STORE",
+    driftsum_ipc::LIFELINE_VARIABLE,
     driftsum_ipc::RESTARTS_VARIABLE,
     RESTART_DIR_VARIABLE,
     driftsum_ipc::RUN_VARIABLE,

@@ -28,13 +28,13 @@ struct Plan {
 }
 
 /// Runs `command` (a program and its arguments), reparented and in a session of its own. It inherits standard error, and
-/// the environment but for `secret`.
-pub(crate) fn spawn(command: &[OsString], stdin: BorrowedFd, secret: &str) -> io::Result<()> {
+/// the environment but for the `hidden` variables.
+pub fn spawn(command: &[OsString], stdin: BorrowedFd, hidden: &[&str]) -> io::Result<()> {
     if command.is_empty() {
         return Err(io::ErrorKind::NotFound.into());
     }
     let arguments = c_strings(command.iter().map(|it| it.as_bytes().to_vec()))?;
-    let variables = env::vars_os().filter(|(name, _)| name != secret);
+    let variables = env::vars_os().filter(|(name, _)| !hidden.iter().any(|it| name == it));
     let environment =
         c_strings(variables.map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'=')))?;
     let mut plan = Plan {

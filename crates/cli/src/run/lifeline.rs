@@ -2,13 +2,20 @@
 //!
 //! The kernel's signal for a parent's death reaches only the child. That is often a shell script, and the real rank would go
 //! on with nobody to watch it. But a pipe can signal a whole process group when its other end closes.
+//!
+//! Processes that have left the group are known by a variable, and the [`watchdog`] kills those.
 
+use std::cell::Cell;
 use std::io::{self, PipeReader, PipeWriter};
 use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitStatus};
 
+use driftsum_ipc::{LIFELINE_VARIABLE, random};
 use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+use super::{leftovers, watchdog};
 
 /// Linux's number, which the libc crate lacks.
 const F_SETSIG: i32 = 10;
@@ -17,6 +24,9 @@ const F_SETSIG: i32 = 10;
 pub struct Lifeline {
     reader: PipeReader,
     _writer: PipeWriter,
+    /// The value of [`LIFELINE_VARIABLE`].
+    mark: String,
+    last_signal: Cell<Option<Signal>>,
 }
 
 impl Lifeline {
@@ -36,7 +46,30 @@ impl Lifeline {
         };
         // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(arm) };
-        Ok(Lifeline { reader, _writer })
+        let mark = format!("{:032x}", u128::from_ne_bytes(random()));
+        command.env(LIFELINE_VARIABLE, &mark);
+        watchdog::watch(&mark);
+        Ok(Lifeline { reader, _writer, mark, last_signal: Cell::new(None) })
+    }
+
+    /// Signals the child's process group.
+    pub fn signal(&self, child: &Child, signal: Signal) {
+        self.last_signal.set(Some(signal));
+        // It fails only if the rank has just ended, which the launcher will see.
+        let _ = kill_process_group(Pid::from_child(child), signal);
+    }
+
+    /// If our signal has ended the child, sends it to the rank's processes in other groups too. They don't get it sooner, since
+    /// a child that handles the signal may pass it on itself, or shield a helper from it on purpose.
+    pub fn handle_exit(&self, child: &Child, status: ExitStatus) {
+        let sent = self.last_signal.get().filter(|it| Some(it.as_raw()) == status.signal());
+        let Some(signal) = sent else { return };
+        for pid in leftovers::find(LIFELINE_VARIABLE, &self.mark) {
+            // SAFETY: the call only reads a number.
+            if unsafe { libc::getpgid(pid.as_raw_pid()) } != Pid::from_child(child).as_raw_pid() {
+                let _ = kill_process(pid, signal);
+            }
+        }
     }
 }
 
@@ -44,5 +77,6 @@ impl Lifeline {
 impl Drop for Lifeline {
     fn drop(&mut self) {
         let _ = fcntl_setfl(&self.reader, OFlags::empty());
+        watchdog::release(&self.mark);
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use driftsum_ipc::{EarlierRun, Progress, RESTART_DIR_VARIABLE, RankState, RestartDir};
 use driftsum_protocol::Step;
-use rustix::process::{Pid, Signal, kill_process_group, set_parent_process_death_signal};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use signal_hook::low_level::signal_name;
 
 use super::budget::Budget;
@@ -32,7 +32,7 @@ const EXITS_SHOWN: usize = 12;
 
 enum State {
     Due(Instant),
-    Running { child: Child, _lifeline: Lifeline },
+    Running { child: Child, lifeline: Lifeline },
     Ended,
 }
 
@@ -57,9 +57,8 @@ struct Rank {
 
 impl Rank {
     fn signal(&self, signal: Signal) {
-        if let State::Running { child, .. } = &self.state {
-            // It fails only if the rank has just ended, which `reap` will see.
-            let _ = kill_process_group(Pid::from_child(child), signal);
+        if let State::Running { child, lifeline } = &self.state {
+            lifeline.signal(child, signal);
         }
     }
 
@@ -297,22 +296,25 @@ impl Ranks {
         command.process_group(0);
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let _lifeline = Lifeline::attach(&mut command)?;
+        let lifeline = Lifeline::attach(&mut command)?;
         let child = command.spawn()?;
 
         let width = (self.share.world_size - 1).to_string().len();
         let prefix = format!("[{rank:width$}] ");
         self.relays.push(OutputPipe::new(stdout, Sink::Stdout, prefix.clone())?);
         self.relays.push(OutputPipe::new(stderr, Sink::Stderr, prefix)?);
-        Ok(State::Running { child, _lifeline })
+        Ok(State::Running { child, lifeline })
     }
 
     /// Deals with the ranks that have exited. `vacant` has the ranks of each host that is gone.
     pub fn reap(&mut self, vacant: &[Range<u32>]) -> io::Result<()> {
         let mut ended = Vec::new();
         for (index, rank) in self.ranks.iter_mut().enumerate() {
-            if let State::Running { child, .. } = &mut rank.state {
-                ended.extend(child.try_wait()?.map(|status| (index, status)));
+            if let State::Running { child, lifeline } = &mut rank.state
+                && let Some(status) = child.try_wait()?
+            {
+                lifeline.handle_exit(child, status);
+                ended.push((index, status));
             }
         }
         // Print the ranks' remaining output before our own messages about their exits.
