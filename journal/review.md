@@ -365,3 +365,4 @@ Each was by reading only.
 | The test of a late `break` starts the late rank once the other can do no more | Agreed | It doesn't force the order in which the late rank's first step is aborted. |
 | Four corrections to drafts of `watchers`, `compiled` and `hoarders`, [listed with their runs](promise-check.md#every-failed-run) | Agreed | None hides a bug. `hoarders` has a tighter bound than its draft, and still fails. The reader read the corrections, and not the whole workloads. |
 | The expected failure of a second launch is now one from another login, and the docs make a changed launch from the same shell a new job | Agreed | A repair from the same shell with other variables needs `DRIFTSUM_JOB`. |
+| The expected failure of a rank in its own process group gives way to a test that waits for its end | Agreed | None. |

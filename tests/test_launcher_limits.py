@@ -1,12 +1,11 @@
 """Known faults of `driftsum run`. Each test is expected to fail, and has a page in the journal."""
 
 import signal
-import time
 
 import pytest
 from harness import until
 from test_lasting import hosts, send  # noqa: F401
-from test_launcher_verdicts import run, sleeper, sleepers, start
+from test_launcher_verdicts import run
 from test_two_launches import RANK, cluster  # noqa: F401
 
 
@@ -53,19 +52,6 @@ def test_a_rank_that_dies_between_two_jobs_is_restarted_into_the_second(tmp_path
     """
     code, output = run(tmp_path, "--restart --max-restarts=1", script)
     assert code == 0, output
-
-
-@pytest.mark.xfail(strict=True, reason="the kernel signals only the launcher's child's group")
-def test_a_rank_in_a_process_group_of_its_own_dies_with_its_launcher(tmp_path):
-    launcher = start(tmp_path, "", "sh", "-c", f"timeout 600 {sleeper(tmp_path)}; true")
-    try:
-        until((tmp_path / "up").exists)
-        launcher.kill()
-        launcher.wait()
-        time.sleep(1)
-        assert not sleepers(tmp_path)
-    finally:
-        send(sleepers(tmp_path), signal.SIGKILL)
 
 
 @pytest.mark.xfail(strict=True, reason="an ended job looks like one whose hosts have yet to start")
