@@ -6,8 +6,10 @@ Status: open
 
 **Cause.** It hears no majority, and has no running job to wait for.
 
-**Fix.** None is possible while a job that has lost half of its hosts must end within a minute, since the launcher sees the same in both cases. Raise
-`--host-timeout`, which sets both times.
+**Fix.** None is possible while a job that has lost half of its hosts must [end within 50 s](../docs/launchers.md#when-the-whole-job-fails). Take two
+executions, in which a new run has been agreed and has yet to begin. In the first, host 0 is cut off for a minute. In the second, all other hosts lose
+power. For that minute host 0 hears nothing in both, and in the second it must have ended by then. The other hosts likewise can't tell the cut from host
+0's death, after which they must end if they have no spare. So one time serves both cases, and `--host-timeout` sets it. Raise that.
 
 **Test.** `crates/cli/src/run/gossip/tests.rs`: `still_open_a_host_that_is_cut_off_for_a_minute_as_the_job_starts_again_ends`.
 
