@@ -15,3 +15,5 @@ split may cut an item. PyTorch's backend has [a fix of its own](bug-backend-copi
 **Cost.** The wire has a new version. A program that sent one type and received another on purpose must now pass views of one type.
 
 **Attempts to break it.** An independent check found the same fault under PyTorch, where it is now fixed too.
+Another compared the descriptions of 53 types in pairs. No equal types were refused. Two kinds of record passed for others: one with an array of padded
+records in it, and an integer that also has fields. Both are now told apart (`test_records_whose_fields_lie_otherwise_are_told_apart`).

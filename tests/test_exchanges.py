@@ -240,3 +240,13 @@ def test_types_that_cannot_be_summed_are_compared_too(launch):
         return array.tolist()
 
     assert launch([[0], [1]]).run(rank) == [[(0, 0)] * 3] * 2
+
+
+def test_records_whose_fields_lie_otherwise_are_told_apart():
+    padded = np.dtype({"names": ["x"], "formats": ["u1"], "itemsize": 2})
+    pairs = [
+        {"names": ["a", "b"], "formats": [(item, (2,)), "u1"], "offsets": [0, 4]}
+        for item in (padded, np.dtype([("x", "u1")]))
+    ]
+    first, second = (driftsum._arrays.copy("broadcast", None, np.zeros(1, it))[2] for it in pairs)
+    assert first != second

@@ -57,7 +57,7 @@ def _describe(dtype: np.dtype[Any]) -> str:
         return f"{dtype.shape}{_describe(dtype.base)}"
     if dtype.fields is None:
         return str(dtype)
-    return str([(name, _describe(it[0]), it[1]) for name, it in dtype.fields.items()])
+    return dtype.str + str([(name, _describe(it[0]), it[1]) for name, it in dtype.fields.items()])
 
 
 def nothing_like(name: str, array: Array) -> Array:
