@@ -178,6 +178,11 @@ impl AgentSender {
         self.sender.flush(Some(Duration::ZERO)).unwrap_or(true)
     }
 
+    /// Whether the agent has left several messages unread.
+    pub fn has_backlog(&self) -> bool {
+        self.sender.has_backlog()
+    }
+
     /// Closes the connection, after waiting up to `grace` for queued messages to be sent.
     pub fn hang_up(&mut self, grace: Duration) {
         self.give_back();

@@ -238,7 +238,7 @@ impl Iteration {
     }
 
     /// Ends the attempt on all ranks. If one iteration is aborted again and again, all of them get the last `cause`.
-    /// A rank that has voted can no longer abort, and counts as crashed instead.
+    /// After a vote it may be too late. If the attempt commits all the same, this rank counts as crashed.
     pub fn abort(&self, cause: &str) {
         self.session().abort(self.block_id, cause);
     }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,8 @@ use crate::{Segment, SegmentId};
 const DATAGRAM_BYTES: usize = 32 << 10;
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const MAX_UNCLAIMED_DESCRIPTORS: usize = 4;
+/// About ten small datagrams, as the kernel counts their memory.
+const BACKLOG_BYTES: libc::c_int = 8 << 10;
 
 /// The two halves of a connected socket, which different threads may use. It closes when both are dropped.
 pub fn split(socket: OwnedFd) -> (Sender, Receiver) {
@@ -103,6 +105,14 @@ impl Sender {
     pub fn shut_down(&self) {
         // It only fails if the connection has ended already.
         let _ = net::shutdown(&self.socket, net::Shutdown::Both);
+    }
+
+    /// Whether several datagrams lie in the socket, unread.
+    pub fn has_backlog(&self) -> bool {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: this request writes one `int`. If it fails, that stays 0.
+        unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+        bytes >= BACKLOG_BYTES
     }
 
     fn forget_sent(&mut self) {

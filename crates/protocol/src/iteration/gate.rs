@@ -55,7 +55,7 @@ impl Gate {
                 self.position = Position::Voted(attempt);
                 Some(Duty::Vote(attempt.number))
             }
-            (Request::Abort(cause), Position::Inside(attempt)) => {
+            (Request::Abort(cause), Position::Inside(attempt) | Position::Voted(attempt)) => {
                 self.barred = Some(attempt.epoch);
                 Some(Duty::Abort(cause))
             }

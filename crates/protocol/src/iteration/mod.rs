@@ -37,7 +37,8 @@ pub enum Request {
     Enter,
     /// All of the rank's calls in this attempt have succeeded.
     Vote,
-    /// The rank can't vote, for this cause, and so asks for a view change.
+    /// The rank can't vote, for this cause, and so asks for a view change. After a vote it asks for the same, and the
+    /// attempt is aborted unless the view's cut shows that it has committed.
     Abort(String),
 }
 

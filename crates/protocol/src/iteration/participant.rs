@@ -181,6 +181,14 @@ impl Participant {
         }
     }
 
+    /// The rank has voted, but could no longer run `update`. So it asks that the attempt be aborted, and goes on waiting
+    /// for the outcome. If that is a commit after all, it must [`resign`](Participant::resign).
+    pub fn withdraw(&mut self, cause: &str) {
+        if self.stage == Stage::Deciding {
+            self.give_up(cause);
+        }
+    }
+
     /// `update` has run.
     pub fn updated(&mut self) {
         if self.stage == Stage::Updating {
@@ -188,7 +196,7 @@ impl Participant {
         }
     }
 
-    /// The rank's state is of no more use: `load` or `update` has raised, or it won't wait for its vote's outcome.
+    /// The rank's state is of no more use: `load` or `update` has raised, or a vote that it withdrew has committed.
     /// The driver must begin a new incarnation, and then pass on no notice about the old one.
     pub fn resign(&mut self) {
         self.requests.clear();
