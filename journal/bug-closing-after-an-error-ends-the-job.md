@@ -1,19 +1,21 @@
 # A rank that closes on its way out of an error ends the job, in spite of `--restart`
 
-Status: open
+Status: fixed
 
 **How it showed.** One rank raised an error inside `try`, with `finally: comm.close()`. The other got `TooManyMissing` and closed too, so the state
-was gone. The launcher exited with an error, and `--restart-job` did not start the job again. A Rust `main` that returns an error closes likewise, as
-it drops its communicator.
+was gone. The launcher exited with an error, and `--restart-job` did not start the job again. A Rust `main` that returns an error closed likewise, as
+it dropped its communicator.
 
-**Cause.** Closing says that the rank leaves on purpose, and a job that all have closed has finished.
+**Cause.** Closing says that the rank leaves on purpose, and a job that all have closed has finished. Python shows `close()` the same exception in
+`finally` as in `except StopIteration`, and Rust shows `drop` nothing. Only the exit code tells.
 
-**Fix.** None yet. Python shows `close()` the same exception in `finally` as in `except StopIteration`, and Rust shows `drop` nothing. Aborting there
-would make the peers of a rank that has rightly left wait for `timeout`. Waiting for the exit code, as `atexit` does, would do so too whenever the
-process goes on, and they are promised an error within a second. Use a `with` block, or call `abort()` on an error. `destroy_process_group()` does
-abort during an error.
+**Fix.** Peers are promised an error within a second of a close, and that leaves time to wait for the exit code. Under `driftsum run`, a `close()` during
+an exception, or a Rust `drop`, ends the rank's calls at once but puts off its goodbye (`crates/driftsum/src/session/goodbye.rs`). If the process
+begins to exit within half a second, its exit code or its uncaught exception decides. Otherwise, or at its next `init`, the rank has closed.
+[A process that fails later](bug-failing-long-after-a-close-ends-the-job.md) is still taken to have left on purpose.
 
-**Test.** `tests/test_launcher_limits.py`: `test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for`, which is expected to fail.
-`crates/cli/tests/rust_api.rs`: `still_open_a_rank_that_returns_an_error_has_left_for_good`.
+**Test.** `tests/test_closing_after_errors.py`, and `a_rank_whose_main_returns_an_error_has_not_closed` in `crates/cli/tests/rust_api.rs`. The first needs
+its script to get from `close()` to its exit within the half second, which takes it milliseconds.
 
-**Cost.** None.
+**Cost.** Peers hear of such a close up to half a second later. A process that ends within that time by `_exit`, `exec` or a signal counts as crashed.
+Without `--restart`, peers of a rank that fails in this way now wait for `timeout`, as after any other crash.

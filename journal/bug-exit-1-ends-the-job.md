@@ -17,4 +17,4 @@ returns an error from `main` still closes as it drops its communicator, unless i
 
 **Attempts to break it.** An independent check ran `sys.exit(1)` with a call and its callback pending, and in `multiprocessing` workers of all three
 kinds, on Python 3.11 only. Those held. Another order of imports [did not](bug-exit-1-closes-after-importing-multiprocessing.md), which is fixed. [An
-explicit close after an error](bug-closing-after-an-error-ends-the-job.md) is open.
+explicit close after an error](bug-closing-after-an-error-ends-the-job.md) was fixed later.

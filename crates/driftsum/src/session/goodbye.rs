@@ -1,0 +1,101 @@
+//! A goodbye that waits to learn whether the process is failing.
+//!
+//! To close says that the rank leaves on purpose, and its peers then give the job up. But cleanup code also closes on
+//! the way out of an error, and then they should wait for the replacement. Only the exit code tells the two apart.
+
+use std::ffi::{c_int, c_void};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::Session;
+
+/// How long a goodbye waits for an exit code. Peers are promised an error within a second of a close, and they ask for
+/// it once in each [`TICK`](super::wait::TICK).
+const EXIT_WITHIN: Duration = Duration::from_millis(500);
+
+/// The sessions whose goodbye may still be waiting.
+static POSTPONED: Mutex<Vec<Weak<Session>>> = Mutex::new(Vec::new());
+
+/// When a rank whose calls have ended will tell the agent how it has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Goodbye {
+    /// At the exit, or else after [`EXIT_WITHIN`].
+    Soon,
+    /// At the exit, which has begun.
+    AtExit,
+}
+
+impl Session {
+    /// Leaves on purpose, unless the process exits at once with a code other than 0.
+    pub fn leave_unless_failing(self: &Arc<Self>) {
+        // Otherwise nobody is known to restart the rank, and its peers should hear at once.
+        let may_be_restarted =
+            self.options.replacements && self.options.launcher_dir.path().is_some();
+        if !may_be_restarted {
+            return self.leave(true);
+        }
+        let mut was_open = false;
+        self.end(|state| (was_open, state.goodbye) = (true, Some(Goodbye::Soon)));
+        if !was_open {
+            return;
+        }
+        POSTPONED.lock().push(Arc::downgrade(self));
+        let session = self.clone();
+        let timer = thread::Builder::new().name("driftsum-close".into()).spawn(move || {
+            thread::sleep(EXIT_WITHIN);
+            session.stop_waiting_for_the_exit();
+        });
+        if timer.is_err() || !say_goodbye_at_exit(self) {
+            self.say_goodbye(true);
+        }
+    }
+
+    /// Ends all calls, but keeps the connection until [`Session::say_goodbye`].
+    pub fn leave_without_goodbye(&self) {
+        self.end(|state| state.goodbye = Some(Goodbye::AtExit));
+        self.with_state(|state| state.goodbye = state.goodbye.and(Some(Goodbye::AtExit)));
+    }
+
+    /// Says the goodbye that has been put off, if there is one.
+    pub fn say_goodbye(&self, on_purpose: bool) {
+        self.with_state(|state| {
+            if state.goodbye.take().is_some() {
+                self.hang_up(state, on_purpose);
+            }
+        });
+    }
+
+    fn stop_waiting_for_the_exit(&self) {
+        self.with_state(|state| {
+            if state.goodbye.take_if(|it| *it == Goodbye::Soon).is_some() {
+                self.hang_up(state, true);
+            }
+        });
+    }
+}
+
+/// A process that joins a job again is not failing, so the ranks that it has closed have left on purpose.
+pub(super) fn say_all_postponed() {
+    let sessions = std::mem::take(&mut *POSTPONED.lock());
+    sessions.iter().filter_map(Weak::upgrade).for_each(|it| it.stop_waiting_for_the_exit());
+}
+
+/// Returns whether it could arrange that. Only glibc shows a handler the exit code.
+fn say_goodbye_at_exit(session: &Arc<Session>) -> bool {
+    type Handler = extern "C" fn(c_int, *mut c_void);
+    type OnExit = unsafe extern "C" fn(Handler, *mut c_void) -> c_int;
+    extern "C" fn handler(code: c_int, session: *mut c_void) {
+        // SAFETY: it is the reference below, and this runs once.
+        let session = unsafe { Weak::from_raw(session.cast::<Session>()) };
+        session.upgrade().inspect(|it| it.say_goodbye(code as u8 == 0));
+    }
+    // SAFETY: the name is a C string, and glibc's function of that name has this signature.
+    let on_exit: Option<OnExit> =
+        unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"on_exit".as_ptr())) };
+    let session = Arc::downgrade(session).into_raw().cast_mut().cast();
+    // SAFETY: the handler takes this very argument.
+    on_exit.is_some_and(|on_exit| unsafe { on_exit(handler, session) } == 0)
+}

@@ -1,0 +1,63 @@
+"""Cleanup code closes the communicator, whether or not the process is about to fail."""
+
+import pytest
+from test_launcher_verdicts import run
+
+CLEANUPS = {
+    "finally": "finally: comm.close()",
+    "exit code": "except MemoryError: comm.close(); sys.exit(3)",
+}
+
+
+@pytest.mark.parametrize("cleanup", CLEANUPS)
+def test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for(tmp_path, cleanup):
+    script = f"""
+        comm = driftsum.init(replica_size=1)
+        try:
+            train(comm, 3)
+            if (comm.rank, life) == (1, 0):
+                raise MemoryError
+            train(comm, 6)
+            print("reached", comm.committed, "in life", life)
+        {CLEANUPS[cleanup]}
+    """
+    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", script)
+    assert code == 0 and "TooManyMissing" not in output, output
+    assert "[0] reached 6 in life 0" in output and "[1] reached 6 in life 1" in output, output
+
+
+@pytest.mark.parametrize("then", ["sys.exit()", "wait_for(pathlib.Path('told').exists)"])
+def test_a_rank_that_closes_in_a_handler_and_does_not_fail_has_left_for_good(tmp_path, then):
+    script = f"""
+        comm = driftsum.init()
+        comm.barrier()
+        if comm.rank == 1:
+            try:
+                next(iter([]))
+            except StopIteration:
+                comm.close()
+                {then}
+        else:
+            try:
+                comm.barrier()
+            except driftsum.TooManyMissing:
+                pathlib.Path("told").touch()
+    """
+    code, output = run(tmp_path, "-n2 --restart", script, DRIFTSUM_TIMEOUT="1h")
+    assert code == 0 and (tmp_path / "told").exists(), output
+
+
+def test_ranks_that_close_in_a_handler_can_start_a_new_job(tmp_path):
+    script = """
+        comm = driftsum.init(replica_size=1)
+        try:
+            train(comm, 2)
+            raise FloatingPointError
+        except FloatingPointError:
+            comm.close()
+            comm = driftsum.init(replica_size=1)
+        assert (comm.committed, comm.joined_late) == (0, False)
+        train(comm, 2)
+    """
+    code, output = run(tmp_path, "-n2", script)
+    assert code == 0 and output.count("began at 0") == 2, output
