@@ -22,5 +22,5 @@ bars are left out. Speed: a `Timeout` or Ctrl-C in the wait for a vote comes lat
 for a log of 200,000 dicts on a busy machine.
 
 **Attempts to break it.** A second check changed 14 kinds of object behind a snapshot. Changes in a `threading.local` and a `BytesIO` went
-unseen, and are now noticed. Those of a random generator's state still do.
+unseen, and are now noticed. Those of a random generator's state [were fixed later](bug-late-update-draws-other-numbers.md).
 Its author found that a dataclass's generated methods made every field an input, which cost states for nothing. They are now left out.

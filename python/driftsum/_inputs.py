@@ -64,6 +64,9 @@ class Inputs:
     def tensors(self) -> list[Any]:
         return [item for item, _ in self._found.values() if _is_tensor(item)]
 
+    def instances(self, *kinds: type) -> list[Any]:
+        return [item for item, _ in self._found.values() if issubclass(type(item), kinds)]
+
     def first_change(self) -> str | None:
         """The name of the type of an object that has changed, if one has."""
         for (item, before), contents in zip(self._found.values(), self._contents, strict=True):
@@ -126,6 +129,15 @@ class Inputs:
         if package == "driftsum" or package in sys.stdlib_module_names:
             return False
         return package in self._own or "-packages/" not in file
+
+
+def fingerprints(state: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[object, object]]:
+    """For each leaf of what a `save` has returned: the keys that lead to it, and its digest."""
+    if isinstance(state, dict | list | tuple):
+        for key, child in state.items() if isinstance(state, dict) else enumerate(state):
+            yield from fingerprints(child, (*path, key))
+    else:
+        yield path, _contents(state) or repr(state)
 
 
 def names_in(code: CodeType) -> Iterator[str]:

@@ -10,8 +10,11 @@ that can't be put back, `update` must not run at all.
 import contextlib
 import dataclasses
 import functools
+import json
 import numbers
 import os
+import random
+import sys
 import sysconfig
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -20,7 +23,7 @@ from typing import Any
 
 import numpy as np
 
-from driftsum._inputs import LEAVES, Inputs, names_in
+from driftsum._inputs import LEAVES, Inputs, fingerprints, names_in
 from driftsum._reference import Array
 
 Restore = Callable[[], contextlib.AbstractContextManager[None]]
@@ -33,7 +36,8 @@ class Snapshot:
     """The arrays, variables, attributes, dicts and lists that a function's code leads to.
 
     It follows calls within the function's own folder, but not into libraries, whose private state
-    must never be turned back. Of PyTorch's tensors it keeps only which `grad` each had.
+    must never be turned back. Of PyTorch's tensors it keeps only which `grad` each had. It also
+    keeps the states of random generators.
     `inputs` covers the rest, and `others`, which the function reads too.
     """
 
@@ -52,6 +56,44 @@ class Snapshot:
         self._parts = [part for item in found for part in self._copy(item)]
         leaves = (it for it in self.inputs.tensors() if it.is_leaf)
         self._parts += [functools.partial(_restore_gradient, it, it.grad) for it in leaves]
+        for read, write in _generators(self.inputs):
+            self._parts.append(functools.partial(_restore_generator, read, write, read()))
+
+    def lasting_change(self) -> str | None:
+        """Says what has changed that can't be put back, if anything has."""
+        if not self.inputs.first_change():
+            return None
+        with self.restored():
+            return self._change()
+
+    def run_as_before(
+        self, update: Callable[[], object], save: Callable[[], Any] | None
+    ) -> str | None:
+        """Runs `update` with all put back. If it can't, or the state is wrong now, says why.
+
+        The program's changes are made again in the same objects. But `update` may have given one of
+        them another role, as when it swaps two buffers. So the changes must reach no part of what
+        `save` returns that they did not reach before.
+        """
+        is_watched = save and self.inputs.first_change()
+
+        def state() -> set[tuple[object, object]]:
+            return set(fingerprints(save())) if save and is_watched else set()
+
+        before = state()
+        with self.restored():
+            if changed := self._change():
+                return changed
+            reached = {path for path, _ in before ^ state()}
+            update()
+            after = state()
+        if {path for path, _ in after ^ state()} - reached:
+            return "the program has changed an object that `update` makes a part of the state"
+        return None
+
+    def _change(self) -> str | None:
+        kind = self.inputs.first_change()
+        return kind and f"a {kind} that `update` may read has changed"
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:
@@ -154,6 +196,39 @@ def _is_data(value: Any) -> bool:
     plain = kind in LEAVES or issubclass(kind, numbers.Number | list | tuple | dict | deque)
     is_record = kind is SimpleNamespace or dataclasses.is_dataclass(kind)
     return plain or is_record or hasattr(kind, "__array__")
+
+
+def _generators(inputs: Inputs) -> Iterator[tuple[Callable[[], Any], Callable[[Any], object]]]:
+    """How to read and to write the state of each random generator: the global ones, and others."""
+    yield random.getstate, random.setstate
+    yield functools.partial(np.random.get_state, legacy=False), np.random.set_state
+    for it in inputs.instances(random.Random):
+        if not isinstance(it, random.SystemRandom):
+            yield it.getstate, it.setstate
+    for it in inputs.instances(np.random.RandomState):
+        yield functools.partial(it.get_state, legacy=False), it.set_state
+    for it in inputs.instances(np.random.Generator, np.random.BitGenerator):
+        bits = getattr(it, "bit_generator", it)
+        yield functools.partial(getattr, bits, "state"), functools.partial(setattr, bits, "state")
+    if torch := sys.modules.get("torch"):
+        shared = torch.default_generator, *torch.cuda.default_generators
+        for it in (*shared, *inputs.instances(torch.Generator)):
+            yield it.get_state, it.set_state
+
+
+@contextlib.contextmanager
+def _restore_generator(
+    read: Callable[[], Any], write: Callable[[Any], object], saved: Any
+) -> Iterator[None]:
+    text = functools.partial(json.dumps, default=lambda array: array.tolist())
+    if text(later := read()) == text(saved):
+        yield
+        return
+    write(saved)
+    try:
+        yield
+    finally:
+        write(later)
 
 
 @contextlib.contextmanager
