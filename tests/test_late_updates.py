@@ -4,8 +4,10 @@ import contextlib
 import io
 import logging
 import os
+import random
 import signal
 import threading
+import time
 from collections import Counter, deque
 from dataclasses import dataclass
 from functools import partial
@@ -13,7 +15,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from harness import pause
+from harness import MEMORY, pause, until
 
 import driftsum
 
@@ -268,8 +270,11 @@ def test_no_update_runs_late_on_what_cannot_be_put_back(run):
 
 
 @pytest.mark.xfail(strict=True, reason="no rank has what `update` needs")
-def test_the_only_replica_keeps_its_state_whatever_the_loop_clears(run):
-    assert run(lambda comm: clear_a_set_before_each_block(comm, CertainStall(comm, 1))) == 1
+def test_the_only_replica_keeps_its_state_whatever_the_loop_clears(launch):
+    job = time_out_for_a_slow_peer(launch)
+    # This commits the iteration, before rank 0 can withdraw its vote.
+    job[1].run(lambda _: MEMORY.block.__exit__(None, None, None))
+    assert job.run(finish_two_iterations) == [[1, 1]] * 2
 
 
 @pytest.mark.xfail(strict=True, reason="nothing that Python can see has changed")
@@ -326,3 +331,133 @@ def test_a_dataclasss_field_that_update_does_not_name_may_change():
     snapshot = driftsum._snapshot.Snapshot(lambda: progress.steps)
     progress.timeouts += 1
     assert not snapshot.inputs.first_change()
+
+
+def ways_to_draw():
+    """For each: a function that seeds a generator, and one that draws from it."""
+    python, legacy, modern = random.Random(), np.random.RandomState(), np.random.default_rng()
+
+    def seed_modern(seed):
+        modern.bit_generator.state = np.random.PCG64(seed).state
+
+    return {
+        "random": (random.seed, lambda: random.random()),
+        "Random": (python.seed, lambda: python.gauss(0, 1)),
+        "np.random": (np.random.seed, lambda: np.random.normal()),
+        "RandomState": (legacy.seed, lambda: legacy.normal()),
+        "Generator": (seed_modern, lambda: modern.normal()),
+    }
+
+
+@pytest.mark.parametrize("way", ways_to_draw())
+def test_a_late_update_draws_the_numbers_that_it_would_have_drawn_on_time(way):
+    assert_a_generator_is_put_back(*ways_to_draw()[way])
+
+
+def assert_a_generator_is_put_back(seed, draw):
+    seed(2)
+    of_the_loop = draw()
+    seed(1)
+    first, second = draw(), draw()
+    seed(1)
+    snapshot = driftsum._snapshot.Snapshot(draw)
+    seed(2)
+    with snapshot.restored():
+        assert not snapshot.inputs.first_change() and draw() == first
+    assert draw() == of_the_loop
+    # If the loop leaves the generator alone, the draws of `update` last.
+    seed(1)
+    with snapshot.restored():
+        draw()
+    assert draw() == second
+
+
+class Buffers:
+    """The loop clears `sums` before each block, and `update` makes it the weights, or adds it."""
+
+    def __init__(self, swaps):
+        self.swaps, self.weights, self.sums = swaps, np.zeros(1), np.zeros(1)
+
+    def update(self):
+        if self.swaps:
+            self.sums += self.weights
+            self.weights, self.sums = self.sums, self.weights
+        else:
+            self.weights += self.sums
+
+    def save(self):
+        return {"weights": self.weights, "sums": self.sums, "time": time.monotonic_ns()}
+
+
+@pytest.mark.parametrize("swaps", [False, True])
+def test_the_loops_clearing_never_hits_a_buffer_that_a_late_update_has_swapped_in(run, swaps):
+    def rank(comm):
+        model, stall, number = Buffers(swaps), CertainStall(comm, 1), 0
+        comm.share_state(model.save, lambda _: None)
+        with contextlib.suppress(driftsum.StateLost):
+            while number < 3:
+                model.sums.fill(0)
+                with stall.catching(), comm.iteration(model.update) as it:
+                    model.sums += 1
+                    stall.before_the_vote(it)
+                    number = it.number
+            return model.weights[0] / comm.committed
+
+    assert run(rank) in ((1, None) if swaps else (1,))
+
+
+def test_a_late_update_may_swap_buffers_if_the_loop_leaves_them_alone():
+    model = Buffers(swaps=True)
+    model.sums += 1
+    snapshot = driftsum._snapshot.Snapshot(model.update)
+    assert not snapshot.run_as_before(model.update, model.save) and model.weights == 1
+
+
+def time_out_for_a_slow_peer(launch):
+    """One replica of two ranks. Rank 0 votes, times out, and clears what its `update` reads."""
+
+    def begin(comm):
+        MEMORY.applied, MEMORY.gradients = applied, gradients = [], set()
+        MEMORY.update = lambda: applied.extend(gradients)
+        while not gradients:
+            with contextlib.suppress(driftsum.Timeout):
+                MEMORY.block = comm.iteration(MEMORY.update).__enter__()
+                gradients.add(1)
+
+    def time_out(_):
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.block.__exit__(None, None, None)
+        MEMORY.gradients.clear()
+
+    job = launch([[0, 1]], init=False, replica_size=2, patience="1h")
+    job[1].start_init()
+    until(job.agents)
+    while True:
+        with contextlib.suppress(driftsum.Timeout):
+            job[0].start_init(timeout="4s")
+            job[0].result()
+            break
+    job[1].result()
+    job.run(begin)
+    job[0].run(time_out)
+    return job
+
+
+def finish_two_iterations(comm):
+    while comm.committed < 2:
+        MEMORY.gradients.clear()
+        with contextlib.suppress(driftsum.Timeout), comm.iteration(MEMORY.update):
+            MEMORY.gradients.add(1)
+    return MEMORY.applied
+
+
+def test_a_rank_whose_update_can_no_longer_run_withdraws_its_vote(launch):
+    def vote_too_late(_):
+        until(MEMORY.block._attempt.poll_aborted)
+        MEMORY.block.__exit__(None, None, None)
+
+    job = time_out_for_a_slow_peer(launch)
+    job[0].start(finish_two_iterations)
+    job[1].run(vote_too_late)
+    job[1].start(finish_two_iterations)
+    assert job.results() == [[1, 1]] * 2

@@ -2,11 +2,14 @@
 //!
 //! Each rank is a thread, with a host and an agent of its own.
 
+use std::cell::Cell;
+use std::process::{self, Command, Stdio};
 use std::sync::{Barrier, mpsc};
-use std::thread;
 use std::time::Duration;
+use std::{env, thread};
 
 use driftsum::{Communicator, ErrorKind, Op, Options, Part, bf16};
+use driftsum_ipc::{RESTART_DIR_VARIABLE, RankState, RestartDir};
 
 const RANKS: u32 = 3;
 
@@ -190,15 +193,72 @@ fn a_replacement_takes_the_state_of_a_blocked_rank() {
     });
 }
 
-/// It passes for as long as the fault shows. The README lists it as a known issue.
 #[test]
-fn still_open_a_rank_that_returns_an_error_has_left_for_good() {
+fn a_rank_that_drops_its_communicator_and_lives_on_has_left_for_good() {
     job(patient(), |comm, _| {
         if comm.rank() == 1 {
-            // As `?` does in `main`. After `abort()`, the others would wait for a replacement.
             return drop(comm);
         }
-        let kind = comm.barrier().unwrap_err().kind();
-        assert_eq!(kind, ErrorKind::TooManyMissing, "the fault no longer shows");
+        assert_eq!(comm.barrier().unwrap_err().kind(), ErrorKind::TooManyMissing);
     });
+}
+
+/// The rank is this test again, in a process of its own, and with a folder such as `driftsum run` gives it.
+#[test]
+fn a_rank_whose_main_returns_an_error_has_not_closed() {
+    if let Ok(code) = env::var("RANKS_EXIT_CODE") {
+        let options = patient().rank(0).world_size(1).replica_size(1);
+        drop(options.set("agent", env!("CARGO_BIN_EXE_driftsum")).init().unwrap());
+        process::exit(code.parse().unwrap());
+    }
+    for (code, state) in [(0, RankState::Closed), (1, RankState::Running)] {
+        let folder = tempfile::tempdir().unwrap();
+        let record = RestartDir::create(&folder.path().join("0")).unwrap();
+        let status = Command::new(env::current_exe().unwrap())
+            .args(["--exact", "a_rank_whose_main_returns_an_error_has_not_closed"])
+            .env("RANKS_EXIT_CODE", code.to_string())
+            .env(RESTART_DIR_VARIABLE, record.path().unwrap())
+            .stdout(Stdio::null())
+            .status();
+        assert_eq!((status.unwrap().code(), record.read()), (Some(code), Some(state)));
+    }
+}
+
+/// The job is one replica. Rank 0 drops an iteration whose commit has failed, before or after the others vote.
+/// Gives `check` the result of its next entering.
+fn drop_a_vote(others_vote_first: bool, check: impl Fn(driftsum::Result<u64>) + Sync) {
+    // An interrupt ends the wait as a timeout does, but needs no `timeout` so short that the start could exceed it.
+    thread_local!(static IS_INTERRUPTED: Cell<bool> = const { Cell::new(false) });
+    let check_interrupt = || if IS_INTERRUPTED.take() { Err("Ctrl-C".into()) } else { Ok(()) };
+    let turn = Barrier::new(RANKS as usize);
+    job(patient().interrupt_check(check_interrupt).replica_size(RANKS), |comm, _| {
+        let iteration = comm.iteration().unwrap();
+        IS_INTERRUPTED.set(comm.rank() == 0);
+        let has_failed = comm.rank() == 0 && iteration.commit(|| Ok(())).is_err();
+        turn.wait();
+        let committed =
+            others_vote_first && comm.rank() > 0 && iteration.commit(|| Ok(())).unwrap();
+        turn.wait();
+        while comm.rank() > 0 && !iteration.poll_aborted() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        drop(iteration);
+        let next = comm.iteration();
+        turn.wait();
+        assert!(has_failed || comm.rank() > 0 && committed == others_vote_first);
+        if comm.rank() == 0 {
+            check(next.map(|it| it.number()));
+        }
+    });
+}
+
+#[test]
+fn dropping_an_iteration_whose_commit_has_failed_aborts_it() {
+    drop_a_vote(false, |next| assert_eq!(next.unwrap(), 0));
+}
+
+/// It passes for as long as the fault shows. The README lists it as a known issue.
+#[test]
+fn still_open_dropping_an_iteration_that_has_committed_loses_the_state() {
+    drop_a_vote(true, |next| assert_eq!(next.unwrap_err().kind(), ErrorKind::StateLost));
 }
