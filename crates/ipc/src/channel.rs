@@ -192,9 +192,17 @@ impl Receiver {
         let mut control = net::RecvAncillaryBuffer::new(&mut space);
         let mut bytes = [IoSliceMut::new(&mut self.datagram)];
         let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        let mut has_ended = false;
         let got = loop {
             match net::recvmsg(&self.socket, &mut bytes, &mut control, flags) {
+                // Linux finds the queue empty, and only then sees that the peer has closed. A last message may have come
+                // in between, so look once more.
+                Ok(got) if got.bytes == 0 && !has_ended => {
+                    has_ended = true;
+                    control.drain().for_each(drop);
+                }
                 Ok(got) => break got,
+                Err(Errno::AGAIN) if has_ended => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(Errno::AGAIN) => return Ok(false),
                 // A peer that closes with messages unread causes one `ECONNRESET`. What it had sent can still be read
                 // afterwards.
@@ -284,6 +292,25 @@ mod tests {
             };
             assert_eq!(message, vec![7; size]);
             assert_eq!(receiver.take_segment(SegmentId(1)).unwrap().bytes(), size as u64 + 1);
+        }
+    }
+
+    /// The race is rare, so this tries for some seconds. With the fault it fails in most runs, and without it in none.
+    #[test]
+    fn a_message_that_is_sent_just_before_the_close_is_read() {
+        let (give, take) = std::sync::mpsc::channel::<Sender>();
+        std::thread::spawn(move || {
+            for mut sender in take {
+                sender.push(&7u8);
+                sender.flush(None).unwrap();
+            }
+        });
+        let end = Instant::now() + Duration::from_secs(5);
+        while Instant::now() < end {
+            let (near, far) = socket_pair().unwrap();
+            let mut receiver = split(near).1;
+            give.send(split(far).0).unwrap();
+            while !receiver.read().unwrap() {}
         }
     }
 
