@@ -52,8 +52,20 @@ the installed one.
 CI later failed because a replacement came sooner than it ever had on our busy machine. Running a test again only repeats the usual order, so we forced unusual ones. Three rules came of it.
 
 - **After a kill, an attempt may be aborted.** Loop on `comm.committed`.
-- **Entering an attempt waits for nobody.** A rank that is 30 ms late can miss an aborted attempt altogether. If a test counts attempts, or leaves with `break`, make a call of all ranks first.
+- **Entering an attempt waits for nobody.** A rank that is 30 ms late can miss an aborted attempt altogether. If a test counts attempts, or leaves with `break`, make a call of all ranks first. `Replica` now makes one itself.
 - **A result may be older than the fault.** Only a call that was made after a repair shows that the job is whole.
+
+| what was forced, with throw-away patches | Python tests that ran | what it found |
+|---|---|---|
+| `GATHER` in `membership/voter.rs` at 400 ms, so that views come late, and ranks forked with PyTorch loaded, so that replacements come at once | 973, all but those marked `alone` | only the tests of carried state, which CI had found |
+| random pauses of up to 0.3 s at calls and returns inside each rank | about 780 | [a late rank misses the others' `break`](bug-a-late-rank-misses-the-break.md) |
+| the first rank, or the last, 0.12 s late for entering each attempt | 209, twice | the same, every time |
+| `SIGSTOP` for up to 0.3 s to random processes, and random ranks late for entering | 398 | nothing |
+| launchers that start up to 4 s late, and pauses of up to 1 s inside their ranks | 67, and then stopped | nothing |
+
+The Rust tests of the agent, the command and the client passed nine times, with `GATHER` at 0, 30 and 400 ms. Each of these runs draws only one order, so a race with a narrow window can still be there.
+Tests that failed for lack of processors are in [the failed runs](failed-runs.md). Three others failed because of the patches themselves: a profiling hook took one's signal and slowed another's
+imports past its timeout, and a forked rank inherited pytest's handler for errors at exit.
 
 ## Two tests that were too loose
 
