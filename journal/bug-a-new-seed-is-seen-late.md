@@ -16,4 +16,4 @@ was alike with before, unless those have parted.
 **Test.** In `tests/test_replica_leftovers.py`: `test_ranks_that_were_seeded_apart_in_the_middle_of_a_run_stay_apart`, `test_a_seed_is_known_from_the_next_vote_or_body_on` and
 `test_replacements_stay_apart_though_a_replica_was_out_at_the_seeding`.
 
-**Cost.** Two more steps of all ranks in every iteration, each of 32 bytes for each rank of the job, and one more with each comparison. No body begins until all ranks have entered the attempt. The state that a heal carries has two more parts.
+**Cost.** Two more steps of all ranks in every iteration, each of 32 bytes for each rank of the job, and one more with each comparison. The digests take about 0.9 ms of CPU in each iteration. The steps have not been timed. No body begins until all ranks have entered the attempt. The state that a heal carries has two more parts.
