@@ -8,7 +8,9 @@ Status: open
 **Cause.** The proxy hides the loss from TCP, so only the [stall timeout](stalled-lanes.md) of 5 s ends a lane. Until then the messages of the host's steps count as signs of life, although it
 gets no frame. That explains up to about 7.5 s. The rest has not been traced: two lanes may stall one after the other.
 
-**Fix.** None yet, beyond the doubled timeout. A step's message could count as a sign of life only while its sender also acknowledges frames. That risks evicting hosts that are merely slow, and has not been tried.
+**Fix.** None yet, beyond the doubled timeout. One was tried in the simulator: a peer's acks and steps' messages were no sign of life while a frame to it had waited a second for its ack.
+1,000 seeds of `slowdowns` passed, and [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) was evicted in 17 seeds of 150, against 16. But it was not measured behind a proxy, and it
+makes a live, slow host look silent, which is worse than a late drop. So it was not kept.
 
 **Test.** `still_open_a_host_that_takes_no_frames_is_heard_until_its_lane_stalls` in `crates/protocol/src/transport/tests.rs` passes for as long as that cause is there. It doesn't show the whole delay.
 CI runs `firewalls` without faults, so this can't fail it.
