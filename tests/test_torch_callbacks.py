@@ -1,6 +1,9 @@
 """Calls from a future's callback run on another thread, and must not swap places with others."""
 
+import _thread
 import contextlib
+import functools
+import itertools
 import queue
 import threading
 import time
@@ -8,7 +11,7 @@ from datetime import timedelta
 from unittest import mock
 
 import pytest
-from harness import HANG_SECONDS
+from harness import HANG_SECONDS, MEMORY, until
 
 torch = pytest.importorskip("torch")
 
@@ -21,6 +24,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import (  # noqa: E402
 )
 from torch.distributed.optim import ZeroRedundancyOptimizer  # noqa: E402
 
+import driftsum.torch  # noqa: E402
 from driftsum.torch import _collectives, _work  # noqa: E402
 
 
@@ -46,14 +50,7 @@ def chained(callback):
     return future
 
 
-@pytest.mark.parametrize(
-    "where",
-    [
-        "the same group",
-        pytest.param("another group", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
-        pytest.param("too slow", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
-    ],
-)
+@pytest.mark.parametrize("where", ["the same group", "another group", "too slow"])
 def test_a_callback_that_is_late_on_one_rank_is_never_summed_with_a_later_call(job, where):
     def run(_):
         group = dist.new_group() if where == "another group" else None
@@ -77,6 +74,130 @@ def test_a_callback_that_is_late_on_one_rank_is_never_summed_with_a_later_call(j
         return early.item(), late.item()
 
     assert job.run(run) == [(1, 100)] * 2
+
+
+def when(event, callback):
+    """Attaches a callback that another thread runs, once the event is set."""
+    source = torch.futures.Future()
+    future = source.then(callback)
+    threading.Thread(target=lambda: event.wait(HANG_SECONDS) and source.set_result(None)).start()
+    return future
+
+
+def at_once(callback):
+    (source := torch.futures.Future()).set_result(None)
+    return source.then(callback)
+
+
+@pytest.mark.parametrize("by", ["two operations", "the communicator", "a callback", "backward"])
+def test_a_callback_that_ran_at_once_is_never_summed_with_what_overtook_it_elsewhere(job, by):
+    def run(_):
+        tensors = [torch.full((1,), 10.0**power) for power in range(3)]
+        is_late, may_call, works = dist.get_rank() == 1, threading.Event(), []
+
+        def call(index, _=None):
+            works.append(dist.all_reduce(tensors[index], async_op=True))
+
+        first = functools.partial(call, 0)
+        MEMORY.future = when(may_call, first) if is_late else at_once(first)
+        MEMORY.tensors, MEMORY.may_call, MEMORY.works = tensors, may_call, works
+        if by == "the communicator" and is_late:
+            with pytest.raises(driftsum.Mismatch, match="callback"):
+                MEMORY.comm.all_reduce(tensors[1].numpy())
+            return
+        if by == "a callback":
+            at_once(functools.partial(call, 1))
+        elif by == "backward":
+            # On a GPU that has a thread of its own, which `threading` has not started.
+            _thread.start_new_thread(call, (1,))
+            until(lambda: len(works) == (1 if is_late else 2))
+        else:
+            call(1)
+        call(2)
+        # Rank 0 must make no more calls: each would meet the one after it of rank 1.
+        for work in works[:1] if is_late else works:
+            with pytest.raises(driftsum.Mismatch, match="callback"):
+                work.wait()
+
+    job.run(run)
+    assert job.run(lambda _: [it.item() for it in MEMORY.tensors]) == [[1, 10, 100]] * 2
+
+
+COLLECTIVES = {
+    "all_reduce": lambda tensor: dist.all_reduce(tensor),
+    "broadcast": lambda tensor: dist.broadcast(tensor, 0),
+    "scatter": lambda tensor: dist.scatter(tensor, None if dist.get_rank() else [tensor + 1] * 3),
+}
+
+
+def test_all_ranks_skip_a_step_though_one_agrees_with_both_of_the_others(launch):
+    def run(_):
+        for collective in COLLECTIVES.values():
+            for order in itertools.permutations(range(3)):
+                tensor, is_over = torch.full((1 << 16,), dist.get_rank() + 1.0), threading.Event()
+
+                def call(_=None, collective=collective, tensor=tensor):
+                    with pytest.raises(driftsum.Mismatch, match="callback"):
+                        collective(tensor)
+
+                role = ("plain", "in a callback", "overtaking")[order[dist.get_rank()]]
+                future = when(is_over, lambda _: None) if role == "overtaking" else None
+                at_once(call).wait() if role == "in a callback" else call()
+                assert tensor.unique().tolist() == [dist.get_rank() + 1]
+                is_over.set()
+                future and future.wait()
+                MEMORY.comm._on_rejoin()  # The Mismatch has stopped one rank's group.
+
+    start(job := launch([[0], [1], [2]], init=False), range(3), "cpu")
+    job.run(run)
+
+
+def test_ranks_may_differ_in_their_callbacks_if_no_call_can_have_overtaken_another(job):
+    def total(_=None, group=None):
+        dist.all_reduce(tensor := torch.ones(1), group=group)
+        return tensor.item()
+
+    def run(_):
+        is_first, other, is_over = dist.get_rank() == 0, dist.new_group(), threading.Event()
+        # One rank alone makes the call from a callback.
+        totals = [at_once(total).wait() if is_first else total()]
+        # One rank alone has a callback pending, while both call from the same place.
+        pending = when(is_over, lambda _: None) if is_first else at_once(lambda _: None)
+        totals += [total(), at_once(lambda _: total()).wait()]
+        is_over.set()
+        pending.wait()
+        # The ranks use two groups in different orders.
+        if is_first:
+            future = dist.all_reduce(torch.ones(1), async_op=True).get_future()
+            future = future.then(lambda done: done.value()[0].item())
+            return [*totals, total(group=other), future.wait()]
+        return [*totals, total(group=other), total()]
+
+    assert job.run(run) == [[2] * 5] * 2
+
+
+def test_a_replacement_names_its_callbacks_as_the_survivors_do(launch):
+    def train(_):
+        model, totals = torch.nn.Linear(2, 2), {}
+        replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters()))
+        if dist.get_rank() == 0:
+            # As a survivor has, in the iterations that a replacement never saw.
+            at_once(add)
+        for iteration in replica.iterations(2):
+            model(torch.ones(2)).sum().backward()
+            pending = when(is_over := threading.Event(), lambda _: None)
+            totals[iteration] = at_once(add).wait()
+            is_over.set()
+            pending.wait()
+        return totals
+
+    def add(_):
+        if driftsum.torch._backend.group_or_default(None)._context.policy.is_in_loop:
+            dist.all_reduce(tensor := torch.ones(1))
+            return tensor.item()
+
+    start(job := launch([[0], [1]], init=False, replica_size=1), range(2), "cpu")
+    assert job.run(train) == [{0: 2, 1: 2}] * 2
 
 
 def test_a_callback_may_wait_for_a_later_operation(job):

@@ -47,7 +47,7 @@ mod staging;
 
 pub use borrowed::Borrowed;
 pub use communicator::Communicator;
-pub use driftsum_protocol::{Collective, DataType, Op, Rank, Splits, Step};
+pub use driftsum_protocol::{Collective, DataType, Op, Origin, Rank, Splits, Step};
 pub use element::{Element, dtype_named};
 pub use error::{BoxError, Error, ErrorKind, Result};
 pub use half::{bf16, f16};

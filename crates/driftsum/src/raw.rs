@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::ops::Range;
 
-use driftsum_protocol::{Collective, DataType, Signature, Sizes, Splits};
+use driftsum_protocol::{Collective, DataType, Origin, Signature, Sizes, Splits};
 
 use crate::{Error, Result};
 
@@ -87,6 +87,8 @@ pub struct RawCall {
     pub output: Option<Region>,
     /// The sizes of an uneven collective's parts.
     pub splits: Splits,
+    /// Where in the program the call is made.
+    pub origin: Origin,
     /// Whatever keeps both regions alive. It is dropped, on any thread, once they are no longer needed.
     pub owner: Option<Box<dyn Any + Send>>,
 }
@@ -99,7 +101,8 @@ impl RawCall {
 
     /// The same, but it borrows its result.
     pub fn borrowing(collective: Collective, dtype: DataType, input: Region) -> RawCall {
-        RawCall { collective, dtype, input, output: None, splits: Splits::default(), owner: None }
+        let (splits, origin) = (Splits::default(), Origin::default());
+        RawCall { collective, dtype, input, output: None, splits, origin, owner: None }
     }
 
     /// What the call asks of a group of `ranks`, and its sizes for this rank, which has number `index` in it.
@@ -122,7 +125,8 @@ impl RawCall {
             Collective::UnevenAllToAll => 0,
             _ => input / dtype.bytes(),
         };
-        let signature = Signature { collective, dtype, count, iteration: 0 };
+        let signature =
+            Signature { origin: self.origin, ..Signature::new(collective, dtype, count) };
         let must_have = |what: &str, wanted: u64, given: u64| {
             let [wanted, given] = [wanted, given].map(|bytes| bytes / dtype.bytes());
             format!("among {ranks} ranks the {what} must have {wanted} elements, not {given}")

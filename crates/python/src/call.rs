@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use driftsum::{Borrowed, Collective, DataType, Op, Rank, RawCall, Region, Report, Splits, Step};
+use driftsum::{
+    Borrowed, Collective, DataType, Op, Origin, Rank, RawCall, Region, Report, Splits, Step,
+};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -47,7 +49,7 @@ pub struct Call<'py>(
 );
 
 impl Call<'_> {
-    pub fn into_raw(self) -> PyResult<(RawCall, Wrap)> {
+    pub fn into_raw(self, (callback, overtakes): (u32, bool)) -> PyResult<(RawCall, Wrap)> {
         let Call(collective, argument, dtype, input, output, owner) = self;
         let unknown = |name: &str| PyValueError::new_err(format!("{name:?} is unknown"));
         let op = || {
@@ -92,7 +94,8 @@ impl Call<'_> {
             false => (Some(region(output.extract()?)), None),
         };
         let (input, owner) = (region(input), Box::new(Owner::new(owner)));
-        Ok((RawCall { collective, dtype, input, output, splits, owner: Some(owner) }, wrap))
+        let origin = Origin { callback, overtakes };
+        Ok((RawCall { collective, dtype, input, output, splits, origin, owner: Some(owner) }, wrap))
     }
 }
 

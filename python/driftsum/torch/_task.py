@@ -18,6 +18,8 @@ from collections.abc import Callable, Sequence
 import torch
 
 import driftsum
+from driftsum._group import NO_CALLBACK
+from driftsum.torch import _origins
 from driftsum.torch._interrupts import Outcome, settle
 from driftsum.torch._observer import Ended
 
@@ -55,6 +57,8 @@ class Task:
         self.call_count = 0
         self.number = 0
         """Its place in its line, from 1."""
+        self.origin = NO_CALLBACK if awaited else _origins.origin()
+        self.is_from_callback = self.origin[0] != 0
         self.started_at = time.monotonic()
         self.is_dropped: Callable[[], bool] = lambda: False
         """Whether the caller has let go of its `Work`."""
@@ -210,6 +214,13 @@ class Task:
         with self._changed:
             self._changed.wait_for(lambda: self.has_called or self._state is not _State.RUNNING)
             return self.has_called or self._state is _State.ENDED
+
+    def await_end(self) -> bool:
+        """False if it pauses before that."""
+        self.catch_up()
+        with self._changed:
+            self._changed.wait_for(lambda: self._state is not _State.RUNNING)
+            return self._state is _State.ENDED
 
     def complete(self) -> None:
         """Waits for its end, unless the caller knows that it has paused, and so owns its outputs.

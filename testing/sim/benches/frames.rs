@@ -139,8 +139,7 @@ impl Job {
 
     fn call(&mut self, host: usize, rank: Rank, group: GroupId, step: Step) {
         let (collective, bytes) = (Collective::AllReduce(Op::Sum), self.shape.call_bytes);
-        let signature =
-            Signature { collective, dtype: DataType::F32, count: bytes / 4, iteration: 0 };
+        let signature = Signature::new(collective, DataType::F32, bytes / 4);
         let call = Request::Call {
             group,
             step,

@@ -152,7 +152,7 @@ fn a_rank_that_breaks_the_rules_is_sent_away() {
         let segment = Segment::create(4096).unwrap();
         sender.push_segment(&ToAgent::Attach(segment.id()), &segment);
         let (collective, dtype) = (Collective::AllGather, DataType::U8);
-        let signature = Signature { collective, dtype, count: 100, iteration: 0 };
+        let signature = Signature::new(collective, dtype, 100);
         let (group, input) = (GroupId::WORLD, segment.span(4000, 100));
         sender.push(&ToAgent::Request(Request::Call {
             group,

@@ -17,4 +17,4 @@ pub use self::memory::{Memory, Reduction, pairwise};
 pub use self::rails::RailOrder;
 pub(crate) use self::set::Set;
 pub use self::settings::{Config, Settings};
-pub use self::signature::{Collective, DataType, Op, Signature, Sizes, Splits};
+pub use self::signature::{Collective, DataType, Op, Origin, Signature, Sizes, Splits};

@@ -178,8 +178,33 @@ pub struct Sizes {
     pub output: u64,
 }
 
+/// Where in its program a rank made a call. It is for programs that also make calls from callbacks.
+///
+/// A callback that runs on another thread may be in time on one rank, and late on another, whose next call then takes
+/// its step. So calls of different origins share a step only if none may have overtaken a callback.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Origin {
+    /// A hash of the callback that made the call, or 0 if none did, or [`Origin::SEVERAL`].
+    pub callback: u32,
+    /// Whether a callback that comes before the call in the program had yet to finish.
+    pub overtakes: bool,
+}
+
+impl Origin {
+    /// Stands for the callback in a step whose calls differ in theirs.
+    pub const SEVERAL: u32 = u32::MAX;
+
+    /// The origin of both calls together, if they may share a step. No order of joining hides a conflict.
+    fn join(self, other: Origin) -> Option<Origin> {
+        let callback = if self.callback == other.callback { self.callback } else { Self::SEVERAL };
+        let overtakes = self.overtakes || other.overtakes;
+        (callback != Self::SEVERAL || !overtakes).then_some(Origin { callback, overtakes })
+    }
+}
+
 /// Everything about a call but its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Signature {
     /// What to do.
     pub collective: Collective,
@@ -189,11 +214,49 @@ pub struct Signature {
     pub count: u64,
     /// How many iterations had been committed when the call was made. Always 0 in a plain job.
     pub iteration: Step,
+    /// Where the call was made. This alone may differ between the calls of a step: see [`Signature::join`].
+    pub origin: Origin,
+}
+
+/// A [`Signature`] on the wire. Every frame has one, and few have an origin.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    collective: Collective,
+    dtype: DataType,
+    count: u64,
+    /// `iteration | overtakes << 64 | callback << 65`. Leading zeros take no bytes.
+    place: u128,
+}
+
+impl From<Signature> for Encoded {
+    fn from(Signature { collective, dtype, count, iteration, origin }: Signature) -> Encoded {
+        let origin = u128::from(origin.overtakes) | u128::from(origin.callback) << 1;
+        Encoded { collective, dtype, count, place: u128::from(iteration) | origin << 64 }
+    }
+}
+
+impl From<Encoded> for Signature {
+    fn from(Encoded { collective, dtype, count, place }: Encoded) -> Signature {
+        let origin = Origin { callback: (place >> 65) as u32, overtakes: place >> 64 & 1 == 1 };
+        Signature { collective, dtype, count, iteration: place as u64, origin }
+    }
 }
 
 impl Signature {
     /// The largest result that a step may have: 256 GiB.
     pub const MAX_RESULT_BYTES: u64 = 1 << 38;
+
+    /// A call before any iteration has committed, from no callback.
+    pub fn new(collective: Collective, dtype: DataType, count: u64) -> Signature {
+        Signature { collective, dtype, count, iteration: 0, origin: Origin::default() }
+    }
+
+    /// The signature of a step that has both calls, if they may share one.
+    pub fn join(self, other: Signature) -> Option<Signature> {
+        let origin = self.origin.join(other.origin)?;
+        let joined = Signature { origin, ..self };
+        (joined == Signature { origin, ..other }).then_some(joined)
+    }
 
     /// The sizes of the call of rank `index` in a group of `ranks`, if that could be carried out.
     pub fn sizes(&self, index: usize, ranks: usize, splits: &Splits) -> Option<Sizes> {
@@ -297,6 +360,14 @@ impl fmt::Display for Signature {
                 write!(f, "all_gather({count} {dtype} in all, in sizes #{a:02x}{b:02x})")
             }
         }?;
+        match self.origin.callback {
+            0 => {}
+            Origin::SEVERAL => write!(f, " from another callback than some ranks")?,
+            callback => write!(f, " from the callback #{callback:08x}")?,
+        }
+        if self.origin.overtakes {
+            write!(f, " before an earlier callback had finished")?;
+        }
         match self.iteration {
             0 => Ok(()),
             iteration => write!(f, " at iteration {iteration}"),

@@ -37,7 +37,7 @@ pub fn play(job: &mut Job, Round { except, action }: Round) {
     for rank in (0..job.ranks).filter(|rank| except >> rank & 1 == 0) {
         let iteration = job.entries.get(&rank).map_or(0, |entry| entry.attempt.number);
         let signature =
-            |collective| Signature { collective, dtype: DataType::U8, count: 8, iteration };
+            |collective| Signature { iteration, ..Signature::new(collective, DataType::U8, 8) };
         let mut say = |request| job.request(rank, Request::Iteration(request));
         match action {
             Action::Enter => say(iteration::Request::Enter),

@@ -99,7 +99,7 @@ fn play(job: &mut Job, step: Move) {
             let dtype = if half { DataType::Bf16 } else { DataType::F32 };
             let count = u64::from(count / 16 * u16::from(collective != Collective::Barrier));
             let signature =
-                Signature { collective, dtype, count: count * u64::from(ranks), iteration: 0 };
+                Signature::new(collective, dtype, count * u64::from(ranks));
             ranks_in(!except).for_each(|rank| job.call(rank, GroupId::WORLD, signature));
         }
         Move::Join { mask } => {

@@ -49,7 +49,7 @@ fn signature(rng: &mut Rng, group: &Group, bytes: u64, has_mistakes: bool) -> Si
         5 => (Collective::UnevenAllGather { sizes: [0; 8] }, 2 * part),
         _ => (Collective::UnevenAllToAll, 2 * part + u64::from(has_mistakes && rng.chance(30))),
     };
-    let mut signature = Signature { collective, dtype, count, iteration: 0 };
+    let mut signature = Signature::new(collective, dtype, count);
     let digest = splits(&signature, 0, ranks).digest();
     if let Collective::UnevenAllGather { sizes } = &mut signature.collective {
         *sizes = digest;

@@ -30,7 +30,7 @@ pub fn draw_blips(rng: &mut Rng) -> Case {
     cluster.settings.patience = Duration::from_secs(5);
     cluster.topology.jitter = rng.micros(1, 500);
     let (collective, count) = (Collective::AllReduce(Op::Sum), rng.log_uniform(20_000, 200_000));
-    let signature = Signature { collective, dtype: DataType::F32, count, iteration: 0 };
+    let signature = Signature::new(collective, DataType::F32, count);
     let calls = vec![Planned { group: 0, signature, mismatch: None }];
     program.cycle = vec![Round { calls, window: 1, after: Vec::new() }];
     (program.compute, program.copy_chunk_bytes) = (rng.micros(1, 30_000), 1 << 20);

@@ -116,7 +116,7 @@ impl<M: Simulated> Process<M> {
         let root = group.index_of(*donor).expect("the donor is in its group") as u32;
         let (group, collective) = (program.index_of(group), Collective::Broadcast { root });
         let piece = |&count| {
-            let signature = Signature { collective, dtype: DataType::U8, count, iteration: 0 };
+            let signature = Signature::new(collective, DataType::U8, count);
             Planned { group, signature, mismatch: None }
         };
         let pieces = Vec::from_iter(program.training.iter().flat_map(|it| &it.state).map(piece));

@@ -290,7 +290,7 @@ mod tests {
     use crate::wire::SliceSize;
 
     fn header(step: u64, collective: Collective, count: u64) -> StepHeader {
-        let signature = Signature { collective, dtype: DataType::F16, count, iteration: 0 };
+        let signature = Signature::new(collective, DataType::F16, count);
         let slice_size = SliceSize::of(4096);
         StepHeader { step, signature, witness: 0, slice_size }
     }

@@ -1,0 +1,121 @@
+"""Tells which future's callback makes a call, so that the ranks can compare that.
+
+NCCL runs a future's callbacks at once. Ours run later, on a worker's thread, so a callback's call
+may be in time on one rank and be overtaken on another. Each call therefore says which callback made
+it, and whether an earlier one had yet to finish. If any rank says the latter, all must name the
+same callback, or else the step is skipped with `Mismatch`.
+"""
+
+import collections
+import functools
+import itertools
+import threading
+import weakref
+import zlib
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+import torch
+
+if TYPE_CHECKING:
+    from driftsum._native import Origin
+
+_counter = itertools.count()
+
+
+class _Scope:
+    """One run of a callback, or else a thread's own code."""
+
+    generation = 0
+    """Rises whenever all ranks count their callbacks anew."""
+
+    def __init__(self, parent: "_Scope | None" = None, name: int = 0) -> None:
+        self.name = name
+        """The same on all ranks, or 0 for a thread's own code."""
+        self.place: tuple[int, ...] = (*parent.place, next(_counter)) if parent else ()
+        """Places compare as callbacks would run if their futures were done."""
+        self.unfinished: weakref.WeakValueDictionary[int, _Scope]
+        self.unfinished = parent.unfinished if parent else weakref.WeakValueDictionary()
+        """The callbacks that stem from the same thread. Those of other threads have no order."""
+        self._attached = collections.Counter[str]()
+        self._generation = _Scope.generation
+
+    def attach(self, function: str) -> "_Scope":
+        """A callback is named by its function, and by how often that has been attached here."""
+        if self._generation != _Scope.generation and not self.name:
+            self._generation, self._attached = _Scope.generation, collections.Counter()
+        self._attached[function] += 1
+        text = f"{self.name} {function} {self._attached[function]}"
+        scope = _Scope(self, 1 + zlib.crc32(text.encode()) // 2)
+        self.unfinished[id(scope)] = scope
+        return scope
+
+    def overtakes(self) -> bool:
+        """Whether a callback that would have run by now, had its future been done, has not."""
+        here = (*self.place, next(_counter))
+        places = (it.place for reference in self.unfinished.valuerefs() if (it := reference()))
+        return any(place < here and place != here[: len(place)] for place in places)
+
+
+_main = _Scope()
+
+
+class _Current(threading.local):
+    def __init__(self) -> None:
+        # A thread that Python didn't start is one of backward's, for which the program waits.
+        thread = threading.current_thread()
+        is_main = thread is threading.main_thread() or isinstance(thread, threading._DummyThread)
+        self.scope = _main if is_main else _Scope()
+
+
+_current = _Current()
+
+
+def origin() -> "Origin":
+    """That of a call which this thread makes now."""
+    scope = _current.scope
+    return scope.name, bool(scope.unfinished) and scope.overtakes()
+
+
+def count_anew() -> None:
+    """For a point that all ranks pass together. A replacement has attached no callbacks yet."""
+    _Scope.generation += 1
+
+
+@functools.cache
+def watch_callbacks() -> None:
+    """Wraps the methods of PyTorch's own class, since C++ makes the futures that a program gets.
+
+    There is no other way to see the callback of a future that is done: it runs at once.
+    """
+    for name in ("then", "add_done_callback"):
+        setattr(torch._C.Future, name, _watching(getattr(torch._C.Future, name)))
+
+
+def _watching(method: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
+    def attach(future: Any, callback: Any) -> Any:
+        # Our own callbacks make no calls.
+        if str(getattr(callback, "__module__", "")).startswith("driftsum."):
+            return method(future, callback)
+        scope = _current.scope.attach(_describe(callback))
+
+        def run(done: Any) -> Any:
+            outer, _current.scope = _current.scope, scope
+            try:
+                return callback(done)
+            finally:
+                _current.scope = outer
+                scope.unfinished.pop(id(scope), None)
+
+        return method(future, run)
+
+    return attach
+
+
+def _describe(callback: Any) -> str:
+    """Leaves out the file's path, which may differ between hosts."""
+    while isinstance(callback, functools.partial):
+        callback = callback.func
+    if code := getattr(callback, "__code__", None):
+        return f"{code.co_name}:{code.co_firstlineno}"
+    return type(callback).__qualname__
