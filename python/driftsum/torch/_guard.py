@@ -1,7 +1,7 @@
 """Checks that the replicas hold one state, and that a heal would keep it so."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
 from torch import nn
 from torch.optim import Optimizer
@@ -36,8 +36,6 @@ class Guard:
         self._state = {f"state[{index}]": part for index, part in enumerate(state)}
         self._settings = settings
         self._epoch, self._updates_in_epoch = -1, 0
-        self.moved_by_body = list(state)
-        """The parts of `state` that a body changes. Until one has run, any might be."""
 
     def is_unsettled(self, epoch: int) -> bool:
         """Whether the job has just begun, or a rank may just have been healed.
@@ -89,18 +87,15 @@ class Guard:
             )
 
     @contextlib.contextmanager
-    def first_body(self, is_whole: Callable[[], bool]) -> Iterator[None]:
-        """Learns what a body changes, unless it is cut short. It must leave the weights alone."""
-        weights, parts = self._weights(), self._by_part()
+    def keeping_weights(self) -> Iterator[None]:
+        """Around a body, which must leave the weights alone, since no abort puts those back."""
+        weights = self._weights()
         yield
         if name := _digest.first_difference(weights, self._weights()):
             raise driftsum.ConfigError(
                 f"the body has changed the parameter {name}. A body may be aborted and run again, "
                 "so change weights only in the function that you pass to Replica as update="
             )
-        if is_whole():
-            moved = [name for name, facts in self._by_part().items() if facts != parts[name]]
-            self.moved_by_body = [self._state[name] for name in moved]
 
     def _weights(self) -> Facts:
         return {name: _digest.digest(it) for name, it in self._parameters.items()}

@@ -117,6 +117,8 @@ class Habits:
         self._group_sizes = [len(group["params"]) for group in groups_of(optimizer)]
         self._streams = StreamWatch(state) if check_loader else None
         self._shared_keys: set[str] = set()
+        # The count of updates, and each scheduler's count, after the last loop.
+        self._after_loop: tuple[int, list[int]] | None = None
         for part in (optimizer, *state):
             if isinstance(part, Optimizer):
                 part.register_step_pre_hook(self._before_step)
@@ -146,6 +148,25 @@ class Habits:
         epochs = [it.last_epoch for it in self._stepped]
         yield
         if epochs != [it.last_epoch for it in self._stepped]:
+            raise ConfigError(_STEPS_ITSELF.format("scheduler"))
+
+    @contextlib.contextmanager
+    def loop(self, updates: Callable[[], int]) -> Iterator[None]:
+        if self._after_loop and self._after_loop[0] == updates():
+            self._check_unstepped(self._after_loop[1])
+        self._after_loop = None
+        yield
+        self._after_loop = updates(), [it.last_epoch for it in self._stepped]
+
+    @contextlib.contextmanager
+    def on_commit(self) -> Iterator[None]:
+        epochs = [it.last_epoch for it in self._stepped]
+        yield
+        self._check_unstepped(epochs)
+
+    def _check_unstepped(self, epochs: list[int]) -> None:
+        """Outside a body a script may load or restart a schedule, so only one step is refused."""
+        if any(it.last_epoch == old + 1 for it, old in zip(self._stepped, epochs, strict=True)):
             raise ConfigError(_STEPS_ITSELF.format("scheduler"))
 
     @contextlib.contextmanager

@@ -1,0 +1,92 @@
+"""Lines of a script that run only in some iterations, and state beside the model."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from test_replica import batch, die, started  # noqa: E402
+from test_replica_habits import wait_for_all, with_a_replacement  # noqa: E402
+from test_replica_refusals import Box  # noqa: E402
+from torch import nn, optim  # noqa: E402
+
+import driftsum  # noqa: E402
+from driftsum.torch import Replica  # noqa: E402
+
+
+def survivor(launch, script):
+    """Rank 0 of a job that goes on without rank 1."""
+    job = started(launch, [[0], [1]], max_missing=1)
+    job.start(script)
+    return job[0]
+
+
+def train(model, count, line, **options):
+    """Rank 1 dies in iteration 2, and only once rank 0 has run `line` for it."""
+    replica = Replica(model, optim.SGD(model.parameters(), lr=0), **options)
+    for iteration in replica.iterations(count):
+        line(iteration)
+        torch.distributed.barrier()
+        if iteration == 2:
+            die(1)
+        model(batch(iteration, replica.index)).sum().backward()
+
+
+def test_an_abort_undoes_a_change_to_state_that_the_first_body_left_alone(launch):
+    def script(_):
+        counts = Box(torch.zeros(1))
+        train(nn.Linear(8, 1), 4, lambda it: it == 2 and counts.value.add_(1), state=[counts])
+        return counts.value.item()
+
+    assert survivor(launch, script).result() == 1
+
+
+def test_a_late_change_to_a_weight_is_not_made_twice_in_silence(launch):
+    def script(_):
+        model = nn.Linear(8, 1)
+        train(model, 4, lambda it: it == 2 and model.bias.data.add_(1))
+
+    survivor(launch, script).error(driftsum.ConfigError, "changed the parameter bias")
+
+
+def test_a_late_change_to_a_weight_that_can_be_repeated_survives_an_abort(launch):
+    def script(_):
+        model = nn.Linear(8, 1)
+        train(model, 4, lambda it: it == 2 and model.bias.data.fill_(7))
+        return model.bias.item()
+
+    assert survivor(launch, script).result() == 7
+
+
+@pytest.mark.parametrize("where", ["on_commit", "between loops"])
+def test_a_scheduler_that_the_script_steps_too_is_refused(launch, where):
+    def script(_):
+        model = nn.Linear(8, 1)
+        scheduler = optim.lr_scheduler.StepLR(optimizer := optim.SGD(model.parameters()), 2)
+        on_commit = (lambda _: scheduler.step()) if where == "on_commit" else None
+        replica = Replica(model, optimizer, state=[scheduler], on_commit=on_commit)
+        for epoch in (1, 2):
+            replica.run(2 * epoch, lambda it: model(batch(it, 0)).sum().backward())
+            if where == "between loops":
+                scheduler.step()
+
+    job = started(launch, [[0]])
+    job.start(script)
+    job[0].error(driftsum.ConfigError, "Take scheduler.step")
+
+
+def test_a_heal_brings_the_modes_and_unsaved_buffers_of_a_module_in_state(launch, tmp_path):
+    def script(_):
+        teacher, model = nn.Dropout(), nn.Linear(8, 1)
+        teacher.register_buffer("table", torch.zeros(1), persistent=False)
+
+        def update():
+            teacher.eval()
+            teacher.table += 1
+
+        replica = Replica(model, optim.SGD(model.parameters()), state=[teacher], update=update)
+        replica.run(3, lambda iteration: iteration == 2 and die(1))
+        wait_for_all(replica, tmp_path / "waits")
+        return teacher.training, teacher.table.item()
+
+    job = started(launch, [[0], [1]], max_missing=1)
+    assert with_a_replacement(job, 1, script, tmp_path / "waits") == [(False, 3)] * 2
