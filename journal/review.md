@@ -283,6 +283,21 @@ Suspicions that the code answered:
 
 Left as it is: `collective/mod.rs` and `node/mod.rs` are still over 500 lines. Each is one object, and spreading its `impl` over files would not make it two.
 
+## Fifteen commits that were read only after the fact
+
+Each had removed or changed lines of tests or documents without a second reader. One has now read those lines. No assertion of a passing test was weakened, and nothing was restored. Two points of note are in bold.
+
+| commits | what was found |
+|---|---|
+| 221a2dd, 38a01c2, 6afd3ce, 6698f69, 0156412 | In existing tests only imports and one needless conversion changed. 6698f69 widens what `Replica` allows. |
+| d7cf10b, 2871fed, c6f2afc | CI runs the same gate, and still fails on it. Two mutations' hints changed, and CI starts one more workload. |
+| 6992917 | The test of an open bug was narrowed to what the fix had left, and the fixed case got a test of its own. |
+| 8d2cad5 | **A mutation was removed,** which no seed caught. A test with real processes took its place, but CI no longer shows that this test catches it. |
+| 48de9f8 | **A new test accepts a lost state** beside the right one. It undid a fix that gave wrong updates, and the header's promise with it. That promise was not in f7d8a68, and the loss became a known issue with an expected failure. |
+| 3f4aea5 | Narrower than f7d8a68: a late `update` no longer runs if its inputs have changed beyond repair, and the rank then needs another's state. It used to run, and be wrong. This is a fix's cost. |
+| e4769cc | A first replica that stays out now gives `Timeout`, and not another replica's weights. The others wait for a checkpoint's writer for `timeout` (10 minutes by default), and not for half an hour. At f7d8a68 it was `patience`. |
+| 6b2edd9, cbd8800 | A limit on groups, which f7d8a68 didn't state, is given more exactly. A dropped `Work`'s error is promised in more cases. |
+
 ## Second readings of the round after f7d8a68
 
 Each was by reading only.
