@@ -12,3 +12,6 @@ follows an abort. What can't work is refused in the first iteration.
 **Test.** The first three tests of `tests/test_replica_habits.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check killed a rank while bodies and `on_commit` made asynchronous and functional sums, a `reduce` to the lost rank, gathers of
+tensors and of objects, and a clipping that raises unless all is finite. Under both `run` and `iterations` the survivors finished with equal weights (one run each).

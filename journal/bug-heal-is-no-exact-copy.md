@@ -13,3 +13,5 @@ again.
 `test_a_script_sets_up_logs_and_evaluates_while_a_replica_comes_and_goes`.
 
 **Cost.** The trial heals and the comparisons: see [that page](replica-is-never-silently-wrong.md).
+
+**Attempts to break it.** An independent check found that [a module in `state` got no exact copy](bug-heal-is-no-exact-copy-of-a-second-model.md), which is fixed. It only read the rest.

@@ -14,3 +14,6 @@ corrected. An iterator that is hidden deep in other objects is still not seen.
 iterators and loaders in `tests/test_replica_refusals.py`.
 
 **Cost.** A loader with no index is read up to its place, which makes a comeback slow.
+
+**Attempts to break it.** An independent check found [five ways in which `Batches` differed after a fault](bug-batches-differ-after-a-fault.md), which are fixed.
+`zip` with a `DataLoader`, or with a `cycle` of one, is refused. `zip` with a list or a generator [is not](bug-two-mistakes-go-unseen.md).
