@@ -69,6 +69,10 @@ class Soak:
                 return max(it[-3] for it in times)
         sys.exit(f"the job was not whole after {LIMIT_S} s. The hosts' logs are in {self.folder}")
 
+    def has_a_place_moved(self):
+        places = [{rank // RANKS_A_HOST for rank in host.ranks()} for host in self.hosts[:PLACES]]
+        return places != [{place} for place in range(PLACES)]
+
     def inject(self, kind):
         """Returns the victim's number, and when the job was whole again."""
         host = self.random.choice([host for host in self.hosts if host.ranks()])
@@ -83,7 +87,7 @@ class Soak:
         elif kind in ("kill_host", "power_off", "drain"):
             host.plug(kind != "power_off")
             send(*([host.launcher.pid], SIGTERM) if kind == "drain" else (pids, SIGKILL))
-            undo = [host.reboot]
+            undo = [lambda: host.reboot(has_news=self.has_a_place_moved())]
         elif kind.endswith("pause"):
             send(pids, SIGSTOP)
             undo = [lambda: send(pids, SIGCONT)]

@@ -41,13 +41,16 @@ class Host:
                 [*self._inside, *self._command], stdout=log, stderr=log
             )
 
-    def reboot(self):
-        """Returns once the new launcher has learned from the others that its place is taken."""
+    def reboot(self, has_news):
+        """Returns once the new launcher has learned from the others which places have moved.
+
+        If every place is with the host that the hostfile names, it has nothing to learn or print.
+        """
         self.launcher.wait()
         self.plug(True)
         known = self._log.stat().st_size
         self.boot()
-        while b" takes " not in self._log.read_bytes()[known:]:
+        while has_news and b" takes " not in self._log.read_bytes()[known:]:
             assert self.launcher.poll() is None
             time.sleep(0.1)
 
