@@ -30,6 +30,8 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 00ecaa5 | `backend`, `checkpoints`, `habits` and `launches` from seed 200, and `firewalls` from 90, four each | 20 | not counted | not counted | 0 |
 | just after 00ecaa5 | `everything`, 19, stopped to take newer fixes in | 4 | 33 | not counted | 0 |
 | just after 00ecaa5 | `thousand`, a transactional job, on 8 shared cores | 1 | 3 | 3,984 | 1 |
+| with later fixes to firewalls, pauses, seeds and saves | `everything`, 18 | 52 | 471 | not counted | 1 |
+| with those to late updates, freed votes and the launcher too | `compiled` 14 and 15, `voters` 4 and 5, `partings` 2, `intruders` 5 | 6 | 101 | not counted | 0 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one. **None of this ran on the final commit**, unless a later row says so.
 
@@ -38,7 +40,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 ## Verdicts
 
-**64 held, 35 are broken, and 14 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**65 held, 34 are broken, and 14 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -48,7 +50,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | promise | verdict | broken by | held in the records of | not covered |
 |---|---|---|---|---|
 | P1 | held | | every workload | |
-| P2 | **broken** | [two launches at once](bug-one-command-launched-twice-at-once.md), [two launches in turn](bug-second-launch-replaces-a-failed-host.md), [a late callback](bug-late-callback-meets-a-later-call.md) | every workload; `launches` has two different commands at once and in turn, and relaunches | |
+| P2 | **broken** | [two launches at once](bug-one-command-launched-twice-at-once.md), [a launch that looks like a repair](bug-second-launch-looks-like-a-repair.md) | every workload; `launches` has two different commands at once and in turn, and relaunches | |
 | P3 | held | | every workload | |
 | P4 | held | | the families, `callers`, `compiled`, `backend` | |
 | P5 | held | | every workload | |
@@ -91,33 +93,33 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P42 | held | | `subgroups` | |
 | P43 | **broken** | [an unannounced finish](bug-unannounced-finish-stops-the-rest.md) | `partings`, `watchers`, `launches` | |
 | P44 | held | | `endings`, `emptied` | the death of every agent of a plain job |
-| P45 | **broken** | [two launches at once](bug-one-command-launched-twice-at-once.md), [two launches in turn](bug-second-launch-replaces-a-failed-host.md) | `launches`, `encore`, `intruders` | |
+| P45 | **broken** | [two launches at once](bug-one-command-launched-twice-at-once.md), [a launch that looks like a repair](bug-second-launch-looks-like-a-repair.md) | `launches`, `encore`, `intruders` | |
 | P46 | held | | every workload's start | faults during the first start; ranks that never come |
 | P47 | held | | `partings` (settings, one rank twice), `intruders` (token, `encrypt`) | versions |
 | P48 | held | | the families, which kill the rank that started an agent | an agent that can't start |
 | P49 | held | | `few`, `leaving`, `callers` | |
-| P50 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md) | `encore`, `callers` | |
+| P50 | **broken** | [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md) | `encore`, `callers` | |
 | P51 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | `launches`, within 10 s; `firewalls` | SIGTERM to an agent |
-| P52 | **broken** | [a death between jobs](bug-rank-dies-between-two-jobs.md), [a rank in its own group](bug-rank-in-its-own-group-outlives-the-launcher.md) | `launches`, the soak | which code a failure has |
+| P52 | held | | `launches`, the soak | which code a failure has |
 | P53 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
 | P54 | held | | the transactional families, `callers`, `compiled` | |
 | P55 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
 | P56 | held | | the transactional families | |
-| P57 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [a second model](../README.md#stalls-needless-drops-and-others), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | `ambush`, `sharded`, `habits` | |
+| P57 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | `ambush`, `sharded`, `habits` | |
 | P58 | held | | `sharded`, `endings` | |
-| P59 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [a freed vote in C](bug-freed-vote-loses-the-state.md) | the transactional families, `voters`, `compiled` | |
-| P60 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [closing after an error](bug-closing-after-an-error-ends-the-job.md), [a freed vote in C](bug-freed-vote-loses-the-state.md), [a long firewall](bug-long-firewall-loses-the-state.md) | `endings`, `firewalls`, `launches` | |
+| P59 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | the transactional families, `voters`, `compiled` | |
+| P60 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [a long firewall](bug-long-firewall-loses-the-state.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `endings`, `firewalls`, `launches` | |
 | P61 | **broken** | [a missed end](bug-launcher-that-missed-the-end-restarts-its-ranks.md) | `endings` | |
 | P62 | held | | the families from 3000 | |
 | P63 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside |
-| P64 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md), [a death between jobs](bug-rank-dies-between-two-jobs.md), [a missed end](bug-launcher-that-missed-the-end-restarts-its-ranks.md) | `launches`, the soak | |
-| P65 | **broken** | [a late callback](bug-late-callback-meets-a-later-call.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md) | `backend`: ten kinds of operation | other types and operations; frameworks |
+| P64 | **broken** | [a missed end](bug-launcher-that-missed-the-end-restarts-its-ranks.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md) | `launches`, the soak | |
+| P65 | **broken** | [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md) | `backend`: ten kinds of operation | other types and operations; frameworks |
 | P66 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `backend` | Ctrl-C |
 | P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
 | P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
 | P69 | held | | `checkpoints` | a writer that is always slower than `patience` |
 | P70 | not checked | | | No workload has torchft |
-| P71 | **broken** | [closing after an error](bug-closing-after-an-error-ends-the-job.md), [a freed vote in C](bug-freed-vote-loses-the-state.md), [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
+| P71 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
 | P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
 | P73 | **broken** | [idle ranks](bug-idle-ranks-keep-freed-results.md) | `intruders`, that strangers don't make an agent grow | the 512 MiB, the 4 GiB, and a heal's memory |
 | P74 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md) | | No workload reaches these limits |
@@ -153,13 +155,15 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P104 | **broken** | [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
 | P105 | held | | `habits` | |
 | P106 | held | | `habits`, `checkpoints` | |
-| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [a second model](../README.md#stalls-needless-drops-and-others), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [a missed `break`](bug-a-late-rank-misses-the-break.md) | | No workload makes these mistakes |
+| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | | No workload makes these mistakes |
 | P108 | not checked | | | No workload lets replicas differ |
 | P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
 | P110 | not checked | | | No workload has TorchTitan |
 | P111 | not checked | | | No workload has the profiler |
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | not checked | | | No workload attacks a launcher |
+
+One known issue breaks no row: [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed.
 
 ## A stall that is left
 
@@ -188,4 +192,5 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `watchers` 1, in a draft | 00ecaa5 | a repaired NIC was still named | The check was wrong. It froze the job 0.4 s after the repair, and a verdict changes only while data moves. It now waits for the verdict to go, and bounds that wait |
 | `watchers` 0, in a draft | 00ecaa5 | the status of a stalled transactional job named no step | The check was wrong. No step is under way then, and the status said that too few replicas were present |
 | `compiled` 5, in a draft | 00ecaa5 | the job never became whole | The check was wrong. A frozen host woke in time, its replacement was rightly refused, and the check then killed the one and didn't restart the other. It now does, as for ranks in Python |
-| `thousand` 2 | just after 00ecaa5 | after a pause of 31 s, the job took 47 s to become whole, where the bound is 30. All sums were right | **Not settled.** The load reached 880 on 8 cores, and ranks' sleeps of 1 s took up to 9. Whether the library or other work made that load was not measured. One agent also exited as it started, and was replaced |
+| `thousand` 2 | just after 00ecaa5 | after a pause of 31 s, the job took 47 s to become whole, where the bound is 30. All sums were right | **Not settled.** The load reached 880 on 8 cores, and ranks' sleeps of 1 s took up to 9. Whether the library or other work made that load was not measured. One agent also exited as it started, which led to [a lost last message](bug-last-message-before-a-close-is-lost.md), since fixed |
+| the soak, 72 | that of `everything`, 18 | it never ended, though the job was whole and training | The check was wrong. A place had gone back to its first host, so a rebooted spare had no move to print, and the check waited for that line. A second try failed at once on a stale build |
