@@ -98,8 +98,7 @@ fn play(job: &mut Job, step: Move) {
             let collective = COLLECTIVES[usize::from(collective) % COLLECTIVES.len()];
             let dtype = if half { DataType::Bf16 } else { DataType::F32 };
             let count = u64::from(count / 16 * u16::from(collective != Collective::Barrier));
-            let signature =
-                Signature::new(collective, dtype, count * u64::from(ranks));
+            let signature = Signature::new(collective, dtype, count * u64::from(ranks));
             ranks_in(!except).for_each(|rank| job.call(rank, GroupId::WORLD, signature));
         }
         Move::Join { mask } => {
