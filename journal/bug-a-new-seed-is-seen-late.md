@@ -16,4 +16,4 @@ was alike with before, unless those have parted.
 **Test.** In `tests/test_replica_leftovers.py`: `test_ranks_that_were_seeded_apart_in_the_middle_of_a_run_stay_apart`, `test_a_seed_is_known_from_the_next_vote_or_body_on` and
 `test_replacements_stay_apart_though_a_replica_was_out_at_the_seeding`.
 
-**Cost.** Two more steps of all ranks in every iteration, each of 32 bytes for each rank of the job, and one more with each comparison. The digests take about 0.9 ms of CPU in each iteration. The steps have not been timed. No body begins until all ranks have entered the attempt. The state that a heal carries has two more parts.
+**Cost.** Two more steps of all ranks in every iteration, each of 32 bytes for each rank of the job, and one more with each comparison. The digests take about 0.9 ms of CPU in each iteration. With the steps, an iteration of one 64 x 64 layer took 4.1 ms in place of 1.4 ms with 2 ranks, and 6.4 ms in place of 4.6 ms with 4. Those are medians of five runs of 200 iterations, with the exchanges turned on and off in turn, on one busy host and a development build. Between hosts each step adds the network's latency. No body begins until all ranks have entered the attempt. The state that a heal carries has two more parts.

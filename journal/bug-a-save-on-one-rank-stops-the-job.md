@@ -16,5 +16,8 @@ takes over if the writer was lost. So the 3 s decide only when the writing begin
 
 **Cost.** Three more small calls in each save, and a fourth in a sharded writer. After a loss, a replica that is over 3 s early for the save warns that it can't confirm it, and doesn't take over.
 
-A lone save takes 3 s longer, and its calls stay unanswered until a rank of theirs leaves. They count as held up, so `close` may wait `patience` for them, and in a job of two replicas the second may be dropped if it computes for `patience` without a call.
-If one `on_commit` has a lone save and then one by all, the others take the first one's outcome for that of the second.
+A lone save takes 3 s longer, and its calls stay unanswered until a rank of theirs leaves. They count as held up, so `close` may wait `patience` for them, and in a job of two replicas [the second may be dropped](bug-a-lone-save-can-cost-a-replica.md).
+
+**Attempts to break it.** An independent check found that [a lone save was taken for the next one](bug-a-lone-save-is-taken-for-the-next.md), which is fixed, and confirmed the needless drop, which is open. The fix stays, since the old bug ended the job.
+It then ran three replicas with a wait of 0.1 s, ranks that came up to 0.3 s apart, a `state` of each shard's own, and a few kills and pauses at random times in the save: plain, with Gloo inside, and under FSDP2.
+Whenever a rank had written a save or raised no doubt about it, the folder held that iteration's weights. Pipelines and the delay of `close` were not tried.

@@ -2,15 +2,16 @@
 
 import os
 import signal
+import time
 import warnings
 
 import pytest
-from harness import MEMORY, until
+from harness import HANG_SECONDS, MEMORY, until
 
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_checkpoints import PAIRS, before_each_file_operation, counter, saved_weights  # noqa: E402
+from test_checkpoints import PAIRS, before_each_file_operation, counter, saved_weights, step  # noqa: E402
 from test_replica import die, started, started_warm  # noqa: E402
 
 import driftsum  # noqa: E402
@@ -100,3 +101,110 @@ def test_a_replica_may_call_the_save_without_the_first(launch, tmp_path):
         train(2)
 
     started_warm(launch, [[0], [1]], timeout=5).run(script)
+
+
+def save_and_doubt(replica, folder):
+    """Whether this rank has written, and whether it has warned that it can't confirm the save."""
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        has_written = replica.save_checkpoint(folder)
+    return has_written, any("can't confirm" in str(it.message) for it in caught)
+
+
+def set_wait(seconds):
+    from driftsum.torch import _checkpoint_roll_call
+
+    _checkpoint_roll_call._ALONE_AFTER_S = seconds
+
+
+@pytest.mark.parametrize(("size", "are_late"), [(1, False), (1, True), (2, False)])
+def test_a_lone_save_is_not_taken_for_the_next_one(launch, tmp_path, size, are_late):
+    """The others come to theirs before the first replica begins its own, or after it is done."""
+
+    def script(_):
+        def on_commit(commit):
+            if replica.index == 0:
+                set_wait(0 if are_late else HANG_SECONDS)
+                assert replica.save_checkpoint(tmp_path / "best")
+            if are_late:
+                dist.barrier()
+            set_wait(HANG_SECONDS)
+            seen.append(save_and_doubt(replica, tmp_path / "latest"))
+            assert saved_weights(tmp_path / "latest") == [replica.iteration]
+            dist.barrier()
+
+        seen, (replica, train) = [], counter(on_commit=on_commit)
+        train(2)
+        return seen
+
+    results = started(launch, PAIRS if size == 2 else [[0], [1]], replica_size=size).run(script)
+    assert results == [[(True, False)] * 2] * size + [[(False, False)] * 2] * size
+    assert saved_weights(tmp_path / "best") == [2]
+
+
+def test_a_save_after_a_lone_one_is_taken_over_from_a_lost_writer(launch, tmp_path):
+    def script(_):
+        def strike(_, path):
+            if path.endswith(".distcp"):
+                os.kill(os.getpid(), signal.SIGKILL)
+
+        set_wait(HANG_SECONDS)
+        replica, train = counter()
+        train(1)
+        if replica.index == 0:
+            replica.save_checkpoint(tmp_path / "best")
+            before_each_file_operation(strike)
+        return replica.save_checkpoint(tmp_path / "latest")
+
+    job = started(launch, [[0], [1]], max_missing=1)
+    job.start(script)
+    assert job[1].result() and saved_weights(tmp_path / "latest") == [1]
+
+
+def test_a_replica_that_names_another_folder_than_the_writer_is_warned(launch, tmp_path):
+    """Nothing is written there. It must not wait for long for a further save, which never comes."""
+
+    def script(_):
+        replica, train = counter()
+        train(1)
+        outcomes = [save_and_doubt(replica, tmp_path / f"of {replica.index}")]
+        set_wait(0)
+        for _ in range(2):
+            if replica.index == 0:
+                outcomes.append(save_and_doubt(replica, tmp_path / "first"))
+            else:
+                outcomes.append(save_and_doubt(replica, tmp_path / "other"))
+        train(2)
+        return outcomes
+
+    results = started(launch, [[0], [1]]).run(script)
+    assert results == [[(True, False)] * 3, [(False, True)] * 3]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, driftsum.Error),
+    reason="the second replica holds up the calls that the save has left behind",
+)
+def test_a_long_body_after_a_lone_save_costs_no_replica(launch, tmp_path):
+    """Both replicas compute for longer than `patience`, so neither waits for the other."""
+
+    def script(_):
+        replica, train = with_no_wait()
+        train(1)
+        epoch = replica._attempt._attempt.epoch
+        if replica.index == 0:
+            replica.save_checkpoint(tmp_path)
+        for _ in replica.iterations(2):
+            assert replica.present == [0, 1] and replica._attempt._attempt.epoch == epoch
+            deadline = time.monotonic() + HANG_SECONDS / 2
+            while time.monotonic() < deadline:
+                assert not replica.aborted, "a replica was dropped"
+                time.sleep(0.05)
+            step(replica._model)
+
+    job = started_warm(launch, [[0], [1]], max_missing=1, patience=3)
+    job.start(script)
+    until(lambda: any(rank.is_done() for rank in job))
+    for rank in sorted(job, key=lambda it: not it.is_done()):
+        rank.result()

@@ -76,6 +76,10 @@ class Turns:
                 return is_done
         return False
 
+    def has_kept(self, replica: int) -> bool:
+        """Whether both it and this replica were there until the end of the last `take`."""
+        return replica in self._replicas and self._comm.replica in self._replicas
+
     def _wait_for(self, task: Task | None) -> bool:
         is_done = (self._run(task) if task else self._until_idle(_Status.DONE)) is _Status.DONE
         if self._agree:
