@@ -14,3 +14,6 @@ The others then warn that they can't confirm theirs, and don't take over a later
 **Test.** In `tests/test_lone_saves.py`: `test_a_lone_save_is_not_taken_for_the_next_one`, `test_a_save_after_a_lone_one_is_taken_over_from_a_lost_writer` and `test_a_replica_that_names_another_folder_than_the_writer_is_warned`.
 
 **Cost.** One call of the roll call has 40 bytes, and not 1. A script whose replicas name different folders, or spell one differently, now gets that warning. If they also call from different lines, each save takes 3 s longer.
+
+**Attempts to break it.** An independent check made 15 runs of three replicas, with the writer or another rank late: two lone saves and then one by all, a lone save between two by all, one to the same folder, a third replica killed between the two, and a loop over folders.
+The last checkpoint was right in each. In the loop the others warned at every save, as described above.

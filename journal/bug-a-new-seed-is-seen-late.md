@@ -17,3 +17,5 @@ was alike with before, unless those have parted.
 `test_replacements_stay_apart_though_a_replica_was_out_at_the_seeding`.
 
 **Cost.** Two more steps of all ranks in every iteration, each of 32 bytes for each rank of the job, and one more with each comparison. The digests take about 0.9 ms of CPU in each iteration. With the steps, an iteration of one 64 x 64 layer took 4.1 ms in place of 1.4 ms with 2 ranks, and 6.4 ms in place of 4.6 ms with 4. Those are medians of five runs of 200 iterations, with the exchanges turned on and off in turn, on one busy host and a development build. Between hosts each step adds the network's latency. No body begins until all ranks have entered the attempt. The state that a heal carries has two more parts.
+
+**Attempts to break it.** An independent check read the two new steps, and ran jobs of three replicas whose ranks entered up to 0.3 s apart, with a few kills and pauses, and with and without Gloo inside. None hung. It didn't check the random numbers there.

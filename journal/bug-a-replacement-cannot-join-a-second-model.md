@@ -14,3 +14,5 @@ That covers plain and sharded parameters. A replacement that has missed one of a
 **Test.** `test_a_replacement_joins_the_training_of_a_second_model` and `test_a_replacement_trains_a_third_model_but_cannot_use_those_that_it_has_missed` in `tests/test_replica_places.py`.
 
 **Cost.** The state that a heal carries has one more part. A script that does use an earlier model is refused later than it was, and if that is in a body, it aborts the attempt. The earlier model's buffers are not guarded, nor a view of a parameter that was taken before its training.
+
+**Attempts to break it.** Read only, by an independent check, which found no fault beyond the limits above.

@@ -13,3 +13,6 @@ were registered later. The copies are part of the state that a heal carries, so 
 **Test.** `test_going_back_restores_an_unsaved_buffer_that_first_changed_later` and `test_going_back_gives_every_rank_the_unsaved_buffers_that_the_job_began_with` in `tests/test_checkpoints.py`.
 
 **Cost.** A copy of the unsaved buffers in each rank's host memory, and in each heal. Checkpoints are as they were.
+
+**Attempts to break it.** Read only, by an independent check. It has two doubts, and ran neither. The copies are taken when training begins, but a save compares with the values from when the `Replica` was made. So a buffer that the script changes between those two, and that has its
+first value again at a save, would go back to the changed one. And what a script does to an unsaved buffer between a loop and a load is undone too, so it must do that after loading.

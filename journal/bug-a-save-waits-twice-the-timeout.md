@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `test_the_others_give_up_once_a_writer_has_used_up_timeout` in `tests/test_checkpoints.py`.
 
 **Cost.** In a job that can't spare the writer, a save that takes between once and twice `timeout` used to succeed, and now raises.
+
+**Attempts to break it.** Read only, by an independent check, which found no fault.
