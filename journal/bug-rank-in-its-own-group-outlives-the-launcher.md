@@ -16,3 +16,9 @@ has left running when it exits by itself still goes on.
 **Cost.** One idle process for each launcher. A daemon that a rank has started now ends in those cases too, unless it drops the variable. Out of reach
 are a rank outside the group whose script has cleared its environment, or runs it as another user or through a container's daemon; and any such rank
 if the watchdog is killed with the launcher.
+
+**Attempts to break it.** An independent check killed a launcher whose rank ran another launcher under `timeout`, beside a second job. The inner rank
+ended, and the second job did not. A launcher as process 1 of a PID namespace ended as usual. [A helper that a rank had shielded from
+signals](bug-signal-ends-a-shielded-helper.md) was ended, which is fixed. By reading only: the variable's value is random, so no stranger has it, unless a
+rank hands its environment to a service such as `sbatch`, whose job then runs on this host as this user. A `tmux` server that a rank starts is a
+descendant, and ends with all its windows. A process number would have to be reused between one search of `/proc` and the kill.

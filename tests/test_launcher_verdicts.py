@@ -403,6 +403,30 @@ def test_a_rank_that_has_left_its_process_group_ends_with_its_launcher(tmp_path,
         send(sleepers(tmp_path), signal.SIGKILL)
 
 
+def test_a_helper_that_a_rank_shields_from_signals_is_spared_under_a_script_too(tmp_path):
+    """The signal ends the script at once. The rank handles it, and needs its helper for that."""
+    script = """
+        import subprocess
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        helper = subprocess.Popen(["cat"], start_new_session=True, **pipes)
+        asked = []
+        signal.signal(signal.SIGTERM, lambda *_: asked.append(True))
+        pathlib.Path("up").touch()
+        wait_for(lambda: asked and pathlib.Path("launcher has gone").exists())
+        pathlib.Path("saving").write_bytes(helper.communicate(b"the model")[0])
+        os.rename("saving", "saved")
+    """
+    launcher = start(tmp_path, "", "sh", "-c", '"$@"; true', "sh", "python", "-c", program(script))
+    try:
+        until((tmp_path / "up").exists)
+    finally:
+        launcher.terminate()
+        finish(tmp_path, launcher)
+        (tmp_path / "launcher has gone").touch()
+    until((tmp_path / "saved").exists)
+    assert (tmp_path / "saved").read_text() == "the model"
+
+
 def test_the_agent_does_not_count_as_one_of_its_first_ranks_processes(tmp_path):
     script = """
         with driftsum.init() as comm:

@@ -6,7 +6,9 @@
 //! Processes that have left the group are known by a variable, and the [`watchdog`] kills those.
 
 use std::cell::Cell;
+use std::fs;
 use std::io::{self, PipeReader, PipeWriter};
+use std::iter::successors;
 use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus};
@@ -60,16 +62,44 @@ impl Lifeline {
     }
 
     /// If our signal has ended the child, sends it to the rank's processes in other groups too. They don't get it sooner, since
-    /// a child that handles the signal may pass it on itself, or shield a helper from it on purpose.
+    /// a child that handles the signal may pass it on itself, or shield a helper from it on purpose. The same goes
+    /// for a rank that handles it under a script which doesn't.
     pub fn handle_exit(&self, child: &Child, status: ExitStatus) {
         let sent = self.last_signal.get().filter(|it| Some(it.as_raw()) == status.signal());
         let Some(signal) = sent else { return };
-        for pid in leftovers::find(LIFELINE_VARIABLE, &self.mark) {
-            // SAFETY: the call only reads a number.
-            if unsafe { libc::getpgid(pid.as_raw_pid()) } != Pid::from_child(child).as_raw_pid() {
-                let _ = kill_process(pid, signal);
+        let found = leftovers::find(LIFELINE_VARIABLE, &self.mark).into_iter();
+        let family = Vec::from_iter(found.filter_map(|pid| Descendant::read(pid, signal)));
+        let parent_of = |it: &&Descendant| family.iter().find(|other| Some(other.pid) == it.parent);
+        for process in family.iter().filter(|it| it.group != Pid::from_child(child).as_raw_pid()) {
+            let mut line = successors(Some(process), parent_of).take(family.len());
+            if !line.any(|it| it.handles_signal && it.group != process.group) {
+                let _ = kill_process(process.pid, signal);
             }
         }
+    }
+}
+
+/// What /proc says about one of a rank's processes.
+struct Descendant {
+    pid: Pid,
+    parent: Option<Pid>,
+    group: i32,
+    handles_signal: bool,
+}
+
+impl Descendant {
+    fn read(pid: Pid, signal: Signal) -> Option<Descendant> {
+        let status = fs::read(format!("/proc/{}/status", pid.as_raw_pid())).ok()?;
+        let status = String::from_utf8_lossy(&status);
+        let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).map(str::trim);
+        let handled = field("SigCgt:").and_then(|it| u64::from_str_radix(it, 16).ok());
+        Some(Descendant {
+            pid,
+            parent: Pid::from_raw(field("PPid:")?.parse().ok()?),
+            // SAFETY: the call only reads a number.
+            group: unsafe { libc::getpgid(pid.as_raw_pid()) },
+            handles_signal: handled.is_some_and(|bits| bits >> (signal.as_raw() - 1) & 1 == 1),
+        })
     }
 }
 

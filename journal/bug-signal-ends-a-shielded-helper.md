@@ -1,0 +1,15 @@
+# A signal that a rank handled ended its helper, if a script had started the rank
+
+Status: fixed
+
+**How it showed.** A rank started a helper in a session of its own, to keep signals from it, and used it to save its model after SIGTERM. Under
+`sh -c 'python train.py; true'` the helper was ended, and the saved file was empty.
+
+**Cause.** It came with [the fix for ranks that leave their process group](bug-rank-in-its-own-group-outlives-the-launcher.md). The signal ended the
+script, so the launcher sent it to every descendant in another group.
+
+**Fix.** It skips a process that has a live ancestor in another group which handles the signal. That one may pass it on, or not.
+
+**Test.** `tests/test_launcher_verdicts.py`: `test_a_helper_that_a_rank_shields_from_signals_is_spared_under_a_script_too`.
+
+**Cost.** A script inside another script that traps the signal, or `EXIT`, must pass the signal on to a rank that it has put in another group.
