@@ -19,3 +19,7 @@ its script to get from `close()` to its exit within the half second, which takes
 
 **Cost.** Peers hear of such a close up to half a second later. A process that ends within that time by `_exit`, `exec` or a signal counts as crashed.
 Without `--restart`, peers of a rank that fails in this way now wait for `timeout`, as after any other crash.
+
+**Attempts to break it.** An independent check, in Python only, forked children and ran `multiprocessing` workers during the half second, with exit codes
+that differed from the parent's, and had a rank fail after the last commit. Those held. [A close followed by
+`os._exit(0)`](bug-quick-exit-after-a-close-looks-like-a-crash.md) did not.

@@ -61,3 +61,21 @@ def test_ranks_that_close_in_a_handler_can_start_a_new_job(tmp_path):
     """
     code, output = run(tmp_path, "-n2", script)
     assert code == 0 and output.count("began at 0") == 2, output
+
+
+@pytest.mark.xfail(strict=True, reason="`_exit` runs no handler, so the goodbye is never said")
+def test_a_rank_that_closes_in_a_handler_and_skips_its_exit_handlers_has_left_for_good(tmp_path):
+    script = """
+        comm = driftsum.init()
+        comm.barrier()
+        if comm.rank == 1:
+            try:
+                next(iter([]))
+            except StopIteration:
+                comm.close()
+                os._exit(0)
+        comm.barrier()
+    """
+    # A rank that is held up before its exit says goodbye after all, so one run proves nothing.
+    for _ in range(5):
+        assert "left the job for good" in run(tmp_path, "-n2", script, DRIFTSUM_TIMEOUT="5s")[1]
