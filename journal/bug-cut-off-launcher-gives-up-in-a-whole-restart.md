@@ -14,3 +14,6 @@ power. For that minute host 0 hears nothing in both, and in the second it must h
 **Test.** `crates/cli/src/run/gossip/tests.rs`: `still_open_a_host_that_is_cut_off_for_a_minute_as_the_job_starts_again_ends`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent check read the argument beside the code, and agreed. It rests on the promise of 50 s: a longer wait would close
+this bug, and break that.

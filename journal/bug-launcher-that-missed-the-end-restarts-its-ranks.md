@@ -7,12 +7,15 @@ in all, by default.
 
 **Cause.** Nobody is left to tell it.
 
-**Fix.** None is possible without a store that outlives the job. Take two executions. In both, host 2 is killed, the others finish and exit, and the
+**Fix.** None is possible. Take two executions. In both, host 2 is killed, the others finish and exit, and the
 command is started on host 2 again. In the first, that was meant as a repair, and nobody else will come. In the second it is the next launch, and the
 other hosts follow after more than one `timeout`, as pods that wait for a node do. Until then host 2 has the same files and hears the same silence in
 both. The second must go on restarting, as [documented](../docs/launchers.md#how-launchers-talk), so the first does too. A note of the old job on host 2 is
-the same in both, and the others can't stay to tell it, since it may be down for any time. Lower `--max-restarts` to bound the wait.
+the same in both, and the others can't stay to tell it, since it may be down for any time. A store that outlives the job would say "finished" in both. It would help
+only if no launch ever reused a name. Lower `--max-restarts` to bound the wait.
 
 **Test.** `tests/test_launcher_limits.py`: `test_a_launcher_that_was_down_at_the_end_does_not_restart_its_ranks`, which is expected to fail.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent check read the argument, and agreed. It corrected the claim that a store alone would be a fix.

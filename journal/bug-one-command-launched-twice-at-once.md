@@ -33,4 +33,4 @@ The missing fact can only come from whoever starts the launch: give each its own
 
 **Cost.** None.
 
-**Attempts to break it.** An independent check read an earlier form of the argument, and found no way round it.
+**Attempts to break it.** An independent check read an earlier form of the argument, and found no way round it. Another read this form, and agreed.

@@ -17,3 +17,5 @@ was 0 if the replacement caught the error.
 
 **Cost.** A program that makes up a new `job=` in each life trains again if it fails after closing. The program still ends with an error if the rank is
 on a spare, whose earlier jobs are unknown; after 502 jobs; or if another rank was out as the first job finished.
+
+**Attempts to break it.** An independent check read the change and ran its tests, and found nothing.

@@ -3,7 +3,7 @@
 Status: open
 
 **How it showed.** As in [the case that is fixed](bug-second-launch-replaces-a-failed-host.md), but the second launch comes from another login or
-service, or differs only in a file. It also happens if the first launcher was killed, or its ranks had yet to join, since it then leaves no note.
+service, or differs only in a file. It also happens if the first launch's ranks had yet to join on that host, since it then leaves no note.
 
 **Cause.** Running the same command again is also how a repaired host comes back into its job.
 
@@ -19,8 +19,10 @@ For that hour, every process on both hosts has the same inputs in the two, so th
 [the documents promise](../docs/launchers.md#spare-hosts). Comparing variables across logins would even refuse a repair with no edit at all, since each
 login and each start by systemd has variables of its own, and no list of them is complete.
 
-A note that is written as soon as a rank joins would cover a launcher that is killed while its shell lives on. That is not done. Give each launch its
-own `DRIFTSUM_JOB`, or start the second only when the first has ended on all hosts.
+Ranks that never joined have no run to name, and their launcher may have met no other. Host 0 may then belong to the first launch, or have been
+started once, beside a false start on host 1 that the user has corrected. That is [the case of two launches at once](bug-one-command-launched-twice-at-once.md).
+[A launcher that was killed](bug-second-launch-follows-a-killed-launcher.md) is covered. Give each launch its own `DRIFTSUM_JOB`, or start the second only
+when the first has ended on all hosts.
 
 **Test.** `tests/test_launcher_limits.py`: `test_a_second_launch_from_another_login_stays_out_of_a_failed_first`, which is expected to fail.
 

@@ -18,3 +18,8 @@ still works. `crates/cli/src/run/gossip/tests.rs`: `a_launcher_of_another_launch
 
 **Cost.** A repair from the same shell with another variable, such as `NCCL_DEBUG` or a count of attempts, needs the `DRIFTSUM_JOB` that the launcher
 prints. Without that it waits. A file of a few KB stays in `/tmp` after a failed launch.
+
+**Attempts to break it.** An independent check got mixed sums [after a killed launcher, and on a plain job's
+spare](bug-second-launch-follows-a-killed-launcher.md), which are fixed. By reading only: a note can be read only by its user, other users' files and
+links are ignored, and its hashes are salted with a secret. If the second launch is taken for a repair on only some hosts, their launchers join the first
+one's gossip, and its other launchers ignore them for good. Those hosts then count as gone in a whole restart.

@@ -219,6 +219,64 @@ def test_a_second_launch_whose_new_agent_finds_the_first_job_does_not_end_it(clu
     assert_sums([*first, start(1, is_new_login=True)], 3)
 
 
+# It sums VALUE for ever. While the file "broken" exists, it never gets as far as joining.
+ITERATES = """
+import os, time, numpy, driftsum
+print("is starting")
+while os.path.exists("broken"):
+    time.sleep(0.05)
+with driftsum.init(replica_size=1) as comm:
+    while True:
+        with comm.iteration(lambda: None) as it:
+            comm.all_reduce(array := numpy.full(1, float(os.environ["VALUE"])))
+            time.sleep(0.05)
+        if it.committed:
+            print(f"got {array[0]:.0f}.")
+"""
+
+
+@pytest.mark.parametrize("then", ["nothing", "a repair that fails", "a new launch that is killed"])
+def test_a_second_launch_stays_out_of_a_first_whose_launcher_was_killed(cluster, then):
+    cluster.use_fixed_ports()
+    cluster.env["DRIFTSUM_PATIENCE"] = "1h"
+    start = functools.partial(cluster.start, program=ITERATES, options=["--restart"])
+    first = [start(host, VALUE="1") for host in range(2)]
+    until(lambda: all("got 2." in it.log() for it in first))
+    first[1].kill()
+    first[1].wait()
+    if then != "nothing":
+        (broken := cluster.folder / "broken").touch()
+        between = start(1, VALUE="1" if then == "a repair that fails" else "100")
+        give_time_to_mix(between)
+        between.terminate() if then == "a repair that fails" else between.kill()
+        between.wait(LIMIT_S)
+        broken.unlink()
+    second = start(1, VALUE="100")
+    give_time_to_mix(second)
+    assert "got 101." not in first[0].log() + second.log()
+    assert "differs from the last in VALUE" in second.log()
+    second.kill()
+    second.wait()
+    repaired = start(1, VALUE="1")
+    until(lambda: "got 2." in repaired.log())
+
+
+def test_a_spare_of_a_plain_job_knows_the_next_launch_from_its_own(cluster):
+    """A launcher with a spare starts its ranks once the two have met."""
+    cluster.use_fixed_ports()
+    (cluster.folder / "hold 0").touch()
+    start = functools.partial(cluster.start, options=["--restart", "--spares=1"])
+    spare = start(1, VALUE="1")
+    until(lambda: "is a spare" in spare.log())
+    first = start(0, VALUE="1")
+    until(lambda: "got 1." in first.log())
+    spare.terminate()
+    spare.wait(LIMIT_S)
+    second = start(1, VALUE="100")
+    until(lambda: "is a spare" in second.log())
+    assert "differs from the last in VALUE" in second.log()
+
+
 @pytest.mark.xfail(strict=True, reason="half of each launch looks just like one whole launch")
 def test_one_command_twice_that_reaches_the_hosts_in_opposite_orders(cluster):
     cluster.use_fixed_ports()

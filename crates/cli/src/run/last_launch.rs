@@ -4,17 +4,56 @@
 //! unless it has been started to replace this host's ranks there.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::{env, fs};
 
 use driftsum_ipc::fingerprint;
 use serde::{Deserialize, Serialize};
 
+use super::folder;
+
 /// A shell changes these by itself, or a repair does, and no program computes something else because of them.
 const HARMLESS: [&str; 8] =
     ["_", "PWD", "OLDPWD", "SHLVL", "COLUMNS", "LINES", "TMPDIR", "CUDA_VISIBLE_DEVICES"];
 
-/// How a launch has ended on this host.
+/// What the next launcher reads.
 #[derive(Serialize, Deserialize)]
+pub struct Note {
+    pub last: Option<LastLaunch>,
+    /// A later launch that has not said how it has ended, since it runs or was killed.
+    pub open: Option<OpenLaunch>,
+}
+
+/// A launcher notes this before it starts a rank, since it may be killed at any moment.
+#[derive(Serialize, Deserialize)]
+pub struct OpenLaunch {
+    /// Its ranks record there which run they have joined. A launcher that is killed leaves it behind.
+    pub folder: PathBuf,
+    /// Other launchers count it as part of their job, whether or not its ranks have joined.
+    pub is_known: bool,
+    pub id: Option<u32>,
+    pub origin: Origin,
+}
+
+impl Note {
+    /// The last launch that has been in a job.
+    pub fn resolve(self) -> Option<LastLaunch> {
+        let Some(OpenLaunch { folder, is_known, id, origin }) = self.open else {
+            return self.last;
+        };
+        let run = match (folder::joined_run(&folder), self.last) {
+            (Some(run), _) => Some(run),
+            (None, last) if !is_known => return last,
+            // A repair whose ranks never got in. The job may still be waiting for them.
+            (None, Some(LastLaunch::Unfinished { run, .. })) => run,
+            (None, _) => None,
+        };
+        Some(LastLaunch::Unfinished { run, id, origin })
+    }
+}
+
+/// How a launch has ended on this host.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum LastLaunch {
     /// It has done its part of this run.
     Finished { run: u64 },
@@ -24,7 +63,7 @@ pub enum LastLaunch {
 }
 
 /// How a launcher was started, apart from its command.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Origin {
     session: Option<String>,
     /// A hash of each variable, and of the working directory.

@@ -183,11 +183,6 @@ impl Ranks {
         self.ranks.iter().for_each(|rank| rank.restart_dir.set_earlier_run(run));
     }
 
-    /// The number that the agents drew for the last job that a rank has joined.
-    pub fn joined_run(&self) -> Option<u64> {
-        self.ranks.iter().find_map(|rank| rank.restart_dir.progress()).map(|it| it.run)
-    }
-
     /// The ranks take the place of another host's. If they find no job, they must not begin one.
     pub fn mark_as_replacements(&self) {
         for rank in &self.ranks {
