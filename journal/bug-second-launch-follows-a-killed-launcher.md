@@ -10,10 +10,14 @@ wrote it only in a transactional job. A repair whose ranks never got in also rep
 
 **Fix.** A launcher writes its note before it starts a rank. The note names its folder, where each rank records its run as it joins, and which a killed
 launcher leaves behind. The note also holds the one before it, which stands if this launch never joins. A spare counts as part of the job once it has
-heard from another launcher.
+heard of the launchers of all places.
 
 **Test.** `tests/test_two_launches.py`: `test_a_second_launch_stays_out_of_a_first_whose_launcher_was_killed` and
 `test_a_spare_of_a_plain_job_knows_the_next_launch_from_its_own`.
 
 **Cost.** A repair from the same shell with other variables now needs `DRIFTSUM_JOB` in these cases too. A launcher that is killed leaves no usable
 note if its folder is removed, or if the note has been cleared away for being a week old.
+
+**Attempts to break it.** An independent check killed launchers and spares in several orders, with changed launches and repairs between, and those held.
+But in a first form any other launcher counted, so two spares that were held back replaced their notes, and were summed with the first job at their next
+start. Hence "all places", and `test_spares_that_are_held_back_do_not_take_each_other_for_their_job`.

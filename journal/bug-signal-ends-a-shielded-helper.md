@@ -8,8 +8,11 @@ Status: fixed
 **Cause.** It came with [the fix for ranks that leave their process group](bug-rank-in-its-own-group-outlives-the-launcher.md). The signal ended the
 script, so the launcher sent it to every descendant in another group.
 
-**Fix.** It skips a process that has a live ancestor in another group which handles the signal. That one may pass it on, or not.
+**Fix.** It skips a process that has a live ancestor in another group which handles the signal. That one may pass it on, or not. Shells don't count.
 
 **Test.** `tests/test_launcher_verdicts.py`: `test_a_helper_that_a_rank_shields_from_signals_is_spared_under_a_script_too`.
 
-**Cost.** A script inside another script that traps the signal, or `EXIT`, must pass the signal on to a rank that it has put in another group.
+**Cost.** A program that handles the signal under a script must pass it on to a rank that it has put in another group, as it must without the script.
+
+**Attempts to break it.** An independent check found that a first form let a rank outlive its launcher under a script with a trap for `EXIT`, for which
+bash handles the signal. Hence the rule for shells, and `test_a_script_that_cleans_up_as_it_exits_does_not_shield_its_rank`.

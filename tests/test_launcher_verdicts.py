@@ -403,6 +403,22 @@ def test_a_rank_that_has_left_its_process_group_ends_with_its_launcher(tmp_path,
         send(sleepers(tmp_path), signal.SIGKILL)
 
 
+def test_a_script_that_cleans_up_as_it_exits_does_not_shield_its_rank(tmp_path):
+    """Bash handles the signal for that. Its cleanup lasts until the launcher has gone."""
+    cleanup = "until [ -e gone ]; do sleep 0.05; done"
+    text = f"trap '{cleanup}' EXIT\ntimeout 600 {sleeper(tmp_path)}\n"
+    (tmp_path / "inner").write_text(text)
+    launcher = start(tmp_path, "", "sh", "-c", "bash inner; true")
+    try:
+        until((tmp_path / "up").exists)
+        launcher.terminate()
+        finish(tmp_path, launcher)
+        until(lambda: not sleepers(tmp_path))
+    finally:
+        (tmp_path / "gone").touch()
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
 def test_a_helper_that_a_rank_shields_from_signals_is_spared_under_a_script_too(tmp_path):
     """The signal ends the script at once. The rank handles it, and needs its helper for that."""
     script = """

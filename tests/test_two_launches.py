@@ -277,6 +277,32 @@ def test_a_spare_of_a_plain_job_knows_the_next_launch_from_its_own(cluster):
     assert "differs from the last in VALUE" in second.log()
 
 
+def test_spares_that_are_held_back_do_not_take_each_other_for_their_job(cluster):
+    cluster.use_fixed_ports()
+    with (cluster.folder / "hosts").open("a") as hostfile:
+        print(f"127.0.0.4:{free_ports(1)[0]}", file=hostfile)
+    (cluster.folder / "hold 0").touch()
+    start = functools.partial(cluster.start, options=["--restart", "--spares=2"])
+
+    def start_spares(value):
+        spares = [start(host, VALUE=value) for host in (1, 2)]
+        until(lambda: all("is a spare" in it.log() for it in spares))
+        return spares
+
+    def stop(spares):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            spares[0].wait(1)
+        for spare in spares:
+            spare.terminate()
+            spare.wait(LIMIT_S)
+
+    spares, first = start_spares("1"), start(0, VALUE="1")
+    until(lambda: "got 1." in first.log())
+    stop(spares)
+    stop(start_spares("100"))
+    assert all("differs from the last in VALUE" in it.log() for it in start_spares("100"))
+
+
 @pytest.mark.xfail(strict=True, reason="half of each launch looks just like one whole launch")
 def test_one_command_twice_that_reaches_the_hosts_in_opposite_orders(cluster):
     cluster.use_fixed_ports()

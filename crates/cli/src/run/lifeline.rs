@@ -22,6 +22,9 @@ use super::{leftovers, watchdog};
 /// Linux's number, which the libc crate lacks.
 const F_SETSIG: i32 = 10;
 
+/// These handle a signal just to run a trap for `EXIT`, and don't pass it on.
+const SHELLS: [&str; 6] = ["sh", "bash", "dash", "ksh", "zsh", "busybox"];
+
 /// A pipe that only the launcher can write to, and whose closing kills a process group.
 pub struct Lifeline {
     reader: PipeReader,
@@ -93,6 +96,8 @@ impl Descendant {
         let status = String::from_utf8_lossy(&status);
         let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).map(str::trim);
         let handled = field("SigCgt:").and_then(|it| u64::from_str_radix(it, 16).ok());
+        let program = fs::read_link(format!("/proc/{}/exe", pid.as_raw_pid())).ok()?;
+        let handled = handled.filter(|_| !SHELLS.iter().any(|it| program.ends_with(it)));
         Some(Descendant {
             pid,
             parent: Pid::from_raw(field("PPid:")?.parse().ok()?),

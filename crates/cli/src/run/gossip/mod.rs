@@ -235,12 +235,13 @@ impl Gossip {
 
     /// Whether `--host-timeout` has just passed since the start, with no word from any other launcher.
     pub fn is_unanswered(&self) -> bool {
-        self.ticks == u32::from(SILENT) && self.roster.peers.len() > 1 && !self.knows_others()
+        let known = self.roster.peers.iter().filter(|peer| peer.id.is_some());
+        self.ticks == u32::from(SILENT) && self.roster.peers.len() > 1 && known.count() == 1
     }
 
-    /// Whether any other launcher has been heard of.
-    pub fn knows_others(&self) -> bool {
-        self.hosts().any(|host| host != self.me && self.roster.peers[host as usize].id.is_some())
+    /// Whether the launcher of each place has been heard of. Fewer may be a launch that waits for an earlier one to end.
+    pub fn knows_all_holders(&self) -> bool {
+        self.holders().iter().all(|&host| self.roster.peers[host as usize].id.is_some())
     }
 
     /// Returns whether the message was from this launch of the job, and no replay.
