@@ -23,3 +23,8 @@ which is always slow can't cause `TooManyAborts`.
 **Attempts to break it.** An earlier fix ran `update` late. An independent check broke it with a loop that clears its learning rate before each attempt:
 the weight ended at 2 where 3 is right, with no error. So that fix was undone, and `test_no_update_runs_late_on_inputs_that_the_program_has_changed`
 keeps it out.
+
+Another check attacked the withdrawal, and found nothing. The model checker had not explored it, and now does: 2.5 million states, with a second fault, with
+calls outside iterations, or with another library. It catches a rank that doesn't wait for the outcome. It doesn't drive the client's own resigning or the agent's
+skipping of a vote, which were read. Three runs of two replicas of two ranks, two of them with `agree=`, had 40 withdrawals that raced with a slow peer's vote.
+Some came in time and some too late, and every state was right.

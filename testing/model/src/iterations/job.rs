@@ -85,6 +85,7 @@ impl Model for Scenario {
                 Kind::Silence => turns.extend(hosts.map(silence)),
                 Kind::Lateness => turns.extend(ranks.map(lateness)),
                 Kind::Exception => turns.extend(ranks.map(Turn::Raise)),
+                Kind::Withdrawal => turns.extend(ranks.map(Turn::Withdraw)),
             }
         }
     }
@@ -102,6 +103,7 @@ impl Model for Scenario {
             Turn::Install(host, epoch) => job.install(self, host, epoch)?,
             Turn::Change(choice) => job.change(self, choice)?,
             Turn::Raise(rank) => job.raise(self, rank)?,
+            Turn::Withdraw(rank) => job.withdraw(self, rank)?,
             Turn::CrashRank(rank) => job.crash_rank(self, rank),
             Turn::CrashHost(host) => job.crash_host(self, host),
         }

@@ -59,6 +59,8 @@ pub enum Kind {
     Lateness,
     /// An iteration's body raises, or `update` does.
     Exception,
+    /// A rank that has voted loses what its `update` needs, and withdraws the vote.
+    Withdrawal,
 }
 
 /// One of the job's two sequences of steps that have a commit and a cut.
@@ -87,6 +89,8 @@ pub enum Turn {
     Change(Choice),
     /// A rank's body or `update` raises.
     Raise(Rank),
+    /// A rank withdraws its vote.
+    Withdraw(Rank),
     /// A rank crashes.
     CrashRank(Rank),
     /// A host crashes.
@@ -108,6 +112,7 @@ impl Turn {
     fn is_fault(self) -> bool {
         match self {
             Turn::Raise(_) | Turn::CrashRank(_) | Turn::CrashHost(_) => true,
+            Turn::Withdraw(_) => true,
             Turn::Change(choice) => choice.silent.is_some() || choice.late.is_some(),
             _ => false,
         }
