@@ -13,3 +13,5 @@ properties, other callables, operators in place, or methods that only `Counter` 
 **Test.** `tests/test_subclasses_in_the_state.py`.
 
 **Cost.** More newcomers whose `load` keeps the base class are refused, even if `update` never uses the override.
+
+**Attempts to break it.** An independent check found that [numbers and strings were still left out](bug-enum-arrives-as-a-number.md). The rest was read only.

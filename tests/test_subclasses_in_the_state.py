@@ -1,14 +1,19 @@
 """A subclass in the state arrives as its nearest known base, and what that changes is noticed."""
 
+import enum
 import functools
+import json
 import time
 import typing
 from collections import Counter, OrderedDict, defaultdict, namedtuple
 
 import numpy as np
 import pytest
+from harness import MEMORY
+from test_carried_state import heal
 
-from driftsum._state import _Packer
+import driftsum
+from driftsum._state import _Packer, _Unpacker
 
 
 def instance(base, **attributes):
@@ -50,3 +55,49 @@ def test_a_subclass_that_only_adds_to_its_base_is_let_through():
         [*harmless, np.ma.array([1]), instance(Counter), Listed(), time.gmtime()]
     )
     assert not packer.subclasses
+
+
+@pytest.mark.parametrize("base", [int, float, str, bytes, bytearray, np.float32])
+def test_an_override_in_a_number_or_a_string_is_noticed(base):
+    (packer := _Packer()).describe([instance(base, extra=lambda _: 1), base()])
+    assert not packer.subclasses
+    packer.describe(type("Own", (base,), {"__add__": lambda self, other: self})(1))
+    assert packer.subclasses == {"Own": 1}
+
+
+def test_a_newcomer_does_not_count_on_with_a_plain_number(launch):
+    def start(comm):
+        class Cyclic(int):
+            def __add__(self, other):
+                return Cyclic((int(self) + other) % 3)
+
+        state = {"turn": Cyclic()}
+        comm.share_state(lambda: state, state.update)
+
+    heal(launch, start)[1].error(driftsum.InvalidArgument, "Cyclic")
+
+
+def test_a_newcomer_gets_the_very_member_of_an_enum(launch):
+    def start(comm):
+        class Phase(enum.IntEnum):
+            WARMING, TRAINING = 0, 1
+
+        class Mode(str, enum.Enum):  # noqa: UP042
+            SLOW, FAST = "slow", "fast"
+
+        state = [Phase.WARMING, Mode.SLOW] if comm.joined_late else [Phase.TRAINING, Mode.FAST]
+        comm.share_state(lambda: state, lambda saved: state.__setitem__(slice(2), saved))
+        MEMORY.compare = lambda: (state[0] is Phase.TRAINING, state[1] is Mode.FAST)
+
+    job = heal(launch, start)
+    job.results()
+    assert job.run(lambda _: MEMORY.compare()) == [(True, True)] * 2
+
+
+def test_a_member_that_cannot_be_told_by_its_name_arrives_as_its_value_and_is_noticed():
+    twins = [enum.IntEnum("Twin", "ONE") for _ in range(2)]
+    bits = enum.IntFlag("Bits", "ONE TWO")
+    tree = (packer := _Packer()).describe([twins[0].ONE, bits.ONE | bits.TWO])
+    arrived = _Unpacker([], []).restore(json.loads(json.dumps(tree)))
+    assert [(type(it), it) for it in arrived] == [(int, 1), (int, 3)]
+    assert packer.subclasses == {"Twin": 1, "Bits": 1}
