@@ -13,3 +13,5 @@ If the peer sends and closes in between, the read gives no bytes with the messag
 **Test.** `a_message_that_is_sent_just_before_the_close_is_read` in `crates/ipc/src/channel.rs`.
 
 **Cost.** One more system call for each connection.
+
+**Attempts to break it.** Read only, by an independent check. No other code reads such a socket, a second empty read still ends the connection, and the test can't fail without the fault.

@@ -12,3 +12,5 @@ Status: fixed
 
 **Cost.** The copies of the buffers live until the next attempt. What the script does to buffers, modes or the optimizer's settings between the timeout and
 its next iteration is put back too, if the attempt is aborted.
+
+**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing beyond the cost above.

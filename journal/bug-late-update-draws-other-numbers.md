@@ -12,3 +12,5 @@ Status: fixed
 `test_a_late_update_draws_from_pytorch_as_it_would_have_on_time` in `tests/test_replica_late_updates.py`. Nothing was run on a GPU.
 
 **Cost.** None known. If the loop has used a generator, it is left as the loop left it, so the update's numbers may be drawn again.
+
+**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing beyond the cost above.

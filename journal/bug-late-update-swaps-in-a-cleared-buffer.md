@@ -13,3 +13,5 @@ after the update. If they now reach a part of the state that they did not reach 
 **Test.** `test_the_loops_clearing_never_hits_a_buffer_that_a_late_update_has_swapped_in` in `tests/test_late_updates.py`.
 
 **Cost.** Four calls of `save` for such an update. If all replicas do this, they get `StateLost`. There is no check without `share_state`, or under `Replica`.
+
+**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing beyond the cost above.

@@ -12,12 +12,13 @@ use crate::{Error, Result};
 
 const PREFIX: &str = "DRIFTSUM_";
 
-/// The variables that are no settings: the agent, the launcher or the Python package reads them.
+/// The variables that are no settings: the agent, the launcher or the Python package reads them, or a test sets them.
 const OTHER_VARIABLES: &[&str] = &[
     "DRIFTSUM_LAUNCHER",
     "DRIFTSUM_LOG",
     "DRIFTSUM_LOG_FILE",
     "DRIFTSUM_REPLICA_STORE",
+    "DRIFTSUM_TEST_EXIT_WITHIN",
     driftsum_ipc::LIFELINE_VARIABLE,
     driftsum_ipc::RESTARTS_VARIABLE,
     RESTART_DIR_VARIABLE,

@@ -15,6 +15,8 @@ use super::Session;
 /// How long a goodbye waits for an exit code. Peers are promised an error within a second of a close, and they ask for
 /// it once in each [`TICK`](super::wait::TICK).
 const EXIT_WITHIN: Duration = Duration::from_millis(500);
+// The tests of failing processes set a longer wait, so they would not notice.
+const _: () = assert!(EXIT_WITHIN.as_millis() >= 100);
 
 /// The sessions whose goodbye may still be waiting.
 static POSTPONED: Mutex<Vec<Weak<Session>>> = Mutex::new(Vec::new());
@@ -45,8 +47,8 @@ impl Session {
         POSTPONED.lock().push(Arc::downgrade(self));
         let session = self.clone();
         let timer = thread::Builder::new().name("driftsum-close".into()).spawn(move || {
-            thread::sleep(EXIT_WITHIN);
-            session.stop_waiting_for_the_exit();
+            thread::sleep(session.options.exit_within.unwrap_or(EXIT_WITHIN));
+            session.stop_waiting_for_the_exit(true);
         });
         if timer.is_err() || !say_goodbye_at_exit(self) {
             self.say_goodbye(true);
@@ -68,10 +70,11 @@ impl Session {
         });
     }
 
-    fn stop_waiting_for_the_exit(&self) {
+    /// Says a goodbye that is due soon. Once the exit has begun, only its code decides, whatever finalizers do.
+    pub(super) fn stop_waiting_for_the_exit(&self, on_purpose: bool) {
         self.with_state(|state| {
             if state.goodbye.take_if(|it| *it == Goodbye::Soon).is_some() {
-                self.hang_up(state, true);
+                self.hang_up(state, on_purpose);
             }
         });
     }
@@ -80,7 +83,7 @@ impl Session {
 /// A process that joins a job again is not failing, so the ranks that it has closed have left on purpose.
 pub(super) fn say_all_postponed() {
     let sessions = std::mem::take(&mut *POSTPONED.lock());
-    sessions.iter().filter_map(Weak::upgrade).for_each(|it| it.stop_waiting_for_the_exit());
+    sessions.iter().filter_map(Weak::upgrade).for_each(|it| it.stop_waiting_for_the_exit(true));
 }
 
 /// Returns whether it could arrange that. Only glibc shows a handler the exit code.
