@@ -217,6 +217,7 @@ fn a_rank_whose_main_returns_an_error_has_not_closed() {
         let status = Command::new(env::current_exe().unwrap())
             .args(["--exact", "a_rank_whose_main_returns_an_error_has_not_closed"])
             .env("RANKS_EXIT_CODE", code.to_string())
+            .env("DRIFTSUM_TEST_EXIT_WITHIN", "1h")
             .env(RESTART_DIR_VARIABLE, record.path().unwrap())
             .stdout(Stdio::null())
             .status();
