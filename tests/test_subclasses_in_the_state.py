@@ -82,7 +82,7 @@ def test_a_newcomer_gets_the_very_member_of_an_enum(launch):
         class Phase(enum.IntEnum):
             WARMING, TRAINING = 0, 1
 
-        class Mode(str, enum.Enum):  # noqa: UP042
+        class Mode(str, enum.Enum):
             SLOW, FAST = "slow", "fast"
 
         state = [Phase.WARMING, Mode.SLOW] if comm.joined_late else [Phase.TRAINING, Mode.FAST]
