@@ -13,3 +13,7 @@ enums that the newcomer has already defined, which imports nothing and makes no 
 
 **Cost.** The state's description has one more kind of item. A newcomer whose `load` keeps the plain value is refused, even if `update` never uses the override.
 That includes a combination of flags, and an enum that it has defined twice or not yet.
+So is `torch.__version__`, a string with its own comparisons, unless `save` puts it in anew.
+
+**Attempts to break it.** An independent check packed and unpacked aliases, members as keys, and several of Python's own enums, without a job. No value was wrong.
+It found the cost for `torch.__version__`.

@@ -14,3 +14,5 @@ So does a `__del__` that calls `close()`, under any launcher.
 **Test.** `test_exit_1_is_a_crash_under_another_launcher_too` in `tests/test_closing_after_errors.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ended a rank with success in five ways, each with and without a finalizer that closes. The peer was told every time.
