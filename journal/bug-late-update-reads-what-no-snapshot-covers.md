@@ -30,8 +30,18 @@ state to a pause (P59, P60). So each complete fix gives one of these up:
 | never run `update` late | P59 and P60, for right programs too, whenever the whole job stalls |
 | withdraw every vote at its timeout | P59, and it comes too late in the case above |
 
-A rank could also prefer the state of a peer that was on time. That would narrow the bug, but not close it, as there is no such peer when the job has
-stalled. It needs a change to the protocol, and has not been tried.
+**One was tried, and not kept.** In `Iteration._commit`, a rank withdrew its vote as soon as its wait failed, and never ran `update` late. If the iteration
+committed all the same, it took the state of a peer that was on time. The tests of the file and of the count then passed, and the other 37 in
+`tests/test_late_updates.py` still did. But it broke two right loops, of one replica of two ranks, which pass without it:
+
+- One agent was paused for two timeouts, after it had read its rank's vote. The withdrawal came too late, and the job got `StateLost`, in three runs of three.
+- One rank always took longer than the other's `timeout`. The job got `TooManyAborts`.
+
+So it trades a wrong answer in a rare kind of loop for a lost state in any loop that catches `Timeout`.
+
+Two ways to narrow the bug have not been tried, and neither closes it. A rank could withdraw at the timeout of its first try, and still run `update` late if the
+iteration commits. That should spare both loops, but P59 would no longer say that the vote stands, and most tests of late updates would need another way to cause one.
+Or it could run `update` late only if no peer was on time, which needs a change to the protocol.
 
 **Test.** Three in `tests/test_late_updates.py` are expected to fail: `test_a_late_update_never_reads_a_file_that_the_loop_has_changed`,
 `test_the_only_replica_keeps_its_state_whatever_the_loop_clears` and `test_a_loop_that_counts_by_its_state_makes_no_iteration_past_its_end`.
