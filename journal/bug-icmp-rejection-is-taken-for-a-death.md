@@ -16,3 +16,6 @@ replacements](bug-firewall-ends-a-job-without-replacements.md).
 
 **Cost.** An agent that dies behind such a firewall is left out after `patience`, and not at once. If `max_missing` forbids that, steps wait for it as after a power cut, also with `replacements` off.
 A kernel that counts no segments, such as Linux before 4.2, behaves as before.
+
+**Attempts to break it.** An independent check killed an agent on an IPv6 network, and its host was still left out at once: in 0.2 s, with a `patience` of 20 s.
+By reading, ICMP's "host unreachable", as for a deleted namespace, was never taken for a death, so nothing changes there.

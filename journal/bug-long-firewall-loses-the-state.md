@@ -17,3 +17,5 @@ Only the length of the wait can be chosen, and `patience` sets it. Half of `time
 **Test.** `still_open_a_firewall_that_outlasts_patience_loses_the_last_copy_of_a_shard` in the simulator's `regressions/open.rs`.
 
 **Cost.** The job must resume from a checkpoint. No sum is wrong.
+
+**Attempts to break it.** An independent check read the argument that no fix is possible for lasting resets, and agreed. It ran nothing.
