@@ -101,3 +101,18 @@ def test_a_member_that_cannot_be_told_by_its_name_arrives_as_its_value_and_is_no
     arrived = _Unpacker([], []).restore(json.loads(json.dumps(tree)))
     assert [(type(it), it) for it in arrived] == [(int, 1), (int, 3)]
     assert packer.subclasses == {"Twin": 1, "Bits": 1}
+
+
+def test_a_state_may_note_the_version_of_pytorch(launch):
+    pytest.importorskip("torch")
+
+    def start(comm):
+        import torch
+
+        MEMORY.state = {} if comm.joined_late else {"made with": torch.__version__}
+        comm.share_state(lambda: MEMORY.state, MEMORY.state.update)
+
+    job = heal(launch, start)
+    job[1].result()
+    # As plain strings, "2" comes after "10".
+    assert job[1].run(lambda _: MEMORY.state["made with"] < "10")
