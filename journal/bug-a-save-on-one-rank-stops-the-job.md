@@ -19,5 +19,5 @@ takes over if the writer was lost. So the 3 s decide only when the writing begin
 A lone save takes 3 s longer, and its calls stay unanswered until a rank of theirs leaves. They count as held up, so `close` may wait `patience` for them, and in a job of two replicas [the second may be dropped](bug-a-lone-save-can-cost-a-replica.md).
 
 **Attempts to break it.** An independent check found that [a lone save was taken for the next one](bug-a-lone-save-is-taken-for-the-next.md), which is fixed, and confirmed the needless drop, which is open. The fix stays, since the old bug ended the job.
-It then ran three replicas with a wait of 0.1 s, ranks that came up to 0.3 s apart, a `state` of each shard's own, and a few kills and pauses at random times in the save, with and without Gloo inside.
-Whenever a rank had written a save or raised no doubt about it, the folder held that iteration's weights. Faults under FSDP2, pipelines and the delay of `close` were not tried.
+It then ran three replicas with a wait of 0.1 s, ranks that came up to 0.3 s apart, a `state` of each shard's own, and a few kills and pauses at random times in the save: plain, with Gloo inside, and under FSDP2.
+Whenever a rank had written a save or raised no doubt about it, the folder held that iteration's weights. Pipelines and the delay of `close` were not tried.
