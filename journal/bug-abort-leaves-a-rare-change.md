@@ -14,3 +14,7 @@ A change that does nothing the second time, such as a clamp, passes.
 
 **Cost.** Time and memory for one copy of `state` in every iteration, which matters if that holds a second model. A replacement's first body already needed that room.
 A script that changes a weight in a later body is refused only at a fault, and not in a healthy run.
+
+**Attempts to break it.** An independent check killed a rank with these in `state`: a compiled module, an `AveragedModel`, one with a spectral norm, and one that grows a table under `inference_mode`. All passed.
+It found that [unsaved buffers and modes were not put back](bug-abort-leaves-a-second-models-buffers.md), and that [a computed tensor could not be copied](bug-computed-tensor-in-state-ends-the-run.md).
+By reading, a clamp passes only if the aborted body has reached it. If `break` or an error came first, the next body is the first to change the weight, and is refused.

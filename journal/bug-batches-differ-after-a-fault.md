@@ -22,3 +22,5 @@ Objects of unknown classes in a batch are not copied, and a generator that a dat
 
 **Cost.** One copy of each batch. A jump loads up to `num_workers - 1` batches that it doesn't use, and `in_order=False` is ignored. A given seed now gives other random
 transforms in workers.
+
+**Attempts to break it.** An independent check jumped into an epoch with two persistent workers that were spawned, and got the same batch. It found that [a second `Batches` of one loader](bug-second-batches-shuffles-otherwise.md) shuffled otherwise.

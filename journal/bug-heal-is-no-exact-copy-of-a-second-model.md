@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_heal_brings_the_modes_and_unsaved_buffers_of_a_module_in_state` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check replaced a rank of an HSDP job with a sharded teacher in `state`, which was frozen in one run and an average of the weights in another. Both ended with the bits of an undisturbed run.

@@ -12,3 +12,5 @@ in every iteration as well, and nothing said so.
 **Test.** `test_a_scheduler_that_the_script_steps_too_is_refused` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** Read only. An independent check looked for a right script that is now refused: with `ReduceLROnPlateau`, an `update` of its own, a checkpoint that is loaded between loops, or a loop that a replacement skips. It found none.

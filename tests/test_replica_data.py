@@ -135,3 +135,17 @@ def test_a_survivor_and_a_replacement_read_what_an_undisturbed_run_does(launch):
 
     job = started(launch, [[0], [1]])
     assert with_a_replacement(job, 1, trainer(1)) == job.run(trainer(None))
+
+
+@pytest.mark.parametrize("owner", ["loader", "sampler"])
+def test_a_loader_that_an_earlier_loop_has_read_is_shuffled_as_a_fresh_one_is(owner):
+    """A replacement skips the earlier loop."""
+
+    def loader():
+        generator = torch.Generator().manual_seed(3)
+        if owner == "loader":
+            return DataLoader(range(12), 6, shuffle=True, generator=generator)
+        return DataLoader(range(12), 6, sampler=RandomSampler(range(12), generator=generator))
+
+    Batches(used := loader())[0]
+    assert Batches(used)[3].tolist() == Batches(loader())[3].tolist()

@@ -90,3 +90,31 @@ def test_a_heal_brings_the_modes_and_unsaved_buffers_of_a_module_in_state(launch
 
     job = started(launch, [[0], [1]], max_missing=1)
     assert with_a_replacement(job, 1, script, tmp_path / "waits") == [(False, 3)] * 2
+
+
+def test_an_abort_undoes_the_modes_and_unsaved_buffers_of_a_module_in_state(launch):
+    def script(_):
+        teacher = nn.Dropout()
+        teacher.register_buffer("count", torch.zeros(1), persistent=False)
+
+        def line(_):
+            teacher.count += 1
+            teacher.train(not teacher.training)
+
+        train(nn.Linear(8, 1), 4, line, state=[teacher])
+        return teacher.count.item(), teacher.training
+
+    assert survivor(launch, script).result() == (4, True)
+
+
+def test_state_may_hold_a_tensor_that_was_computed_from_the_weights(launch):
+    def script(_):
+        model, last = nn.Linear(8, 1), Box(torch.zeros(()))
+
+        def on_commit(_):
+            last.value = model.weight.norm()
+
+        train(model, 4, lambda _: None, state=[last], on_commit=on_commit)
+        return last.value.item() == model.weight.norm().item()
+
+    assert survivor(launch, script).result()

@@ -42,6 +42,19 @@ def of_script() -> Seeds:
     )
 
 
+# For each seed that a loader's or a sampler's own generator has had for an epoch, the script's.
+_scripts_seeds: dict[int, int] = {}
+
+
+def of_generator(generator: torch.Generator) -> int:
+    """The seed that the script has given it, even if an earlier `Batches` has set another."""
+    return _scripts_seeds.get(seed := generator.initial_seed(), seed)
+
+
+def seed_for_epoch(generator: torch.Generator, seed: int, epoch: int) -> None:
+    _scripts_seeds[generator.manual_seed(hash((seed, epoch))).initial_seed()] = seed
+
+
 @contextlib.contextmanager
 def loop() -> Iterator[None]:
     """Around each loop of a `Replica`."""

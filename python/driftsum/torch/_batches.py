@@ -61,9 +61,11 @@ class Batches:
         self._loader, self._per_iteration = loader, per_iteration
         self._seeds = _batch_seeds.of_script()
         if generator := getattr(loader, "generator", None):
-            self._seeds = self._seeds._replace(of_torch=generator.initial_seed())
+            self._seeds = self._seeds._replace(of_torch=_batch_seeds.of_generator(generator))
         found = (getattr(it, "generator", None) for it in (loader, *_samplers(loader)))
-        self._generators = [(it, it.initial_seed()) for it in found if type(it) is torch.Generator]
+        self._generators = [
+            (it, _batch_seeds.of_generator(it)) for it in found if type(it) is torch.Generator
+        ]
         self._source: Iterator[Any] | None = None
         self._epoch = self._position = 0
         self._last: _Read | None = None
@@ -115,7 +117,7 @@ class Batches:
             raise driftsum.ConfigError("an iterator can't go back. Give Batches the loader itself")
         self._epoch = epoch
         for generator, seed in self._generators:
-            generator.manual_seed(hash((seed, epoch)))
+            _batch_seeds.seed_for_epoch(generator, seed, epoch)
         if _is_indexed(loader):
             stream = _batch_seeds.Stream(self._seeds, -1 - epoch)
             with stream.drawing():
