@@ -15,3 +15,5 @@ One that leaves it out has made one call fewer than the other ranks.
 **Test.** `test_no_call_takes_the_step_of_an_asynchronous_one_that_timed_out_unmade` in `tests/test_torch_order.py`, with a stand-in for CUDA's event.
 
 **Cost.** That `rejoin()`.
+
+**Attempts to break it.** Read only. An independent check found nothing.

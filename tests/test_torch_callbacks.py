@@ -243,3 +243,23 @@ def test_pytorchs_hooks_that_call_again_give_all_ranks_the_same_weights(job):
 
     first, second = job.run(lambda _: [train(quantized), train(zero)])
     assert first == second
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+def test_one_rank_may_have_used_a_callback_more_often_while_another_is_pending(job):
+    def total(group, _):
+        with contextlib.suppress(driftsum.Mismatch):
+            dist.all_reduce(tensor := torch.ones(1), group=group)
+            return tensor.item()
+
+    def run(_):
+        alone = dist.new_group([0])
+        if dist.get_rank() == 0:
+            at_once(functools.partial(total, alone)).wait()
+        pending = when(is_over := threading.Event(), lambda _: None)
+        result = at_once(functools.partial(total, None)).wait()
+        is_over.set()
+        pending.wait()
+        return result
+
+    assert job.run(run) == [2, 2]

@@ -699,3 +699,21 @@ def test_no_call_takes_the_step_of_an_asynchronous_one_that_timed_out_unmade(job
     job[0].run(time_out)
     job[1].start(lambda _: (sparse(10), sum_of(200))[1])
     assert job[0].run(go_on) == job[1].result() == 202
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+def test_the_flight_recorder_writes_its_file_though_pytorch_has_no_backends_in_python(
+    launch, tmp_path
+):
+    def imitate_2_11(_):
+        driftsum.torch._device_backend.DeviceBackend.__init__ = mock.Mock(side_effect=TypeError)
+
+    def run(_):
+        os.environ["TORCH_FR_DUMP_TEMP_FILE"] = str(tmp_path / "trace")
+        with impatient(), pytest.raises(driftsum.Timeout):
+            sum_of(1)
+
+    (job := launch([[0], [1]], init=False)).run(imitate_2_11)
+    start(job, range(2), "cpu")
+    job[0].run(run)
+    assert (tmp_path / "trace0").exists()
