@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_an_abort_undoes_the_modes_and_unsaved_buffers_of_a_module_in_state` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** One more copy of that module's buffers in every iteration.
+
+**Attempts to break it.** A second check read the fix, and found nothing. It asked about an FSDP2 teacher that an abort catches gathered: a run with one ended with the bits of an undisturbed run.

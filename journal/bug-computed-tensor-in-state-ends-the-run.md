@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_state_may_hold_a_tensor_that_was_computed_from_the_weights` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** Read only. A second check found nothing.

@@ -12,3 +12,5 @@ first had been read. A replacement skips the first loop, so it would get other d
 **Test.** `test_a_loader_that_an_earlier_loop_has_read_is_shuffled_as_a_fresh_one_is` in `tests/test_replica_data.py`.
 
 **Cost.** Two numbers are kept for each epoch.
+
+**Attempts to break it.** Read only. A second check found only that a script's own seed is mistaken if it happens to be one of those of an epoch.
