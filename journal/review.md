@@ -384,3 +384,4 @@ Each was by reading only.
 | Three tests of open bugs are replaced: a close after an error, a dropped communicator, and the only replica's late update | Agreed | On conditions, which were met: the peer records its error before it closes, and a slow start is tried again. Two C tests that are no longer expected to fail got a longer `timeout`, as the reader advised. |
 | The soak waits for a rebooted launcher to print a move only if a place has moved | Agreed | The launcher prints only differences from the hostfile. The checks of wholeness and exit codes are unchanged. |
 | The tests of a close after an error wait an hour for the exit code, and not half a second | Agreed | They timed speed. An assertion at compile time keeps the default from being 0. |
+| The docs say that the flight recorder writes no file with PyTorch 2.11 | Agreed | It is no fix, so the bug stays listed as open. Read only. |
