@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** One more copy of that module's buffers in every iteration.
 
-**Attempts to break it.** A second check read the fix, and found nothing. It asked about an FSDP2 teacher that an abort catches gathered: a run with one ended with the bits of an undisturbed run.
+**Attempts to break it.** A second check killed a rank with teachers that were sharded and caught gathered, compiled, lazy, or had a sparse buffer. All passed. It found that [an expanded buffer was refused](bug-expanded-buffer-is-refused.md).

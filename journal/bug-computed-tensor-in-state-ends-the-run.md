@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None known.
 
-**Attempts to break it.** Read only. A second check found nothing.
+**Attempts to break it.** A second check put such a tensor in a list, a `deque` and a `defaultdict`, which passed. In a `SimpleNamespace`, which `state` may not hold, it still raises.

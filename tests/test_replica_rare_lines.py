@@ -118,3 +118,14 @@ def test_state_may_hold_a_tensor_that_was_computed_from_the_weights(launch):
         return last.value.item() == model.weight.norm().item()
 
     assert survivor(launch, script).result()
+
+
+def test_a_module_in_state_may_have_an_expanded_buffer(launch):
+    def script(_):
+        teacher = nn.Identity()
+        teacher.register_buffer("places", torch.arange(2).expand(2, -1), persistent=False)
+        teacher.register_buffer("count", torch.zeros(1))
+        train(nn.Linear(8, 1), 4, lambda _: teacher.count.add_(1), state=[teacher])
+        return teacher.places.tolist(), teacher.count.item()
+
+    assert survivor(launch, script).result() == ([[0, 1], [0, 1]], 4)
