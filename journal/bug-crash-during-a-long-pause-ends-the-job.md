@@ -15,8 +15,8 @@ too](bug-replacements-look-like-a-relaunch.md) is still open.
 **Test.** In `crates/protocol/tests/membership/failures.rs`: `ranks_that_crash_together_during_a_long_pause_of_half_of_the_hosts_are_taken_back`, with a pause of 500 s. The two
 tests after it show that a relaunch still starts, and that the agent does end.
 
-**Cost.** After a power cut, a relaunch whose agents never meet the old one, since it has other seeds, waits for it up to `timeout`, and not a minute. A `DRIFTSUM_JOB` of its own avoids that.
+**Cost.** After a power cut, a relaunch that keeps some old seeds, all of which stay silent, waits for the old agent up to `timeout`, and not a minute. A `DRIFTSUM_JOB` of its own avoids that.
 
 **Attempts to break it.** An independent check ran it on real processes: the job went on after a pause of 75 s, the agent left a minute after the waiting process was killed, and a relaunch
 with the same seeds started after a minute. In membership alone it tried relaunches on 2 to 16 hosts, of which one or half had lost power, with and without the seed, and with a host rebooted or moved.
-None took longer than before, unless the seed had moved. [That is a new bug](bug-relaunch-with-other-seeds-waits-out-the-timeout.md).
+None took longer than before, unless the seed had moved. [That was a new bug](bug-relaunch-with-other-seeds-waits-out-the-timeout.md).

@@ -2,12 +2,10 @@
 
 import time
 
-import pytest
 from harness import pause, step
 from ports import free_port
 
 
-@pytest.mark.xfail(strict=True, reason="the old agent stays for the relaunch's own rank")
 def test_a_relaunch_with_other_seeds_does_not_wait_for_the_old_timeout(launch):
     """This takes the minute for which the old agent can't tell whether its job is over."""
     job = launch([[0], [1]], timeout="1h")
