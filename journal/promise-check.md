@@ -40,7 +40,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 ## Verdicts
 
-**65 held, 34 are broken, and 14 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**64 held, 36 are broken, and 13 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -75,14 +75,14 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P24 | held | | the families, `compiled` (`Incomplete`), `hoarders` (`OutOfMemory`) | `Mismatch` in a plain job |
 | P25 | held | | the families from 3000, `compiled` | differing types, roots and splits |
 | P26 | held | | `partings`; `compiled`, that none comes early | transactional jobs' choice of kind |
-| P27 | held | | `partings`, within 3 s more | a new process that takes the rank |
+| P27 | **broken** | [a quick exit after a close](bug-quick-exit-after-a-close-looks-like-a-crash.md) | `partings`, within 3 s more | a new process that takes the rank |
 | P28 | held | | the families, `callers`, `compiled` | |
 | P29 | held | | `compiled` | any bad argument but a null pointer |
 | P30 | held | | the families from 1500, `voters` | how soon a wait ends |
 | P31 | held | | the families, `firewalls` | |
 | P32 | held | | the families, `callers` | |
 | P33 | **broken** | [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
-| P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `firewalls`, `intruders` | everyone late together |
+| P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md), [a lone save](bug-a-lone-save-can-cost-a-replica.md) | the families, `firewalls`, `intruders` | everyone late together |
 | P35 | held | | the families, `detour`, `firewalls` | over 32 hosts |
 | P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `watchers` | |
 | P37 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `rolling` | |
@@ -155,15 +155,15 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P104 | **broken** | [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
 | P105 | held | | `habits` | |
 | P106 | held | | `habits`, `checkpoints` | |
-| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | | No workload makes these mistakes |
+| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [two unseen mistakes](bug-two-mistakes-go-unseen.md) | | No workload makes these mistakes |
 | P108 | not checked | | | No workload lets replicas differ |
 | P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
 | P110 | not checked | | | No workload has TorchTitan |
-| P111 | not checked | | | No workload has the profiler |
+| P111 | **broken** | [PyTorch 2.11](bug-no-flight-recorder-on-the-oldest-pytorch.md) | | No workload has the profiler |
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | not checked | | | No workload attacks a launcher |
 
-One known issue breaks no row: [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed.
+[A refused callback](bug-callback-counts-drift-apart.md) breaks no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed.
 
 ## A stall that is left
 

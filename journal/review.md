@@ -385,3 +385,4 @@ Each was by reading only.
 | The soak waits for a rebooted launcher to print a move only if a place has moved | Agreed | The launcher prints only differences from the hostfile. The checks of wholeness and exit codes are unchanged. |
 | The tests of a close after an error wait an hour for the exit code, and not half a second | Agreed | They timed speed. An assertion at compile time keeps the default from being 0. |
 | The docs say that the flight recorder writes no file with PyTorch 2.11 | Agreed | It is no fix, so the bug stays listed as open. Read only. |
+| Fourteen commits removed lines of tests along with their fixes, and the model explores withdrawn votes | Agreed, after the fact | The lines were marks of expected failure, imports and renamings. No test covers a writer that began alone and then hangs. |
