@@ -14,4 +14,4 @@ later or lay outside the model, and DDP with `replica_size=2`.
 **Cost.** The comparisons: see [that page](replica-is-never-silently-wrong.md).
 
 **Attempts to break it.** An independent check changed one replica's rate for one iteration, and its gradients after the average: both raised `Diverged`. Replacing a layer
-between loops gave a bare `KeyError`. [A change in a later body](bug-abort-leaves-a-rare-change.md) was wrong after an abort, which is fixed. [A second optimizer outside `state`](bug-two-mistakes-go-unseen.md) still passes.
+between loops gave a bare `KeyError`, which [is fixed](bug-a-replaced-layer-gives-a-key-error.md). [A change in a later body](bug-abort-leaves-a-rare-change.md) was wrong after an abort, which is fixed. [A second optimizer outside `state`](bug-two-mistakes-go-unseen.md) still passes.

@@ -208,3 +208,16 @@ def test_a_long_body_after_a_lone_save_costs_no_replica(launch, tmp_path):
     until(lambda: any(rank.is_done() for rank in job))
     for rank in sorted(job, key=lambda it: not it.is_done()):
         rank.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is paired with the lone save")
+def test_a_save_by_all_may_follow_a_lone_one_from_the_same_line(launch, tmp_path):
+    def script(_):
+        replica, train = with_no_wait()
+        train(1)
+        names = ["best", "latest"] if replica.index == 0 else ["latest"]
+        outcomes = [save_and_doubt(replica, tmp_path / name) for name in names]
+        train(2)
+        return outcomes[-1]
+
+    assert started(launch, [[0], [1]]).run(script) == [(True, False), (False, False)]

@@ -17,6 +17,7 @@ from driftsum.torch._state import Caches, local
 class BuiltBuffers:
     def __init__(self, model: nn.Module) -> None:
         self._modules, self._caches = dict(model.named_modules()), Caches(model)
+        self._paths = {module: path for path, module in self._modules.items()}
         self._built: dict[str, Any] | None = None
 
     def state_dict(self) -> dict[str, Any] | None:
@@ -41,6 +42,11 @@ class BuiltBuffers:
                 for path, module in self._modules.items()
                 if (names := sorted(module._non_persistent_buffers_set))
             }
+
+    def has_changed(self, module: nn.Module, name: str) -> bool:
+        """Whether `restore` would give this buffer another value."""
+        copies = (self._built or {}).get(self._paths[module], {}).get("copies", {})
+        return name in copies and not _is_same(module._buffers.get(name), copies[name])
 
     def restore(self, but_for: Container[tuple[nn.Module | None, str]]) -> None:
         """A module's plain attributes go back with its buffers, since they may describe those."""

@@ -167,7 +167,12 @@ class Contents:
             moments = _renamed(moments, dict(zip(numbers, self._parameters(), strict=True)))
         # A buffer that isn't persistent is the script's to build, until training changes it.
         buffers = self._unsaved_buffers().items()
-        changed = {at: it for at, it in buffers if _hash(it) != self._first_buffers.get(at)}
+        changed = {
+            (path, name): it
+            for (path, name), it in buffers
+            if _hash(it) != self._first_buffers.get((path, name))
+            or self._built.has_changed(self._modules[path], name)
+        }
         beside = self._caches.attributes(self._modules.items())
         # A buffer may have been replaced by its first value, and its attributes need it.
         beside = {path: it for path, it in beside.items() if it["replaced"]}

@@ -115,6 +115,7 @@ class Habits:
         """`stepped` are the schedulers that `Replica` steps."""
         self._optimizer, self._policy, self._stepped = optimizer, policy, stepped
         self._group_sizes = [len(group["params"]) for group in groups_of(optimizer)]
+        self._optimized = {id(it): it for group in groups_of(optimizer) for it in group["params"]}
         self._streams = StreamWatch(state) if check_loader else None
         self._shared_keys: set[str] = set()
         # The count of updates, and each scheduler's count, after the last loop.
@@ -190,6 +191,15 @@ class Habits:
             raise ConfigError(
                 "the optimizer has gained or lost parameters, so its state would not fit a "
                 "replacement's. Give it all from the start, and freeze those that train only later"
+            )
+
+    def check_same_parameters(self) -> None:
+        self.check_optimized()
+        listed = (it for group in groups_of(self._optimizer) for it in group["params"])
+        if any(id(it) not in self._optimized for it in listed):
+            raise ConfigError(
+                "a parameter of the optimizer has been replaced, and Replica would not average the "
+                "new one's gradient. Make a new optimizer and a new Replica after replacing a layer"
             )
 
     def _before_step(self, optimizer: Optimizer, *_: object) -> None:

@@ -1,0 +1,93 @@
+"""What a script does to its model and optimizer outside its loops."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from test_replica import started  # noqa: E402
+from torch import nn, optim  # noqa: E402
+
+import driftsum  # noqa: E402
+from driftsum.torch import Replica  # noqa: E402
+
+
+def scaled():
+    """A model whose unsaved buffer `scale` is built as 1, its replica, and a way to train it."""
+    model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 1))
+    model.register_buffer("scale", torch.ones(1), persistent=False)
+    replica = Replica(model, optim.SGD(model.parameters(), lr=0.1))
+
+    def train(count):
+        replica.run(count, lambda _: model(torch.ones(2)).sum().backward())
+
+    return model, replica, train
+
+
+def test_a_checkpoint_holds_an_unsaved_buffer_that_has_its_built_value_again(launch, tmp_path):
+    def script(_):
+        model, replica, train = scaled()
+        model.scale.fill_(3)
+        train(1)
+        model.scale.fill_(1)
+        replica.save_checkpoint(tmp_path)
+        replica.load_checkpoint(tmp_path)
+        return model.scale.item()
+
+    assert started(launch, [[0]]).run(script) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy is taken after the change")
+def test_going_back_to_before_the_first_loop_restores_an_unsaved_buffer(launch, tmp_path):
+    def script(_):
+        model, replica, train = scaled()
+        replica.save_checkpoint(tmp_path)
+        model.scale.fill_(3)
+        train(1)
+        replica.load_checkpoint(tmp_path)
+        return model.scale.item()
+
+    assert started(launch, [[0]]).run(script) == [1]
+
+
+def test_a_load_undoes_the_scripts_own_change_to_an_unsaved_buffer(launch, tmp_path):
+    def script(_):
+        model, replica, train = scaled()
+        train(1)
+        replica.save_checkpoint(tmp_path)
+        model.scale.fill_(3)
+        replica.load_checkpoint(tmp_path)
+        return model.scale.item()
+
+    assert started(launch, [[0]]).run(script) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is not refused")
+def test_a_step_between_loops_does_not_apply_the_last_gradients_again(launch):
+    def script(_):
+        model, replica, train = scaled()
+        train(1)
+        before = model[1].bias.item()
+        try:
+            replica._optimizer.step()
+            is_unchanged = model[1].bias.item() == before
+            train(2)
+        except driftsum.ConfigError:
+            return True
+        return is_unchanged
+
+    assert started(launch, [[0]]).run(script) == [True]
+
+
+@pytest.mark.parametrize("trained", [0, 2])
+def test_a_layer_that_is_replaced_in_the_optimizer_too_is_refused(launch, trained):
+    def script(_):
+        model, replica, train = scaled()
+        if trained:
+            train(trained)
+        model[1] = nn.Linear(2, 1)
+        replica._optimizer.param_groups[0]["params"][2:] = model[1].parameters()
+        train(5)
+
+    job = started(launch, [[0]])
+    job.start(script)
+    job[0].error(driftsum.ConfigError, "Make a new optimizer and a new Replica")
