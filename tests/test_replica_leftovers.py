@@ -309,6 +309,20 @@ def test_a_heal_keeps_unsaved_buffers_and_the_attributes_beside_them_together(la
     assert_as_undisturbed(launch, [[0], [1]], 1, train)
 
 
+def test_a_model_may_have_an_expanded_buffer(launch):
+    def train(victim):
+        torch.manual_seed(0)
+        model = nn.Linear(8, 1)
+        model.register_buffer("places", torch.arange(4).expand(3, -1), persistent=False)
+        for iteration in Replica(model, optim.SGD(model.parameters(), lr=0.1)).iterations(4):
+            if iteration == 2:
+                die(victim)
+            model(batch(iteration, 0)).sum().backward()
+        return own_parts(model), model.places.tolist()
+
+    assert_as_undisturbed(launch, [[0], [1]], 1, train)
+
+
 def test_a_running_mean_with_a_counter_is_broadcast_by_ddp_and_is_in_a_checkpoint(launch, tmp_path):
     def train(resumes):
         model, seen = Centred(), {}
