@@ -40,7 +40,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 ## Verdicts
 
-**64 held, 36 are broken, and 13 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**63 held, 37 are broken, and 13 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -117,7 +117,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P66 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `backend` | Ctrl-C |
 | P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
 | P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
-| P69 | held | | `checkpoints` | a writer that is always slower than `patience` |
+| P69 | **broken** | [a rollback to the start](bug-a-rollback-to-the-start-keeps-a-buffer.md) | `checkpoints` | a writer that is always slower than `patience` |
 | P70 | not checked | | | No workload has torchft |
 | P71 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
 | P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
@@ -155,7 +155,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P104 | **broken** | [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
 | P105 | held | | `habits` | |
 | P106 | held | | `habits`, `checkpoints` | |
-| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [two unseen mistakes](bug-two-mistakes-go-unseen.md) | | No workload makes these mistakes |
+| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [two unseen mistakes](bug-two-mistakes-go-unseen.md), [a step between loops](bug-a-step-between-loops-is-accepted.md) | | No workload makes these mistakes |
 | P108 | not checked | | | No workload lets replicas differ |
 | P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
 | P110 | not checked | | | No workload has TorchTitan |
@@ -163,7 +163,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | not checked | | | No workload attacks a launcher |
 
-[A refused callback](bug-callback-counts-drift-apart.md) breaks no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed.
+[A refused callback](bug-callback-counts-drift-apart.md) breaks no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed, or [a lone one from the same line](bug-a-lone-save-from-the-same-line.md).
 
 ## A stall that is left
 
