@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `test_a_model_may_have_an_expanded_buffer` in `tests/test_replica_leftovers.py`, with and without a replacement.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check put such a buffer beside a `BatchNorm`, and killed and replaced a rank: the bits were those of an undisturbed run.
+A persistent expanded buffer is still refused, and PyTorch's own `load_state_dict` can't take one either.

@@ -32,8 +32,9 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | just after 00ecaa5 | `thousand`, a transactional job, on 8 shared cores | 1 | 3 | 3,984 | 1 |
 | with later fixes to firewalls, pauses, seeds and saves | `everything`, 18 | 52 | 471 | not counted | 1 |
 | with those to late updates, freed votes and the launcher too | `compiled` 14 and 15, `voters` 4 and 5, `partings` 2, `intruders` 5 | 6 | 101 | not counted | 0 |
+| 3414a06, after which the library has not changed | `everything`, 5 | 52 | 626 | not counted | 0 |
 
-A launch counts as one fault. A result is one rank's, and a commit counts as one. **None of this ran on the final commit**, unless a later row says so.
+A launch counts as one fault. A result is one rank's, and a commit counts as one. Only the rows of 3414a06 are of the present library.
 
 **The verifiers can fail.** After each run that passes, the further workloads forge its record in several ways, such as a bit, a member, a state, an exit code or a wait,
 and the run fails unless each is noticed. And before the fixes, four of them found the bugs that they were written for: see [the failed runs](#every-failed-run).
@@ -163,7 +164,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | not checked | | | No workload attacks a launcher |
 
-[A refused callback](bug-callback-counts-drift-apart.md) breaks no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed, or [a lone one from the same line](bug-a-lone-save-from-the-same-line.md).
+[A refused callback](bug-callback-counts-drift-apart.md) and [a fault of the simulator's check](bug-check-gives-a-relaunch-half-a-minute.md) break no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed, or [a lone one from the same line](bug-a-lone-save-from-the-same-line.md).
 
 ## A stall that is left
 
