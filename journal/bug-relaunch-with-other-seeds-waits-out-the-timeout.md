@@ -13,3 +13,5 @@ It meets them only through its own seeds. No release had this bug.
 **Test.** `tests/test_relaunch_after_a_power_cut.py`. It hung without the fix.
 
 **Cost.** Wire version 39. A rank that is restarted with wholly other seeds during a long pause gets only the old minute. A relaunch still waits up to `timeout` if it keeps some old seeds, and all of those stay silent.
+
+**Attempts to break it.** An independent check ran jobs with 201 seeds, and with 16 seeds of 250 characters, and read the change. It found nothing.

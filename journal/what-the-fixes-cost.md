@@ -20,3 +20,26 @@ Each [bug's page](README.md#bugs) has its own cost. This has what was measured o
 
 The first loss fits the wait in which a host can now disprove a refused connection. `healthy`, `moving` and `shards` passed in the same runs, but their waits were not kept.
 The four together took 115 to 119 s at f7d8a68, and 114 to 115 s now.
+
+## With the later fixes
+
+At 1c3cc21, against f7d8a68, in turn and three times each, on a 32-core Zen 3. Every run passed. These are the ranges, with times in ms.
+
+| scenario | figure | f7d8a68 | 1c3cc21 |
+|---|---|---|---|
+| `healthy` | floors | 1.050 to 1.068 | 1.047 to 1.135 |
+| `moving` | floors | 1.106 to 1.121 | 1.083 to 1.109 |
+| `shards` | floors, disturbed | 1.078 to 1.092 | **1.209 to 1.391** |
+| `shards`, five more runs | floors | 1.073 to 1.086 | **1.088 to 1.101** |
+| | agents' processor seconds a GB | 3.82 to 3.95 | **4.00 to 4.08** |
+| `crash` | gap when rank 9 is killed | 453 to 462 | 450 to 453 |
+| | when host 0 is killed | 507 to 632 | 562 to 565 |
+| | when it comes back | 582 to 664 | 501 to 570 |
+| | when host 5 and rank 30 are killed | 696 to 713 | 647 to 662 |
+| | when that rank comes back | 436 to 458 | **489 to 565** |
+
+So `shards` waits about 1% longer, and a rank's return takes about 100 ms more. Neither was traced to one fix. In the first series the machine, a virtual one, lost
+processor time: 133 to 306 s a run with the new commit, and 56 to 71 s with the old. So `shards` ran again on another, where that was about 3 s or less for both.
+That doesn't rule out that the new commit suffers more when processors are scarce.
+
+None of this uses `Replica`, whose iterations [have two more steps now](bug-a-new-seed-is-seen-late.md).
