@@ -33,6 +33,7 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | with later fixes to firewalls, pauses, seeds and saves | `everything`, 18 | 52 | 471 | not counted | 1 |
 | with those to late updates, freed votes and the launcher too | `compiled` 14 and 15, `voters` 4 and 5, `partings` 2, `intruders` 5 | 6 | 101 | not counted | 0 |
 | 3414a06, after which the library has not changed | `everything`, 5 | 52 | 626 | not counted | 0 |
+| 3414a06 | the soak, seed 2 | 1, of 30 minutes | 60 | 69,244 | 0 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one. Only the rows of 3414a06 are of the present library.
 

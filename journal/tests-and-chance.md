@@ -110,6 +110,8 @@ finding new code at the end, so it deserves longer.
 Later, with no finding: `node` ran for 2 processor-hours (1.3 million inputs), and the other four for 14 minutes each. That was before the
 [fixes to membership and start-up](README.md#bugs). After most of those, in a second build, `node` ran for 22 minutes and `handshake` for 11.
 
+Then `messages`, `frames`, `handshake` and `local` ran for 55 minutes each at 00ecaa5, and all five for 58 minutes each at 116f3a8, built in another folder. Nothing was found.
+
 ## Mutations, fuzzers and fault families in CI
 
 CI ran only the model's mutations, and a test that lacked namespaces or a package was skipped without a word. The aim was to run
