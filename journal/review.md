@@ -386,3 +386,5 @@ Each was by reading only.
 | The tests of a close after an error wait an hour for the exit code, and not half a second | Agreed | They timed speed. An assertion at compile time keeps the default from being 0. |
 | The docs say that the flight recorder writes no file with PyTorch 2.11 | Agreed | It is no fix, so the bug stays listed as open. Read only. |
 | Fourteen commits removed lines of tests along with their fixes, and the model explores withdrawn votes | Agreed, after the fact | The lines were marks of expected failure, imports and renamings. No test covers a writer that began alone and then hangs. |
+| A line of the node's fuzzer is formatted anew | Agreed, after the fact | None: only white space changed. |
+| A relaunch with other seeds is no longer expected to fail, a stranger's hello has the new field, and docs/safety.md and agent.md follow | Agreed, after the fact | It was changed in the same commit as the fix. No assertion changed. A rank that is restarted with wholly other seeds gets only the old minute, as at f7d8a68. |
