@@ -166,7 +166,9 @@ def test_it_names_a_slow_nic(tmp_path: Path) -> None:
     assert re.search(f"host 5 .* NIC {nic['nic']} is slow", line)
 
 
+@pytest.mark.alone
 def test_it_names_a_lossy_nic_and_a_mildly_slow_one_with_their_addresses(tmp_path: Path) -> None:
+    """A job that lacks processors may ask no more of the slow NIC than it can carry."""
     seen = watch(tmp_path, "nic-lossy")
     assert seen.names()[0] == {(2, 1), (4, 3)}
     lossy = [nic for nic in seen.all("slow_nics") if nic["loss_percent"]]
@@ -175,7 +177,9 @@ def test_it_names_a_lossy_nic_and_a_mildly_slow_one_with_their_addresses(tmp_pat
     assert any(f"(MAC {lossy[0]['mac']})" in line for line in seen.log)
 
 
+@pytest.mark.alone
 def test_it_names_a_slow_path(tmp_path: Path) -> None:
+    """A path is slow only beside faster ones, and those are fast only with processors to spare."""
     seen = watch(tmp_path, "slow-path")
     assert seen.names() == (set(), {(1, 2)}, set())
     (line,) = seen.log
