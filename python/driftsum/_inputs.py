@@ -8,13 +8,16 @@ import contextlib
 import gc
 import hashlib
 import io
+import itertools
+import operator
 import sys
 import threading
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
 from pathlib import PurePath
-from types import CodeType, FrameType, FunctionType, MemberDescriptorType, ModuleType
+from types import CodeType, FrameType, FunctionType, GeneratorType, MemberDescriptorType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -28,6 +31,11 @@ _IGNORED_PACKAGES = {
     *("driftsum", "io", "_io", "logging", "socket", "threading", "_thread"),
     *("tqdm", "tensorboard", "tensorboardX", "wandb"),
 }
+_UNSET = object()
+# Of those packages, but they hold data.
+_HOLDERS = threading.local, io.BytesIO, io.StringIO
+# Their iterators keep their places in native memory, and asking runs no code of the program.
+_NATIVE_MODULES = "builtins", "itertools", "_collections", "collections"
 # These bases have no method that reads an attribute by itself.
 _PASSIVE_BASES = {
     "object",
@@ -155,7 +163,7 @@ def _is_ignored(item: Any) -> bool:
     kind = type(item)
     if kind is FrameType or kind is CodeType:
         return True
-    if kind in LEAVES or kind in (list, tuple, dict, threading.local, io.BytesIO):
+    if kind in LEAVES or kind in (list, tuple, dict, *_HOLDERS):
         return False
     # A call's report and handle lead to its result.
     if _package(kind.__module__) == "driftsum" and kind.__name__ in ("Report", "Handle"):
@@ -209,15 +217,26 @@ def _items(item: Any) -> list[Any]:
     if issubclass(kind, np.ndarray):
         return list(np.asarray(item).flat) if item.dtype == object else []
     if _is_tensor(item):
-        return [item.grad] if item.is_leaf else []
+        return [item.requires_grad, item.grad if item.is_leaf else None]
+    if kind is GeneratorType:
+        # Its frame is an object, and so among these, only once somebody has asked for it.
+        return [it for it in gc.get_referents(item) if type(it) is not FrameType]
+    if kind is ContextVar:
+        return [item.get(_UNSET), *gc.get_referents(item)]
     if kind.__module__ == "functools" and hasattr(kind, "func"):
         return [item.func, item.args, item.keywords]
     return [] if kind.__dictoffset__ or hasattr(kind, "__slots__") else gc.get_referents(item)
 
 
 def _contents(item: Any) -> object:
-    """Something small that differs if the bytes of an array, a tensor or a buffer do."""
+    """Something small that differs if an object's bytes do, or an iterator's place."""
+    if type(item).__module__ in _NATIVE_MODULES and hasattr(type(item), "__next__"):
+        return _place(item)
+    if type(item) is io.StringIO:
+        return None if item.closed else (item.getvalue(), item.tell())
     if _is_tensor(item):
+        if item.is_cpu and (parts := _sparse_parts(item)):
+            return [_contents(it) for it in parts]
         if item.is_cpu and _has_storage(item):
             storage = item.untyped_storage()
             return _contents(_arrays.at_address(storage.data_ptr(), storage.nbytes(), storage))
@@ -235,6 +254,30 @@ def _contents(item: Any) -> object:
     with view:
         data = view if view.c_contiguous else view.tobytes()
         return hashlib.sha1(data, usedforsecurity=False).digest()
+
+
+def _place(iterator: Any) -> object:
+    """As much as one of Python's own iterators shows of how far it has come."""
+    if type(iterator) is GeneratorType:
+        return iterator.gi_frame and iterator.gi_frame.f_lasti
+    if type(iterator) is itertools.count:
+        return repr(iterator)
+    # One over a range may have more left than a length can say.
+    with contextlib.suppress(OverflowError):
+        return operator.length_hint(iterator)
+    return None
+
+
+def _sparse_parts(tensor: Any) -> list[Any]:
+    """The dense tensors that a sparse one is made of."""
+    layout = str(tensor.layout).removeprefix("torch.sparse_")
+    if layout == "coo":
+        return [tensor._indices(), tensor._values()]
+    if layout in ("csr", "bsr"):
+        return [tensor.crow_indices(), tensor.col_indices(), tensor.detach().values()]
+    if layout in ("csc", "bsc"):
+        return [tensor.ccol_indices(), tensor.row_indices(), tensor.detach().values()]
+    return []
 
 
 def _has_storage(tensor: Any) -> bool:

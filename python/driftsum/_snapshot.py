@@ -10,6 +10,7 @@ that can't be put back, `update` must not run at all.
 import contextlib
 import dataclasses
 import functools
+import io
 import json
 import numbers
 import os
@@ -18,11 +19,13 @@ import sys
 import sysconfig
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 
+from driftsum._files import Reads
 from driftsum._inputs import LEAVES, Inputs, fingerprints, names_in
 from driftsum._reference import Array
 
@@ -36,8 +39,8 @@ class Snapshot:
     """The arrays, variables, attributes, dicts and lists that a function's code leads to.
 
     It follows calls within the function's own folder, but not into libraries, whose private state
-    must never be turned back. Of PyTorch's tensors it keeps only which `grad` each had. It also
-    keeps the states of random generators.
+    must never be turned back. Of PyTorch's tensors it keeps only `grad` and `requires_grad`. It
+    also keeps random generators' states, the environment, context variables and a `StringIO`.
     `inputs` covers the rest, and `others`, which the function reads too.
     """
 
@@ -54,10 +57,8 @@ class Snapshot:
             known = len(self._names)
             found = self._walk()
         self._parts = [part for item in found for part in self._copy(item)]
-        leaves = (it for it in self.inputs.tensors() if it.is_leaf)
-        self._parts += [functools.partial(_restore_gradient, it, it.grad) for it in leaves]
-        for read, write in _generators(self.inputs):
-            self._parts.append(functools.partial(_restore_generator, read, write, read()))
+        self._parts += _copy_hidden(self.inputs)
+        self._reads = Reads()
 
     def lasting_change(self) -> str | None:
         """Says what has changed that can't be put back, if anything has."""
@@ -85,8 +86,10 @@ class Snapshot:
             if changed := self._change():
                 return changed
             reached = {path for path, _ in before ^ state()}
-            update()
+            changed_file = self._reads.first_changed_in(update)
             after = state()
+        if changed_file:
+            return f"the file {changed_file}, which `update` has read, has changed"
         if {path for path, _ in after ^ state()} - reached:
             return "the program has changed an object that `update` makes a part of the state"
         return None
@@ -195,7 +198,23 @@ def _is_data(value: Any) -> bool:
     kind = type(value)
     plain = kind in LEAVES or issubclass(kind, numbers.Number | list | tuple | dict | deque)
     is_record = kind is SimpleNamespace or dataclasses.is_dataclass(kind)
-    return plain or is_record or hasattr(kind, "__array__")
+    return plain or is_record or kind is io.StringIO or hasattr(kind, "__array__")
+
+
+def _copy_hidden(inputs: Inputs) -> Iterator[Restore]:
+    """What libraries keep on the program's behalf, and show only by their methods."""
+    yield functools.partial(_restore_environment, dict(os.environ))
+    for tensor in inputs.tensors():
+        for name in ("requires_grad", "grad") if tensor.is_leaf else ():
+            yield functools.partial(_restore_attribute, tensor, name, getattr(tensor, name))
+    for read, write in _generators(inputs):
+        yield functools.partial(_restore_generator, read, write, read())
+    for variable in inputs.instances(ContextVar):
+        with contextlib.suppress(LookupError):
+            yield functools.partial(_restore_context_variable, variable, variable.get())
+    for text in inputs.instances(io.StringIO):
+        if type(text) is io.StringIO and not text.closed:
+            yield functools.partial(_restore_text, text, text.__getstate__())
 
 
 def _generators(inputs: Inputs) -> Iterator[tuple[Callable[[], Any], Callable[[Any], object]]]:
@@ -277,15 +296,67 @@ def _restore_dict(items: dict[Any, Any], saved: dict[Any, Any]) -> Iterator[None
 
 
 @contextlib.contextmanager
-def _restore_gradient(tensor: Any, saved: Any) -> Iterator[None]:
-    if (later := tensor.grad) is saved:
+def _restore_attribute(owner: Any, name: str, saved: Any) -> Iterator[None]:
+    if (later := getattr(owner, name)) is saved:
         yield
         return
-    tensor.grad = saved
+    setattr(owner, name, saved)
     try:
         yield
     finally:
-        tensor.grad = later
+        setattr(owner, name, later)
+
+
+@contextlib.contextmanager
+def _restore_environment(saved: dict[str, str]) -> Iterator[None]:
+    """Only changed variables are touched, since other threads may be reading the rest."""
+    later = dict(os.environ)
+    changed = {name for name, _ in later.items() ^ saved.items()}
+
+    def write(values: dict[str, str]) -> None:
+        for name in changed:
+            if name in values:
+                os.environ[name] = values[name]
+            else:
+                os.environ.pop(name, None)
+
+    write(saved)
+    try:
+        yield
+    finally:
+        write(later)
+
+
+@contextlib.contextmanager
+def _restore_context_variable(variable: ContextVar[Any], saved: Any) -> Iterator[None]:
+    if variable.get(saved) is saved:
+        yield
+        return
+    token = variable.set(saved)
+    try:
+        yield
+    finally:
+        variable.reset(token)
+
+
+@contextlib.contextmanager
+def _restore_text(stream: Any, saved: tuple[Any, ...]) -> Iterator[None]:
+    """As with a list, text that has only grown may be a log, and both additions stay.
+
+    A state begins with the text, how newlines are written, and the position.
+    """
+    if stream.closed or (later := stream.__getstate__()) == saved:
+        yield
+        return
+    is_log = later[0].startswith(saved[0]) and all(len(it[0]) == it[2] for it in (saved, later))
+    stream.__setstate__(saved)
+    try:
+        yield
+    finally:
+        if is_log and not stream.closed:
+            text = stream.getvalue() + later[0][len(saved[0]) :]
+            later = text, later[1], len(text), *later[3:]
+        stream.__setstate__(later)
 
 
 @contextlib.contextmanager
