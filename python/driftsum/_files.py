@@ -14,8 +14,8 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-# A file's times come from a clock that may lag by a tick of the kernel, which is 10 ms at the most.
-_TICK_S = 0.02
+# Linux takes a file's times from this clock, which lags by a tick or more.
+_CLOCK_REALTIME_COARSE = 5
 
 # By thread, what to tell of each file that it opens.
 _watchers: dict[int, Callable[[Any, int], None]] = {}
@@ -25,15 +25,12 @@ class Reads:
     """Made when the block is left. It doesn't see a file that is open already, or native code's."""
 
     def __init__(self) -> None:
-        self._since = time.time_ns()
-        time.sleep(_TICK_S)
+        self._since = _moment()
 
     def first_changed_in(self, update: Callable[[], object]) -> str | None:
         """Runs `update`. Names a file that it has read, and that had changed before it began."""
         changed: list[str] = []
-        until, thread = time.time_ns(), threading.get_ident()
-        # So that what `update` writes itself gets a later time.
-        time.sleep(_TICK_S)
+        until, thread = _moment(), threading.get_ident()
 
         def watch(path: Any, flags: int) -> None:
             with contextlib.suppress(OSError, TypeError, ValueError):
@@ -48,6 +45,15 @@ class Reads:
         finally:
             del _watchers[thread]
         return changed[0] if changed else None
+
+
+def _moment() -> int:
+    """The time now. Files that are changed after this has returned get a later one."""
+    now = time.time_ns()
+    # The second comparison ends the wait if somebody sets the clock back.
+    while time.clock_gettime_ns(_CLOCK_REALTIME_COARSE) <= now <= time.time_ns():
+        time.sleep(0.001)
+    return now
 
 
 def _is_an_input(name: str, file: os.stat_result, flags: int) -> bool:

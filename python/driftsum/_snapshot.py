@@ -340,7 +340,7 @@ def _restore_context_variable(variable: ContextVar[Any], saved: Any) -> Iterator
 
 
 @contextlib.contextmanager
-def _restore_text(stream: Any, saved: tuple[Any, ...]) -> Iterator[None]:
+def _restore_text(stream: Any, saved: Any) -> Iterator[None]:
     """As with a list, text that has only grown may be a log, and both additions stay.
 
     A state begins with the text, how newlines are written, and the position.

@@ -1,0 +1,28 @@
+"""Finds the statements that a running frame is inside of."""
+
+import ast
+import linecache
+from types import FrameType
+
+
+def statements_around(frame: FrameType) -> list[ast.stmt] | None:
+    """Those of its own function whose bodies hold its line, outermost first. None without source.
+
+    A line in a statement's head, `else` or handler is not in its body.
+    """
+    try:
+        tree = ast.parse("".join(linecache.getlines(frame.f_code.co_filename)))
+    except (SyntaxError, ValueError):
+        return None
+    if not tree.body:
+        return None
+    around: list[ast.stmt] = []
+    # Outer statements come before those inside them.
+    for node in ast.walk(tree):
+        if isinstance(node, ast.stmt) and (body := getattr(node, "body", None)):
+            is_inside = body[0].lineno <= frame.f_lineno <= body[-1].end_lineno
+            if is_inside and isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
+                around = []
+            elif is_inside:
+                around.append(node)
+    return around
