@@ -277,7 +277,7 @@ def test_the_only_replica_keeps_its_state_whatever_the_loop_clears(launch):
     assert job.run(finish_two_iterations) == [[1, 1]] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="nothing that Python can see has changed")
+@pytest.mark.xfail(strict=True, reason="the change is noticed, but no other rank has the state")
 def test_a_late_update_never_reads_a_file_that_the_loop_has_changed(run, tmp_path):
     def rank(comm):
         applied, stall, number = [], CertainStall(comm, 1), 0
@@ -293,8 +293,21 @@ def test_a_late_update_never_reads_a_file_that_the_loop_has_changed(run, tmp_pat
     assert run(rank) == {"1"}
 
 
-@pytest.mark.xfail(strict=True, reason="the loop has tested its count before the update is made")
+def count_by_the_state(comm):
+    """At the top level, since a nested function reaches its rank without its source."""
+    updates, stall = [], CertainStall(comm, 1)
+    while len(updates) < 3:
+        with stall.catching(), comm.iteration(lambda: updates.append(None)) as it:
+            stall.before_the_vote(it)
+    return len(updates)
+
+
 def test_a_loop_that_counts_by_its_state_makes_no_iteration_past_its_end(run):
+    assert run(count_by_the_state) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="a loop without source can't be looked at")
+def test_a_loop_without_source_makes_no_iteration_past_its_end(run):
     def rank(comm):
         updates, stall = [], CertainStall(comm, 1)
         while len(updates) < 3:
@@ -302,6 +315,8 @@ def test_a_loop_that_counts_by_its_state_makes_no_iteration_past_its_end(run):
                 stall.before_the_vote(it)
         return len(updates)
 
+    # Not every version of cloudpickle drops the file's name by itself.
+    rank.__code__ = rank.__code__.replace(co_filename="<string>")
     assert run(rank) == 3
 
 
