@@ -5,12 +5,12 @@ Status: open
 **How it showed.** This is what remains of [the late update](bug-late-update-reads-a-changed-object.md). It takes a loop that catches a
 `Timeout` from leaving a block, and either doesn't test `comm.committed` or has that wait run out too. Then, before its next `with`:
 
-- It changes an input of `update` that is out of sight: a file, a library's global variable such as `os.environ`, native memory such as an
-  iterator's place, or a GPU's or sparse tensor through `.data`. That rank's update is wrong, with no error.
-- It changes one that can be seen but not put back, such as a set or a tensor's contents. The rank [withdraws its
-  vote](bug-freed-vote-loses-the-state.md), but the iteration may have committed. If all replicas do, they get `StateLost`. Each still holds
-  the state of the iteration before.
-- It tests a count in its own state, which lacks the late update, and so makes one iteration too many.
+- It changes an input of `update` that is out of sight: a file that is open already or that native code reads, a library's global variable, native memory such as
+  the place in an `itertools.cycle`, or a GPU's tensor through `.data`. That rank's update is wrong, with no error.
+- It changes one that can be seen but not put back, such as a set, a file or a tensor's contents. The rank [withdraws its
+  vote](bug-freed-vote-loses-the-state.md) if it sees that in time, but the iteration may have committed. If all replicas do, they get `StateLost`.
+- It tests a count in its own state, which lacks the late update, and so makes one iteration too many. [That is fixed](bug-late-update-makes-a-loop-overrun.md) for
+  a `while`. It remains for a `break` out of a `for`, for a loop without source, as at a prompt, and with `agree=`.
 
 Two lesser cases have no test. If both `update` and the loop change one variable, the loop's value wins. And if `update` writes to an element
 that the loop has meanwhile set to the value that it already had, the update's value wins.
@@ -30,26 +30,28 @@ state to a pause (P59, P60). So each complete fix gives one of these up:
 | never run `update` late | P59 and P60, for right programs too, whenever the whole job stalls |
 | withdraw every vote at its timeout | P59, and it comes too late in the case above |
 
-**One was tried, and not kept.** In `Iteration._commit`, a rank withdrew its vote as soon as its wait failed, and never ran `update` late. If the iteration
-committed all the same, it took the state of a peer that was on time. The tests of the file and of the count then passed, and the other 37 in
-`tests/test_late_updates.py` still did. But it broke two right loops, of one replica of two ranks, which pass without it:
+Two ways to narrow it are in: [more inputs are put back or noticed](bug-late-update-reads-hidden-inputs.md), and [a `while` tests again](bug-late-update-makes-a-loop-overrun.md).
+Five more were built and run, and not kept. Each broke a loop that passes without it. We know of no other.
 
-- One agent was paused for two timeouts, after it had read its rank's vote. The withdrawal came too late, and the job got `StateLost`, in three runs of three.
-- One rank always took longer than the other's `timeout`. The job got `TooManyAborts`.
+| what was built | what it mended | what it broke |
+|---|---|---|
+| A rank withdraws its vote as soon as its wait fails, and never runs `update` late | the tests of the file and of the count | One replica of two ranks got `StateLost` when an agent was paused after reading a vote, and `TooManyAborts` when one rank was always slower than the other's `timeout` |
+| It withdraws at the timeout of its first try only, and still runs `update` late if the iteration commits | the same tests, and it spared both of those loops | Seven ranks that came 2.5 s apart, with a `timeout` of 2 s, got `TooManyAborts`. Not counting withdrawals would mend that, but not P59: a `for` of two blocks, whose first timed out for a slow peer, no longer made its two updates |
+| It takes a peer's state instead of updating late, if one with its shard was on time. A file stood in for the message that would say so | it would mend any input, where there is such a peer | Of three replicas, the one that was on time was killed after its commit. The two that lived got `StateLost` (P60). `test_a_vote_stands_when_the_wait_for_its_outcome_runs_out` failed too (P59) |
+| It forks at the timeout. After a commit the child runs `update` in the memory of that moment, and the parent loads what the child saves | it would mend native memory, but no file | What `update` wrote outside the state, such as a log in a list, was lost. And a gradient in a shared array was cleared for the child too, so the weight was 3 where 4 is right, in silence |
+| Every block that applies a late update comes round again, and not only in a `while` | it would mend every loop that counts by its state | The same `for` of two blocks made one update. The library can't tell a `for` that needs each pass from one that will `break` |
 
-So it trades a wrong answer in a rare kind of loop for a lost state in any loop that catches `Timeout`.
+Three gaps are left on purpose. To read a GPU's memory could wait for ever, behind a stuck kernel (P6). A library's global variables include its caches and counters,
+which any handler changes, so noticing them would cost right loops their state. And with `agree=`, a replica's ranks must run the same bodies (P63), so one can't add a pass.
 
-Two ways to narrow the bug have not been tried, and neither closes it. A rank could withdraw at the timeout of its first try, and still run `update` late if the
-iteration commits. That should spare both loops, but P59 would no longer say that the vote stands, and most tests of late updates would need another way to cause one.
-Or it could run `update` late only if no peer was on time, which needs a change to the protocol.
-
-**Test.** Three in `tests/test_late_updates.py` are expected to fail: `test_a_late_update_never_reads_a_file_that_the_loop_has_changed`,
-`test_the_only_replica_keeps_its_state_whatever_the_loop_clears` and `test_a_loop_that_counts_by_its_state_makes_no_iteration_past_its_end`.
+**Test.** Five are expected to fail. For a wrong update: `test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed` in `tests/test_late_update_inputs.py`.
+For a lost state: `test_a_late_update_never_reads_a_file_that_the_loop_has_changed` and `test_the_only_replica_keeps_its_state_whatever_the_loop_clears` in
+`tests/test_late_updates.py`. For the count: `test_a_loop_without_source_makes_no_iteration_past_its_end` there, and the case `break_out_of_a_for` in `tests/test_late_update_counts.py`.
 
 **Cost.** None known.
 
 **Attempts to break it.** An independent check ran 22 pairs of a loop and an `update` through the snapshot, and compared each with the update on time.
 18 were wrong in silence. Six were [random generators](bug-late-update-draws-other-numbers.md), which are now put back, and two were [swapped
 buffers](bug-late-update-swaps-in-a-cleared-buffer.md), which are now noticed if `save` returns them. Three were the lesser cases above, or a loop that changes
-the state itself. The other seven remain: `os.environ`, a `StringIO`, a `ContextVar`, two iterators, a sparse tensor's values, and `requires_grad`. Reading
+the state itself. The other seven were of [kinds that are now put back or noticed](bug-late-update-reads-hidden-inputs.md). Reading
 also showed that [`Replica` never undid a late abort](bug-late-abort-is-not-undone.md), which is fixed.
