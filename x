@@ -164,7 +164,7 @@ task_memory() {
     in_guests tests/rdma/memory_limit.py "$@"
 }
 
-## deep           mutations, fuzz, gate and families, side by side
+## deep           mutations, fuzz, gate and families, side by side; --no-gate leaves that out
 task_deep() {
     install_tools
     task_install
@@ -172,7 +172,9 @@ task_deep() {
     local running=() failed=0 job
     nice -n 19 testing/mutations/run & running+=($!)
     nice -n 19 testing/fuzz/run & running+=($!)
-    nice -n 19 python benchmarks/gate.py --jobs $(($(nproc) / 4 + 1)) & running+=($!)
+    if [[ ${1-} != --no-gate ]]; then
+        nice -n 19 python benchmarks/gate.py --jobs $(($(nproc) / 4 + 1)) & running+=($!)
+    fi
     run_families & running+=($!)
     for job in "${running[@]}"; do
         wait "$job" || failed=1
