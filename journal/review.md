@@ -390,3 +390,4 @@ Each was by reading only.
 | A relaunch with other seeds is no longer expected to fail, a stranger's hello has the new field, and docs/safety.md and agent.md follow | Agreed, after the fact | It was changed in the same commit as the fix. No assertion changed. A rank that is restarted with wholly other seeds gets only the old minute, as at f7d8a68. |
 | The tests that name a slow path and a mildly slow NIC run `alone`, since on a starved machine they asked for more than is promised | Agreed | No assertion changed. Under load the first once found a real bug, a healthy path that was named, and CI no longer runs that scenario under load. The simulator has a test of that bug. |
 | A loop that counts by its own state is no longer expected to make one iteration too many | Agreed | On conditions, which were met: the same loop without source stays as an expected failure, and the check of files waits for the kernel's clock, and not for a fixed time. |
+| CI starts the gate before the tests, and not after them | Agreed | The rows, jobs and niceness are the same, and a failed gate still fails CI. |
