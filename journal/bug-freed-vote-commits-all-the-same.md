@@ -11,6 +11,14 @@ this one is withdrawn, so the iteration commits. The rank needs another's state,
 **Fix.** No safe one is possible in the library. The program has run since the timeout, and a library can't tell what a C function reads, or whether
 that memory still exists. Only the program knows, and it says so by calling `driftsum_iteration_commit` again.
 
+Nothing that keeps [the promises](../docs/promises.md) is left to try:
+
+- Running `update` at the free, or at the next begin, [was built and undone](bug-freed-vote-loses-the-state.md), since it gave a wrong weight.
+- Withdrawing the vote at the timeout already, and not at the free, [was built in two forms for Python](bug-late-update-reads-what-no-snapshot-covers.md), on the client that C shares. Both ended right jobs.
+- Refusing the free, or the next begin, would keep the state only for a program that then commits again, which this one doesn't.
+- Doing the iteration again from the state before it was not built. It would commit one iteration twice (P53). And it could help only if every rank of the job had freed its vote,
+  since a shard that has applied the update can't go back.
+
 **Test.** `still_open_dropping_an_iteration_that_has_committed_loses_the_state` in `crates/cli/tests/rust_api.rs`.
 `test_committing_again_after_a_timeout_keeps_the_state` in `tests/test_c.py` shows the way round it.
 

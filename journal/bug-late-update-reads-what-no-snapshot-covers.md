@@ -21,7 +21,7 @@ run in between. Python can't copy all that an arbitrary function may read.
 **Fix.** None is possible while [the promises](../docs/promises.md) stand. Take a job of one replica, whose agent is paused after it has read the last
 vote. The rank can't know the outcome, so `update` must not have run (P53) when leaving raises, as it must (P6). The program then overwrites a file that
 `update` reads, and the agent wakes and commits. Now the input exists nowhere. The rank can run `update` and be wrong (P55), or not run it and lose the
-state to a pause (P59, P60). So each complete fix gives one of these up:
+state to a pause (P59, P60). So each of these fixes gives a promise up:
 
 | fix | what it breaks |
 |---|---|
@@ -29,6 +29,7 @@ state to a pause (P59, P60). So each complete fix gives one of these up:
 | run `update` at the timeout, and undo it by `load` | P53: it runs for attempts that never commit |
 | never run `update` late | P59 and P60, for right programs too, whenever the whole job stalls |
 | withdraw every vote at its timeout | P59, and it comes too late in the case above |
+| do the iteration again, if no rank could apply it | P53: it commits twice. And it mends no update that is wrong unseen |
 
 Two ways to narrow it are in: [more inputs are put back or noticed](bug-late-update-reads-hidden-inputs.md), and [a `while` tests again](bug-late-update-makes-a-loop-overrun.md).
 Five more were built and run, and not kept. Each broke a loop that passes without it. We know of no other.

@@ -7,13 +7,21 @@ the loop.
 
 **Cause.** The library's calls raise after an abort, and Python doesn't let a generator catch an error of its loop's body.
 
-**Fix.** Under `Replica.run` the error is dropped, since 7aff0b9. For the loop there is none. The call could return a stand-in, as those of `torch.distributed`
-do, but then its report would claim a step that never completed. Or it could be refused at the start, but a script that catches `Aborted` is right, and we can't
-tell whether it does.
+**Fix.** Under `Replica.run` the error is dropped, since 7aff0b9. For the loop no complete one is possible. An aborted call has no sum, so it can't return (P2, P5). It can't wait
+for ever (P6). So it raises, and Python gives the error to the script.
 
-A stand-in with a report that names only this rank was weighed too. But two scripts can be the same up to the call: one needs it to return, and the other needs it to raise, since it catches `Aborted` and otherwise records the sum.
-The second would then record a partial sum in silence, which the fifth promise forbids. Only reading the caller's bytecode could tell them apart, and not behind a `with`. Nothing was built.
+The plain form of the mistake is now refused before any training, with a `ConfigError` that names the remedies (`python/driftsum/torch/_uncaught_calls.py`). That takes a job that may lose a replica,
+a call in the first body of its first `Replica`, and source that shows that nothing can catch the error: no `try` on the whole stack, and no `with` but a few known ones, such as `torch.no_grad()`.
 
-**Test.** `test_a_call_of_the_library_s_own_in_a_body_survives_an_abort` in `tests/test_replica_habits.py`. Its case *iterations* is expected to fail.
+What stays open is every script that leaves a doubt, as under a `try` for some other error, or in a notebook. To refuse those would refuse right scripts. So does a call that first comes in a later body, where
+a refusal would end a healthy job that has trained. And so does a job with `max_missing=0`, whose script may mean to end at a fault.
 
-**Cost.** None known.
+Two other fixes were built and run, and not kept:
+
+- The call returned a stand-in, with a report that named only this rank. The test below then passed. But a script that catches `Aborted`, and otherwise records the average of the ranks' numbers,
+  recorded a 0 on rank 0 beside the true 1 and 0.5, in silence.
+- A trace function tried to jump from the error to the loop's head. Python refuses that: "can only jump from a 'line' trace event".
+
+**Test.** `tests/test_replica_own_calls.py` for the refusal. `test_a_call_of_the_library_s_own_in_a_body_survives_an_abort` in `tests/test_replica_habits.py` runs under a `try`, and its case *iterations* is expected to fail.
+
+**Cost.** A script with this mistake, which ran for as long as nothing failed, is now refused.
