@@ -391,3 +391,4 @@ Each was by reading only.
 | The tests that name a slow path and a mildly slow NIC run `alone`, since on a starved machine they asked for more than is promised | Agreed | No assertion changed. Under load the first once found a real bug, a healthy path that was named, and CI no longer runs that scenario under load. The simulator has a test of that bug. |
 | A loop that counts by its own state is no longer expected to make one iteration too many | Agreed | On conditions, which were met: the same loop without source stays as an expected failure, and the check of files waits for the kernel's clock, and not for a fixed time. |
 | CI starts the gate before the tests, and not after them | Agreed | The rows, jobs and niceness are the same, and a failed gate still fails CI. |
+| The simulator gives recovery up to a minute more while agents without ranks wait for a host that lost power, and then restarts that host | Agreed | Read only. It doesn't ask whether the agent's ranks crashed or closed. `a_silent_minority_does_not_keep_agents_from_ending` still holds that. |

@@ -48,12 +48,3 @@ fn still_open_a_firewall_that_outlasts_patience_loses_the_last_copy_of_a_shard()
     let losses = (FIRST_LOOP_SEED..FIRST_LOOP_SEED + 20).filter(loses).count();
     assert!(losses > 0, "the fault no longer shows");
 }
-
-/// One host loses power, and the ranks of both others are killed. Their agents stay for a minute, since the silent host
-/// may only be paused, and the relaunch waits for them. The check gives it 30 s.
-#[test]
-fn still_open_a_relaunch_that_waits_a_minute_for_old_agents_fails_the_check() {
-    let violation =
-        run_adjusted(741_001_147, None, |_| {}).outcome.expect_err("it no longer shows");
-    assert!(violation.detail.starts_with("stuck while Recovery"), "{violation}");
-}

@@ -99,3 +99,21 @@ fn a_replacement_that_was_turned_away_does_not_get_the_place_later() {
     })
     .reach(&["sponsoring a new agent"]);
 }
+
+/// If the host that dies has lost power, and comes back at another address, the old agents can't tell that from a pause.
+/// They stay for a minute, and the new ranks wait for them.
+#[test]
+fn a_relaunch_starts_once_the_old_agents_have_outwaited_a_host_without_power() {
+    for length in [ms(3000), None] {
+        run_regression_from(0, &[Ending::StartedOver], |case| {
+            one_copy(case, 3);
+            case.cluster.settings.max_missing = 1;
+            case.schedule = vec![
+                at_once(Kind::KillHost, 2, length),
+                then(0, Kind::KillRank, 0, 2000),
+                then(0, Kind::KillRank, 1, 2000),
+            ];
+        })
+        .reach(&["recovery waits for agents in doubt", "a new run begins"]);
+    }
+}
