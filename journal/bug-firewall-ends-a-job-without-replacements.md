@@ -16,7 +16,8 @@ for telling the ranks. The departure is taken back once the host is heard again.
 **Test.** In `crates/protocol/tests/membership`: `without_replacements_a_rejection_that_is_over_by_the_next_dial_costs_nothing`, and for what remains,
 `still_open_without_replacements_resets_for_half_a_second_make_a_live_rank_count_as_departed`.
 
-**Cost.** With `replacements` off, an agent's death is noticed half a second later: the error came after 0.6 to 0.7 s on 2, 3 and 9 hosts. A rank's death is noticed as before. After longer resets, a script that doesn't catch the error ends. No sum is wrong.
+**Cost.** With `replacements` off, an agent's death is noticed half a second later: the error came after 0.6 to 0.7 s on 2, 3 and 9 hosts. A rank's death is noticed as before. So there the "at once" of [P31](../docs/promises.md) is about 0.6 s for an agent or a host. That is well within the default `patience` of 10 s,
+but not within one of a second or less. After longer resets, a script that doesn't catch the error ends. No sum is wrong.
 
 **Attempts to break it.** An independent check killed agents of 2, 3 and 9 hosts, with a `patience` of 50 ms, 200 ms, 450 ms and an hour, and `max_missing` of 0 and 1. In all 20 runs each rank got
 the right error or sum within 0.72 s, and the agents ended within 1.6 s of the last rank. By reading, no test times that second, and the check `partings` allows 3 s more. It also read the argument about lasting resets, and agreed.

@@ -1,4 +1,4 @@
-# A crash while half of the hosts are paused ends the job if those are replaced too
+# A crash while half of the hosts are paused ends the job if those are replaced too, and the rank is restarted by hand
 
 Status: open
 
@@ -8,7 +8,7 @@ Its agent exits after a minute, with a vote that the job would need if the first
 **Cause.** Every rank has a new process, and half of the hosts are silent. That is also just what a relaunch after a power cut looks like, and then the agent must make way.
 
 **Fix.** None is possible from what an agent sees now. Each process would have to say which launch it belongs to, and one that is started by hand doesn't know.
-But an independent reading noted that a rank which `driftsum run` has restarted does know, by `DRIFTSUM_RESTARTS`. For those a fix may be possible, and none was tried.
+A rank that `driftsum run` has restarted does know, and [for those it is fixed](bug-launcher-s-restart-looks-like-a-relaunch.md), if the rank can reach its launcher's folder.
 [Without the new agent](bug-crash-during-a-long-pause-ends-the-job.md) it is fixed.
 
 The same doubt has [another side](bug-restarted-rank-waits-out-a-pause.md). A process that comes while an old rank still lives is taken in. If it was a relaunch after all, it waits

@@ -392,3 +392,4 @@ Each was by reading only.
 | A loop that counts by its own state is no longer expected to make one iteration too many | Agreed | On conditions, which were met: the same loop without source stays as an expected failure, and the check of files waits for the kernel's clock, and not for a fixed time. |
 | CI starts the gate before the tests, and not after them | Agreed | The rows, jobs and niceness are the same, and a failed gate still fails CI. |
 | The simulator gives recovery up to a minute more while agents without ranks wait for a host that lost power, and then restarts that host | Agreed | Read only. It doesn't ask whether the agent's ranks crashed or closed. `a_silent_minority_does_not_keep_agents_from_ending` still holds that. |
+| A stranger's hello has the rank's former run, and the simulator's driver tells the agent of ranks that a launcher has restarted | Agreed | Read only. No assertion or limit changes, and runs with an odd number keep the old path covered. |

@@ -117,3 +117,20 @@ fn a_relaunch_starts_once_the_old_agents_have_outwaited_a_host_without_power() {
         .reach(&["recovery waits for agents in doubt", "a new run begins"]);
     }
 }
+
+/// Half of the hosts are paused and started a second time, while the other half has no rank.
+#[test]
+fn a_restarted_rank_outwaits_a_paused_host_that_has_a_replacement() {
+    run_regression_from(Family::Strays.first_seed(), &[], |case| {
+        one_copy(case, 2);
+        let topology = &mut case.cluster.topology;
+        topology.nic_bytes_per_s.extend(vec![1e9; topology.rails]);
+        case.cluster.settings.replica_size = case.cluster.settings.replica_size.map(|_| 1);
+        case.schedule = vec![
+            at_once(Kind::PauseHost, 1, ms(20_000)),
+            then(0, Kind::KillRank, 0, 2000),
+            then(3000, Kind::Stray, 1, 10_000),
+        ];
+    })
+    .reach(&["a rank that is known to be restarted waits"]);
+}
