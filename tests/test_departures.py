@@ -6,6 +6,7 @@ The jobs' timeout is longer than the harness waits, so an error that comes at al
 import contextlib
 import os
 import signal
+import threading
 import time
 
 import numpy as np
@@ -197,3 +198,17 @@ def test_a_restarted_rank_is_not_told_what_was_meant_for_its_predecessor(launch)
     time.sleep(1)
     assert not job[2].is_done()
     os.kill(agent, signal.SIGCONT)
+
+
+def test_close_waits_for_a_slow_agent_which_a_launcher_might_kill_next(launch):
+    def close(comm):
+        pause(comm.agent_pid)
+        began = time.monotonic()
+        threading.Timer(0.5, os.kill, [comm.agent_pid, signal.SIGCONT]).start()
+        comm.close()
+        return time.monotonic() - began
+
+    job = launch([[0], [1]], **NEVER)
+    job.run(step)
+    assert job[1].run(close) >= 0.5
+    all_blame_rank_1(job)

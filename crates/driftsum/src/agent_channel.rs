@@ -183,10 +183,16 @@ impl AgentSender {
         self.sender.has_backlog()
     }
 
-    /// Closes the connection, after waiting up to `grace` for queued messages to be sent.
+    /// Closes the connection, after waiting up to `grace` for queued messages to be sent, and for the agent to hang up.
+    ///
+    /// The agent does that once it has passed a `Close` on to the other hosts. A launcher may kill it as soon as this
+    /// process has ended, and they would otherwise take that for a crash.
     pub fn hang_up(&mut self, grace: Duration) {
+        let deadline = Instant::now() + grace;
         self.give_back();
-        let _ = self.sender.flush(Some(grace));
+        if let Ok(true) = self.sender.flush(Some(grace)) {
+            self.sender.wait_for_hang_up(deadline);
+        }
         self.sender.shut_down();
     }
 }

@@ -101,6 +101,12 @@ impl Sender {
         self.queue.len() - self.sent
     }
 
+    /// Waits until the other side has ended the connection, a signal comes, or the deadline passes.
+    pub fn wait_for_hang_up(&self, deadline: Instant) {
+        // After an error too, there is nothing more to wait for.
+        let _ = wait(&self.socket, PollFlags::RDHUP, Some(deadline));
+    }
+
     /// Ends the connection both ways, which wakes a blocked receiver. What was flushed still arrives.
     pub fn shut_down(&self) {
         // It only fails if the connection has ended already.
