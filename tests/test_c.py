@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import pause
 from launching import ROOT, environment, run_in_lab, run_on_hosts, run_together
+from test_launcher_verdicts import finish, start
 from test_secrets import plant
 
 
@@ -115,3 +116,21 @@ def test_no_agent_is_run_that_another_user_has_planted(edges, tmp_path):
     mark = plant(planted := tmp_path / "driftsum", planted)
     run_together([shutil.copy(edges, tmp_path / "alice"), "join"])
     assert not mark.exists()
+
+
+def run_cleanup(build, folder, option, case):
+    program = build("crates/capi/tests/cleanup.c", "cc", "-std=c11")
+    options = f"-n2 {option} --max-restarts=1"
+    variables = {"DRIFTSUM_REPLICA_SIZE": "1", "DRIFTSUM_TEST_EXIT_WITHIN": "1h"}
+    return finish(folder, start(folder, options, program, case, **variables))
+
+
+def test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for(build, tmp_path):
+    code, output = run_cleanup(build, tmp_path, "--restart", "midway")
+    assert code == 0, output
+    assert "[0] reached 6 in life 0" in output and "[1] reached 6 in life 1" in output, output
+
+
+def test_a_job_that_fails_after_closing_is_not_trained_again(build, tmp_path):
+    code, output = run_cleanup(build, tmp_path, "--restart-job", "after")
+    assert code and output.count("[0] reached 6") == 1, output

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use driftsum_ipc::headroom::Reservations;
 use driftsum_ipc::{
-    BusyPoll, Connection, LastCall, MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Span,
-    ToAgent, ToRank,
+    BusyPoll, Connection, LastCall, MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Silence,
+    Span, ToAgent, ToRank,
 };
 use driftsum_protocol::local::{Notice, Request};
 use parking_lot::Mutex;
@@ -133,6 +133,16 @@ impl AgentSender {
     /// Queues a [`ToAgent::Expect`].
     pub fn expect(&mut self, bytes: u64) {
         self.sender.push(&ToAgent::Expect(bytes));
+    }
+
+    /// Sends a [`ToAgent::IfSilent`]. Only [`Silence::AskLauncher`] has an `exit_record`.
+    pub fn if_silent(&mut self, silence: Silence, exit_record: Option<OwnedFd>) {
+        let message = ToAgent::IfSilent(silence);
+        match exit_record {
+            Some(record) => self.sender.push_descriptor(&message, Arc::new(record)),
+            None => self.sender.push(&message),
+        }
+        self.flush();
     }
 
     /// Called before each call. Turns `Partial` notices on if this call or an unfinished one wants them, and otherwise

@@ -25,14 +25,15 @@ pub use copy::copy_part;
 pub use daemon::spawn as spawn_daemon;
 pub use launch::{Connection, LIFELINE_VARIABLE, PriorRuns, connect, inherit, socket_address};
 pub use mapping::HUGE_PAGE_BYTES;
-pub use message::{MAX_SEGMENTS, SegmentId, Span, ToAgent, ToRank};
+pub use message::{MAX_SEGMENTS, SegmentId, Silence, Span, ToAgent, ToRank};
 pub use nearby::{find_program, is_trusted};
 pub use options::{
     DEFAULT_PORT, FALLBACK_PORTS, MAX_JOB_NAME_BYTES, Options, REPORT_START_AFTER, RUN_VARIABLE,
     Token, Transport, fingerprint, job_in_run, job_without_run,
 };
 pub use restart_dir::{
-    EarlierRun, Progress, RESTART_DIR_VARIABLE, RESTARTS_VARIABLE, RankState, RestartDir,
+    EarlierRun, ExitRecord, Progress, RESTART_DIR_VARIABLE, RESTARTS_VARIABLE, RankState,
+    RestartDir,
 };
 pub use segment::{Attachment, Segment};
 pub use version::{WIRE_VERSION, version};

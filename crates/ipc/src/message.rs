@@ -45,6 +45,20 @@ pub enum ToAgent {
     Partials(bool),
     /// A hint that a result of this many bytes is likely to be needed, so that the agent can get its pages ready.
     Expect(u64),
+    /// What it means from now on if the connection ends with no `Close`, as it does when the process calls `_exit`.
+    IfSilent(Silence),
+}
+
+/// See [`ToAgent::IfSilent`]. A rank that has closed puts its `Close` off while its process may be failing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Silence {
+    /// The rank has crashed. This holds at first.
+    Crash,
+    /// The rank has closed.
+    Close,
+    /// The rank has crashed, but has left for good once its launcher reports a success. The descriptor of a
+    /// [`crate::ExitRecord`] comes along.
+    AskLauncher,
 }
 
 /// From an agent to one of its ranks.

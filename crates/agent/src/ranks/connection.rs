@@ -6,7 +6,8 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use driftsum_ipc::{
-    MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Span, ToAgent, ToRank, headroom, split,
+    ExitRecord, MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Silence, Span, ToAgent, ToRank,
+    headroom, split,
 };
 use driftsum_protocol::local::{Completed, Notice, Request};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -29,6 +30,10 @@ pub struct RankConnection {
     wants_partials: bool,
     /// Output: the largest [`ToAgent::Expect`] since the caller last took this.
     pub expected_bytes: Option<u64>,
+    /// Output: the last [`ToAgent::IfSilent`].
+    pub silence: Silence,
+    /// Output: what came with that message.
+    pub exit_record: Option<ExitRecord>,
 }
 
 /// Keeps a closed connection's results alive while the rank may still read them: see [`ToAgent::Lease`].
@@ -61,6 +66,8 @@ impl RankConnection {
             lease,
             wants_partials,
             expected_bytes: None,
+            silence: Silence::Crash,
+            exit_record: None,
         }
     }
 
@@ -87,6 +94,15 @@ impl RankConnection {
                 ToAgent::Partials(wanted) => self.wants_partials = wanted,
                 ToAgent::Expect(bytes) => {
                     self.expected_bytes = self.expected_bytes.max(Some(bytes))
+                }
+                ToAgent::IfSilent(silence) => {
+                    self.silence = silence;
+                    self.exit_record = match silence {
+                        Silence::AskLauncher => {
+                            Some(ExitRecord::new(self.receiver.take_descriptor()?))
+                        }
+                        Silence::Crash | Silence::Close => None,
+                    };
                 }
                 ToAgent::Request(request) => {
                     if let Request::Call { input, .. } = &request

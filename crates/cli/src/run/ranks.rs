@@ -327,6 +327,10 @@ impl Ranks {
         let rank_state = rank.restart_dir.read();
         rank.exits.push(status);
         rank.state = State::Ended;
+        // A spare may yet replace a rank that was asked to stop.
+        if status.success() && !self.is_stopping {
+            rank.restart_dir.set_succeeded();
+        }
         if rank_state == Some(RankState::Closed) {
             (rank.closed_at, rank.closed_with) = (rank.restart_dir.progress(), Some(status));
         }

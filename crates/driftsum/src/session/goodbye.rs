@@ -8,9 +8,10 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
+use driftsum_ipc::Silence;
 use parking_lot::Mutex;
 
-use super::Session;
+use super::{Session, State};
 
 /// How long a goodbye waits for an exit code. Peers are promised an error within a second of a close, and they ask for
 /// it once in each [`TICK`](super::wait::TICK).
@@ -24,7 +25,7 @@ static POSTPONED: Mutex<Vec<Weak<Session>>> = Mutex::new(Vec::new());
 /// When a rank whose calls have ended will tell the agent how it has left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Goodbye {
-    /// At the exit, or else after [`EXIT_WITHIN`].
+    /// At the exit, or else after [`EXIT_WITHIN`], unless the process is bound to fail.
     Soon,
     /// At the exit, which has begun.
     AtExit,
@@ -32,22 +33,28 @@ pub(super) enum Goodbye {
 
 impl Session {
     /// Leaves on purpose, unless the process exits at once with a code other than 0.
-    pub fn leave_unless_failing(self: &Arc<Self>) {
-        // Otherwise nobody is known to restart the rank, and its peers should hear at once.
-        let may_be_restarted =
-            self.options.replacements && self.options.launcher_dir.path().is_some();
-        if !may_be_restarted {
+    ///
+    /// If it `is_bound_to_fail`, it may take as long as it likes for that.
+    pub fn leave_unless_failing(self: &Arc<Self>, is_bound_to_fail: bool) {
+        // Otherwise nobody is known to restart the rank, no state is at stake, and its peers should hear at once.
+        let is_worth_waiting =
+            self.has_launcher() || self.options.agent.settings.replica_size.is_some();
+        if !(self.options.replacements && is_worth_waiting) {
             return self.leave(true);
         }
         let mut was_open = false;
-        self.end(|state| (was_open, state.goodbye) = (true, Some(Goodbye::Soon)));
+        self.end(|state| {
+            (was_open, state.goodbye) = (true, Some(Goodbye::Soon));
+            self.prepare_for_silence(state);
+        });
         if !was_open {
             return;
         }
         POSTPONED.lock().push(Arc::downgrade(self));
         let session = self.clone();
         let timer = thread::Builder::new().name("driftsum-close".into()).spawn(move || {
-            thread::sleep(session.options.exit_within.unwrap_or(EXIT_WITHIN));
+            let wait = session.options.exit_within.unwrap_or(EXIT_WITHIN);
+            thread::sleep(if is_bound_to_fail { Duration::MAX } else { wait });
             session.stop_waiting_for_the_exit(true);
         });
         if timer.is_err() || !say_goodbye_at_exit(self) {
@@ -55,10 +62,28 @@ impl Session {
         }
     }
 
+    /// `_exit` runs no handlers, so the goodbye may never be said. Only `driftsum run` can then tell the agent the exit
+    /// code. Without it, the agent goes by what the program last said, which is that it has closed.
+    fn prepare_for_silence(&self, state: &mut State) {
+        if !self.has_launcher() {
+            state.to_agent.if_silent(Silence::Close, None);
+        } else if let Some(record) = self.options.launcher_dir.exit_record() {
+            state.to_agent.if_silent(Silence::AskLauncher, Some(record));
+        }
+    }
+
+    /// Whether `driftsum run` has started this process.
+    fn has_launcher(&self) -> bool {
+        self.options.launcher_dir.path().is_some()
+    }
+
     /// Ends all calls, but keeps the connection until [`Session::say_goodbye`].
     pub fn leave_without_goodbye(&self) {
         self.end(|state| state.goodbye = Some(Goodbye::AtExit));
-        self.with_state(|state| state.goodbye = state.goodbye.and(Some(Goodbye::AtExit)));
+        // Under another launcher the exit may wait for the peers, in `MPI_Finalize`, so a goodbye that is due soon stays so.
+        if self.has_launcher() {
+            self.with_state(|state| state.goodbye = state.goodbye.and(Some(Goodbye::AtExit)));
+        }
     }
 
     /// Says the goodbye that has been put off, if there is one.

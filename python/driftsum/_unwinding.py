@@ -1,0 +1,83 @@
+"""Tells whether the exception that is being handled is going to end the process.
+
+`sys.exc_info()` is the same in a `finally` that passes an error on as in an `except` that puts an
+end to it. The bytecode differs, so this follows the way that the exception has yet to go. In any
+doubt the answer is no.
+"""
+
+import dis
+import inspect
+import sys
+from types import FrameType
+
+_SUSPENDS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+
+
+def is_bound_to_fail(error: BaseException) -> bool:
+    """Whether the running handler raises `error` again, and nothing further out could catch it."""
+    # A prompt outlives any error, and C functions such as `list` absorb a `StopIteration`.
+    if is_interactive() or isinstance(error, StopIteration) or error.__traceback__ is None:
+        return False
+    frame = error.__traceback__.tb_frame
+    if not _passes_it_on(frame, is_handling=True):
+        return False
+    while frame.f_back:
+        frame = frame.f_back
+        if not _passes_it_on(frame, is_handling=False):
+            return False
+    # Otherwise C code has called the outermost frame, and may carry on.
+    name = frame.f_globals.get("__name__")
+    return name == "runpy" or (name, frame.f_code.co_name) == ("__main__", "<module>")
+
+
+def is_interactive() -> bool:
+    return hasattr(sys, "ps1") or bool(sys.flags.inspect)
+
+
+def _passes_it_on(frame: FrameType, *, is_handling: bool) -> bool:
+    """Whether every path takes the exception out of this frame.
+
+    If the frame `is_handling` it, the paths begin at the running instruction. Otherwise they begin
+    at the handler that covers that instruction.
+    """
+    code = frame.f_code
+    bytecode = dis.Bytecode(code)
+    # Python 3.10 has no table of handlers.
+    table = getattr(bytecode, "exception_entries", None)
+    if table is None or code.co_flags & _SUSPENDS or code.co_name == "__del__":
+        return False
+    instructions = list(bytecode)
+    index_of = {it.offset: index for index, it in enumerate(instructions)}
+    outside = -1
+
+    def handler_for(index: int) -> int:
+        offset = instructions[index].offset
+        return next((index_of[it.target] for it in table if it.start <= offset < it.end), outside)
+
+    running = max(index for offset, index in index_of.items() if offset <= frame.f_lasti)
+    pending, seen = [running if is_handling else handler_for(running)], set[int]()
+    while pending:
+        index = pending.pop()
+        is_new = index not in seen
+        seen.add(index)
+        if not is_new or index == outside:
+            continue
+        it = instructions[index]
+        if it.opname == "RERAISE" or (it.opname, it.arg) == ("RAISE_VARARGS", 0):
+            pending.append(handler_for(index))
+            continue
+        if index + 1 == len(instructions) or _may_end_it(it, instructions[index + 1]):
+            return False
+        if it.opcode in dis.hasjrel:
+            pending.append(index_of[it.argval])
+        if not it.opname.startswith(("JUMP_FORWARD", "JUMP_BACKWARD")):
+            pending.append(index + 1)
+    # A handler that loops for ever doesn't fail.
+    return outside in seen
+
+
+def _may_end_it(it: dis.Instruction, following: dis.Instruction) -> bool:
+    """Whether the handler ends here, or may put another exception or exit code in its place."""
+    if it.opname == "POP_EXCEPT":
+        return following.opname != "RERAISE"
+    return it.opname.startswith(("RETURN", "RAISE")) or it.argval in ("exit", "_exit")

@@ -1,0 +1,191 @@
+"""A rank closes during an exception, and its exit code comes late, or never reaches the library."""
+
+import sys
+import textwrap
+
+import pytest
+from launching import run_on_hosts, run_together
+from test_launcher_verdicts import program, run
+
+FAILS_ONCE = """
+    import atexit, threading
+    comm = driftsum.init(replica_size=1)
+    try:
+        train(comm, 3)
+        if (comm.rank, life) == (1, 0):
+            {before}
+            raise MemoryError
+        train(comm, 6)
+        print("reached", comm.committed, "in life", life)
+    {cleanup}
+"""
+
+# The sleeps only give rank 0 the time to give up, should it take the failure for a close.
+SLOW_FAILURES = {
+    "finally": ("pass", "finally: comm.close(); time.sleep(2 * (comm.committed < 6))", {}),
+    "raise": ("pass", "except MemoryError: comm.close(); time.sleep(2); raise", {}),
+    # Nothing foretells these, so the exit must begin before the wait for it is over.
+    "exit handler": (
+        "atexit.register(time.sleep, 5)",
+        "except MemoryError: comm.close(); sys.exit(3)",
+        {"DRIFTSUM_TEST_EXIT_WITHIN": "4s"},
+    ),
+    "thread": (
+        "threading.Thread(target=time.sleep, args=[5]).start()",
+        "except MemoryError: comm.close(); raise OSError",
+        {"DRIFTSUM_TEST_EXIT_WITHIN": "4s"},
+    ),
+    "_exit": (
+        "pass",
+        "except MemoryError: comm.close(); os._exit(3)",
+        {"DRIFTSUM_TEST_EXIT_WITHIN": "1h"},
+    ),
+}
+
+
+def under_a_shell(script, **settings):
+    """Runs two ranks, of which each is started again if it fails."""
+    script = program(script).replace("DRIFTSUM_RESTARTS", "LIFE")
+    # The pause only gives rank 0 the time to give up, should it take the exit for a close.
+    twice = 'export DRIFTSUM_RANK=$0; LIFE=0 python -c "$1" || { sleep 1; LIFE=1 python -c "$1"; }'
+    commands = (["sh", "-c", twice, rank, script] for rank in range(2))
+    return run_together(*commands, world_size=2, **settings)
+
+
+@pytest.mark.parametrize("how", SLOW_FAILURES)
+def test_a_rank_that_closes_and_then_fails_is_waited_for(tmp_path, how):
+    before, cleanup, variables = SLOW_FAILURES[how]
+    script = FAILS_ONCE.format(before=before, cleanup=cleanup)
+    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", script, **variables)
+    assert code == 0 and "TooManyMissing" not in output, output
+    assert "[0] reached 6 in life 0" in output and "[1] reached 6 in life 1" in output, output
+
+
+@pytest.mark.parametrize(
+    ("cleanup", "settings"),
+    [
+        (SLOW_FAILURES["finally"][1], {}),
+        ("except MemoryError: comm.close(); sys.exit(3)", {"test_exit_within": "1h"}),
+    ],
+    ids=["finally", "exit code"],
+)
+def test_it_is_waited_for_under_another_launcher_too(cleanup, settings):
+    output = under_a_shell(FAILS_ONCE.format(before="pass", cleanup=cleanup), **settings)
+    assert "TooManyMissing" not in output and output.count("reached") == 2, output
+
+
+# Rank 0 can only end by hearing that rank 1 has left for good.
+RUNS_OUT = """
+    import atexit
+    told = pathlib.Path(os.environ["DRIFTSUM_TOLD"])
+    comm = driftsum.init(replica_size=1)
+    train(comm, 1)
+    if comm.rank == 0:
+        try:
+            train(comm, 2)
+        except driftsum.TooManyMissing as error:
+            told.touch()
+            assert "for good" in str(error)
+        sys.exit()
+    try:
+        try:
+            raise EOFError
+        finally:
+            {cleanup}
+    except EOFError:
+        {then}
+"""
+
+QUICK_EXITS = {
+    "_exit": "comm.close(); os._exit(0)",
+    "exec": "comm.close(); os.execlp('sh', 'sh', '-c', f'until [ -e {told} ]; do sleep 1; done')",
+}
+
+
+@pytest.mark.parametrize("how", QUICK_EXITS)
+@pytest.mark.parametrize("launcher", ["one host", "two hosts", "a shell"])
+def test_a_rank_that_closes_and_runs_no_exit_handler_has_left_for_good(tmp_path, launcher, how):
+    script = RUNS_OUT.format(cleanup="pass", then=QUICK_EXITS[how])
+    settings = {"told": tmp_path / "told", "timeout": "1h", "test_exit_within": "1h"}
+    if launcher == "a shell":
+        under_a_shell(script, **settings)
+    else:
+        layout = [2] if launcher == "one host" else [1, 1]
+        run_on_hosts(layout, "python", "-c", program(script), **settings)
+    assert settings["told"].exists()
+
+
+@pytest.mark.parametrize(
+    ("cleanup", "then"),
+    [
+        ("comm.close(); wait_for(told.exists)", "pass"),
+        ("pass", "comm.close(); atexit.register(wait_for, told.exists)"),
+    ],
+    ids=["in finally", "at exit"],
+)
+def test_a_rank_that_closes_and_does_not_fail_may_wait_for_its_peers(tmp_path, cleanup, then):
+    """As it does in `MPI_Finalize`."""
+    script = RUNS_OUT.format(cleanup=cleanup, then=then)
+    under_a_shell(script, told=tmp_path / "told", timeout="1h")
+    assert (tmp_path / "told").exists()
+
+
+def cleans_up(handler):
+    return f"def work():\n    try: raise OSError\n    {handler}\n"
+
+
+FINALLY = cleans_up("finally: ask()")
+STACKS = [
+    (True, FINALLY + "work()"),
+    (True, FINALLY + "try: work()\nfinally: print()"),
+    (True, FINALLY + "try: work()\nexcept OSError as error: print(error); raise"),
+    (True, cleans_up("finally:\n        for _ in range(2): ask()") + "work()"),
+    (True, cleans_up("except OSError as error: ask(); raise") + "work()"),
+    (False, FINALLY + "try: work()\nexcept OSError: pass"),
+    (False, FINALLY + "with contextlib.suppress(OSError): work()"),
+    (False, FINALLY + "threading.Thread(target=work).start()"),
+    (False, FINALLY + "atexit.register(work)"),
+    (False, FINALLY + "class Owner:\n    def __del__(self): work()\nOwner()"),
+    (False, FINALLY.replace("OSError", "StopIteration") + "list(iter(work, 0))"),
+    (False, FINALLY.replace("raise OSError", "yield") + "next(work())"),
+    (False, cleans_up("finally: ask(); sys.exit()") + "work()"),
+    (False, cleans_up("except OSError: ask()") + "work(); raise OSError"),
+    (False, cleans_up("except OSError: ask(); raise SystemExit") + "work()"),
+    (False, cleans_up("except OSError:\n        if ask(): raise") + "work()"),
+    (False, cleans_up("except OSError:\n        while True: ask(); 1 / 0") + "work()"),
+]
+
+
+@pytest.mark.parametrize(("is_bound", "script"), STACKS, ids=map(str, range(len(STACKS))))
+def test_only_an_exception_that_nothing_can_catch_is_bound_to_fail(is_bound, script):
+    prelude = textwrap.dedent("""
+        import atexit, contextlib, sys, threading
+        from driftsum._unwinding import is_bound_to_fail
+        def ask(): print("bound:", is_bound_to_fail(sys.exc_info()[1]))
+    """)
+    output = run_together(["sh", "-c", 'python -c "$0"; true', prelude + script])
+    assert f"bound: {is_bound and sys.version_info >= (3, 11)}" in output, output
+
+
+@pytest.mark.xfail(strict=True, reason="peers must hear of a close before the exit code is known")
+def test_a_rank_that_decides_to_fail_long_after_it_has_closed_is_waited_for(tmp_path):
+    script = """
+        if (left := pathlib.Path("left")).exists():
+            sys.exit()
+        comm = driftsum.init(replica_size=1)
+        try:
+            train(comm, 3)
+            if (comm.rank, life) == (1, 0):
+                raise MemoryError
+            train(comm, 6)
+        except driftsum.TooManyMissing:
+            left.touch()
+        except MemoryError:
+            comm.close()
+            # As if it wrote a log. That takes at most a minute.
+            end = time.monotonic() + 60
+            wait_for(lambda: left.exists() or time.monotonic() > end)
+            sys.exit(3)
+    """
+    run(tmp_path, "-n2 --restart --max-restarts=1", script)
+    assert not (tmp_path / "left").exists()
