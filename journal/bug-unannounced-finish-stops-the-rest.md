@@ -7,10 +7,13 @@ Status: open
 **Cause.** That is just what a crash of those hosts looks like. The first death begins a view change, and the later ones take its quorum. A wedge stops every
 group, and can't be taken back.
 
-**Fix.** None yet. `close()` returns before its agent has even read of it. In a trial it waited, for up to 2 s, until the agent had handed the news to its connections and hung up, which needs no
-answer from the network. That worked, but has not been tested with the present way of closing, and so is not in. It would leave an agent that is frozen for longer, and news that the network loses
-just then. No fix is possible for those, since the other hosts see exactly what a crash would show them.
+**Fix.** In part. `close()` used to return before its agent had even read of it, so a launcher could kill a busy agent first. Now it waits, for up to 2 s, until the agent has handed
+the news to its connections and hung up. That needs no answer from the network.
+
+What remains is an agent that is frozen for longer, news that the network loses just then, and an agent that is killed along with its rank, or during [a goodbye that is put off](bug-closing-after-an-error-ends-the-job.md).
+No fix is possible for those, since the other hosts see exactly what a crash would show them.
 
 **Test.** `still_open_hosts_that_are_killed_before_they_say_that_they_have_finished_stop_the_rest` in `crates/protocol/tests/membership/open.rs`.
+For the part that is fixed, `test_close_waits_for_a_slow_agent_which_a_launcher_might_kill_next` in `tests/test_departures.py`.
 
-**Cost.** Work in a group of the remaining hosts ends with an error. No sum is wrong.
+**Cost.** Work in a group of the remaining hosts ends with an error. No sum is wrong. `close()` takes one turn of the agent longer, and 2 s if that is frozen.

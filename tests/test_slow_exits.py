@@ -43,6 +43,11 @@ SLOW_FAILURES = {
 }
 
 
+def skip_if_unforeseen(cleanup):
+    if sys.version_info < (3, 11) and "sleep" in cleanup:
+        pytest.skip("Python 3.10 doesn't show whether an exception will be caught")
+
+
 def under_a_shell(script, **settings):
     """Runs two ranks, of which each is started again if it fails."""
     script = program(script).replace("DRIFTSUM_RESTARTS", "LIFE")
@@ -55,6 +60,7 @@ def under_a_shell(script, **settings):
 @pytest.mark.parametrize("how", SLOW_FAILURES)
 def test_a_rank_that_closes_and_then_fails_is_waited_for(tmp_path, how):
     before, cleanup, variables = SLOW_FAILURES[how]
+    skip_if_unforeseen(cleanup)
     script = FAILS_ONCE.format(before=before, cleanup=cleanup)
     code, output = run(tmp_path, "-n2 --restart --max-restarts=1", script, **variables)
     assert code == 0 and "TooManyMissing" not in output, output
@@ -70,6 +76,7 @@ def test_a_rank_that_closes_and_then_fails_is_waited_for(tmp_path, how):
     ids=["finally", "exit code"],
 )
 def test_it_is_waited_for_under_another_launcher_too(cleanup, settings):
+    skip_if_unforeseen(cleanup)
     output = under_a_shell(FAILS_ONCE.format(before="pass", cleanup=cleanup), **settings)
     assert "TooManyMissing" not in output and output.count("reached") == 2, output
 
