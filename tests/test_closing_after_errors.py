@@ -87,7 +87,6 @@ def test_exit_1_is_a_crash_under_another_launcher_too(finalizer):
     assert "TooManyMissing" not in run_together(*commands, world_size=2, replica_size=1)
 
 
-@pytest.mark.xfail(strict=True, reason="`_exit` runs no handler, so the goodbye is never said")
 def test_a_rank_that_closes_in_a_handler_and_skips_its_exit_handlers_has_left_for_good(tmp_path):
     script = """
         comm = driftsum.init()
@@ -100,6 +99,6 @@ def test_a_rank_that_closes_in_a_handler_and_skips_its_exit_handlers_has_left_fo
                 os._exit(0)
         comm.barrier()
     """
-    # A rank that is held up before its exit says goodbye after all, so one run proves nothing.
-    for _ in range(5):
-        assert "left the job for good" in run(tmp_path, "-n2", script, DRIFTSUM_TIMEOUT="5s")[1]
+    # With the usual half second, a rank that is held up before its exit would say goodbye itself.
+    _, output = run(tmp_path, "-n2", script, DRIFTSUM_TIMEOUT="1h", DRIFTSUM_TEST_EXIT_WITHIN="1h")
+    assert "left the job for good" in output

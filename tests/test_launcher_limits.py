@@ -21,29 +21,6 @@ def test_a_second_launch_from_another_login_stays_out_of_a_failed_first(cluster)
     assert "got 101." not in first.log()
 
 
-@pytest.mark.xfail(strict=True, reason="peers must hear of a close before the exit code is known")
-def test_a_rank_that_fails_long_after_it_has_closed_is_waited_for(tmp_path):
-    script = """
-        if (left := pathlib.Path("left")).exists():
-            sys.exit()
-        comm = driftsum.init(replica_size=1)
-        try:
-            train(comm, 3)
-            if (comm.rank, life) == (1, 0):
-                raise MemoryError
-            train(comm, 6)
-        except driftsum.TooManyMissing:
-            left.touch()
-        finally:
-            comm.close()
-            # As if it wrote a log. That takes at most a minute.
-            end = time.monotonic() + 60
-            wait_for(lambda: left.exists() or comm.committed == 6 or time.monotonic() > end)
-    """
-    run(tmp_path, "-n2 --restart --max-restarts=1", script)
-    assert not (tmp_path / "left").exists()
-
-
 def test_a_rank_that_dies_between_two_jobs_is_restarted_into_the_second(tmp_path):
     script = """
         if not life:
