@@ -8,9 +8,10 @@ Status: fixed
 The check allowed that minute only when agents were all that was left.
 
 **Fix.** To allow the minute everywhere would hide real stalls. So recovery gets only the seconds, at most 60, in which no voter has a rank, and some voter's view has a member on a host that
-lost power and at whose address no machine answers. The check takes that from the simulated world, and not from an agent's opinion. In that state it also restarts a host
+is gone from its address, and never refused that voter's dial. The check takes that from the simulated world, and not from an agent's opinion. In that state it also restarts a host
 that was to stay dead, since the run is over and the next needs all hosts.
 
-**Test.** `a_relaunch_starts_once_the_old_agents_have_outwaited_a_host_without_power`. It catches the mutation `stay-in-the-way-of-a-relaunch`. Both seeds pass.
+**Test.** `a_relaunch_starts_once_the_old_agents_have_outwaited_a_host_without_power`. It catches the mutation `stay-in-the-way-of-a-relaunch`. Both seeds pass, and so does 1752001690, in which a host
+was killed and moved before anybody had dialled it again.
 
 **Cost.** None known.

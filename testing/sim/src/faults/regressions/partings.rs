@@ -104,7 +104,8 @@ fn a_replacement_that_was_turned_away_does_not_get_the_place_later() {
 /// They stay for a minute, and the new ranks wait for them.
 #[test]
 fn a_relaunch_starts_once_the_old_agents_have_outwaited_a_host_without_power() {
-    for length in [ms(3000), None] {
+    // After the shortest outage, a host that has moved has refused no dial, though it had power.
+    for length in [ms(1), ms(3000), None] {
         run_regression_from(0, &[Ending::StartedOver], |case| {
             one_copy(case, 3);
             case.cluster.settings.max_missing = 1;
