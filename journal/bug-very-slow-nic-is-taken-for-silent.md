@@ -8,7 +8,8 @@ now passes, but only by its timing. No sum is wrong, and the report names the mi
 **Cause.** A packet is a sign of life only once all of it has arrived, and the host's answers queue behind its frames.
 
 **Fix.** None. One was tried in the simulator: every segment that arrives counted as a sign of life, whole packet or not. The test's host was then evicted in 14 of its 150 seeds, against 16
-without. So the cause above is not the main one there, or the simulator's segments, of up to 62 KB, are too coarse to show the gain. That was not traced, and the change was not kept.
+without. So the cause above is not the main one there, or the simulator's segments, of up to 62 KB, are too coarse to show the gain. The change was not kept.
+The second is likelier: in all 16 seeds, every NIC of the host had slowed to 40 KB/s, in 14 of them outward, and at that rate one such segment takes three times `patience`. No packet was traced.
 Keep `patience` above the time of a few frames on the slowest NIC.
 
 **Test.** `still_open_a_host_whose_frames_take_longer_than_patience_is_evicted` in `testing/sim/src/faults/regressions/open.rs` passes for as long as
