@@ -9,7 +9,7 @@ Records show [a stall](#a-stall-that-is-left) and [memory that isn't freed](bug-
 
 ```sh
 testing/checks/everything /tmp/records 4     # the number picks the seeds; those used so far are below
-python -m testing.checks.thousand /tmp/records 1 --seconds 40
+python -m testing.checks.paced /tmp/records 2 --seconds 120     # 1,000 ranks; give it 32 idle cores
 python -m testing.soak /tmp/soak --faults 60 --gap 30 --host-timeout 10 --seed 1
 ```
 
@@ -32,17 +32,20 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | just after 00ecaa5 | `thousand`, a transactional job, on 8 shared cores | 1 | 3 | 3,984 | 1 |
 | with later fixes to firewalls, pauses, seeds and saves | `everything`, 18 | 52 | 471 | not counted | 1 |
 | with those to late updates, freed votes and the launcher too | `compiled` 14 and 15, `voters` 4 and 5, `partings` 2, `intruders` 5 | 6 | 101 | not counted | 0 |
-| 3414a06, after which the library has not changed | `everything`, 5 | 52 | 626 | not counted | 0 |
+| 3414a06 | `everything`, 5 | 52 | 626 | not counted | 0 |
 | 3414a06 | the soak, seed 2 | 1, of 30 minutes | 60 | 69,244 | 0 |
+| 5b274b7 | `everything`, 6, still without the workloads of the next row | 52 | 536 | not counted | 0 |
+| 5b274b7, and just after | `starts`, `relapses`, `divergers`, `forgetful`, `duties`, `quorums`, `titans`, `leaks` and `neighbours`, with their drafts | 20 | not counted | not counted | 4, all by mistakes in drafts |
+| the same | `paced`, with 128 ranks twice, and with 125 hosts of one rank | 3 | 24 | 4,435 | 0 |
 
-A launch counts as one fault. A result is one rank's, and a commit counts as one. Only the rows of 3414a06 are of the present library.
+A launch counts as one fault. A result is one rank's, and a commit counts as one. The library has had further fixes since 5b274b7.
 
 **The verifiers can fail.** After each run that passes, the further workloads forge its record in several ways, such as a bit, a member, a state, an exit code or a wait,
 and the run fails unless each is noticed. And before the fixes, four of them found the bugs that they were written for: see [the failed runs](#every-failed-run).
 
 ## Verdicts
 
-**63 held, 37 are broken, and 13 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**76 held, 36 are broken, and 1 was not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -60,14 +63,14 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P7 | held | | the families; `firewalls` pauses a host for 31 s | a subgroup of a plain job, which never takes a rank back |
 | P8 | held | | the families | two hosts, which can't lose one |
 | P9 | held | | the families, which kill any host | every order of arrival; counts of messages |
-| P10 | not checked | | | `thousand` passed only before the fixes. Its one run since then failed a bound on time, with too few cores |
+| P10 | not checked | | | `thousand` passed only before the fixes. Its one run since then failed a bound on time, with too few cores. `paced` has run with 128 ranks, and with 125 hosts of one rank, where no agent ended with over 37 sockets |
 | P11 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `terrain` | times |
 | P12 | **broken** | [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a proxy](bug-lost-large-packets-behind-a-proxy.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `firewalls` | |
 | P13 | held | | the families | |
 | P14 | held | | the families, `compiled`, `backend` | |
 | P15 | held | | `compiled` | barriers of subgroups |
 | P16 | held | | `exchanges`, `messages`, `callers` | |
-| P17 | held | | `flood`, `callers` | dropped handles |
+| P17 | held | | `flood`, `callers`, `forgetful` | |
 | P18 | **broken** | [CUDA: late arguments](bug-arguments-are-read-late.md) | the families from 1500, `callers`, `compiled` | |
 | P19 | held | | the families from 3000, `compiled`, `hoarders` | after `close` |
 | P20 | held | | `flood`, `mesh`, `callers`, `compiled` | |
@@ -77,14 +80,14 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P24 | held | | the families, `compiled` (`Incomplete`), `hoarders` (`OutOfMemory`) | `Mismatch` in a plain job |
 | P25 | held | | the families from 3000, `compiled` | differing types, roots and splits |
 | P26 | held | | `partings`; `compiled`, that none comes early | transactional jobs' choice of kind |
-| P27 | **broken** | [a quick exit after a close](bug-quick-exit-after-a-close-looks-like-a-crash.md) | `partings`, within 3 s more | a new process that takes the rank |
+| P27 | held | | `partings`, within 3 s more | a new process that takes the rank |
 | P28 | held | | the families, `callers`, `compiled` | |
 | P29 | held | | `compiled` | any bad argument but a null pointer |
 | P30 | held | | the families from 1500, `voters` | how soon a wait ends |
 | P31 | held | | the families, `firewalls` | |
 | P32 | held | | the families, `callers` | |
 | P33 | **broken** | [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
-| P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md), [a lone save](bug-a-lone-save-can-cost-a-replica.md) | the families, `firewalls`, `intruders` | everyone late together |
+| P34 | **broken** | [a short pause of a host](bug-agent-blames-its-own-short-pause-on-a-rank.md), [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md), [a lone save](bug-a-lone-save-can-cost-a-replica.md) | the families, `firewalls`, `intruders` | everyone late together |
 | P35 | held | | the families, `detour`, `firewalls` | over 32 hosts |
 | P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `watchers` | |
 | P37 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `rolling` | |
@@ -120,7 +123,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
 | P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
 | P69 | **broken** | [a rollback to the start](bug-a-rollback-to-the-start-keeps-a-buffer.md) | `checkpoints` | a writer that is always slower than `patience` |
-| P70 | not checked | | | No workload has torchft |
+| P70 | held | | `quorums`, within 3 s more | torchft's asynchronous quorums; a fault during `configure`, except by chance |
 | P71 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
 | P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
 | P73 | **broken** | [idle ranks](bug-idle-ranks-keep-freed-results.md) | `intruders`, that strangers don't make an agent grow | the 512 MiB, the 4 GiB, and a heal's memory |
@@ -130,14 +133,14 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P77 | held | | `intruders` | a job without a token |
 | P78 | held | | `firewalls`, `intruders` | |
 | P79 | held | | `intruders` | nonces; whether the cryptography is sound |
-| P80 | not checked | | | The check's namespaces have only one user |
+| P80 | held | | `neighbours` | another user who has the token |
 | P81 | held | | `intruders`: noise from a rank, and its writes to results | well-formed lies from a peer or a rank, which only the fuzzers tell |
 | P82 | held | | `intruders`, for the metrics' port | a forged state |
 | P83 | held | | `watchers`, within 3 s more | what a step waits for, but for missing ranks; that a healthy job prints nothing |
-| P84 | not checked | | | No workload has a rival setting, or another launcher |
+| P84 | held | | `starts`, with the real torchrun and Open MPI | Slurm and MPICH, which are only imitated; rival values of settings but the rank, the size and `max_missing` |
 | P85 | held | | the families, `compiled` | the GIL |
 | P86 | held | | the families, `callers` | which step a queued call's error names |
-| P87 | not checked | | | No workload leaks a token, or has RDMA |
+| P87 | held | | `leaks`, `starts` | whether the cryptography is sound; a lane after its first frame |
 | P88 | held | | `watchers`, 6.5 s after a fault began | slow paths; reports; whether a punctual rank is named |
 | P89 | held | | `terrain` | the syntax of `DRIFTSUM_NICS`; a job without a token |
 | P90 | held | | `firewalls`, `intruders` | |
@@ -146,26 +149,35 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P93 | held | | the families, `callers`, `partnered` | |
 | P94 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md) | `callers` | 65,000 groups |
 | P95 | held | | `callers`, for forks | 7,000 arrays; that a kept result costs no more memory |
-| P96 | not checked | | | No workload drops a handle |
-| P97 | not checked | | | No record shows that a duty moved |
+| P96 | held | | `forgetful` | transactional jobs; calls but `all_reduce` |
+| P97 | held | | `duties`, with hundreds of moves of each kind | that a slice is completed once shows only in its bits |
 | P98 | **broken** | [an early finish](bug-early-finish-sends-the-spares-away.md) | the soak | a spare in a minority |
 | P99 | **broken** | [an early finish](bug-early-finish-sends-the-spares-away.md), [a cut-off launcher](bug-cut-off-launcher-gives-up-in-a-whole-restart.md) | `launches`, the soak | a cut-off majority |
-| P100 | not checked | | | No workload counts restarts |
-| P101 | not checked | | | No workload has torchrun |
-| P102 | not checked | | | No workload reads the log, or makes these mistakes |
+| P100 | held | | `relapses` | the exact rate of the decay |
+| P101 | held | | `starts` | torchrun on several nodes |
+| P102 | held | | `starts`, within 3 s more | the other causes that the notice can name |
 | P103 | held | | `habits` | optimizers but SGD and AdamW; other types |
 | P104 | **broken** | [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
 | P105 | held | | `habits` | |
 | P106 | held | | `habits`, `checkpoints` | |
 | P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [two unseen mistakes](bug-two-mistakes-go-unseen.md), [a step between loops](bug-a-step-between-loops-is-accepted.md) | | No workload makes these mistakes |
-| P108 | not checked | | | No workload lets replicas differ |
+| P108 | held | | `divergers` | sharded models; the comparisons after a rank has come; which difference is the first, once it has spread to the weights |
 | P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
-| P110 | not checked | | | No workload has TorchTitan |
+| P110 | held | | `titans`, with FSDP inside three replicas | the refusals; pipelines |
 | P111 | **broken** | [PyTorch 2.11](bug-no-flight-recorder-on-the-oldest-pytorch.md) | | No workload has the profiler |
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
-| P113 | not checked | | | No workload attacks a launcher |
+| P113 | held | | `neighbours`, `relapses` | the Slurm recipe's token; datagrams with a right tag under another token |
 
-[A refused callback](bug-callback-counts-drift-apart.md) and [a fault of the simulator's check](bug-check-gives-a-relaunch-half-a-minute.md) break no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed, or [a lone one from the same line](bug-a-lone-save-from-the-same-line.md).
+[A refused callback](bug-callback-counts-drift-apart.md) breaks no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed, or [a lone one from the same line](bug-a-lone-save-from-the-same-line.md).
+
+## Where the load of a thousand ranks comes from
+
+`thousand` once took the machine's load to 880. That was not repeated, so the cause is inferred from smaller runs. It is not the start: ranks are forked one at a time, from a process that has done the imports.
+But each result wakes all ranks at once, a rank that waits wakes ten times a second, and an agent takes 1.5 to 2% of a core even with small steps.
+Measured with 128 ranks and with 125 hosts, that comes to an estimated 5 to 7 cores for the whole job, and that run had 8, which it shared.
+Once processors are short, every rank that has woken stands in their queue, and the load counts it. Without pacing, 128 ranks on one shared core added up to 26.
+
+`paced` spreads the ranks' own work over 3 s. On 8 shared cores, 128 ranks then added 1 to 2 to the load, with one brief peak of 11. 125 hosts of one rank added 20 to 30, while they used about 2 cores.
 
 ## A stall that is left
 
@@ -196,3 +208,6 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `compiled` 5, in a draft | 00ecaa5 | the job never became whole | The check was wrong. A frozen host woke in time, its replacement was rightly refused, and the check then killed the one and didn't restart the other. It now does, as for ranks in Python |
 | `thousand` 2 | just after 00ecaa5 | after a pause of 31 s, the job took 47 s to become whole, where the bound is 30. All sums were right | **Not settled.** The load reached 880 on 8 cores, and ranks' sleeps of 1 s took up to 9. Whether the library or other work made that load was not measured. One agent also exited as it started, which led to [a lost last message](bug-last-message-before-a-close-is-lost.md), since fixed |
 | the soak, 72 | that of `everything`, 18 | it never ended, though the job was whole and training | The check was wrong. A place had gone back to its first host, so a rebooted spare had no move to print, and the check waited for that line. A second try failed at once on a stale build |
+| `starts` 0, in a draft | 5b274b7 | a malformed `DRIFTSUM_TIMEOUT` was accepted; a second torchrun's workers didn't wait | The check was wrong twice. It also gave `timeout=`, which rightly won. And without a fixed port the second torchrun was another job, which rightly began at step 0 |
+| `neighbours` 0, in two drafts | 5b274b7 | no rank started; the run never ended | The check was wrong. Its user could not run Python, and then it tried to kill itself along with a host |
+| `quorums` 0, in a draft | 5b274b7 | the verifier missed a forged time | It had no bound for the paused rank itself. It now has, and that record passes |
