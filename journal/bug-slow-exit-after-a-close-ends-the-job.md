@@ -17,7 +17,7 @@ Under a launcher other than `driftsum run`, and after `driftsum_close` in C, tha
 
 [A rank that decides to fail only later](bug-failing-long-after-a-close-ends-the-job.md) is still taken to have left on purpose.
 
-**Test.** `tests/test_slow_exits.py`, and `test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for` in `tests/test_c.py`. Only Python 3.11 was run. On 3.10 the first point does nothing.
+**Test.** `tests/test_slow_exits.py`, and `test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for` in `tests/test_c.py`. They were run on Python 3.11, and the cases of the bytecode analysis also on 3.10, 3.12 and 3.13. On 3.10 the first point does nothing.
 
 **Cost.** One script gets worse: `finally: comm.close(); MPI.Finalize()`, or any other wait for peers in that cleanup, under an error that nothing catches. Its peers now wait for `timeout`, as after any
 crash, where they got `TooManyMissing` within a second. So they do if a function that the cleanup calls waits for them and then exits with 0. Under `driftsum run`, slow exit handlers now delay the news of a close
