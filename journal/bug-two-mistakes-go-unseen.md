@@ -1,15 +1,23 @@
-# `Replica` accepts data that is zipped with its loop, and a second optimizer outside `state`
+# `Replica` accepted data that was zipped with its loop, and a second optimizer outside `state`
 
-Status: open
+Status: fixed
 
 **How it showed.** An independent check ran `for i, batch in zip(replica.iterations(n), data)` with a list and with a generator, and a body that got its iterator through
 `functools.partial`. None was refused, though an abort skips a batch there, and a replacement starts again. And an `update` that stepped a second optimizer, of a parameter
 outside the model, left the replicas with different values of it and no error.
 
-**Cause.** The watch for iterators sees only those of a `DataLoader`, and those that the body names. Only the first optimizer's parameters are checked.
+**Cause.** The watch for iterators saw only those of a `DataLoader`, and those that the body names. Only the first optimizer's parameters were checked.
 
-**Fix.** None has been tried, for lack of time. `gc.get_referrers` could find the `zip` that holds the loop, and a global hook could see every optimizer's step.
+**Fix.** After a loop's first body, `gc.get_referrers` finds each `zip` or `map` that is reading the loop. If another of its iterators moves by the end of the second body, that body is refused
+before it commits. Counters, a `tqdm` over one, generators that read `replica.iteration`, and parts of `state` that are read after the loop are exempt. The older watch now looks into a `functools.partial`.
 
-**Test.** `test_a_mistake_that_no_check_sees_is_refused` in `tests/test_replica_unseen.py`, which is expected to fail.
+With an `update` of the script's own, `Replica` lists the process's other parameters, and the other optimizers of the model's. It refuses a parameter that got a gradient in the first body and that
+`update` then changes, and an optimizer whose state `update` changes, if a heal is possible. Either is let through if a change to it shows in some `state_dict`. The error comes right after that update, before `on_commit`.
 
-**Cost.** None known.
+**Test.** `test_a_mistake_that_no_check_sees_is_refused` in `tests/test_replica_unseen.py`, and `tests/test_replica_beside_the_loop.py`, where half of the scripts are right and must not be refused.
+
+**Cost.** Two or more searches of the process's objects for each line that calls `iterations`, and up to two at the start for an `update`. A script that zips the loop with a list whose values don't matter,
+such as the frames of a spinner, needs `check_loader=False`.
+
+These still pass: a partner that doesn't show its place, such as a file, `map(load, itertools.count())` or a generator with only a random generator of its own; a `zip` in a loop of one iteration, if the body doesn't name the iterator;
+and an outside parameter that gets no gradient in the first body.

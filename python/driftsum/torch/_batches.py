@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import dataclasses
+import functools
 import gc
 import inspect
 import itertools
@@ -22,7 +23,7 @@ import driftsum
 from driftsum.torch import _batch_seeds
 
 # How many calls or wrappers deep the watch looks for an iterator.
-_DEPTH = 3
+DEPTH = 3
 
 
 @dataclasses.dataclass(frozen=True)
@@ -198,9 +199,9 @@ class StreamWatch:
 
     def look_at(self, body: object) -> None:
         """`body` is a function, or the frame that holds the loop."""
-        found = _iterators_of(body, _DEPTH)
+        found = _iterators_of(body, DEPTH)
         self._named = [
-            (name, it, _position(it, _DEPTH))
+            (name, it, place_of(it, DEPTH))
             for name, it in found
             if not any(it is exempt for exempt in self._exempt)
         ]
@@ -210,7 +211,7 @@ class StreamWatch:
         if Batches._requests != self._requests:
             return None
         for name, iterator, before in self._named:
-            if _position(iterator, _DEPTH) != before:
+            if place_of(iterator, DEPTH) != before:
                 return f"the iterator `{name}`"
         for it in _loader_iterators():
             # One that has been read to its end was an evaluation's.
@@ -236,6 +237,10 @@ def _iterators_of(body: object, depth: int) -> Iterator[tuple[str, object]]:
     """The iterators that the body names, if it calls `next` or `zip`, and those of its helpers."""
     code: CodeType
     scope: Mapping[str, object]
+    if type(body) is functools.partial:
+        yield from _iterators_of(body.func, depth)
+        yield from _bound_iterators(body)
+        return
     owner = body.__self__ if isinstance(body, MethodType) else None
     body = body.__func__ if isinstance(body, MethodType) else body
     if inspect.isframe(body):
@@ -255,11 +260,27 @@ def _iterators_of(body: object, depth: int) -> Iterator[tuple[str, object]]:
             yield from _iterators_of(
                 value if name in scope else MethodType(value, owner), depth - 1
             )
+        elif type(value) is functools.partial and depth:
+            if value.func is next or getattr(value.func, "__module__", "") == scope.get("__name__"):
+                yield from _iterators_of(value, depth - 1)
         elif issubclass(type(value), Iterator) and names & {"next", "zip"}:
             yield name, value
 
 
-def _position(iterator: Any, depth: int) -> object:
+def _bound_iterators(call: functools.partial[object]) -> Iterator[tuple[str, object]]:
+    """Those among its arguments, if its function is `next`, or calls `next` or `zip`."""
+    code = getattr(call.func, "__code__", None)
+    if call.func is next or (code and {"next", "zip"} & set(code.co_names)):
+        names = (
+            code.co_varnames[isinstance(call.func, MethodType) : code.co_argcount] if code else ()
+        )
+        named = zip(itertools.chain(names, itertools.repeat("*args")), call.args, strict=False)
+        for name, value in (*named, *call.keywords.items()):
+            if issubclass(type(value), Iterator):
+                yield name, value
+
+
+def place_of(iterator: Any, depth: int) -> object:
     """Something that changes when the iterator advances. Each kind shows that in its own way."""
     frame = getattr(iterator, "gi_frame", None)
     fields = frame.f_locals if frame else getattr(iterator, "__dict__", {})
@@ -268,5 +289,5 @@ def _position(iterator: Any, depth: int) -> object:
         None if fields else operator.length_hint(iterator, -1),
         frame and frame.f_lasti,
         {name: value for name, value in fields.items() if type(value) is int},
-        [_position(it, depth - 1) for it in inner if issubclass(type(it), Iterator)],
+        [place_of(it, depth - 1) for it in inner if issubclass(type(it), Iterator)],
     )

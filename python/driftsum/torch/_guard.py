@@ -103,6 +103,10 @@ class Guard:
     def _by_part(self) -> dict[str, Facts]:
         return {name: _digest.of_part(name, part) for name, part in self._state.items()}
 
+    def all_facts(self) -> Facts:
+        """With the model's buffers and extra state, which a heal carries too."""
+        return self._own_facts() | _digest.of_part("model", self._model)
+
     def _own_facts(self) -> Facts:
         optimizer = _digest.of_optimizer(self._optimizer, self._parameters)
         return self._weights() | optimizer | self.state_facts()

@@ -89,7 +89,7 @@ def check_optimizer(optimizer: Optimizer, model: nn.Module, state: Sequence[Stat
 
 
 def check_earlier_replica(policy: Policy) -> None:
-    if _may_heal(policy):
+    if may_heal(policy):
         raise ConfigError(
             "this Replica trains after a later one was made, but a heal carries only the newest "
             "one's state. To train two models by turns, give one Replica an nn.ModuleList of both, "
@@ -97,7 +97,7 @@ def check_earlier_replica(policy: Policy) -> None:
         )
 
 
-def _may_heal(policy: Policy) -> bool:
+def may_heal(policy: Policy) -> bool:
     return policy.may_lose_replicas or os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
 
 
@@ -126,7 +126,7 @@ class Habits:
 
     def check_start(self, body: object, state_facts: _digest.Facts) -> None:
         """`body` is a function, or the frame that holds the loop."""
-        if self._policy.unguarded and _may_heal(self._policy):
+        if self._policy.unguarded and may_heal(self._policy):
             raise ConfigError(
                 f"the script has called {self._policy.unguarded} before its first iteration. A "
                 "replacement would be alone in that call, and fail. Make it only `if not "

@@ -7,13 +7,12 @@ itself. If that is not what its donor holds, it must not train with it.
 import gc
 from collections.abc import Callable, Iterator
 
-import torch
 from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
 
 import driftsum
 from driftsum.torch._digest import digest
-from driftsum.torch._state import local
+from driftsum.torch._state import has_values, local
 
 
 def digests(model: nn.Module) -> list[str]:
@@ -47,11 +46,5 @@ def _outside(model: nn.Module) -> Iterator[tuple[nn.Module, str, Tensor]]:
     own = {id(it) for it in model.parameters()}
     for module in [it for it in gc.get_objects() if issubclass(type(it), nn.Module)]:
         for name, it in vars(module).get("_parameters", {}).items():
-            if isinstance(it, DTensor) and id(it) not in own and _has_values(local(it)):
+            if isinstance(it, DTensor) and id(it) not in own and has_values(local(it)):
                 yield module, f"{type(module).__name__}.{name}", it
-
-
-def _has_values(part: Tensor) -> bool:
-    """FSDP2 and offloading free a tensor's memory, and keep its shape."""
-    is_plain = type(part) is Tensor and part.layout == torch.strided and not part.is_meta
-    return is_plain and part.untyped_storage().nbytes() > 0

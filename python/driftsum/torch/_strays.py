@@ -1,0 +1,138 @@
+"""Notices an `update` that trains something which no heal would bring."""
+
+import contextlib
+import gc
+import weakref
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.distributed.tensor import DTensor
+from torch.optim import Optimizer
+
+from driftsum import ConfigError
+from driftsum._inputs import Inputs
+from driftsum.torch._digest import digest
+from driftsum.torch._state import Stateful, groups_of, has_values, local
+
+# A write through `.data` shows only in a tensor's value. A first step may have a rate of 0.
+_UPDATES_CHECKED_BY_VALUE = 2
+
+
+class Strays:
+    """Watches the parameters outside the model, and the model's optimizers outside `state`.
+
+    To have those is no mistake: a script may train a probe to evaluate with. So one is refused only
+    once `update` has changed it, and only if no `state_dict` holds it.
+    """
+
+    def __init__(self, model: nn.Module, shared: Sequence[Stateful]) -> None:
+        """`shared` is the optimizer and the parts of `state`."""
+        self._model, self._shared = model, shared
+        self._parameters: list[weakref.ref[Tensor]] = []
+        self._optimizers: list[weakref.ref[Optimizer]] = []
+        self._first_gradients: dict[int, object] = {}
+        self._changed: list[Tensor | Optimizer] = []
+        self._updates = 0
+
+    def find(self, may_heal: bool) -> None:
+        """Call it before the first body. Without heals, an optimizer's state may be anywhere."""
+        modules = [self._model, *(it for it in self._shared if isinstance(it, nn.Module))]
+        known = {id(it) for module in modules for it in (*module.parameters(), *module.buffers())}
+        for it in _instances(Tensor, nn.Parameter, DTensor):
+            if it.requires_grad and it.is_leaf and id(it) not in known:
+                self._parameters.append(weakref.ref(it))
+                self._first_gradients[id(it)] = _gradient_mark(it)
+        for it in _instances(*_with_subclasses(Optimizer)) if may_heal else ():
+            is_ours = any(id(its) in known for group in groups_of(it) for its in group["params"])
+            if is_ours and not any(it is part for part in self._shared):
+                self._optimizers.append(weakref.ref(it))
+
+    @contextlib.contextmanager
+    def update(self) -> Iterator[None]:
+        if not self._updates:
+            # A master weight gets its gradient from `update`, and may be a mere copy.
+            self._parameters = [
+                weakref.ref(it)
+                for it in _alive(self._parameters)
+                if _gradient_mark(it) != self._first_gradients[id(it)]
+            ]
+        watched = [*_alive(self._parameters), *_alive(self._optimizers)]
+        before = [self._marks(it) for it in watched]
+        yield
+        self._changed += [
+            it for it, old in zip(watched, before, strict=True) if self._marks(it) != old
+        ]
+        self._updates += 1
+
+    def check(self, update: Callable[[], object], facts: Callable[[], object]) -> None:
+        """`facts` describes all that a heal carries."""
+        changed, self._changed = self._changed, []
+        if not changed:
+            return
+        settled = set(map(id, changed))
+        self._parameters = [it for it in self._parameters if id(it()) not in settled]
+        self._optimizers = [it for it in self._optimizers if id(it()) not in settled]
+        if parameters := [it for it in changed if isinstance(it, Tensor)]:
+            # Another thread may have changed one at the same time.
+            reached = set(map(id, Inputs(update).tensors()))
+            if not _show_in(facts, [it for it in parameters if id(it) in reached]):
+                raise ConfigError(
+                    "`update` trains a parameter that isn't in the model, so Replica would neither "
+                    "average its gradient nor heal it. Register it in the model, or pass an "
+                    "nn.ModuleList that holds both"
+                )
+        for it in changed:
+            if isinstance(it, Optimizer) and not _show_in(facts, _tensors_of(it)):
+                raise ConfigError(
+                    f"`update` steps a second optimizer ({type(it).__name__}), whose state a "
+                    "replacement would lack. Pass it in state="
+                )
+
+    def _marks(self, watched: Tensor | Optimizer) -> object:
+        by_value = isinstance(watched, Tensor) and self._updates < _UPDATES_CHECKED_BY_VALUE
+        return [(id(it), it._version, by_value and digest(it)) for it in _tensors_of(watched)]
+
+
+def _show_in(facts: Callable[[], object], tensors: Sequence[Tensor]) -> bool:
+    """Whether a change to the tensors changes the facts, or there is no element to change.
+
+    A `state_dict` may hold a copy of a tensor, or a number. So one element of each is changed for a
+    moment.
+    """
+    corners = [it[(slice(1),) * it.ndim] for it in map(local, tensors) if it.numel()]
+    before, values = facts(), [it.clone() for it in corners]
+    try:
+        for corner, value in zip(corners, values, strict=True):
+            corner.copy_(value == 0)
+        return not corners or facts() != before
+    finally:
+        for corner, value in zip(corners, values, strict=True):
+            corner.copy_(value)
+
+
+def _tensors_of(watched: Tensor | Optimizer) -> list[Tensor]:
+    if isinstance(watched, Tensor):
+        found = [watched]
+    else:
+        tables = (it for it in getattr(watched, "state", {}).values() if isinstance(it, dict))
+        found = [it for table in tables for it in table.values() if isinstance(it, Tensor)]
+    return [it for it in found if not torch.is_inference(it) and has_values(local(it))]
+
+
+def _gradient_mark(parameter: Tensor) -> object:
+    return None if (gradient := parameter.grad) is None else (id(gradient), gradient._version)
+
+
+def _alive(references: Sequence[weakref.ref[Any]]) -> list[Any]:
+    return [it for reference in references if (it := reference()) is not None]
+
+
+def _instances(*kinds: type) -> list[Any]:
+    return [it for it in gc.get_referrers(*kinds) if type(it) in kinds]
+
+
+def _with_subclasses(kind: type) -> list[type]:
+    children: list[type] = kind.__subclasses__()
+    return [kind, *(it for child in children for it in _with_subclasses(child))]

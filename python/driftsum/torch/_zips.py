@@ -1,0 +1,114 @@
+"""Notices data that is zipped with a loop, and so follows its attempts instead of its numbers."""
+
+import contextlib
+import gc
+import inspect
+import itertools
+import sys
+from collections.abc import Generator, Iterator, Sequence
+from types import FrameType, GeneratorType
+from typing import Any
+
+from driftsum import ConfigError
+from driftsum.torch._batches import DEPTH, place_of
+
+_ZIPS = (zip, itertools.zip_longest, map)
+# What may lie between the loop and a zip. A zip keeps its iterators in a tuple.
+_WRAPPERS = (*_ZIPS, tuple, enumerate, itertools.islice)
+_COUNTERS = (range, type(iter(range(0))), itertools.count, itertools.repeat)
+_BY_INDEX = type(iter(type("Indexed", (), {"__getitem__": None})()))
+
+
+class ZipWatch:
+    """Compares where the loop's partners stand after its first body, and after its second.
+
+    A partner that has not moved, such as an endless source of random batches, has no place to lose.
+    One that has is refused before the second body commits, which is the first that may be a retry.
+    """
+
+    def __init__(self, exempt: Sequence[object]) -> None:
+        """The `exempt` are part of the job's state, so their places travel with it."""
+        self._exempt = exempt
+        self._checked: set[object] = set()
+
+    def watching(self, loop: Generator[int, None, None], caller: FrameType) -> Iterator[int]:
+        """The search goes through all of the process's objects, so each line is checked once."""
+        line = caller.f_code, caller.f_lineno
+        return loop if line in self._checked else self._watch(loop, line)
+
+    def _watch(self, loop: Generator[int, None, None], line: object) -> Iterator[int]:
+        partners: list[Any] = []
+        before: list[object] = []
+        with contextlib.closing(loop):
+            for iteration in loop:
+                yield iteration
+                if line in self._checked:
+                    continue
+                if not partners:
+                    partners = self._partners(_running_generators())
+                    if before := [_place(it) for it in partners]:
+                        continue
+                if [_place(it) for it in partners] != before:
+                    raise ConfigError(
+                        "the loop is zipped with data. After an abort it would skip some, and a "
+                        "replacement would start again from the beginning. Read data[i] or "
+                        "driftsum.torch.Batches(loader)[i] instead, or pass check_loader=False if "
+                        "the script keeps its own place"
+                    )
+                self._checked.add(line)
+
+    def _partners(self, holders: list[Any]) -> list[Any]:
+        """Follows the references back from the running loop, to each zip that is reading it."""
+        partners, found = [], {id(it): it for it in holders}
+        while holders:
+            referrers = gc.get_referrers(*holders)
+            holders = [it for it in referrers if type(it) in _WRAPPERS and id(it) not in found]
+            # A tuple of anything else belongs to no zip.
+            holders = [it for it in holders if type(it) is not tuple or _are_iterators(it)]
+            found |= {id(it): it for it in holders}
+        for holder in (it for it in found.values() if type(it) in _ZIPS):
+            for iterators in (it for it in gc.get_referents(holder) if id(it) in found):
+                is_in_attempt = False
+                for it in iterators:
+                    is_in_attempt |= id(it) in found
+                    # An abort puts `state` back only to where it was as the attempt began.
+                    if id(it) not in found and not (is_in_attempt and self._is_shared(it, DEPTH)):
+                        partners.append(it)
+        return [it for it in partners if not _holds_no_data(it)]
+
+    def _is_shared(self, item: object, depth: int) -> bool:
+        if any(item is it for it in self._exempt):
+            return True
+        if not (depth and issubclass(type(item), Iterator | tuple)):
+            return False
+        frame = getattr(item, "gi_frame", None)
+        fields = frame.f_locals if frame else getattr(item, "__dict__", {})
+        inner = (*gc.get_referents(item), *fields.values())
+        return any(self._is_shared(it, depth - 1) for it in inner)
+
+
+def _running_generators() -> list[Any]:
+    """The caller, and those that are reading from it, such as a progress bar."""
+    frames, frame = [], sys._getframe().f_back
+    while frame and frame.f_code.co_flags & inspect.CO_GENERATOR:
+        frames.append(frame)
+        frame = frame.f_back
+    return [it for it in gc.get_referrers(*frames) if type(it) is GeneratorType]
+
+
+def _are_iterators(items: tuple[Any, ...]) -> bool:
+    return all(issubclass(type(it), Iterator) for it in items)
+
+
+def _holds_no_data(iterator: Any) -> bool:
+    """A counter, a progress bar over one, or a generator that asks for `replica.iteration`."""
+    if frame := getattr(iterator, "gi_frame", None):
+        is_bar = frame.f_globals.get("__name__", "").startswith("tqdm.")
+        counts = is_bar and type(frame.f_locals.get("iterable")) in _COUNTERS
+        return counts or "iteration" in frame.f_code.co_names
+    return type(iterator) in _COUNTERS
+
+
+def _place(iterator: Any) -> object:
+    # Python reads an object that has only `__getitem__`, as `Batches` does, by a hidden index.
+    return iterator.__reduce__()[2:] if type(iterator) is _BY_INDEX else place_of(iterator, DEPTH)
