@@ -1,13 +1,15 @@
-# An `optimizer.step()` between loops applies the last gradients again
+# An `optimizer.step()` between loops applied the last gradients again
 
-Status: open
+Status: fixed
 
 **How it showed.** A step after one loop moved the weights once more, and the next loop ran with no error. Plain PyTorch does the same with a second step, but `Replica` [refuses such lines elsewhere](bug-lines-left-in-the-body.md).
 
-**Cause.** Steps are refused only in a body and in `on_commit`, and the last body's gradients stay in the model.
+**Cause.** Steps were refused only in a body and in `on_commit`, and the last body's gradients stay in the model. To clear them would break a script that reads them.
 
-**Fix.** None was built. A right script may step there with gradients of its own, and one that writes them through `.data` leaves no trace but their values. To tell the two apart, every loop would have to end with a digest of all gradients.
+**Fix.** After a loop's last update, `Replica` notes the identity, version and digest of the gradients of each optimizer that has just stepped. A later step outside a loop is refused, before it changes anything, if all of those are the same.
+So a script may still step with gradients of its own, even if it writes them through `.data`, or with a closure.
 
-**Test.** `test_a_step_between_loops_does_not_apply_the_last_gradients_again`, an expected failure in `tests/test_replica_between_loops.py`.
+**Test.** `test_a_step_between_loops_does_not_apply_the_last_gradients_again` in `tests/test_replica_between_loops.py`, and the two tests of steps at that file's end.
 
-**Cost.** None.
+**Cost.** Each loop reads its last gradients once more, and on a GPU waits for that. A script that makes every iteration a loop of its own pays it each time. It was not measured, nor run on a GPU.
+A step passes if any gradient has changed, as by clipping, or by a `backward()` that adds to the old ones.

@@ -17,4 +17,4 @@ or in the last of a shorter loop. No weight has moved by then.
 **Cost.** A script that skips all of its first 20 batches in that way, or all of a shorter first loop, is refused too.
 
 **Attempts to break it.** An independent check found that [a scheduler's step outside the body](bug-scheduler-stepped-outside-the-body.md) passed, which is fixed.
-`zero_grad(set_to_none=False)` is refused. An `optimizer.step()` between loops [is not](bug-a-step-between-loops-is-accepted.md), and applies the last gradients again on all replicas.
+`zero_grad(set_to_none=False)` is refused. An `optimizer.step()` between loops [was not](bug-a-step-between-loops-is-accepted.md), which is fixed too.

@@ -91,3 +91,48 @@ def test_a_layer_that_is_replaced_in_the_optimizer_too_is_refused(launch, traine
     job = started(launch, [[0]])
     job.start(script)
     job[0].error(driftsum.ConfigError, "Make a new optimizer and a new Replica")
+
+
+def test_only_a_step_with_the_gradients_of_the_last_update_is_refused_between_loops(launch):
+    def script(_):
+        model, replica, train = scaled()
+        step, bias = replica._optimizer.step, model[1].bias
+
+        def backward():
+            model.zero_grad()
+            model(torch.ones(2)).sum().backward()
+
+        lines = {
+            "reads": lambda: (bias.grad.norm(), step()),
+            "runs an empty loop": lambda: (train(1), step()),
+            "computes": lambda: (backward(), step(), step()),
+            "computes, and runs an empty loop": lambda: (backward(), train(1), step()),
+            "has a closure": lambda: step(backward),
+            "names a closure": lambda: step(closure=backward),
+            "writes through data": lambda: (bias.grad.data.fill_(5), step()),
+            "writes the same values": lambda: (bias.grad.fill_(1), step()),
+            "clears": lambda: (model.zero_grad(), step()),
+        }
+        refused = []
+        for name, line in lines.items():
+            train(replica.iteration + 1)
+            try:
+                line()
+            except driftsum.ConfigError:
+                refused.append(name)
+        return refused
+
+    assert started(launch, [[0]]).run(script) == [["reads", "runs an empty loop"]]
+
+
+def test_an_optimizer_that_update_leaves_alone_may_step_between_loops(launch):
+    def script(_):
+        model = nn.Linear(2, 1)
+        first, second = optim.SGD([model.weight]), optim.SGD([model.bias], lr=1)
+        replica = Replica(model, first, update=first.step, state=[second])
+        nn.init.zeros_(model.bias)
+        replica.run(1, lambda _: model(torch.ones(2)).sum().backward())
+        second.step()
+        return model.bias.item()
+
+    assert started(launch, [[0]]).run(script) == [-1]

@@ -203,11 +203,14 @@ class Habits:
             )
 
     def _before_step(self, optimizer: Optimizer, *_: object) -> None:
-        # A checkpoint makes a fresh optimizer's state by a step at a learning rate of 0.
-        is_idle = not any(group.get("lr", 1) for group in groups_of(optimizer))
         phase = self._policy.phase
-        if phase is Phase.BODY or (phase is Phase.ON_COMMIT and not is_idle):
+        if phase is Phase.BODY or (phase is Phase.ON_COMMIT and not is_idle(optimizer)):
             raise ConfigError(_STEPS_ITSELF.format("optimizer"))
+
+
+def is_idle(optimizer: Optimizer) -> bool:
+    """A checkpoint makes a fresh optimizer's state by a step at a learning rate of 0."""
+    return not any(group.get("lr", 1) for group in groups_of(optimizer))
 
 
 class Clearing:
@@ -238,7 +241,7 @@ class Clearing:
         yield
         if not is_whole():
             return
-        if any(map(_has_gradient, self._parameters)):
+        if any(map(has_gradient, self._parameters)):
             self._has_kept = True
             for hook in self._hooks:
                 hook.remove()
@@ -251,10 +254,10 @@ class Clearing:
                 )
 
     def _note(self, parameter: Tensor) -> None:
-        self._has_computed = self._has_computed or _has_gradient(parameter)
+        self._has_computed = self._has_computed or has_gradient(parameter)
 
 
-def _has_gradient(parameter: Tensor) -> bool:
+def has_gradient(parameter: Tensor) -> bool:
     return parameter.grad is not None and bool(local(parameter.grad).to_dense().any())
 
 
