@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** `Replica` copies the first replica's tensors into each of the others, and an expanded tensor can't be written to.
 
-**Fix.** One that has the right value already is left alone. One that differs between replicas still raises.
+**Fix.** One that has the right value already is left alone. One that differs between replicas [was mended later](bug-expanded-buffer-cannot-take-another-value.md).
 
 **Test.** `test_a_model_may_have_an_expanded_buffer` in `tests/test_replica_leftovers.py`, with and without a replacement.
 

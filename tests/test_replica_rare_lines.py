@@ -129,3 +129,25 @@ def test_a_module_in_state_may_have_an_expanded_buffer(launch):
         return teacher.places.tolist(), teacher.count.item()
 
     assert survivor(launch, script).result() == ([[0, 1], [0, 1]], 4)
+
+
+def test_expanded_buffers_get_the_first_replica_s_values(launch):
+    def script(_):
+        model, rank = nn.Linear(8, 1), torch.distributed.get_rank()
+        rows = torch.arange(4).view(2, 2)
+        model.register_buffer("alike", (rows[0] + rank).expand(2, -1), persistent=False)
+        model.register_buffer("unlike", rows[0].expand(2, -1) if rank else rows, persistent=False)
+        Replica(model, optim.SGD(model.parameters())).run(1, lambda _: None)
+        return model.alike.tolist(), model.unlike.tolist()
+
+    assert started(launch, [[0], [1]]).run(script) == [([[0, 1], [0, 1]], [[0, 1], [2, 3]])] * 2
+
+
+def test_an_abort_undoes_a_change_to_an_expanded_buffer(launch):
+    def script(_):
+        model, count = nn.Linear(8, 1), torch.zeros(1)
+        model.register_buffer("counts", count.expand(2), persistent=False)
+        train(model, 4, lambda _: count.add_(1))
+        return model.counts.tolist()
+
+    assert survivor(launch, script).result() == [4, 4]

@@ -11,7 +11,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from driftsum.torch._state import Caches, local
+from driftsum.torch._state import Caches, local, write
 
 
 class BuiltBuffers:
@@ -98,7 +98,7 @@ def _put_back(module: nn.Module, name: str, copy: _Copy) -> None:
         return module.register_buffer(name, None, persistent=False)
     device, value = copy
     if buffer is not None and buffer.layout == torch.strided and _fits(buffer, value):
-        local(buffer).copy_(value)
+        write(buffer, value)
     else:
         value = value.to(device if buffer is None else buffer.device, copy=True)
         module.register_buffer(name, value, persistent=False)
