@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None known.
 
-**Attempts to break it.** A second check put such a tensor in a list, a `deque` and a `defaultdict`, which passed. In a `SimpleNamespace`, which `state` may not hold, it still raises.
+**Attempts to break it.** A second check put such a tensor in a list, a `deque` and a `defaultdict`, which passed. In a `SimpleNamespace` it still raised, which [is fixed](bug-computed-tensor-inside-an-object-ends-the-run.md).

@@ -1,5 +1,7 @@
 """Lines of a script that run only in some iterations, and state beside the model."""
 
+from types import SimpleNamespace
+
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -151,3 +153,17 @@ def test_an_abort_undoes_a_change_to_an_expanded_buffer(launch):
         return model.counts.tolist()
 
     assert survivor(launch, script).result() == [4, 4]
+
+
+def test_state_may_hold_a_computed_tensor_inside_another_object(launch):
+    def script(_):
+        torch.serialization.add_safe_globals([SimpleNamespace])
+        model, last = nn.Linear(8, 1), Box(SimpleNamespace(norm=torch.zeros(())))
+
+        def on_commit(_):
+            last.value.norm = model.weight.norm()
+
+        train(model, 4, lambda _: None, state=[last], on_commit=on_commit)
+        return last.value.norm.item() == model.weight.norm().item()
+
+    assert survivor(launch, script).result()
