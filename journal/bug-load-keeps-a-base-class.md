@@ -15,4 +15,4 @@ other arithmetic than its peers.
 **Cost.** The state's description has one more field. A newcomer that keeps the base class is refused even if `update` never uses the override.
 
 **Attempts to break it.** An independent check described 18 subclasses. [Several kinds got past](bug-subclass-gets-past-the-check.md), which is fixed.
-So did [subclasses of numbers and strings](bug-enum-arrives-as-a-number.md). NumPy's `chararray` still arrives as a plain array unchecked.
+So did [subclasses of numbers and strings](bug-enum-arrives-as-a-number.md). So did [NumPy's `chararray`](bug-chararray-arrives-as-a-plain-array.md).

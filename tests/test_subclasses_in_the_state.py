@@ -116,3 +116,13 @@ def test_a_state_may_note_the_version_of_pytorch(launch):
     job[1].result()
     # As plain strings, "2" comes after "10".
     assert job[1].run(lambda _: MEMORY.state["made with"] < "10")
+
+
+def test_a_newcomer_s_chararray_still_ignores_trailing_spaces(launch):
+    def start(comm):
+        MEMORY.state = {} if comm.joined_late else {"names": np.char.array(["a ", "b"])}
+        comm.share_state(lambda: MEMORY.state, MEMORY.state.update)
+
+    job = heal(launch, start)
+    job.results()
+    assert job.run(lambda _: (MEMORY.state["names"] == "a").tolist()) == [[True, False]] * 2
