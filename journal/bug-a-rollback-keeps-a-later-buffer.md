@@ -16,5 +16,5 @@ were registered later. The copies are part of the state that a heal carries, so 
 
 **Attempts to break it.** Read only, by an independent check. It has two doubts, and ran neither. The copies are taken when training begins, but a save compares with the values from when the `Replica` was made. So a buffer that the script changes between those two, and that has its
 first value again at a save, would go back to the changed one. And what a script does to an unsaved buffer between a loop and a load is undone too, so it must do that after loading.
-Both were run later. The first was real, and [is fixed](bug-a-save-leaves-out-a-reset-buffer.md), but for [a save before the first loop](bug-a-rollback-to-the-start-keeps-a-buffer.md). The second is no bug: a load gives the checkpoint's state, as it does
+Both were run later. The first was real, and [is fixed](bug-a-save-leaves-out-a-reset-buffer.md), as is [a save before the first loop](bug-a-rollback-to-the-start-keeps-a-buffer.md). The second is no bug: a load gives the checkpoint's state, as it does
 for a persistent buffer (`test_a_load_undoes_the_scripts_own_change_to_an_unsaved_buffer`).

@@ -1,13 +1,14 @@
-# Going back to a checkpoint from before the first loop keeps a later value of an unsaved buffer
+# Going back to a checkpoint from before the first loop kept a later value of an unsaved buffer
 
-Status: open
+Status: fixed
 
 **How it showed.** A script saved, set a buffer with `persistent=False` from 1 to 3, trained, and loaded. The buffer stayed 3, with no error.
 
-**Cause.** The checkpoint leaves the buffer out, since it is as built. [The copies](bug-a-rollback-keeps-a-later-buffer.md) that fill the gap are taken only when training begins.
+**Cause.** The checkpoint leaves the buffer out, since it is as built. [The copies](bug-a-rollback-keeps-a-later-buffer.md) that fill the gap were taken only when training began.
 
-**Fix.** None was built. Copies that are taken at the save would be each replica's own, and not the first one's. Saving all such buffers would tie the checkpoint to its `replica_size`.
+**Fix.** A save takes them too, if there are none yet. Those are each replica's own, and a replica that didn't call the save has none. So in iteration 0 the first replica sends its copies to the others, after its weights.
 
-**Test.** `test_going_back_to_before_the_first_loop_restores_an_unsaved_buffer`, an expected failure in `tests/test_replica_between_loops.py`.
+**Test.** `test_going_back_to_before_the_first_loop_restores_an_unsaved_buffer` and `test_going_back_to_the_start_gives_all_replicas_the_first_one_s_buffer` in `tests/test_replica_between_loops.py`.
 
-**Cost.** None.
+**Cost.** Iteration 0 has one more small broadcast, and after an early save or load a second one, of the unsaved buffers. Checkpoints are as they were.
+If the first replica is healed between its save and iteration 0, it has its donor's copies, or none if it saved alone.

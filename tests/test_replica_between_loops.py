@@ -136,3 +136,22 @@ def test_an_optimizer_that_update_leaves_alone_may_step_between_loops(launch):
         return model.bias.item()
 
     assert started(launch, [[0]]).run(script) == [-1]
+
+
+@pytest.mark.parametrize("savers", [[0, 1], [0]])
+def test_going_back_to_the_start_gives_all_replicas_the_first_one_s_buffer(
+    launch, tmp_path, savers
+):
+    def script(_):
+        model = nn.Linear(2, 1)
+        built = torch.ones(1) + torch.distributed.get_rank()
+        model.register_buffer("scale", built, persistent=False)
+        replica = Replica(model, optim.SGD(model.parameters()))
+        if replica.index in savers:
+            replica.save_checkpoint(tmp_path)
+        model.scale.fill_(3)
+        replica.run(1, lambda _: None)
+        replica.load_checkpoint(tmp_path)
+        return model.scale.item()
+
+    assert started(launch, [[0], [1]]).run(script) == [1, 1]

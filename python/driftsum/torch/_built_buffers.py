@@ -1,17 +1,18 @@
-"""A model's unsaved buffers as they were when its training began.
+"""A model's unsaved buffers as they were when its training began, or at a save or load before that.
 
 A checkpoint leaves out those that are still so, since a new job builds them again. A job that goes
 back to the checkpoint takes them from here. A heal carries them, since a replacement may have built
 others.
 """
 
-from collections.abc import Container
+import io
+from collections.abc import Callable, Container
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-from driftsum.torch._state import Caches, local, write
+from driftsum.torch._state import Caches, local, unpickle, write
 
 
 class BuiltBuffers:
@@ -42,6 +43,25 @@ class BuiltBuffers:
                 for path, module in self._modules.items()
                 if (names := sorted(module._non_persistent_buffers_set))
             }
+
+    def spread(self, copy_from_first: Callable[[list[Tensor]], bool], is_first: bool) -> None:
+        """Call it once all replicas have the first one's buffers, which training begins with.
+
+        If that replica has saved or loaded by now, the script may have changed its buffers since.
+        So the others take its copies. `copy_from_first` returns False after an abort.
+        """
+        sent = io.BytesIO()
+        if is_first and self._built is not None:
+            torch.save(self._built, sent)
+        length = torch.tensor([len(own := sent.getbuffer())], device="cpu")
+        if not copy_from_first([length]):
+            return
+        if not length:
+            self._built = None
+            return self.note()
+        data = torch.frombuffer(own if is_first else bytearray(int(length)), dtype=torch.uint8)
+        if copy_from_first([data]):
+            self._built = unpickle(data.numpy().tobytes())
 
     def has_changed(self, module: nn.Module, name: str) -> bool:
         """Whether `restore` would give this buffer another value."""
