@@ -155,3 +155,16 @@ def test_going_back_to_the_start_gives_all_replicas_the_first_one_s_buffer(
         return model.scale.item()
 
     assert started(launch, [[0], [1]]).run(script) == [1, 1]
+
+
+def test_a_later_replica_saves_an_unsaved_buffer_that_an_earlier_one_changed(launch, tmp_path):
+    def script(_):
+        model, _, train = scaled()
+        train(1)
+        model.scale.fill_(3)
+        Replica(model, optim.SGD(model.parameters())).save_checkpoint(tmp_path)
+        model, replica, _ = scaled()
+        replica.load_checkpoint(tmp_path)
+        return model.scale.item()
+
+    assert started(launch, [[0]]).run(script) == [3]

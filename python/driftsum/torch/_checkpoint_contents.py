@@ -15,6 +15,7 @@ import io
 import pickle
 import re
 import warnings
+import weakref
 from collections.abc import Iterator, Sequence
 from typing import Any, cast
 
@@ -51,6 +52,8 @@ Key = tuple[str, ...]
 _TREE, _GROUPS = ("driftsum",), ("optimizer", "param_groups")
 # What `torch.compile` and activation checkpointing call the module that they wrap.
 _WRAPPED = ("_orig_mod", "_checkpoint_wrapped_module")
+# The hashes of each module's unsaved buffers when the process's first `Replica` of it was made.
+_FIRST_HASHES = weakref.WeakKeyDictionary[nn.Module, dict[str, bytes]]()
 
 
 class Contents:
@@ -67,7 +70,12 @@ class Contents:
         self._model, self._optimizer, self._others = model, optimizer, others
         self._modules = dict(_unwrapped(model))
         self._caches, self._built = Caches(model), built
-        self._first_buffers = {name: _hash(it) for name, it in self._unsaved_buffers().items()}
+        hashes: dict[nn.Module, dict[str, bytes]]
+        hashes = {it: {} for it in self._modules.values() if it not in _FIRST_HASHES}
+        for (path, name), buffer in self._unsaved_buffers().items():
+            if (module := self._modules[path]) in hashes:
+                hashes[module][name] = _hash(buffer)
+        _FIRST_HASHES.update(hashes)
         self.note_modes()
 
     def note_modes(self) -> None:
@@ -170,7 +178,7 @@ class Contents:
         changed = {
             (path, name): it
             for (path, name), it in buffers
-            if _hash(it) != self._first_buffers.get((path, name))
+            if _hash(it) != _FIRST_HASHES[self._modules[path]].get(name)
             or self._built.has_changed(self._modules[path], name)
         }
         beside = self._caches.attributes(self._modules.items())

@@ -1,0 +1,13 @@
+# A second `Replica`'s checkpoint left out an unsaved buffer that had changed under the first
+
+Status: fixed
+
+**How it showed.** An independent check changed a buffer with `persistent=False` in place, made a second `Replica` of the model, and saved. A new job that loaded the checkpoint had the built value, with no error.
+
+**Cause.** Each `Replica` took the buffers as it found them for those that the script builds.
+
+**Fix.** A save compares with the values from when the process's first `Replica` of that module was made.
+
+**Test.** `test_a_later_replica_saves_an_unsaved_buffer_that_an_earlier_one_changed` in `tests/test_replica_between_loops.py`.
+
+**Cost.** None known.
