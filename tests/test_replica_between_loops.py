@@ -168,3 +168,22 @@ def test_a_later_replica_saves_an_unsaved_buffer_that_an_earlier_one_changed(lau
         return model.scale.item()
 
     assert started(launch, [[0]]).run(script) == [3]
+
+
+def test_a_checkpoint_holds_an_unsaved_buffer_that_was_set_to_none(launch, tmp_path):
+    def script(_):
+        model, replica, train = scaled()
+        train(1)
+        model.scale = None
+        replica.save_checkpoint(tmp_path / "first")
+        replica.load_checkpoint(tmp_path / "first")
+        seen = [model.scale]
+        # The second new model's checkpoint is one that the first has passed on.
+        for source, target in ("first", "second"), ("second", "third"):
+            model, replica, _ = scaled()
+            replica.load_checkpoint(tmp_path / source)
+            replica.save_checkpoint(tmp_path / target)
+            seen.append(model.scale)
+        return seen
+
+    assert started(launch, [[0]]).run(script) == [[None] * 3]

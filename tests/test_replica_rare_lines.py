@@ -167,3 +167,23 @@ def test_state_may_hold_a_computed_tensor_inside_another_object(launch):
         return last.value.norm.item() == model.weight.norm().item()
 
     assert survivor(launch, script).result()
+
+
+def test_a_heal_brings_an_unsaved_buffer_that_was_set_to_none(launch, tmp_path):
+    def script(_):
+        model = nn.Linear(8, 1)
+        model.register_buffer("mask", torch.ones(1), persistent=False)
+
+        def body(iteration):
+            if iteration == 0:
+                model.mask = None
+            if iteration == 2:
+                die(1)
+
+        replica = Replica(model, optim.SGD(model.parameters()))
+        replica.run(3, body)
+        wait_for_all(replica, tmp_path / "waits")
+        return model.mask
+
+    job = started(launch, [[0], [1]], max_missing=1)
+    assert with_a_replacement(job, 1, script, tmp_path / "waits") == [None] * 2

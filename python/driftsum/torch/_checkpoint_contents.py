@@ -252,14 +252,9 @@ class Contents:
         listed = [it for group in groups_of(self._optimizer) for it in group["params"]]
         return {names.get(id(it), f"unnamed{index}"): it for index, it in enumerate(listed)}
 
-    def _unsaved_buffers(self) -> dict[tuple[str, str], Tensor]:
-        return {
-            (path, name): buffer
-            for path, module in self._modules.items()
-            for name in sorted(module._non_persistent_buffers_set)
-            if (buffer := module._buffers.get(name)) is not None and not buffer.is_meta
-            if not self._caches.holds(module, name)
-        }
+    def _unsaved_buffers(self) -> dict[tuple[str, str], Tensor | None]:
+        buffers = self._caches.unsaved(self._modules.items())
+        return {at: it for at, it in buffers.items() if it is None or not it.is_meta}
 
     def _allocate(self, empty: Tensor, device_type: str, layout: list[Any] | None) -> Tensor:
         if layout:
