@@ -395,3 +395,4 @@ Each was by reading only.
 | A stranger's hello has the rank's former run, and the simulator's driver tells the agent of ranks that a launcher has restarted | Agreed | Read only. No assertion or limit changes, and runs with an odd number keep the old path covered. |
 | The test of `_exit(0)` after a close loses its mark and its 5 s limit. That of a slow `finally` is replaced by a shorter one, and by a new expected failure | Agreed | Both are as strict or stricter. The wider exception to P27 counts as a cost, and is noted there. Read only. |
 | An agent is in doubt if it has had no refusal from a host that is gone, whether or not that host lost power | Agreed | Read only. It is stricter after a refusal, so seeds were run again. |
+| The marks are off the tests of zipped data, a second optimizer, a save before the first loop and a step between loops | Agreed | Read only, and no attempt to break the fixes. |

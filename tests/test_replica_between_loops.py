@@ -36,7 +36,6 @@ def test_a_checkpoint_holds_an_unsaved_buffer_that_has_its_built_value_again(lau
     assert started(launch, [[0]]).run(script) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy is taken after the change")
 def test_going_back_to_before_the_first_loop_restores_an_unsaved_buffer(launch, tmp_path):
     def script(_):
         model, replica, train = scaled()
@@ -61,7 +60,6 @@ def test_a_load_undoes_the_scripts_own_change_to_an_unsaved_buffer(launch, tmp_p
     assert started(launch, [[0]]).run(script) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is not refused")
 def test_a_step_between_loops_does_not_apply_the_last_gradients_again(launch):
     def script(_):
         model, replica, train = scaled()

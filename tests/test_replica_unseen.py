@@ -1,4 +1,4 @@
-"""Mistakes that `Replica` should refuse, and doesn't see. Each test is expected to fail."""
+"""Mistakes that `Replica` must refuse, though neither the body nor its optimizer shows them."""
 
 import pytest
 
@@ -24,7 +24,6 @@ def second_optimizer_outside_state(model):
     replica.run(2, lambda it: (model(batch(it, 0)) * scale).sum().backward())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check looks there")
 @pytest.mark.parametrize("script", [zipped_with_a_list, second_optimizer_outside_state])
 def test_a_mistake_that_no_check_sees_is_refused(launch, script):
     job = started(launch, [[0]])
