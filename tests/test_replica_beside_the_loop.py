@@ -103,6 +103,11 @@ def counters(model):
 
 
 @expect(None)
+def an_endless_range(model):
+    beside(model, range(10**30))
+
+
+@expect(None)
 def wrappers(model):
     loop_over(model, lambda loop: map(str, enumerate(bar(loop))))
 

@@ -15,7 +15,9 @@ from driftsum.torch._batches import DEPTH, place_of
 _ZIPS = (zip, itertools.zip_longest, map)
 # What may lie between the loop and a zip. A zip keeps its iterators in a tuple.
 _WRAPPERS = (*_ZIPS, tuple, enumerate, itertools.islice)
-_COUNTERS = (range, type(iter(range(0))), itertools.count, itertools.repeat)
+# A very long range has an iterator of another type.
+_RANGES = (range, type(iter(range(0))), type(iter(range(1 << 64))))
+_COUNTERS = (*_RANGES, itertools.count, itertools.repeat)
 _BY_INDEX = type(iter(type("Indexed", (), {"__getitem__": None})()))
 
 
