@@ -13,3 +13,5 @@ which waited for the ranks that had left the loop.
 **Test.** `test_a_rank_that_is_late_reaches_the_break_that_the_others_have_taken` in `tests/test_replica_break.py`.
 
 **Cost.** That step.
+
+**Attempts to break it.** An independent check left 60 loops in a row on four ranks that were late at random: before the forward pass, after backward, and on a flag from an `all_reduce`. All ranks left each at the same iteration. But [a replacement came back in a loop that had been left](bug-a-replacement-trains-in-a-loop-that-was-left.md).

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** None: only prose has changed.
 
 **Cost.** None known.
+
+**Attempts to break it.** Read only, and only the PyTorch page, which now advises against torchrun's own restarts.

@@ -14,3 +14,5 @@ We did not try to mend it. That would take a commit after every call, only the s
 **Test.** None is left to run: the names are gone from `driftsum.torch`, and the tests of the path went with them.
 
 **Cost.** As at f7d8a68, Driftsum does nothing for clusters whose NICs are faster than an agent. The README sends those to NCCL again. The wire's version went up by one.
+
+**Attempts to break it.** Read only. An independent check searched for the path's names, and found them nowhere outside the journal.

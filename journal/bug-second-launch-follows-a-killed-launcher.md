@@ -21,3 +21,4 @@ note if its folder is removed, or if the note has been cleared away for being a 
 **Attempts to break it.** An independent check killed launchers and spares in several orders, with changed launches and repairs between, and those held.
 But in a first form any other launcher counted, so two spares that were held back replaced their notes, and were summed with the first job at their next
 start. Hence "all places", and `test_spares_that_are_held_back_do_not_take_each_other_for_their_job`.
+Another check relaunched one, two and three spares twice each, beside a job on two hosts. The first two held. Three are a majority, and [were summed with the first job](bug-a-repaired-second-launch-joins-the-first.md).

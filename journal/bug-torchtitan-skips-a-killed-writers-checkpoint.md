@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_another_replica_writes_a_periodic_checkpoint_if_the_first_dies` in `tests/frameworks/titan_replicas.py`, which needs TorchTitan: `./x frameworks` runs it.
 
 **Cost.** A few small calls for each checkpoint. A writer whose disk hangs holds the job up for `timeout`.
+
+**Attempts to break it.** An independent check reran the test, and paused the writer instead of killing it. The next replica wrote that checkpoint, but [the first deleted a later one as it woke](bug-torchtitan-deletes-another-replicas-checkpoint.md).

@@ -12,3 +12,5 @@ That fix brought the bug, so no earlier version has it.
 **Test.** `test_a_frameworks_save_may_return_whatever_pytorchs_does` in `tests/test_checkpoints.py`, and `test_another_replica_writes_the_last_checkpoint_if_the_first_dies` in `./x frameworks`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read each way in which TorchTitan 0.4 saves, and ran the tests with TorchTitan, whose last save is not asynchronous. No folder was empty. It found that [an earlier run's last checkpoint passed for this run's](bug-torchtitan-trusts-an-earlier-runs-last-checkpoint.md).

@@ -1,6 +1,7 @@
 """`driftsum run` never reports success after a failure, and never trains again from 0 unasked."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -411,6 +412,22 @@ def test_a_script_that_cleans_up_as_it_exits_does_not_shield_its_rank(tmp_path):
     launcher = start(tmp_path, "", "sh", "-c", "bash inner; true")
     try:
         until((tmp_path / "up").exists)
+        launcher.terminate()
+        finish(tmp_path, launcher)
+        until(lambda: not sleepers(tmp_path))
+    finally:
+        (tmp_path / "gone").touch()
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
+def test_a_shell_whose_file_is_replaced_does_not_shield_its_rank(tmp_path):
+    shutil.copy(shutil.which("bash"), tmp_path / "bash")
+    cleanup = "until [ -e gone ]; do sleep 0.05; done"
+    (tmp_path / "inner").write_text(f"trap '{cleanup}' EXIT\ntimeout 600 {sleeper(tmp_path)}\n")
+    launcher = start(tmp_path, "", "sh", "-c", "./bash inner; true")
+    try:
+        until((tmp_path / "up").exists)
+        (tmp_path / "bash").unlink()
         launcher.terminate()
         finish(tmp_path, launcher)
         until(lambda: not sleepers(tmp_path))

@@ -185,3 +185,38 @@ def test_a_checkpoint_holds_an_unsaved_buffer_that_was_set_to_none(launch, tmp_p
         return seen
 
     assert started(launch, [[0]]).run(script) == [[None] * 3]
+
+
+def test_a_new_layer_never_trains_with_gradients_that_are_not_averaged(launch):
+    def script(where):
+        model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 1))
+        first, second = (optim.SGD(it.parameters(), lr=0.1) for it in model)
+
+        def replace_if(now, index, optimizer):
+            if where == now and replica.iteration == 2:
+                model[index] = nn.Linear(2, model[index].out_features)
+                if where == "new group":
+                    optimizer.add_param_group({"params": model[index].parameters()})
+                else:
+                    optimizer.param_groups[0]["params"][:] = model[index].parameters()
+
+        def body(_):
+            replace_if("body", 0, first)
+            model(torch.ones(2)).sum().backward()
+
+        replica = Replica(
+            model,
+            first,
+            state=[second],
+            update=lambda: (first.step(), second.step()),
+            on_commit=lambda _: replace_if("on_commit", 0, first),
+        )
+        with pytest.raises(driftsum.ConfigError, match="Make a new optimizer and a new Replica"):
+            replica.run(2 if where in ("second optimizer", "new group") else 5, body)
+            replace_if(where, 1, second)
+            replica.run(5, body)
+        return replica.iteration
+
+    job = started(launch, [[0]])
+    for where in ("body", "on_commit", "second optimizer", "new group"):
+        assert job.run(lambda _, where=where: script(where)) == [2], where

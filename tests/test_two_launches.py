@@ -4,6 +4,7 @@ import contextlib
 import functools
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import until
@@ -301,6 +302,41 @@ def test_spares_that_are_held_back_do_not_take_each_other_for_their_job(cluster)
     stop(spares)
     stop(start_spares("100"))
     assert all("differs from the last in VALUE" in it.log() for it in start_spares("100"))
+
+
+def test_a_second_launch_that_is_started_again_still_stays_out_of_the_first(cluster):
+    """The spares are a majority, so the second runs on those alone while the first goes on."""
+    cluster.use_fixed_ports()
+    with (cluster.folder / "hosts").open("a") as hostfile:
+        print(f"127.0.0.4:{free_ports(1)[0]}", file=hostfile)
+    (cluster.folder / "hold 0").touch()
+
+    def start(hosts, value, host_timeout):
+        options = ["--restart", "--spares=2", f"--host-timeout={host_timeout}"]
+        return [cluster.start(it, options=options, VALUE=value) for it in hosts]
+
+    def have_both_spares_met_the_job():
+        """A launcher's note has the same tag in its name as its folder."""
+        known = set()
+        for tag in [it.name.split("-")[2] for it in cluster.folder.glob("driftsum-run-*")]:
+            for note in Path("/tmp").glob(f"driftsum-finished-{tag}-*"):
+                with contextlib.suppress(FileNotFoundError):
+                    if b'"is_known":true' in note.read_bytes():
+                        known.add(tag)
+        return len(known) >= 2
+
+    def stop(spares):
+        for spare in spares:
+            spare.terminate()
+        for spare in spares:
+            spare.wait(LIMIT_S)
+
+    _, *spares = start(range(3), "1", "60s")
+    until(have_both_spares_met_the_job)
+    for _ in range(2):
+        stop(spares)
+        spares = start((1, 2), "100", "1s")
+        until(lambda spares=spares: any("takes rank 0" in it.log() for it in spares))
 
 
 @pytest.mark.xfail(strict=True, reason="half of each launch looks just like one whole launch")

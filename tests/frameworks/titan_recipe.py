@@ -6,6 +6,7 @@ Each rank prints what it has trained on and what it holds, whenever TorchTitan l
 import hashlib
 import json
 import os
+import signal
 import sys
 import tempfile
 import time
@@ -13,6 +14,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import torch
+from torch.distributed.checkpoint import FileSystemWriter
 from torch.distributed.fsdp import FSDPModule
 
 sys.path.append(str(Path(__file__).parents[2] / "benchmarks"))
@@ -127,6 +129,28 @@ def die_before_the_last_checkpoint(*_, saving_step):
 def die_before_a_periodic_checkpoint(*_, saving_step):
     if (RANK, saving_step) == (0, OPTIONS.get("writer_dies_in")):
         os.kill(os.getpid(), 9)
+
+
+@after(CheckpointManager, "maybe_wait_for_saving")
+def pause_as_the_save_begins(*_):
+    if RANK == 0 and seen.engine.num_completed_steps == OPTIONS.get("writer_pauses_in"):
+        (FOLDER / "paused").write_text(str(os.getpid()))
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+
+@after(FileSystemWriter, "write_data")
+def wake_the_paused_writer_during_a_later_save(*_, **__):
+    if RANK == 1 and seen.engine.num_completed_steps == OPTIONS.get("writer_wakes_in"):
+        os.kill(int((FOLDER / "paused").read_text()), signal.SIGCONT)
+        while not (FOLDER / "purged").exists():
+            time.sleep(0.1)
+
+
+@after(CheckpointManager, "_purge_stale_checkpoints")
+def finish_purging_on_waking(manager, _, saving_step):
+    if (RANK, saving_step) == (0, OPTIONS.get("writer_pauses_in")):
+        manager._close()
+        (FOLDER / "purged").touch()
 
 
 @after(MetricsProcessor, "log")

@@ -135,6 +135,27 @@ def test_another_replica_writes_a_periodic_checkpoint_if_the_first_dies(tmp_path
     assert "SIGKILL" in output and (tmp_path / "checkpoint/step-2/.metadata").exists(), output
 
 
+def test_a_writer_that_wakes_late_does_not_delete_the_checkpoint_that_is_being_written(tmp_path):
+    options = {"folder": str(tmp_path), "steps": 3, "checkpoint_every": 1, "replica_size": 1}
+    options |= {"ports": free_ports(2), "writer_pauses_in": 1, "writer_wakes_in": 2}
+    launcher = ["driftsum", "run", "-n", 2, "--"]
+    output = run_together([*launcher, *PROGRAM, json.dumps(options)], patience="30s")
+    assert (tmp_path / "purged").exists(), output
+    assert (tmp_path / "checkpoint/step-2/.metadata").exists(), output
+
+
+def test_an_earlier_runs_last_checkpoint_is_not_taken_for_this_ones(tmp_path):
+    options = {"folder": str(tmp_path), "steps": 2, "checkpoint_every": 1, "replica_size": 1}
+    launcher, last = ["driftsum", "run", "-n", 2, "--"], tmp_path / "checkpoint/step-2/.metadata"
+    options |= {"ports": free_ports(2)}
+    run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s")
+    earlier = last.read_bytes()
+    options |= {"ports": free_ports(2), "resume_from": 1, "last_writer_dies": True}
+    launcher = ["sh", "-c", '! "$@"', "-", *launcher]
+    output = run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s")
+    assert "SIGKILL" in output and last.read_bytes() != earlier, output
+
+
 def test_what_is_not_handled_is_refused_at_the_start():
     # In a process of its own, since TorchTitan must be imported with the stand-in for a GPU.
     run_together(["python", "tests/frameworks/titan_refusals.py"])

@@ -25,6 +25,15 @@ Folder = str | os.PathLike[str]
 _ENTRY = re.compile(r"(save-(\d+)-[0-9a-f]{16})(\.ticket)?")
 
 
+def version_of(folder: Folder) -> object:
+    """Something that changes whenever a save is published there. None if it holds no checkpoint."""
+    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    try:
+        return files.ukey(f"{path}/.metadata")
+    except FileNotFoundError:
+        return None
+
+
 class Save:
     """One try at writing a checkpoint. Only the first rank of the replica that writes has one."""
 

@@ -1,7 +1,11 @@
 """Where in its script a process is. One that was replaced, or out, is at an earlier line."""
 
+import dis
+import inspect
 import weakref
+from collections import Counter
 from collections.abc import Iterable
+from types import CodeType
 from typing import Any
 
 from torch import Tensor, nn
@@ -14,6 +18,7 @@ _MISSED = (
     "of that model's parameters, so nothing can heal them. Keep the earlier model in this one or "
     "in `state`, or use it only in its own Replica's `on_commit`"
 )
+_POPS = ("POP_TOP", "POP_ITER")
 
 
 def _refuse(*arguments: Any, **options: Any) -> Any:
@@ -87,19 +92,41 @@ def place_in(comm: driftsum.Communicator) -> Place:
 class Loop:
     """The loop that the job is in, as a part of the shared state.
 
-    As a rule the number of updates shows whether a loop is over. But a checkpoint that is loaded
-    between two loops turns that back, and then a loop is known by its count and its line.
+    As a rule the number of updates shows whether a loop is over. But `break` leaves a loop before
+    its count, and a checkpoint that is loaded between two loops turns the number back. Then a loop
+    is known by its count and its line.
     """
 
     def __init__(self) -> None:
         self.has_gone_back = False
         self.name = ""
+        # How often the job has left each loop by `break`, and how often this process has passed it
+        # for that. A script that comes back to a loop more often must enter it, or it would spin.
+        self._breaks, self._passes = Counter[str](), Counter[str]()
+
+    def note_break(self, name: str) -> None:
+        self._breaks[name] += 1
+
+    def note_pass(self, name: str) -> None:
+        self._passes[name] += 1
 
     def is_other_than(self, name: str) -> bool:
-        return self.has_gone_back and name != self.name
+        return name != self.name and (self.has_gone_back or self._passes[name] < self._breaks[name])
 
-    def state_dict(self) -> tuple[bool, str]:
-        return self.has_gone_back, self.name
+    def state_dict(self) -> tuple[bool, str, dict[str, int]]:
+        return self.has_gone_back, self.name, dict(self._breaks)
 
-    def load_state_dict(self, state: tuple[bool, str]) -> None:
-        self.has_gone_back, self.name = state
+    def load_state_dict(self, state: tuple[bool, str, dict[str, int]]) -> None:
+        self.has_gone_back, self.name, self._breaks = state[0], state[1], Counter(state[2])
+
+
+def is_at_break(code: CodeType | None) -> bool:
+    """Whether the function with this code is leaving a `for` loop by `break` or `return`.
+
+    An exception closes the loop's generator in just the same way, but it may be one rank's own, and
+    the others then stay in the loop. Only the instruction tells: `break` pops the iterator.
+    """
+    frame = inspect.currentframe()
+    while frame and frame.f_code is not code:
+        frame = frame.f_back
+    return frame is not None and dis.opname[frame.f_code.co_code[frame.f_lasti]] in _POPS

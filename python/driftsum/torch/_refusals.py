@@ -106,6 +106,7 @@ class Habits:
 
     def __init__(
         self,
+        model: nn.Module,
         optimizer: Optimizer,
         state: Sequence[Stateful],
         policy: Policy,
@@ -115,7 +116,9 @@ class Habits:
         """`stepped` are the schedulers that `Replica` steps."""
         self._optimizer, self._policy, self._stepped = optimizer, policy, stepped
         self._group_sizes = [len(group["params"]) for group in groups_of(optimizer)]
-        self._optimized = {id(it): it for group in groups_of(optimizer) for it in group["params"]}
+        self._model, self._others = model, [it for it in state if isinstance(it, Optimizer)]
+        self._optimized = {id(it): it for it in _parameters_of(optimizer)}
+        self._averaged = {id(it): it for it in model.parameters()}
         self._streams = StreamWatch(state) if check_loader else None
         self._shared_keys: set[str] = set()
         # The count of updates, and each scheduler's count, after the last loop.
@@ -192,13 +195,12 @@ class Habits:
                 "the optimizer has gained or lost parameters, so its state would not fit a "
                 "replacement's. Give it all from the start, and freeze those that train only later"
             )
-
-    def check_same_parameters(self) -> None:
-        self.check_optimized()
-        listed = (it for group in groups_of(self._optimizer) for it in group["params"])
-        if any(id(it) not in self._optimized for it in listed):
+        is_replaced = any(id(it) not in self._optimized for it in _parameters_of(self._optimizer))
+        # An optimizer in `state` may also have tensors that are no part of the model.
+        unknown = set(map(id, _parameters_of(*self._others))).difference(self._averaged)
+        if is_replaced or (unknown and not unknown.isdisjoint(map(id, self._model.parameters()))):
             raise ConfigError(
-                "a parameter of the optimizer has been replaced, and Replica would not average the "
+                "a parameter of an optimizer has been replaced, and Replica would not average the "
                 "new one's gradient. Make a new optimizer and a new Replica after replacing a layer"
             )
 
@@ -211,6 +213,10 @@ class Habits:
 def is_idle(optimizer: Optimizer) -> bool:
     """A checkpoint makes a fresh optimizer's state by a step at a learning rate of 0."""
     return not any(group.get("lr", 1) for group in groups_of(optimizer))
+
+
+def _parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
+    return (it for its in optimizers for group in groups_of(its) for it in group["params"])
 
 
 class Clearing:

@@ -33,12 +33,15 @@ pub struct OpenLaunch {
     pub is_known: bool,
     pub id: Option<u32>,
     pub origin: Origin,
+    /// See [`LastLaunch::shunned`].
+    #[serde(default)]
+    pub shunned: Vec<u32>,
 }
 
 impl Note {
     /// The last launch that has been in a job.
     pub fn resolve(self) -> Option<LastLaunch> {
-        let Some(OpenLaunch { folder, is_known, id, origin }) = self.open else {
+        let Some(OpenLaunch { folder, is_known, id, origin, shunned }) = self.open else {
             return self.last;
         };
         let run = match (folder::joined_run(&folder), self.last) {
@@ -48,7 +51,7 @@ impl Note {
             (None, Some(LastLaunch::Unfinished { run, .. })) => run,
             (None, _) => None,
         };
-        Some(LastLaunch::Unfinished { run, id, origin })
+        Some(LastLaunch::Unfinished { run, id, origin, shunned })
     }
 }
 
@@ -56,10 +59,29 @@ impl Note {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum LastLaunch {
     /// It has done its part of this run.
-    Finished { run: u64 },
+    Finished {
+        run: u64,
+        #[serde(default)]
+        shunned: Vec<u32>,
+    },
     /// It has failed or was stopped, so its job may be waiting for this host. A spare knows no `run`, and a launcher has an
     /// `id` only with `--restart`.
-    Unfinished { run: Option<u64>, id: Option<u32>, origin: Origin },
+    Unfinished {
+        run: Option<u64>,
+        id: Option<u32>,
+        origin: Origin,
+        #[serde(default)]
+        shunned: Vec<u32>,
+    },
+}
+
+impl LastLaunch {
+    /// The ids of this host's still earlier launchers, whose jobs it has stayed out of. Those may run on even now, since
+    /// spares can take the places of the hosts that they are on.
+    pub fn shunned(&self) -> &[u32] {
+        let (Self::Finished { shunned, .. } | Self::Unfinished { shunned, .. }) = self;
+        shunned
+    }
 }
 
 /// How a launcher was started, apart from its command.

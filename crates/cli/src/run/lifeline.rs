@@ -97,7 +97,9 @@ impl Descendant {
         let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).map(str::trim);
         let handled = field("SigCgt:").and_then(|it| u64::from_str_radix(it, 16).ok());
         let program = fs::read_link(format!("/proc/{}/exe", pid.as_raw_pid())).ok()?;
-        let handled = handled.filter(|_| !SHELLS.iter().any(|it| program.ends_with(it)));
+        // The kernel adds this once the file is gone, as after an upgrade.
+        let name = program.file_name()?.to_string_lossy();
+        let handled = handled.filter(|_| !SHELLS.contains(&name.trim_end_matches(" (deleted)")));
         Some(Descendant {
             pid,
             parent: Pid::from_raw(field("PPid:")?.parse().ok()?),

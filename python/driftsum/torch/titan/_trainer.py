@@ -26,6 +26,7 @@ from torchtitan.training_engine import TrainingEngine
 
 import driftsum
 from driftsum.torch._checkpoint import write_aside
+from driftsum.torch._checkpoint_folder import version_of
 from driftsum.torch._inside import ReplicaStore
 from driftsum.torch._replica import Commit, Replica
 from driftsum.torch._state import unpickle
@@ -113,6 +114,8 @@ class _Engine(TrainingEngine):
         self.peers, self._loader = _Peers(comm, self.config.replica_size), loader
         if hasattr(self, "checkpointer"):
             self._write, self.checkpointer.dcp_save = self.checkpointer.dcp_save, self._write_aside
+            storage = self.checkpointer._storage
+            self._list_all, storage.listdir = storage.listdir, self._list_settled
         # `Optim.step` clips, checks that all is finite, and updates. This copy updates nothing.
         self._clipper = copy.copy(self.optim)
         self._clipper.optimizers = self._clipper.lr_schedulers = SimpleNamespace(step=lambda: None)
@@ -125,6 +128,20 @@ class _Engine(TrainingEngine):
             return self._write(state, checkpoint_id=subfolder, **options)
 
         return write_aside(write, checkpoint_id, self.num_completed_steps, self.replica.group)
+
+    def _list_settled(self, folder: str) -> list[str]:
+        """Leaves out the unfinished checkpoints after the newest whole one up to this step.
+
+        Before it saves, TorchTitan deletes every unfinished checkpoint as abandoned. But another
+        replica may be writing that, in the background or because this one was paused.
+        """
+        checkpointer = self.checkpointer
+        steps = {name: checkpointer._parse_step(name) or 0 for name in self._list_all(folder)}
+        whole = {it for it in steps if checkpointer._is_valid_checkpoint(f"{folder}/{it}")}
+        # Later ones may be an earlier run's, if this one has resumed from before them.
+        so_far = (steps[it] for it in whole if steps[it] <= self.num_completed_steps)
+        newest = max(so_far, default=0)
+        return [name for name, step in steps.items() if name in whole or step <= newest]
 
     def forward_backward(self, *, global_loss_token_counts: Tensor, **rest: Any) -> Any:
         """Divides the loss by the replicas' mean number of tokens, instead of this one's own.
@@ -198,25 +215,30 @@ class ReplicaTrainer(Trainer):
         finally:
             metrics.log = self._log_step
             engine.close_profiler()
+        saves = has_steps_left and config.checkpointer and not config.checkpointer.load_only
+        # A job that has resumed from an earlier step finds another run's last checkpoint there.
+        old_version = version_of(self._last_folder()) if saves and self._comm.shard == 0 else None
         replica.wait_for_all(config.last_wait_seconds)
-        if has_steps_left and config.checkpointer and not config.checkpointer.load_only:
-            self._save_last()
+        if saves:
+            self._save_last(old_version)
         self._comm.close()
         _log.info("Training completed")
 
-    def _save_last(self) -> None:
+    def _last_folder(self) -> str:
+        return str(self.engine.checkpointer._create_checkpoint_id(self.engine.num_completed_steps))
+
+    def _save_last(self, old_version: object) -> None:
         """The replicas that are present take turns at the last checkpoint, until it is whole.
 
         A launcher forgives a lost replica, so with one writer the job could end well without it.
         """
         engine, replica = self.engine, self.engine.replica
-        folder = engine.checkpointer._create_checkpoint_id(engine.num_completed_steps)
         earlier = replica.present.index(replica.index)
         own_turn = time.monotonic() + earlier * self.config.last_save_seconds
         while earlier:
             verdict = [False, False]
             if self._comm.shard == 0:
-                is_whole = engine.checkpointer._is_valid_checkpoint(folder)
+                is_whole = version_of(self._last_folder()) not in (None, old_version)
                 verdict = [is_whole, time.monotonic() > own_turn]
             dist.broadcast_object_list(verdict, 0, replica.group)
             is_whole, is_own_turn = verdict

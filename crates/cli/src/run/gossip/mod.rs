@@ -39,6 +39,9 @@ const FAREWELLS: usize = 32;
 /// A datagram that has been overtaken by this many of its sender's counts as lost.
 const OVERTAKERS: usize = 16;
 
+/// How many earlier launches a launcher tells its successor to stay out of.
+const MOST_SHUNNED: usize = 16;
+
 /// What is the same for all launchers of a job.
 #[derive(Clone)]
 pub struct Config {
@@ -111,7 +114,7 @@ pub struct Gossip {
     me: HostIndex,
     id: u32,
     /// See [`Gossip::shun_launch_of`].
-    shunned: Option<u32>,
+    shunned: Vec<u32>,
     roster: Roster,
     election: Election,
     /// Silence is counted in ticks, and missed ones are not made up. So a host that was paused finds nobody silent.
@@ -142,7 +145,7 @@ impl Gossip {
         Gossip {
             me,
             id: rng.u32(..),
-            shunned: None,
+            shunned: Vec::new(),
             roster: Roster::new(hosts),
             election: Election::new(hosts, config.host_timeout),
             ticks: 0,
@@ -170,7 +173,12 @@ impl Gossip {
     /// Ignores all launchers that know of an earlier one on this host by this id. They belong to another launch, and would
     /// give this launcher a place in their job, or in its next run.
     pub fn shun_launch_of(&mut self, id: u32) {
-        self.shunned = Some(id);
+        self.shunned.push(id);
+    }
+
+    /// The ids that [`Gossip::shun_launch_of`] was given last, oldest first.
+    pub fn shunned(&self) -> &[u32] {
+        &self.shunned[self.shunned.len().saturating_sub(MOST_SHUNNED)..]
     }
 
     pub fn duty(&self) -> Duty {
@@ -365,7 +373,7 @@ impl Gossip {
             roster.ending.is_some() && known.is_some() && known != id
         };
         is_sound
-            && self.shunned.is_none_or(|id| theirs.peers[self.me as usize].id != Some(id))
+            && theirs.peers[self.me as usize].id.is_none_or(|id| !self.shunned.contains(&id))
             && !shuts_out(theirs, self.me, Some(self.id))
             && !shuts_out(ours, from, theirs.peers[from as usize].id)
     }
