@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_script_sets_up_logs_and_evaluates_while_a_replica_comes_and_goes` in `tests/test_replica_habits.py` has all three.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check replaced a rank of an HSDP job whose set-up had `trunc_normal_`, `full_tensor`, three kinds of barrier, and settings and a schedule from NumPy. The replicas ended alike.
