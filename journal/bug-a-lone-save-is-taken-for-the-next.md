@@ -16,4 +16,4 @@ The others then warn that they can't confirm theirs, and don't take over a later
 **Cost.** One call of the roll call has 40 bytes, and not 1. A script whose replicas name different folders, or spell one differently, now gets that warning. If they also call from different lines, each save takes 3 s longer.
 
 **Attempts to break it.** An independent check made 15 runs of three replicas, with the writer or another rank late: two lone saves and then one by all, a lone save between two by all, one to the same folder, a third replica killed between the two, and a loop over folders.
-The last checkpoint was right in each. In the loop the others warned at every save, as described above. [That is open](bug-a-lone-save-from-the-same-line.md).
+The last checkpoint was right in each. In the loop the others warned at every save, as described above. [That was fixed later](bug-a-lone-save-from-the-same-line.md), and lines are no longer compared.

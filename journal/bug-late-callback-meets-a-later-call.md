@@ -33,4 +33,4 @@ earlier callback pending. Until that callback has run, no rank can tell it from 
 
 **Attempts to break it.** An independent check ran DDP with several buckets and one rank late at random, under the hooks for fp16, PowerSGD, both together, and one of its own: alone, under `Join`, and beside a second model.
 It attached a callback in a compiled function. And it ran 250 iterations of a hook whose callback calls in a second group, at once on some ranks and on a worker on others, while a host outside those groups was killed.
-None was refused, and the ranks ended alike. RPC and TorchScript were not tried. A program is refused if [its ranks have attached a function unequally often](bug-callback-counts-drift-apart.md).
+None was refused, and the ranks ended alike. RPC and TorchScript were not tried. A program was refused if [its ranks had attached a function unequally often](bug-callback-counts-drift-apart.md).

@@ -25,6 +25,13 @@ def with_no_wait(**options):
     return counter(**options)
 
 
+def impatient(launch, layout, patience=5, **settings):
+    """A job that may lose a replica. Each rank's `counter` is built before any has to wait."""
+    job = started_warm(launch, layout, max_missing=1, patience=patience, **settings)
+    job.run(lambda _: setattr(MEMORY, "counter", with_no_wait()))
+    return job
+
+
 def test_the_others_may_wait_in_a_barrier_and_join_a_later_save(launch, tmp_path):
     def script(_):
         def on_commit(commit):

@@ -85,7 +85,8 @@ impl Communicator {
         if from == to {
             return Err(Error::argument(format!("rank {from} can't send to itself. Make a copy")));
         }
-        let name = format!("messages of {:x} from {from} tagged {tag}", self.member.group.0);
+        let (prefix, group) = (driftsum_protocol::Group::MESSAGES, self.member.group.0);
+        let name = format!("{prefix} {group:x} from {from} tagged {tag}");
         let pair = self.subgroup(&[from, to], name, Reuse::Yes)?;
         Ok((pair, Collective::Send { from: (from > to).into(), to: (to > from).into() }))
     }

@@ -48,8 +48,11 @@ pub struct Call<'py>(
     Py<PyAny>,
 );
 
+/// Those of an [`Origin`], in their order.
+pub type OriginFields = (u32, bool, u16, bool);
+
 impl Call<'_> {
-    pub fn into_raw(self, (callback, overtakes): (u32, bool)) -> PyResult<(RawCall, Wrap)> {
+    pub fn into_raw(self, origin: OriginFields) -> PyResult<(RawCall, Wrap)> {
         let Call(collective, argument, dtype, input, output, owner) = self;
         let unknown = |name: &str| PyValueError::new_err(format!("{name:?} is unknown"));
         let op = || {
@@ -94,7 +97,8 @@ impl Call<'_> {
             false => (Some(region(output.extract()?)), None),
         };
         let (input, owner) = (region(input), Box::new(Owner::new(owner)));
-        let origin = Origin { callback, overtakes };
+        let (callback, overtakes, twin, overtakes_twin) = origin;
+        let origin = Origin { callback, overtakes, twin, overtakes_twin };
         Ok((RawCall { collective, dtype, input, output, splits, origin, owner: Some(owner) }, wrap))
     }
 }

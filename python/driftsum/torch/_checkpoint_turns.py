@@ -101,7 +101,7 @@ class Turns:
                 while not ended.wait(_BEAT_S):
                     if time.monotonic() < self._deadline:
                         self._beat(_Status.BUSY)
-                    elif self._is_needed():
+                    elif is_needed(self._comm, self._replicas):
                         self._beat(_Status.OVERDUE)
                     # Otherwise a writer whose disk hangs falls silent, and is dropped for that.
                 outcome.set_result(self._until_idle(status))
@@ -115,11 +115,6 @@ class Turns:
             ended.set()
             thread.join()
         return outcome.result()
-
-    def _is_needed(self) -> bool:
-        """Whether other replicas wait for this one, and `max_missing` lets no more be out."""
-        others = (len(self._replicas) - 1) * self._size
-        return 0 < others < self._comm.world_size - self._comm.max_missing
 
     def _until_idle(self, own: _Status) -> _Status:
         while (status := self._beat(own)) is _Status.BUSY:
@@ -156,6 +151,12 @@ class Turns:
         if ranks not in self._groups:
             self._groups[ranks] = self._comm.group(ranks, name=self._name)
         return self._groups[ranks]
+
+
+def is_needed(comm: driftsum.Communicator, replicas: Sequence[int]) -> bool:
+    """Whether other `replicas` wait for the writer, and `max_missing` lets no more be out."""
+    others = (len(replicas) - 1) * (comm.replica_size or 1)
+    return 0 < others < comm.world_size - comm.max_missing
 
 
 def waited_in_vain(error: driftsum.Timeout) -> driftsum.Timeout:

@@ -3,7 +3,11 @@
 NCCL runs a future's callbacks at once. Ours run later, on a worker's thread, so a callback's call
 may be in time on one rank and be overtaken on another. Each call therefore says which callback made
 it, and whether an earlier one had yet to finish. If any rank says the latter, all must name the
-same callback, or else the step is skipped with `Mismatch`.
+same function, or else the step is skipped with `Mismatch`.
+
+Callbacks that have the same function are *twins*, and are told apart by counting them. But ranks
+may have attached a function unequally often, as after `rejoin`. So the counts must agree only if
+some rank has an earlier twin yet to finish. Otherwise no twin's call can have overtaken another's.
 """
 
 import collections
@@ -21,6 +25,8 @@ if TYPE_CHECKING:
     from driftsum._native import Origin
 
 _counter = itertools.count()
+# A twin's number has 16 bits, and the greatest is reserved.
+_TWINS = 0xFFFF
 
 
 class _Scope:
@@ -29,9 +35,11 @@ class _Scope:
     generation = 0
     """Rises whenever all ranks count their callbacks anew."""
 
-    def __init__(self, parent: "_Scope | None" = None, name: int = 0) -> None:
-        self.name = name
-        """The same on all ranks, or 0 for a thread's own code."""
+    def __init__(self, parent: "_Scope | None" = None, name: int = 0, twin: int = 0) -> None:
+        self.name, self.twin = name, twin
+        """Of its function and its parents', or 0 for a thread's own code; and which twin it is."""
+        self.lineage: frozenset[int] = parent.lineage | {name} if parent else frozenset()
+        """Its own name and its parents'. A twin of a parent may yet attach a twin of this."""
         self.place: tuple[int, ...] = (*parent.place, next(_counter)) if parent else ()
         """Places compare as callbacks would run if their futures were done."""
         self.unfinished: weakref.WeakValueDictionary[int, _Scope]
@@ -41,20 +49,19 @@ class _Scope:
         self._generation = _Scope.generation
 
     def attach(self, function: str) -> "_Scope":
-        """A callback is named by its function, and by how often that has been attached here."""
         if self._generation != _Scope.generation and not self.name:
             self._generation, self._attached = _Scope.generation, collections.Counter()
         self._attached[function] += 1
-        text = f"{self.name} {function} {self._attached[function]}"
-        scope = _Scope(self, 1 + zlib.crc32(text.encode()) // 2)
+        name = 1 + zlib.crc32(f"{self.name} {function}".encode()) // 2
+        scope = _Scope(self, name, (1021 * self.twin + self._attached[function]) % _TWINS)
         self.unfinished[id(scope)] = scope
         return scope
 
-    def overtakes(self) -> bool:
-        """Whether a callback that would have run by now, had its future been done, has not."""
+    def overtaken(self) -> list["_Scope"]:
+        """The callbacks that would have run by now, had their futures been done, and have not."""
         here = (*self.place, next(_counter))
-        places = (it.place for reference in self.unfinished.valuerefs() if (it := reference()))
-        return any(place < here and place != here[: len(place)] for place in places)
+        scopes = (it for reference in self.unfinished.valuerefs() if (it := reference()))
+        return [it for it in scopes if it.place < here and it.place != here[: len(it.place)]]
 
 
 _main = _Scope()
@@ -74,7 +81,9 @@ _current = _Current()
 def origin() -> "Origin":
     """That of a call which this thread makes now."""
     scope = _current.scope
-    return scope.name, bool(scope.unfinished) and scope.overtakes()
+    if not (overtaken := scope.unfinished and scope.overtaken()):
+        return scope.name, False, scope.twin, False
+    return scope.name, True, scope.twin, any(it.name in scope.lineage for it in overtaken)
 
 
 def count_anew() -> None:

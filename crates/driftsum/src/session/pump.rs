@@ -124,6 +124,9 @@ impl Session {
                     self.park(call, error.clone(), Told::Nothing);
                 }
             }
+            Notice::Stuck { group, fault: fault @ Fault::Deserted { .. } } => {
+                state.hopeless = Some((group, fault));
+            }
             Notice::Stuck { group, fault } => {
                 let inquiry = state.queues.get_mut(&group).and_then(|queue| queue.inquiry.as_mut());
                 if let Some((_, reason)) = inquiry {

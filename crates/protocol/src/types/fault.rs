@@ -206,6 +206,13 @@ pub enum Fault {
          while this host was out of touch, or it has lost those hosts. Their logs say which"
     )]
     QuorumLost { step: Step, ranks: Ranks },
+
+    /// Ends the wait for a roll call before its time. The call stays bound.
+    #[error(
+        "step {step} waits in vain for {absent}, since this rank is awaited in another call by \
+         {elsewhere}. Make every rank issue the same calls in the same order"
+    )]
+    Deserted { step: Step, absent: Ranks, elsewhere: Ranks },
 }
 
 fn waiting_for(absent: &Ranks, silent: &Ranks) -> String {

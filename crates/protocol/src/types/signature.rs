@@ -181,24 +181,36 @@ pub struct Sizes {
 /// Where in its program a rank made a call. It is for programs that also make calls from callbacks.
 ///
 /// A callback that runs on another thread may be in time on one rank, and late on another, whose next call then takes
-/// its step. So calls of different origins share a step only if none may have overtaken a callback.
+/// its step. So calls from different functions share a step only if none may have overtaken a callback. Callbacks
+/// that have the same function are *twins*. Ranks may have run different numbers of those, as after a rejoin, so
+/// calls from different twins share a step unless one may have overtaken a twin of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Origin {
-    /// A hash of the callback that made the call, or 0 if none did, or [`Origin::SEVERAL`].
+    /// A hash of the function of the callback that made the call, or 0 if none did, or [`Origin::SEVERAL`].
     pub callback: u32,
     /// Whether a callback that comes before the call in the program had yet to finish.
     pub overtakes: bool,
+    /// Tells the callback from its twins, or is [`Origin::SEVERAL_TWINS`].
+    pub twin: u16,
+    /// Whether one of the callbacks that had yet to finish was a twin.
+    pub overtakes_twin: bool,
 }
 
 impl Origin {
     /// Stands for the callback in a step whose calls differ in theirs.
     pub const SEVERAL: u32 = u32::MAX;
+    /// The same for the twin.
+    pub const SEVERAL_TWINS: u16 = u16::MAX;
 
     /// The origin of both calls together, if they may share a step. No order of joining hides a conflict.
     fn join(self, other: Origin) -> Option<Origin> {
         let callback = if self.callback == other.callback { self.callback } else { Self::SEVERAL };
         let overtakes = self.overtakes || other.overtakes;
-        (callback != Self::SEVERAL || !overtakes).then_some(Origin { callback, overtakes })
+        let twin = if self.twin == other.twin { self.twin } else { Self::SEVERAL_TWINS };
+        let overtakes_twin = self.overtakes_twin || other.overtakes_twin;
+        let conflicts =
+            overtakes && callback == Self::SEVERAL || overtakes_twin && twin == Self::SEVERAL_TWINS;
+        (!conflicts).then_some(Origin { callback, overtakes, twin, overtakes_twin })
     }
 }
 
@@ -224,20 +236,28 @@ struct Encoded {
     collective: Collective,
     dtype: DataType,
     count: u64,
-    /// `iteration | overtakes << 64 | callback << 65`. Leading zeros take no bytes.
+    /// `iteration | overtakes << 64 | callback << 65 | overtakes_twin << 97 | twin << 98`. Leading zeros take no bytes.
     place: u128,
 }
 
 impl From<Signature> for Encoded {
     fn from(Signature { collective, dtype, count, iteration, origin }: Signature) -> Encoded {
-        let origin = u128::from(origin.overtakes) | u128::from(origin.callback) << 1;
+        let origin = u128::from(origin.overtakes)
+            | u128::from(origin.callback) << 1
+            | u128::from(origin.overtakes_twin) << 33
+            | u128::from(origin.twin) << 34;
         Encoded { collective, dtype, count, place: u128::from(iteration) | origin << 64 }
     }
 }
 
 impl From<Encoded> for Signature {
     fn from(Encoded { collective, dtype, count, place }: Encoded) -> Signature {
-        let origin = Origin { callback: (place >> 65) as u32, overtakes: place >> 64 & 1 == 1 };
+        let origin = Origin {
+            callback: (place >> 65) as u32,
+            overtakes: place >> 64 & 1 == 1,
+            twin: (place >> 98) as u16,
+            overtakes_twin: place >> 97 & 1 == 1,
+        };
         Signature { collective, dtype, count, iteration: place as u64, origin }
     }
 }
@@ -363,7 +383,7 @@ impl fmt::Display for Signature {
         match self.origin.callback {
             0 => {}
             Origin::SEVERAL => write!(f, " from another callback than some ranks")?,
-            callback => write!(f, " from the callback #{callback:08x}")?,
+            callback => write!(f, " from the callback #{callback:08x}.{}", self.origin.twin)?,
         }
         if self.origin.overtakes {
             write!(f, " before an earlier callback had finished")?;
