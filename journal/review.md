@@ -396,3 +396,4 @@ Each was by reading only.
 | The test of `_exit(0)` after a close loses its mark and its 5 s limit. That of a slow `finally` is replaced by a shorter one, and by a new expected failure | Agreed | Both are as strict or stricter. The wider exception to P27 counts as a cost, and is noted there. Read only. |
 | An agent is in doubt if it has had no refusal from a host that is gone, whether or not that host lost power | Agreed | Read only. It is stricter after a refusal, so seeds were run again. |
 | The marks are off the tests of zipped data, a second optimizer, a save before the first loop and a step between loops | Agreed | Read only, and no attempt to break the fixes. |
+| Four tests of partial saves and of callbacks' counts are no longer expected to fail, and a lone writer is excused for half of `timeout` | Agreed | On a condition, which was met: both replicas are in the body before its time begins. That body lasts 4 times `patience` and not 60 s, one test gets the usual `timeout`, and in one the second replica waits for the next save. |

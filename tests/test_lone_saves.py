@@ -14,8 +14,6 @@ import torch.distributed as dist  # noqa: E402
 from test_checkpoints import PAIRS, before_each_file_operation, counter, saved_weights, step  # noqa: E402
 from test_replica import die, started, started_warm  # noqa: E402
 
-import driftsum  # noqa: E402
-
 
 def with_no_wait(**options):
     """A `counter` whose writer doesn't wait for the other replicas to come."""
@@ -98,7 +96,6 @@ def test_a_late_replica_takes_over_from_a_writer_that_began_alone(launch, tmp_pa
     assert job[1].result() and saved_weights(tmp_path / "latest") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="it waits for the first replica")
 def test_a_replica_may_call_the_save_without_the_first(launch, tmp_path):
     def script(_):
         replica, train = counter()
@@ -107,7 +104,8 @@ def test_a_replica_may_call_the_save_without_the_first(launch, tmp_path):
             replica.save_checkpoint(tmp_path)
         train(2)
 
-    started_warm(launch, [[0], [1]], timeout=5).run(script)
+    started(launch, [[0], [1]]).run(script)
+    assert saved_weights(tmp_path) == [1]
 
 
 def save_and_doubt(replica, folder):
@@ -188,40 +186,38 @@ def test_a_replica_that_names_another_folder_than_the_writer_is_warned(launch, t
     assert results == [[(True, False)] * 3, [(False, True)] * 3]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, driftsum.Error),
-    reason="the second replica holds up the calls that the save has left behind",
-)
 def test_a_long_body_after_a_lone_save_costs_no_replica(launch, tmp_path):
     """Both replicas compute for longer than `patience`, so neither waits for the other."""
+    patience = 3
 
     def script(_):
-        replica, train = with_no_wait()
+        replica, train = MEMORY.counter
         train(1)
         epoch = replica._attempt._attempt.epoch
         if replica.index == 0:
             replica.save_checkpoint(tmp_path)
         for _ in replica.iterations(2):
             assert replica.present == [0, 1] and replica._attempt._attempt.epoch == epoch
-            deadline = time.monotonic() + HANG_SECONDS / 2
+            (tmp_path / f"in body {replica.index}").touch()
+            until((tmp_path / f"in body {1 - replica.index}").exists)
+            deadline = time.monotonic() + 4 * patience
             while time.monotonic() < deadline:
                 assert not replica.aborted, "a replica was dropped"
                 time.sleep(0.05)
             step(replica._model)
 
-    job = started_warm(launch, [[0], [1]], max_missing=1, patience=3)
+    job = impatient(launch, [[0], [1]], patience)
     job.start(script)
     until(lambda: any(rank.is_done() for rank in job))
     for rank in sorted(job, key=lambda it: not it.is_done()):
         rank.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is paired with the lone save")
 def test_a_save_by_all_may_follow_a_lone_one_from_the_same_line(launch, tmp_path):
     def script(_):
         replica, train = with_no_wait()
         train(1)
+        set_wait(HANG_SECONDS if replica.index else 0)
         names = ["best", "latest"] if replica.index == 0 else ["latest"]
         outcomes = [save_and_doubt(replica, tmp_path / name) for name in names]
         train(2)

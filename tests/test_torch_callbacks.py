@@ -245,7 +245,6 @@ def test_pytorchs_hooks_that_call_again_give_all_ranks_the_same_weights(job):
     assert first == second
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 def test_one_rank_may_have_used_a_callback_more_often_while_another_is_pending(job):
     def total(group, _):
         with contextlib.suppress(driftsum.Mismatch):
