@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 import time
 import warnings
 
@@ -13,6 +14,8 @@ torch = pytest.importorskip("torch")
 import torch.distributed as dist  # noqa: E402
 from test_checkpoints import PAIRS, before_each_file_operation, counter, saved_weights, step  # noqa: E402
 from test_replica import die, started, started_warm  # noqa: E402
+
+import driftsum  # noqa: E402
 
 
 def with_no_wait(**options):
@@ -224,3 +227,130 @@ def test_a_save_by_all_may_follow_a_lone_one_from_the_same_line(launch, tmp_path
         return outcomes[-1]
 
     assert started(launch, [[0], [1]]).run(script) == [(True, False), (False, False)]
+
+
+def test_some_replicas_may_save_while_others_wait_in_a_barrier(launch, tmp_path):
+    """As under `if local_rank == 0`. A save by all follows, with no iteration between."""
+
+    def script(_):
+        def on_commit(_):
+            if replica.index in (0, 2):
+                seen.append(save_and_doubt(replica, tmp_path / "some"))
+            dist.barrier()
+            assert saved_weights(tmp_path / "some") == [1]
+            set_wait(HANG_SECONDS)
+            seen.append(save_and_doubt(replica, tmp_path / "all"))
+
+        seen, (replica, train) = [], with_no_wait(on_commit=on_commit)
+        train(1)
+        dist.barrier()
+        return seen
+
+    first, second, third = started(launch, [[0, 1], [2]]).run(script)
+    assert first == [(True, False)] * 2 and second == [(False, False)]
+    # It writes too if its host has heard of the barrier, but not yet of the first replica's save.
+    assert third[0] in [(False, True), (True, False)] and third[1] == (False, False)
+    assert saved_weights(tmp_path / "all") == [1]
+
+
+def test_a_sharded_replica_writes_what_the_first_does_not_call_for(launch, tmp_path):
+    def script(_):
+        replica, train = counter()
+        train(1)
+        outcome = replica.index == 1 and save_and_doubt(replica, tmp_path)
+        train(2)
+        return outcome
+
+    results = started(launch, PAIRS, replica_size=2).run(script)
+    assert results == [False] * 2 + [(True, False)] * 2 and saved_weights(tmp_path) == [1]
+
+
+def test_a_lone_save_gives_up_on_a_folder_that_holds_a_later_iteration(launch, tmp_path):
+    def script(_):
+        replica, train = with_no_wait()
+        if replica.index == 0:
+            (tmp_path / f"save-9-{'0' * 16}").mkdir()
+        train(1)
+        outcome = replica.index == 0 and save_and_doubt(replica, tmp_path)
+        train(2)
+        return outcome
+
+    assert started(launch, [[0], [1]]).run(script) == [(False, True), False]
+    assert [it.name for it in tmp_path.iterdir()] == [f"save-9-{'0' * 16}"]
+
+
+def test_a_lone_save_in_a_body_is_refused_and_the_state_stays(launch, tmp_path):
+    def script(_):
+        def body(_):
+            if replica.index == 0:
+                replica.save_checkpoint(tmp_path)
+            step(replica._model)
+
+        replica, train = counter()
+        train(1)
+        if replica.index == 0:
+            with pytest.raises(driftsum.ConfigError, match=r"ranks \[1\] .* In a body"):
+                replica.run(2, body)
+        train(2)
+        # With all ranks it works.
+        replica.run(3, lambda _: (replica.save_checkpoint(tmp_path), step(replica._model)))
+        return replica._model.weight.unique().tolist()
+
+    assert started(launch, [[0], [1]]).run(script) == [[3], [3]]
+    assert saved_weights(tmp_path) == [2]
+
+
+@pytest.mark.parametrize("layout", [[[0, 1]], PAIRS])
+def test_a_save_by_part_of_a_replica_is_refused_and_the_state_stays(launch, tmp_path, layout):
+    def script(_):
+        replica, train = with_no_wait()
+        train(1)
+        if MEMORY.comm.shard == 0:
+            with pytest.raises(driftsum.ConfigError, match="All ranks of a replica"):
+                replica.save_checkpoint(tmp_path)
+        train(2)
+        replica.save_checkpoint(tmp_path)
+        dist.barrier()
+
+    started(launch, layout, replica_size=2).run(script)
+    assert saved_weights(tmp_path) == [2]
+
+
+@pytest.mark.parametrize("is_by_all", [True, False])
+def test_a_writer_that_began_alone_and_hangs_costs_only_its_replica(launch, tmp_path, is_by_all):
+    """The other replica comes to the save while it hangs, or waits for it in the next iteration."""
+
+    def script(_):
+        def hang(_, path):
+            if path.endswith(".distcp"):
+                (tmp_path / "struck").touch()
+                threading.Event().wait()
+
+        replica, train = MEMORY.counter
+        train(1)
+        if replica.index == 0:
+            before_each_file_operation(hang)
+            return replica.save_checkpoint(tmp_path / "latest")
+        until((tmp_path / "struck").exists)
+        if is_by_all:
+            assert replica.save_checkpoint(tmp_path / "latest")
+            assert saved_weights(tmp_path / "latest") == [1]
+        train(2)
+        return replica.present
+
+    timeout = 12 if is_by_all else 24
+    job = impatient(launch, [[0], [1]], timeout=timeout)
+    job.start(script)
+    assert job[1].result() == [1]
+
+
+def test_a_rank_that_holds_up_a_save_is_dropped_though_the_writer_has_gone_on(launch, tmp_path):
+    """The second replica still waits for the roll call, from which the first has withdrawn."""
+
+    def script(_):
+        replica, train = MEMORY.counter
+        train(1)
+        if replica.index < 2:
+            return replica.save_checkpoint(tmp_path)
+
+    assert impatient(launch, [[0], [1], [2]]).run(script) == [True, False, None]

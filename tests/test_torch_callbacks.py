@@ -4,7 +4,9 @@ import _thread
 import contextlib
 import functools
 import itertools
+import os
 import queue
+import signal
 import threading
 import time
 from datetime import timedelta
@@ -260,5 +262,74 @@ def test_one_rank_may_have_used_a_callback_more_often_while_another_is_pending(j
         is_over.set()
         pending.wait()
         return result
+
+    assert job.run(run) == [2, 2]
+
+
+def sum_while_a_callback_is_pending(pending_callback):
+    """Gives the sum that `total` makes from a callback, or None if that is refused."""
+    pending = when(is_over := threading.Event(), pending_callback)
+    result = at_once(functools.partial(total, True)).wait()
+    is_over.set()
+    pending.wait()
+    return result
+
+
+def total(is_wanted, _):
+    with contextlib.suppress(driftsum.Mismatch, driftsum.Incomplete):
+        if is_wanted:
+            dist.all_reduce(tensor := torch.ones(1))
+            return tensor.item()
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_rank_that_has_missed_steps_may_call_from_a_callback_again(launch, is_replaced):
+    """The job has no iterations, so nothing tells that rank how many callbacks it has missed."""
+
+    def come_back(_):
+        driftsum.torch.communicator().rejoin()
+
+    job = launch([[0], [1], [2]], init=False, max_missing=1, patience=HANG_SECONDS)
+    start(job, range(3), "cpu")
+    assert job.run(lambda _: at_once(functools.partial(total, True)).wait()) == [3] * 3
+    if is_replaced:
+        job[2].kill()
+    else:
+        os.kill(job[2].run(lambda _: MEMORY.comm.agent_pid), signal.SIGKILL)
+    job.run(lambda _: at_once(functools.partial(total, True)).wait(), [0, 1])
+    if is_replaced:
+        job._ranks[2] = job.spawn(job[2].settings)
+        start(job, [2], "cpu")
+    job[2].run(come_back)
+    assert job.run(lambda _: sum_while_a_callback_is_pending(lambda _: None)) == [3] * 3
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_two_callbacks_of_one_function_are_never_summed_with_each_other(job, is_nested):
+    def add(tensor, _):
+        with contextlib.suppress(RuntimeError):
+            dist.all_reduce(tensor)
+
+    def attach(tensor, _):
+        at_once(functools.partial(add, tensor)).wait()
+
+    def run(_):
+        tensors, may_call = [torch.ones(1), torch.full((1,), 100.0)], threading.Event()
+        first, second = (functools.partial(attach if is_nested else add, it) for it in tensors)
+        future = when(may_call, first) if dist.get_rank() else at_once(first)
+        at_once(second).wait()
+        may_call.set()
+        future.wait()
+        return [it.item() for it in tensors]
+
+    assert job.run(run) == [[1, 100]] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+def test_one_rank_may_have_used_a_callback_more_often_while_its_twin_is_pending(job):
+    def run(_):
+        if dist.get_rank() == 0:
+            at_once(functools.partial(total, False)).wait()
+        return sum_while_a_callback_is_pending(functools.partial(total, False))
 
     assert job.run(run) == [2, 2]
