@@ -1,45 +1,59 @@
-"""Tells whether a late `update` has changed what the program's loop has just tested.
+"""Tells whether a late `update` ends the program's loop, which has just tested whether to go on.
 
 `while model.steps < 100` is tested before the next block applies the update that is still due. If
-that update was the hundredth, the block would make one too many.
+that update was the hundredth, the block would make one too many. After any other the block must be
+real: the other ranks make that pass, with its batch.
 """
 
 import ast
-import contextlib
-from types import FrameType
-from typing import Any
+from collections.abc import Iterator
+from types import CodeType, FrameType
 
-from driftsum._inputs import Inputs
 from driftsum._source import statements_around
+
+# A condition is evaluated only if it consists of these, since anything else may have effects.
+_PLAIN = (
+    *(ast.Name, ast.Constant, ast.Attribute, ast.Subscript, ast.Load, ast.Compare),
+    *(ast.BoolOp, ast.boolop, ast.BinOp, ast.operator, ast.UnaryOp, ast.unaryop),
+    *(ast.Eq, ast.NotEq, ast.Lt, ast.LtE, ast.Gt, ast.GtE, ast.Is, ast.IsNot),
+)
+_PLAIN_FUNCTIONS = "len", "int", "float", "abs"
 
 
 class LoopTest:
-    """What the test of the innermost loop around `frame` names, if that is a `while`.
+    """The conditions that end the innermost loop around `frame`, if that is a `while`.
 
-    The test itself is never run, since it may have effects. Without the source, nothing is known.
+    Without the source, nothing is known.
     """
 
     def __init__(self, frame: FrameType | None) -> None:
-        self._frame, self._names, self._inputs = frame, set[str](), Inputs()
+        self._frame, loop = frame, None
         while self._frame and not (loop := _innermost_loop(self._frame)):
             self._frame = self._frame.f_back
-        if self._frame and isinstance(loop, ast.While):
-            tests = ast.Tuple(_tests(loop), ast.Load())
-            self._names = {it.id for it in ast.walk(tests) if isinstance(it, ast.Name)}
-            scope = {**self._frame.f_globals, **self._variables()}
-            # As a function, so that only the attributes that it names count. An `await` fails.
-            with contextlib.suppress(SyntaxError):
-                self._inputs = Inputs(eval(f"lambda: {ast.unparse(tests)}", scope))
-        self._before = self._variables()
+        exits = _exits(loop) if isinstance(loop, ast.While) else ()
+        plain = (ast.unparse(it) for it in exits if _is_plain(it))
+        self._unmet = [it for it in plain if self._is_met(it) is False]
 
     def has_changed(self) -> bool:
-        now = self._variables()
-        is_rebound = any(now.get(name) is not it for name, it in self._before.items())
-        return is_rebound or self._inputs.first_change() is not None
+        """Whether the loop would now end, by a condition that was not met before."""
+        return any(map(self._is_met, self._unmet))
 
-    def _variables(self) -> dict[str, Any]:
-        scope = {**self._frame.f_globals, **self._frame.f_locals} if self._frame else {}
-        return {name: scope[name] for name in self._names & scope.keys()}
+    def _is_met(self, condition: str) -> bool | None:
+        assert self._frame
+        try:
+            return bool(eval(condition, {**self._frame.f_globals, **self._frame.f_locals}))
+        except Exception:
+            # As for a variable that the loop sets only further down.
+            return None
+
+
+def call_path(frame: FrameType | None) -> list[tuple[CodeType, int]]:
+    """The lines that have led to `frame`. They are the same in each pass of a loop."""
+    path = []
+    while frame:
+        path.append((frame.f_code, frame.f_lineno))
+        frame = frame.f_back
+    return path
 
 
 def _innermost_loop(frame: FrameType) -> ast.stmt | None:
@@ -47,9 +61,24 @@ def _innermost_loop(frame: FrameType) -> ast.stmt | None:
     return next((it for it in around if isinstance(it, ast.For | ast.AsyncFor | ast.While)), None)
 
 
-def _tests(loop: ast.While) -> list[ast.expr]:
-    """A `while True` has its tests in the `if` statements that leave it."""
+def _exits(loop: ast.While) -> Iterator[ast.expr]:
+    """Conditions of which any one ends the loop. A `while True` has them in its `if` statements."""
     if not isinstance(loop.test, ast.Constant):
-        return [loop.test]
-    branches = (it for it in loop.body if isinstance(it, ast.If))
-    return [it.test for it in branches if isinstance(it.body[-1], ast.Break | ast.Return)]
+        yield from (ast.UnaryOp(ast.Not(), it) for it in _operands(loop.test, ast.And))
+        return
+    for it in loop.body:
+        if isinstance(it, ast.If) and isinstance(it.body[-1], ast.Break | ast.Return):
+            yield from _operands(it.test, ast.Or)
+
+
+def _operands(test: ast.expr, operator: type[ast.boolop]) -> list[ast.expr]:
+    return test.values if isinstance(test, ast.BoolOp) and isinstance(test.op, operator) else [test]
+
+
+def _is_plain(node: ast.AST) -> bool:
+    if isinstance(node, ast.Call):
+        is_plain = ast.unparse(node.func) in _PLAIN_FUNCTIONS
+    else:
+        # To read `comm.committed` may itself apply the update.
+        is_plain = isinstance(node, _PLAIN) and getattr(node, "attr", None) != "committed"
+    return is_plain and all(map(_is_plain, ast.iter_child_nodes(node)))

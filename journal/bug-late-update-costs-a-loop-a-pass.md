@@ -1,0 +1,17 @@
+# After a late `update`, a `while` that counted by its state lost a pass on that rank alone
+
+Status: fixed
+
+**How it showed.** A `while len(updates) < 4` that pulled the batches a to e from an iterator trained on a, b, d and e, with no error. One that also counted its passes made an update too few.
+One with two blocks skipped the second. And a body with DDP, or one that looked up the batch past the last, ended the rank with an error. No release had this.
+
+**Cause.** [The fix for a loop that overran](bug-late-update-makes-a-loop-overrun.md) made the next block void whenever the update had changed anything that the test names, which a
+count always is. Unlike an abort, that reached no other rank. And the void block absorbed only `Aborted`, which DDP turns into a `RuntimeError`.
+
+**Fix.** A block is void only if the late update ends the loop. For that it must be the same block as the late one, and a condition of the loop's end must be false before the update and true after it.
+Only conditions that call nothing but `len`, `int`, `float` and `abs` are evaluated. A void block absorbs any `Exception`, since on time its body would not have run.
+
+**Test.** `tests/test_late_update_passes.py`.
+
+**Cost.** A loop whose test calls a method, or which has two blocks, [may overrun as it used to](bug-late-update-reads-what-no-snapshot-covers.md). A property in a loop's test is read twice more after a timeout.
+The pass past a loop's end still takes an item from an iterator, which matters if a later loop goes on with it: derive each batch from `it.number`.
