@@ -138,3 +138,25 @@ def test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed(tm
         os.pwrite(file, b"1", 0)
         seen = run_late(lambda: os.pread(file, 1, 0), lambda: os.pwrite(file, b"0", 0))
     assert seen in (b"1", "refused")
+
+
+@pytest.mark.parametrize("kind", ["range", "count", "deque"])
+def test_an_iterator_that_only_the_loop_moves_does_not_stop_a_late_update(kind):
+    trainer = {"rate": 1, "batches": ITERATORS[kind]()}
+    assert run_late(lambda: trainer["rate"], lambda: next(trainer["batches"])) == 1
+
+
+def test_an_iterator_that_the_loop_has_used_up_is_noticed():
+    rates = iter([1])
+    assert run_late(lambda: next(rates, 0), lambda: next(rates)) == "refused"
+
+
+def test_a_tensor_that_the_loop_has_drawn_into_a_graph_is_noticed_without_an_error():
+    torch = pytest.importorskip("torch")
+    total, loss = torch.zeros(1), torch.ones(1, requires_grad=True)
+    assert run_late(lambda: total.item(), lambda: total.add_(loss)) == "refused"
+
+
+def test_a_layer_that_has_no_weights_yet_does_not_stop_a_late_update():
+    layer = pytest.importorskip("torch").nn.LazyLinear(1)
+    assert run_late(lambda: layer.out_features, lambda: None) == 1

@@ -75,12 +75,25 @@ class Inputs:
     def instances(self, *kinds: type) -> list[Any]:
         return [item for item, _ in self._found.values() if issubclass(type(item), kinds)]
 
-    def first_change(self) -> str | None:
-        """The name of the type of an object that has changed, if one has."""
+    def moved_iterators(self) -> list[Any]:
+        """Those that have moved, and whose places would show it if they were asked for more."""
+        return [
+            item
+            for (item, _), before in zip(self._found.values(), self._contents, strict=True)
+            if _is_native_iterator(item) and type(item) is not GeneratorType
+            if place(item) not in (before, 0)
+        ]
+
+    def first_change(self, spared: Iterable[Any] = ()) -> str | None:
+        """The name of the type of an object that has changed, if one has.
+
+        The iterators in `spared` may have moved.
+        """
+        may_move = set(map(id, spared))
         for (item, before), contents in zip(self._found.values(), self._contents, strict=True):
             now = self._children(item)
             is_same = len(now) == len(before) and all(map(_is_same, now, before))
-            if not is_same or _contents(item) != contents:
+            if not is_same or (id(item) not in may_move and _contents(item) != contents):
                 return type(item).__name__
         return None
 
@@ -230,11 +243,14 @@ def _items(item: Any) -> list[Any]:
 
 def _contents(item: Any) -> object:
     """Something small that differs if an object's bytes do, or an iterator's place."""
-    if type(item).__module__ in _NATIVE_MODULES and hasattr(type(item), "__next__"):
-        return _place(item)
+    if _is_native_iterator(item):
+        return place(item)
     if type(item) is io.StringIO:
         return None if item.closed else (item.getvalue(), item.tell())
     if _is_tensor(item):
+        # A lazy layer's parameter has no contents yet, and raises if asked for them.
+        if sys.modules["torch"].nn.parameter.is_lazy(item):
+            return None
         if item.is_cpu and (parts := _sparse_parts(item)):
             return [_contents(it) for it in parts]
         if item.is_cpu and _has_storage(item):
@@ -256,7 +272,11 @@ def _contents(item: Any) -> object:
         return hashlib.sha1(data, usedforsecurity=False).digest()
 
 
-def _place(iterator: Any) -> object:
+def _is_native_iterator(item: Any) -> bool:
+    return type(item).__module__ in _NATIVE_MODULES and hasattr(type(item), "__next__")
+
+
+def place(iterator: Any) -> object:
     """As much as one of Python's own iterators shows of how far it has come."""
     if type(iterator) is GeneratorType:
         return iterator.gi_frame and iterator.gi_frame.f_lasti

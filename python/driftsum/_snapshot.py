@@ -18,7 +18,7 @@ import random
 import sys
 import sysconfig
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -26,7 +26,7 @@ from typing import Any
 import numpy as np
 
 from driftsum._files import Reads
-from driftsum._inputs import LEAVES, Inputs, fingerprints, names_in
+from driftsum._inputs import LEAVES, Inputs, fingerprints, names_in, place
 from driftsum._reference import Array
 
 Restore = Callable[[], contextlib.AbstractContextManager[None]]
@@ -83,19 +83,25 @@ class Snapshot:
 
         before = state()
         with self.restored():
-            if changed := self._change():
+            # The loop's own iterator is often within reach. It counts only if `update` uses it.
+            moved = self.inputs.moved_iterators()
+            if changed := self._change(moved):
                 return changed
             reached = {path for path, _ in before ^ state()}
+            places = list(map(place, moved))
             changed_file = self._reads.first_changed_in(update)
+            has_used_one = places != list(map(place, moved))
             after = state()
         if changed_file:
             return f"the file {changed_file}, which `update` has read, has changed"
+        if has_used_one:
+            return "an iterator that `update` has used has moved"
         if {path for path, _ in after ^ state()} - reached:
             return "the program has changed an object that `update` makes a part of the state"
         return None
 
-    def _change(self) -> str | None:
-        kind = self.inputs.first_change()
+    def _change(self, spared: Iterable[Any] = ()) -> str | None:
+        kind = self.inputs.first_change(spared)
         return kind and f"a {kind} that `update` may read has changed"
 
     @contextlib.contextmanager
@@ -297,7 +303,8 @@ def _restore_dict(items: dict[Any, Any], saved: dict[Any, Any]) -> Iterator[None
 
 @contextlib.contextmanager
 def _restore_attribute(owner: Any, name: str, saved: Any) -> Iterator[None]:
-    if (later := getattr(owner, name)) is saved:
+    """Of a tensor. One that has become part of a graph can't be put back, which `Inputs` sees."""
+    if not owner.is_leaf or (later := getattr(owner, name)) is saved:
         yield
         return
     setattr(owner, name, saved)
