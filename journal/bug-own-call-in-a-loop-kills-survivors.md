@@ -25,3 +25,7 @@ Two other fixes were built and run, and not kept:
 **Test.** `tests/test_replica_own_calls.py` for the refusal. `test_a_call_of_the_library_s_own_in_a_body_survives_an_abort` in `tests/test_replica_habits.py` runs under a `try`, and its case *iterations* is expected to fail.
 
 **Cost.** A script with this mistake, which ran for as long as nothing failed, is now refused.
+
+**Attempts to break it.** An independent check got a right script refused, by [a file that was edited after the start](bug-edited-script-is-refused.md), which is fixed. To refuse an uncaught
+`all_reduce_async` whose `wait` is caught is right, since the start raises `Aborted` too. The check by itself, without PyTorch, gave the same answers on Python 3.10, 3.12 and 3.13 for
+lambdas, comprehensions and a decorator. Notebooks and threads were read only: their stacks hold a `try`, so nothing is refused.

@@ -40,3 +40,14 @@ def test_an_uncaught_call_is_refused_at_the_start_if_replicas_may_be_lost(tmp_pa
     code, output = finish(tmp_path, start(tmp_path, "-n2", "python", str(script), **settings))
     assert "past the caught calls" in output, output
     assert bool(code) == ("nothing catches the Aborted" in output) == bool(max_missing), output
+
+
+def test_a_script_is_not_judged_by_a_file_that_was_edited_after_its_start(tmp_path):
+    (edited := tmp_path / "edited.py").write_text("print('the next experiment')")
+    original = SCRIPT.removesuffix("    average()\n")
+    (script := tmp_path / "train.py").write_text(
+        f"exec(compile({original!r}, {str(edited)!r}, 'exec'))"
+    )
+    settings = {"DRIFTSUM_MAX_MISSING": "1", "DRIFTSUM_PATIENCE": "1h"}
+    code, output = finish(tmp_path, start(tmp_path, "-n2", "python", str(script), **settings))
+    assert code == 0, output

@@ -2,7 +2,7 @@
 
 import ast
 import linecache
-from types import FrameType
+from types import CodeType, FrameType
 
 
 def statements_around(frame: FrameType) -> list[ast.stmt] | None:
@@ -26,3 +26,17 @@ def statements_around(frame: FrameType) -> list[ast.stmt] | None:
             elif is_inside:
                 around.append(node)
     return around
+
+
+def is_as_in_its_file(code: CodeType) -> bool:
+    """The file may have been edited since the program started."""
+    source = "".join(linecache.getlines(code.co_filename))
+    try:
+        waiting = [compile(source, code.co_filename, "exec", dont_inherit=True)]
+    except (SyntaxError, ValueError):
+        return False
+    while waiting:
+        if (it := waiting.pop()) == code and list(it.co_lines()) == list(code.co_lines()):
+            return True
+        waiting += [constant for constant in it.co_consts if isinstance(constant, CodeType)]
+    return False

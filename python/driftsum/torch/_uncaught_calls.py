@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from types import FrameType
 
 import driftsum
-from driftsum._source import statements_around
+from driftsum._source import is_as_in_its_file, statements_around
 
 # Context managers whose names begin so let every error pass.
 _TRANSPARENT = "torch.no_grad(", "torch.inference_mode(", "torch.autocast(", "driftsum.init("
@@ -63,7 +63,9 @@ def _may_catch(frame: FrameType) -> bool:
     if _module(frame).partition(".")[0] == "driftsum":
         return True
     around = statements_around(frame)
-    return around is None or not all(map(_lets_errors_pass, around))
+    if around is None or not all(map(_lets_errors_pass, around)):
+        return True
+    return not is_as_in_its_file(frame.f_code)
 
 
 def _lets_errors_pass(statement: ast.stmt) -> bool:
