@@ -397,3 +397,4 @@ Each was by reading only.
 | An agent is in doubt if it has had no refusal from a host that is gone, whether or not that host lost power | Agreed | Read only. It is stricter after a refusal, so seeds were run again. |
 | The marks are off the tests of zipped data, a second optimizer, a save before the first loop and a step between loops | Agreed | Read only, and no attempt to break the fixes. |
 | Four tests of partial saves and of callbacks' counts are no longer expected to fail, and a lone writer is excused for half of `timeout` | Agreed | On a condition, which was met: both replicas are in the body before its time begins. That body lasts 4 times `patience` and not 60 s, one test gets the usual `timeout`, and in one the second replica waits for the next save. |
+| The docs say that a block is void only if the late update ends its loop | Agreed | A test that calls a method, or a loop of two blocks, may overrun as before. The docs add that properties and subscripts in the test are run. |
