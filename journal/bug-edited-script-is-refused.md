@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_script_is_not_judged_by_a_file_that_was_edited_after_its_start` in `tests/test_replica_own_calls.py`.
 
 **Cost.** A script whose code is rewritten as it is imported is no longer refused for that mistake.
+
+**Attempts to break it.** An independent check found nothing, by reading only.
