@@ -366,3 +366,19 @@ def test_the_first_wait_after_a_freeze_does_not_blame_an_agent_that_is_back(laun
     # By the time that the agent answers this, it has told rank 0 too.
     job[1].run(lambda comm: comm.group([1]).barrier())
     assert job[0].run(lambda _: MEMORY.handle.wait().step) == 0
+
+
+def test_an_agent_that_is_behind_in_every_scan_still_drops_a_hung_rank(launch):
+    """Rank 2 never calls. Its host has the only other rank that does, so it can't be evicted."""
+    job = launch([[0], [1, 2]], max_missing=1, patience="1s")
+    agent = job.agent(2)
+    job.start(step, [0, 1])
+
+    def has_stuttered_to_the_end():
+        pause(agent)
+        time.sleep(0.4)
+        os.kill(agent, signal.SIGCONT)
+        return job[0].is_done()
+
+    until(has_stuttered_to_the_end)
+    assert [report.missing for report in job.results([0, 1])] == [[2], [2]]
