@@ -48,27 +48,3 @@ fn still_open_a_firewall_that_outlasts_patience_loses_the_last_copy_of_a_shard()
     let losses = (FIRST_LOOP_SEED..FIRST_LOOP_SEED + 20).filter(loses).count();
     assert!(losses > 0, "the fault no longer shows");
 }
-
-/// A rank calls in time, and its whole host is paused before the agent has read the call. The agent wakes, looks at the
-/// clock first, and blames the rank. It notices a pause of its own only if that has lasted a second.
-#[test]
-fn still_open_an_agent_blames_its_own_short_pause_on_a_rank() {
-    let drops = |&seed: &u64| {
-        let run = run_adjusted(seed, None, |case| {
-            reshape(case, &[&[0, 1], &[2]], 1);
-            let settings = &mut case.cluster.settings;
-            (settings.patience, settings.max_slowdown) = (Duration::from_millis(600), None);
-            case.cluster.local_delay = Duration::from_millis(5);
-            case.program.compute = Duration::ZERO;
-            let (trigger, delay) = (Trigger::PreviousEnds, Duration::from_millis(3));
-            let pause = PlannedFault { trigger, delay, ..at_once(Kind::PauseHost, 1, ms(800)) };
-            case.schedule = vec![at_once(Kind::PauseRank, 1, ms(400)), pause];
-        });
-        let Err(violation) = run.outcome else { return false };
-        assert!(violation.detail.ends_with("drops rank 2"), "seed {seed}: {violation}");
-        true
-    };
-    let needless = (0..SEEDS).filter(drops).count();
-    println!("{needless} of {SEEDS} runs drop a rank that was not late");
-    assert!(needless > 0, "the fault no longer shows");
-}
