@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `test_a_sum_that_lacks_a_rank_names_its_iteration` in `tests/test_replica_habits.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** Read only, by an independent check. The error's text and its `step` both come from the job's count of commits.

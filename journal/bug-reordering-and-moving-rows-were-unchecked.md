@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `testing/sim/src/faults/regressions/overtaking.rs`, and the mutation `ack-covers-overtaken-messages`, which it catches. For moving rows, `regressions/tops.rs` and `collective/transfer/model/`.
 
 **Cost.** None.
+
+**Attempts to break it.** Read only. An independent check saw that the regression cases cover all four families, and that one asserts that a lane went down with a packet held up.
