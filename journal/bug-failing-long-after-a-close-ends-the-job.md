@@ -4,7 +4,7 @@ Status: open
 
 **How it showed.** This is what remains of [closing after an error](bug-closing-after-an-error-ends-the-job.md) and of [slow exits](bug-slow-exit-after-a-close-ends-the-job.md).
 A rank runs `except MemoryError: comm.close(); upload_log(); sys.exit(3)`, and the upload takes over half a second. Its peers get `TooManyMissing`, and if they then exit the state is gone.
-The same goes for a `finally` with an `except` or a `with` further out, for any slow `finally` in Python 3.10, and for slow cleanup in C and Rust.
+The same goes for a `finally` with an `except` or a `with` further out, for any slow `finally` in Python 3.10 or after 3.13, and for slow cleanup in C and Rust.
 
 **Cause.** Within a second of a close, peers must get their error. By then nobody knows how the process will end.
 

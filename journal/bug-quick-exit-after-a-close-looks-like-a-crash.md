@@ -16,3 +16,6 @@ watches the file. Once the note is there, the rank has left for good. So `_exit(
 
 **Cost.** A new message to the agent, and so a new wire version. The agent reads the file every 20 ms until the note or a replacement comes. The launcher sees only the end of the command that it started.
 So if a script goes on after the rank's `_exit(0)`, or a C or Rust rank calls `exec` within half a second of closing, peers hear when that command has exited with 0.
+
+**Attempts to break it.** An independent check timed `close()` and `os._exit(0)` in a handler. The peer heard after 0.1 s. When all ranks did that, under `driftsum run` on two hosts or with no launcher, the agents ended within 1.5 s. A child's `_exit(0)` or `exec`
+did not count as its parent's. By reading only: a rank that closes after an error, and then starts itself again by `exec`, has now left for good, as after any other close. It should call `abort()`.

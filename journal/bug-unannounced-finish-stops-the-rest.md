@@ -17,3 +17,5 @@ No fix is possible for those, since the other hosts see exactly what a crash wou
 For the part that is fixed, `test_close_waits_for_a_slow_agent_which_a_launcher_might_kill_next` in `tests/test_departures.py`.
 
 **Cost.** Work in a group of the remaining hosts ends with an error. No sum is wrong. `close()` takes one turn of the agent longer, and 2 s if that is frozen.
+
+**Attempts to break it.** An independent check closed with a frozen agent, which took 2.0 s while other threads ran on, and with a dead one, which took no time. Ctrl-C ended the wait.

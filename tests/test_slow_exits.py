@@ -7,6 +7,8 @@ import pytest
 from launching import run_on_hosts, run_together
 from test_launcher_verdicts import program, run
 
+READS_BYTECODE = (3, 11) <= sys.version_info < (3, 14)
+
 FAILS_ONCE = """
     import atexit, threading
     comm = driftsum.init(replica_size=1)
@@ -196,3 +198,55 @@ def test_a_rank_that_decides_to_fail_long_after_it_has_closed_is_waited_for(tmp_
     """
     run(tmp_path, "-n2 --restart --max-restarts=1", script)
     assert not (tmp_path / "left").exists()
+
+
+@pytest.mark.parametrize(
+    "trouble",
+    ["constant = 0x" + "f" * 5000, "sys.setrecursionlimit(8)", "sys.version_info = (3, 99)"],
+    ids=["a constant too long to print", "a full stack", "an unknown Python"],
+)
+def test_code_that_cannot_be_analysed_is_not_bound_to_fail(trouble):
+    script = textwrap.dedent(f"""
+        import sys
+        from driftsum._unwinding import is_bound_to_fail
+        {trouble}
+        try: raise OSError
+        finally: print("bound:", is_bound_to_fail(sys.exc_info()[1]))
+    """)
+    output = run_together(["sh", "-c", 'python -c "$0"; true', script])
+    assert "bound: False" in output, output
+
+
+def test_a_rank_that_closes_and_runs_to_its_end_may_wait_for_its_peers_at_exit(tmp_path):
+    script = RUNS_OUT.format(
+        cleanup="pass", then="atexit.register(wait_for, told.exists); comm.close()"
+    )
+    told = tmp_path / "told"
+    code, output = run(tmp_path, "-n2", script, DRIFTSUM_TOLD=str(told), DRIFTSUM_TIMEOUT="1h")
+    assert code == 0 and told.exists(), output
+
+
+@pytest.mark.xfail(READS_BYTECODE, strict=True, reason="the bytecode doesn't show every catcher")
+def test_peers_hear_at_once_of_a_close_during_an_error_that_c_code_absorbs(tmp_path):
+    script = """
+        class Source:
+            @property
+            def more(self):
+                try:
+                    raise AttributeError
+                finally:
+                    comm.close()
+
+        comm = driftsum.init()
+        if comm.rank == 0:
+            try:
+                comm.barrier()
+                comm.barrier()
+            finally:
+                pathlib.Path("over").touch()
+        comm.barrier()
+        if not hasattr(Source(), "more"):
+            wait_for(pathlib.Path("over").exists)
+    """
+    _, output = run(tmp_path, "-n2", script, DRIFTSUM_TIMEOUT="5s")
+    assert "left the job for good" in output, output

@@ -15,19 +15,39 @@ _SUSPENDS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENER
 
 def is_bound_to_fail(error: BaseException) -> bool:
     """Whether the running handler raises `error` again, and nothing further out could catch it."""
+    # Python 3.10 has no table of handlers, and any new version may change what the bytecode means.
+    if not (3, 11) <= sys.version_info < (3, 14):
+        return False
     # A prompt outlives any error, and C functions such as `list` absorb a `StopIteration`.
     if is_interactive() or isinstance(error, StopIteration) or error.__traceback__ is None:
         return False
     frame = error.__traceback__.tb_frame
-    if not _passes_it_on(frame, is_handling=True):
+    try:
+        if not _passes_it_on(frame, is_handling=True):
+            return False
+        while frame.f_back:
+            frame = frame.f_back
+            if not _passes_it_on(frame, is_handling=False):
+                return False
+    except Exception:
+        # `dis` needs room on the stack, and can't print every constant.
         return False
+    return frame is program_frame()
+
+
+def program_frame() -> FrameType | None:
+    """The caller's outermost frame, unless it was called by C code that may carry on afterwards."""
+    frame = sys._getframe()
     while frame.f_back:
         frame = frame.f_back
-        if not _passes_it_on(frame, is_handling=False):
-            return False
-    # Otherwise C code has called the outermost frame, and may carry on.
     name = frame.f_globals.get("__name__")
-    return name == "runpy" or (name, frame.f_code.co_name) == ("__main__", "<module>")
+    is_program = name == "runpy" or (name, frame.f_code.co_name) == ("__main__", "<module>")
+    return frame if is_program else None
+
+
+def has_returned(frame: FrameType) -> bool:
+    """Whether a frame that has ended did so with no exception, not even `SystemExit`."""
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
 
 
 def is_interactive() -> bool:
@@ -42,7 +62,6 @@ def _passes_it_on(frame: FrameType, *, is_handling: bool) -> bool:
     """
     code = frame.f_code
     bytecode = dis.Bytecode(code)
-    # Python 3.10 has no table of handlers.
     table = getattr(bytecode, "exception_entries", None)
     if table is None or code.co_flags & _SUSPENDS or code.co_name == "__del__":
         return False
@@ -80,4 +99,4 @@ def _may_end_it(it: dis.Instruction, following: dis.Instruction) -> bool:
     """Whether the handler ends here, or may put another exception or exit code in its place."""
     if it.opname == "POP_EXCEPT":
         return following.opname != "RERAISE"
-    return it.opname.startswith(("RETURN", "RAISE")) or it.argval in ("exit", "_exit")
+    return it.opname.startswith(("RETURN", "RAISE")) or it.argval in ("exit", "_exit", "quit")
