@@ -399,3 +399,4 @@ Each was by reading only.
 | Four tests of partial saves and of callbacks' counts are no longer expected to fail, and a lone writer is excused for half of `timeout` | Agreed | On a condition, which was met: both replicas are in the body before its time begins. That body lasts 4 times `patience` and not 60 s, one test gets the usual `timeout`, and in one the second replica waits for the next save. |
 | The docs say that a block is void only if the late update ends its loop | Agreed | A test that calls a method, or a loop of two blocks, may overrun as before. The docs add that properties and subscripts in the test are run. |
 | The case in which an agent blames its own short pause on a rank becomes a regression case | Agreed | Same layout, faults and seeds. The reader didn't run the simulator. |
+| The tests and the docs of slow exits expect the analysis of bytecode on Python 3.11 to 3.13 only | Agreed | Nothing changes on 3.10 to 3.13. No later version was run. |

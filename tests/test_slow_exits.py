@@ -46,8 +46,8 @@ SLOW_FAILURES = {
 
 
 def skip_if_unforeseen(cleanup):
-    if sys.version_info < (3, 11) and "sleep" in cleanup:
-        pytest.skip("Python 3.10 doesn't show whether an exception will be caught")
+    if not READS_BYTECODE and "sleep" in cleanup:
+        pytest.skip("on this Python, Driftsum can't see whether an exception will be caught")
 
 
 def under_a_shell(script, **settings):
@@ -173,7 +173,7 @@ def test_only_an_exception_that_nothing_can_catch_is_bound_to_fail(is_bound, scr
         def ask(): print("bound:", is_bound_to_fail(sys.exc_info()[1]))
     """)
     output = run_together(["sh", "-c", 'python -c "$0"; true', prelude + script])
-    assert f"bound: {is_bound and sys.version_info >= (3, 11)}" in output, output
+    assert f"bound: {is_bound and READS_BYTECODE}" in output, output
 
 
 @pytest.mark.xfail(strict=True, reason="peers must hear of a close before the exit code is known")
