@@ -24,7 +24,7 @@ crash, where they got `TooManyMissing` within a second. So they do if a function
 in a handler even if the program ends by `sys.exit(0)`, as they do for a program that never closes. Peers hear of a close in C, or of a Rust `drop` in a transactional job, up to half a second later.
 `dlclose` no longer unloads the C library. There is a new message to the agent, and so a new wire version.
 
-**Attempts to break it.** An independent check put 44 stacks to the analysis on Python 3.10 to 3.13, and ran jobs that forked, ran `exec` in a child, or started a subprocess during the wait. It ran the C program on three
+**Attempts to break it.** An independent check put 43 stacks to the analysis on Python 3.10 to 3.13, and ran jobs that forked, ran `exec` in a child, or started a subprocess during the wait. It ran the C program on three
 hosts with `--restart` and `--restart-job`. No state was lost, and no finished job was trained again. It found that [the analysis could raise](bug-close-raises-while-reading-bytecode.md), and that
 [exit handlers which wait for peers hung](bug-exit-handler-waits-for-peers-after-a-close.md). Both are fixed. [Peers can still hear late of a rank that only seemed to be failing](bug-close-that-seems-to-fail-is-heard-late.md).
 Notebooks and `dlclose` were read only.
