@@ -38,26 +38,7 @@ def count_and_break(attempt):
         attempt(lambda: updates.append(None))
 
 
-def break_out_of_a_for(attempt):
-    updates = []
-    for _ in range(100):
-        if len(updates) >= 3:
-            break
-        attempt(lambda: updates.append(None))
-
-
-UNSEEN = pytest.mark.xfail(strict=True, reason="a `for` may need each of its passes")
-
-
-@pytest.mark.parametrize(
-    "loop",
-    [
-        count_by_an_attribute,
-        count_by_a_variable,
-        count_and_break,
-        pytest.param(break_out_of_a_for, marks=UNSEEN),
-    ],
-)
+@pytest.mark.parametrize("loop", [count_by_an_attribute, count_by_a_variable, count_and_break])
 def test_no_call_is_made_for_an_iteration_past_the_end(run, loop):  # noqa: F811
     def rank(comm):
         summed, stall = set(), CertainStall(comm, 1)

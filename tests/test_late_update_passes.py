@@ -118,3 +118,25 @@ def look_up_each_batch(comm):
 def test_a_body_past_the_loops_end_may_fail_in_any_way(launch):
     """So does DDP's, which turns `Aborted` into a `RuntimeError`."""
     assert launch([[0]], replica_size=1)[0].run(look_up_each_batch) == 2
+
+
+def break_out_of_a_for(attempt, updates):
+    for batch in "abcde":
+        if len(updates) >= 4:
+            break
+        attempt(batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a `for` may need each of its passes")
+def test_a_for_that_ends_by_break_makes_no_iteration_past_its_end(launch):
+    job = launch([[0]], replica_size=1)
+    assert job[0].run(lambda comm: train(comm, break_out_of_a_for, "d")) == "abcd"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its test can't be looked at")
+def test_a_loop_without_source_makes_no_iteration_past_its_end(launch):
+    def rank(comm):
+        code = pull_batches.__code__.replace(co_filename="<string>")
+        return train(comm, type(pull_batches)(code, globals()), "d")
+
+    assert launch([[0]], replica_size=1)[0].run(rank) == "abcd"

@@ -306,20 +306,6 @@ def test_a_loop_that_counts_by_its_state_makes_no_iteration_past_its_end(run):
     assert run(count_by_the_state) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a loop without source can't be looked at")
-def test_a_loop_without_source_makes_no_iteration_past_its_end(run):
-    def rank(comm):
-        updates, stall = [], CertainStall(comm, 1)
-        while len(updates) < 3:
-            with stall.catching(), comm.iteration(lambda: updates.append(None)) as it:
-                stall.before_the_vote(it)
-        return len(updates)
-
-    # Not every version of cloudpickle drops the file's name by itself.
-    rank.__code__ = rank.__code__.replace(co_filename="<string>")
-    assert run(rank) == 3
-
-
 @pytest.mark.parametrize("where", ["in the loop", "after the loop"])
 def test_a_checkpoints_count_is_that_of_the_state_copied_before_it(run, where):
     def rank(comm):
