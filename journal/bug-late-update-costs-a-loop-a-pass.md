@@ -13,8 +13,8 @@ Only conditions that call nothing but `len`, `int`, `float` and `abs` are evalua
 
 **Test.** `tests/test_late_update_passes.py`.
 
-**Cost.** A loop whose test calls a method, or which has two blocks, [may overrun as it used to](bug-late-update-reads-what-no-snapshot-covers.md). A property in a loop's test is read twice more after a timeout.
-The pass past a loop's end still takes an item from an iterator, which matters if a later loop goes on with it: derive each batch from `it.number`.
+**Cost.** A loop whose test calls a method, or which has two blocks, [may overrun as it used to](bug-late-update-reads-what-no-snapshot-covers.md).
 
 **Attempts to break it.** An independent check ran a test that reads `comm.committed` through a property, which did no harm. By reading it found one limit: a single condition that adds
 the state to a variable which the pass has already changed, as in `while passes + len(updates) < n`, may lose its last pass.
+A second check ran that and its siblings, and [broke the fix in 16 ways](bug-void-block-costs-a-right-loop-a-batch.md). All but one are mended.

@@ -10,7 +10,12 @@ Status: open
 - It changes one that can be seen but not put back, such as a set, a file or a tensor's contents. The rank [withdraws its
   vote](bug-freed-vote-loses-the-state.md) if it sees that in time, but the iteration may have committed. If all replicas do, they get `StateLost`.
 - It tests a count in its own state, which lacks the late update, and so makes one iteration too many. [That is fixed](bug-late-update-makes-a-loop-overrun.md) for
-  a `while`. It remains for a `break` out of a `for`, for a test that calls a method, for a loop with two blocks, for a loop without source, as at a prompt, and with `agree=`.
+  a `while`. It remains for a `break` out of a `for`, for a test that calls a method or reads a property, for a loop with two blocks, for a loop without source, as at a prompt, and with `agree=`.
+  It also remains wherever [a void pass might do harm](bug-void-block-costs-a-right-loop-a-batch.md), as with a loop around or after the `while`.
+- It is such a `while`, and its void pass takes a batch that a later loop needs. That takes a function that is called twice, with one source of batches that its lines don't show to be shared, as in `batches.pop(0)` or `loader.next_batch()`.
+  The fix for the overrun brought this in: before it, the first loop trained on that batch instead. We keep that fix, since an abort costs such a loop a batch too. Derive each batch from `it.number`.
+- It changes something that only looks like an input, and that costs the state as above. One case is a log that both the loop and `update` read and rewrite, which can't be told from a gradient in a file.
+  The other is a generator or a used-up iterator that `update` can reach but doesn't use, whose place would not show a use. No fix was built for these.
 
 Two lesser cases have no test. If both `update` and the loop change one variable, the loop's value wins. And if `update` writes to an element
 that the loop has meanwhile set to the value that it already had, the update's value wins.
@@ -45,10 +50,10 @@ Five more were built and run, and not kept. Each broke a loop that passes withou
 Three gaps are left on purpose. To read a GPU's memory could wait for ever, behind a stuck kernel (P6). A library's global variables include its caches and counters,
 which any handler changes, so noticing them would cost right loops their state. And with `agree=`, a replica's ranks must run the same bodies (P63), so one can't add a pass.
 
-**Test.** Six are expected to fail. For a wrong update: `test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed` in `tests/test_late_update_inputs.py`.
+**Test.** Twelve are expected to fail. For a wrong update: `test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed` in `tests/test_late_update_inputs.py`.
 For a lost state: `test_a_late_update_never_reads_a_file_that_the_loop_has_changed` and `test_the_only_replica_keeps_its_state_whatever_the_loop_clears` in
-`tests/test_late_updates.py`. For the count: `test_a_loop_without_source_makes_no_iteration_past_its_end` there, the case `break_out_of_a_for` in `tests/test_late_update_counts.py`,
-and the last case of `call_a_method` in `tests/test_late_update_passes.py`.
+`tests/test_late_updates.py`. For the count: the three in `tests/test_late_update_passes.py`, and those of two blocks and of `agree=` in `tests/test_late_update_void_blocks.py`.
+For the batch: `share_batches_behind_a_function` there. For the false alarms: the last two tests in `tests/test_late_update_inputs.py`, one of which has two cases.
 
 **Cost.** None known.
 

@@ -160,3 +160,19 @@ def test_a_tensor_that_the_loop_has_drawn_into_a_graph_is_noticed_without_an_err
 def test_a_layer_that_has_no_weights_yet_does_not_stop_a_late_update():
     layer = pytest.importorskip("torch").nn.LazyLinear(1)
     assert run_late(lambda: layer.out_features, lambda: None) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="its place would not show whether `update` has used it")
+@pytest.mark.parametrize("kind", ["generator", "used up"])
+def test_no_iterator_that_update_leaves_alone_stops_it(kind):
+    trainer = {"rate": 1, "batches": two_rates() if kind == "generator" else iter([1])}
+    assert run_late(lambda: trainer["rate"], lambda: next(trainer["batches"])) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a file that is read may be an input")
+def test_a_log_that_is_read_and_rewritten_does_not_stop_a_late_update(tmp_path):
+    def log():
+        file.write_text(file.read_text() + "a line")
+
+    (file := tmp_path / "log").touch()
+    assert run_late(log, log) != "refused"

@@ -5,16 +5,21 @@ import linecache
 from types import CodeType, FrameType
 
 
+def parse(code: CodeType) -> ast.Module | None:
+    """The file that `code` is from. None without source."""
+    try:
+        tree = ast.parse("".join(linecache.getlines(code.co_filename)))
+    except (SyntaxError, ValueError):
+        return None
+    return tree if tree.body else None
+
+
 def statements_around(frame: FrameType) -> list[ast.stmt] | None:
     """Those of its own function whose bodies hold its line, outermost first. None without source.
 
     A line in a statement's head, `else` or handler is not in its body.
     """
-    try:
-        tree = ast.parse("".join(linecache.getlines(frame.f_code.co_filename)))
-    except (SyntaxError, ValueError):
-        return None
-    if not tree.body:
+    if not (tree := parse(frame.f_code)):
         return None
     around: list[ast.stmt] = []
     # Outer statements come before those inside them.
