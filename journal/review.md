@@ -400,3 +400,5 @@ Each was by reading only.
 | The docs say that a block is void only if the late update ends its loop | Agreed | A test that calls a method, or a loop of two blocks, may overrun as before. The docs add that properties and subscripts in the test are run. |
 | The case in which an agent blames its own short pause on a rank becomes a regression case | Agreed | Same layout, faults and seeds. The reader didn't run the simulator. |
 | The tests and the docs of slow exits expect the analysis of bytecode on Python 3.11 to 3.13 only | Agreed | Nothing changes on 3.10 to 3.13. No later version was run. |
+| Two expected failures of a loop that overruns get their timeout injected, and not from a stall | Agreed | Read only. A second timeout could have made the old ones pass. On request, the marks accept only an `AssertionError`. |
+| The docs name the loops whose block is never void | Agreed | On a condition, which was met: the README's known issue lists them too. |
