@@ -15,3 +15,7 @@ that was to stay dead, since the run is over and the next needs all hosts.
 was killed and moved before anybody had dialled it again.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran eleven of the simulator's mutations, eight of which break progress. All were still caught, and so was a change that makes agents doubt for 100 s.
+In 12,000 seeds of five families, no run that got extra time then recovered as the same run, so it hid no stall of a job that could go on. One slack remains: the 30 s come on top of the
+doubt, so by this rule old agents could stay for up to 90 s after the faults stop. The other mutations were not run again.

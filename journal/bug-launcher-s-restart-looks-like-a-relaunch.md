@@ -22,3 +22,12 @@ can show that the fix does harm, but not the bug.
 stay for `timeout`, and not a minute, as they do when one old rank lives. If the old launchers are stopped, a relaunch waits for up to a minute from then.
 
 **Attempts to break it.** A second reader, who only read it, went through relaunches, `--restart-job`, spares, rebooted hosts and hosts that have finished, and found no fault beyond that cost.
+
+An independent check then tried these once each on real launchers, with a `timeout` of an hour, and did not break it:
+
+- With two ranks on each host, both of one host crashed, and outwaited a pause of 65 s during which one of the other's was also started elsewhere.
+- One host of two was frozen for good, and the job was launched again under the same name. The new rank on the other host crashed while it waited, and was restarted. The new job began at
+  iteration 0 after 60 s, and no sum had a share of the old. That also held if the old launcher had restarted its rank first.
+- A spare took the frozen host's place while the other host's rank crashed. With `--restart-job` the next run began after 10 s, and with `--restart` the launchers ended with an error after 8 s.
+
+The test's order of events was read for races. It passed twice under load, and 14 times with a pause of 0.3 or 3 s.
