@@ -11,4 +11,5 @@ Status: fixed
 **Test.** `test_going_back_to_before_the_first_loop_restores_an_unsaved_buffer` and `test_going_back_to_the_start_gives_all_replicas_the_first_one_s_buffer` in `tests/test_replica_between_loops.py`.
 
 **Cost.** Iteration 0 has one more small broadcast, and after an early save or load a second one, of the unsaved buffers. Checkpoints are as they were.
-If the first replica is healed between its save and iteration 0, it has its donor's copies, or none if it saved alone.
+
+**Attempts to break it.** An independent check killed the first replica before each of iteration 0's broadcasts, and in its body. That lost the copies, and showed an older bug. [Both are fixed](bug-the-first-replica-s-buffers-die-with-it.md).

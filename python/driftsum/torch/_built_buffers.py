@@ -44,24 +44,26 @@ class BuiltBuffers:
                 if (names := sorted(module._non_persistent_buffers_set))
             }
 
-    def spread(self, copy_from_first: Callable[[list[Tensor]], bool], is_first: bool) -> None:
+    def spread(self, copy_from_first: Callable[[list[Tensor]], bool], is_first: bool) -> bool:
         """Call it once all replicas have the first one's buffers, which training begins with.
 
         If that replica has saved or loaded by now, the script may have changed its buffers since.
-        So the others take its copies. `copy_from_first` returns False after an abort.
+        So the others take its copies. Like `copy_from_first`, it returns False after an abort.
         """
         sent = io.BytesIO()
         if is_first and self._built is not None:
             torch.save(self._built, sent)
         length = torch.tensor([len(own := sent.getbuffer())], device="cpu")
         if not copy_from_first([length]):
-            return
+            return False
         if not length:
             self._built = None
-            return self.note()
+            self.note()
+            return True
         data = torch.frombuffer(own if is_first else bytearray(int(length)), dtype=torch.uint8)
-        if copy_from_first([data]):
+        if has_arrived := copy_from_first([data]):
             self._built = unpickle(data.numpy().tobytes())
+        return has_arrived
 
     def has_changed(self, module: nn.Module, name: str) -> bool:
         """Whether `restore` would give this buffer another value."""
