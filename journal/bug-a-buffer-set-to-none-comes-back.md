@@ -10,4 +10,6 @@ Status: fixed
 
 **Test.** `test_a_checkpoint_holds_an_unsaved_buffer_that_was_set_to_none` in `tests/test_replica_between_loops.py`, and `test_a_heal_brings_an_unsaved_buffer_that_was_set_to_none` in `tests/test_replica_rare_lines.py`.
 
-**Cost.** An earlier release can't load a checkpoint with such a buffer. One that is deleted with `del` still comes back.
+**Cost.** An earlier release can't load a checkpoint with such a buffer.
+
+**Attempts to break it.** An independent check used `del` instead, and [that is fixed too](bug-a-deleted-buffer-comes-back.md). It only read the rest.

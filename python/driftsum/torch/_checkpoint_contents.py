@@ -191,6 +191,7 @@ class Contents:
             "state": [other.state_dict() for other in self._others],
             "buffers": changed,
             "attributes": beside,
+            "deleted": self._caches.deleted(self._modules.items()),
             "modes": self._modes,
         }
 
@@ -223,6 +224,7 @@ class Contents:
         for other, state in zip(self._others, tree["state"], strict=True):
             load_exactly(other, state)
         self._caches.load(self._modules, tree["buffers"], tree.get("attributes", {}))
+        self._caches.delete(self._modules, tree.get("deleted", {}))
         for path, module in self._modules.items():
             module.training, trained = tree["modes"].get(path, (module.training, {}))
             for name, parameter in _own(module):
