@@ -14,10 +14,15 @@ from torch.optim import Optimizer
 from driftsum import ConfigError
 from driftsum._inputs import Inputs
 from driftsum.torch._digest import digest
+from driftsum.torch._refusals import has_gradient
 from driftsum.torch._state import Stateful, groups_of, has_values, local
 
 # A write through `.data` shows only in a tensor's value. A first step may have a rate of 0.
 _UPDATES_CHECKED_BY_VALUE = 2
+# Parameters are searched for after 0, 1, 2, 4, 8 and so on updates, and then at this interval.
+_SEARCH_EVERY = 256
+# How many of its first values tell a master weight.
+_HEAD = 8
 
 
 class Strays:
@@ -30,35 +35,49 @@ class Strays:
     def __init__(self, model: nn.Module, shared: Sequence[Stateful]) -> None:
         """`shared` is the optimizer and the parts of `state`."""
         self._model, self._shared = model, shared
-        self._parameters: list[weakref.ref[Tensor]] = []
+        # Not by weak references, with which `Module.to` fails for a sharded module.
+        self._parameters: list[Tensor] = []
         self._optimizers: list[weakref.ref[Optimizer]] = []
-        self._first_gradients: dict[int, object] = {}
+        self._gradients_before: dict[int, object] = {}
         self._changed: list[Tensor | Optimizer] = []
-        self._updates = 0
+        # The ids of the parameters that are known to be no strays.
+        self._settled: set[int] = set()
+        self._is_started = self._may_heal = False
+        self._updates = self._updates_at_search = 0
 
-    def find(self, may_heal: bool) -> None:
+    def start(self, may_heal: bool) -> None:
         """Call it before the first body. Without heals, an optimizer's state may be anywhere."""
+        self._is_started, self._may_heal = True, may_heal
         modules = [self._model, *(it for it in self._shared if isinstance(it, nn.Module))]
         known = {id(it) for module in modules for it in (*module.parameters(), *module.buffers())}
-        for it in _instances(Tensor, nn.Parameter, DTensor):
-            if it.requires_grad and it.is_leaf and id(it) not in known:
-                self._parameters.append(weakref.ref(it))
-                self._first_gradients[id(it)] = _gradient_mark(it)
+        self._settled |= known
         for it in _instances(*_with_subclasses(Optimizer)) if may_heal else ():
             is_ours = any(id(its) in known for group in groups_of(it) for its in group["params"])
             if is_ours and not any(it is part for part in self._shared):
                 self._optimizers.append(weakref.ref(it))
 
+    def before_body(self) -> None:
+        """A parameter may begin to train at any time, but the search is too slow for every body."""
+        is_due = self._updates.bit_count() < 2 or self._updates % _SEARCH_EVERY == 0
+        if self._is_started and is_due:
+            watched = set(map(id, self._parameters))
+            for it in _instances(Tensor, nn.Parameter, DTensor):
+                is_new = id(it) not in self._settled and id(it) not in watched
+                if is_new and it.requires_grad and it.is_leaf:
+                    self._parameters.append(it)
+                    self._gradients_before[id(it)] = _gradient_mark(it)
+            self._updates_at_search = self._updates
+
+    def after_loop(self) -> None:
+        """The script may now want to free them."""
+        self._parameters, self._gradients_before = [], {}
+
     @contextlib.contextmanager
     def update(self) -> Iterator[None]:
-        if not self._updates:
-            # A master weight gets its gradient from `update`, and may be a mere copy.
-            self._parameters = [
-                weakref.ref(it)
-                for it in _alive(self._parameters)
-                if _gradient_mark(it) != self._first_gradients[id(it)]
-            ]
-        watched = [*_alive(self._parameters), *_alive(self._optimizers)]
+        if self._gradients_before:
+            self._parameters = list(filter(self._is_trained, self._parameters))
+            self._gradients_before = {}
+        watched = [*self._parameters, *_alive(self._optimizers)]
         before = [self._marks(it) for it in watched]
         yield
         self._changed += [
@@ -66,15 +85,25 @@ class Strays:
         ]
         self._updates += 1
 
+    def _is_trained(self, parameter: Tensor) -> bool:
+        """A master weight that gets its gradient only from `update` may be a mere copy."""
+        if id(parameter) not in self._gradients_before:
+            return True
+        is_new = _gradient_mark(parameter) != self._gradients_before[id(parameter)]
+        return is_new and bool(_tensors_of(parameter)) and has_gradient(parameter)
+
     def check(self, update: Callable[[], object], facts: Callable[[], object]) -> None:
         """`facts` describes all that a heal carries."""
         changed, self._changed = self._changed, []
         if not changed:
             return
-        settled = set(map(id, changed))
-        self._parameters = [it for it in self._parameters if id(it()) not in settled]
-        self._optimizers = [it for it in self._optimizers if id(it()) not in settled]
-        if parameters := [it for it in changed if isinstance(it, Tensor)]:
+        self._settled |= set(map(id, changed))
+        self._parameters = [it for it in self._parameters if id(it) not in self._settled]
+        self._optimizers = [it for it in self._optimizers if id(it()) not in self._settled]
+        parameters = [it for it in changed if isinstance(it, Tensor)]
+        if parameters and not self._may_heal:
+            parameters = _without_masters(parameters, self._model)
+        if parameters:
             # Another thread may have changed one at the same time.
             reached = set(map(id, Inputs(update).tensors()))
             if not _show_in(facts, [it for it in parameters if id(it) in reached]):
@@ -91,8 +120,30 @@ class Strays:
                 )
 
     def _marks(self, watched: Tensor | Optimizer) -> object:
-        by_value = isinstance(watched, Tensor) and self._updates < _UPDATES_CHECKED_BY_VALUE
+        is_early = self._updates - self._updates_at_search < _UPDATES_CHECKED_BY_VALUE
+        by_value = isinstance(watched, Tensor) and is_early
         return [(id(it), it._version, by_value and digest(it)) for it in _tensors_of(watched)]
+
+
+def _without_masters(parameters: Sequence[Tensor], model: nn.Module) -> list[Tensor]:
+    """Leaves out each that begins as one of the model's does, but for rounding.
+
+    That is a copy, perhaps of several in a row, whose gradient comes from the averaged ones.
+    """
+    heads: dict[tuple[torch.dtype, int], set[tuple[object, ...]]] = {}
+    for head in (_head(it) for weight in model.parameters() for it in _tensors_of(weight)):
+        heads.setdefault((head.dtype, len(head)), set()).add(tuple(head.tolist()))
+
+    def is_master(head: Tensor) -> bool:
+        return any(
+            tuple(head[:size].to(kind).tolist()) in heads[kind, size] for kind, size in heads
+        )
+
+    return [it for it in parameters if not any(is_master(_head(its)) for its in _tensors_of(it))]
+
+
+def _head(tensor: Tensor) -> Tensor:
+    return local(tensor).flatten()[:_HEAD].cpu()
 
 
 def _show_in(facts: Callable[[], object], tensors: Sequence[Tensor]) -> bool:
