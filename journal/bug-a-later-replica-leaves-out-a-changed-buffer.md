@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_later_replica_saves_an_unsaved_buffer_that_an_earlier_one_changed` in `tests/test_replica_between_loops.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.

@@ -12,4 +12,6 @@ So a script may still step with gradients of its own, even if it writes them thr
 **Test.** `test_a_step_between_loops_does_not_apply_the_last_gradients_again` in `tests/test_replica_between_loops.py`, and the two tests of steps at that file's end.
 
 **Cost.** Each loop reads its last gradients once more, and on a GPU waits for that. A script that makes every iteration a loop of its own pays it each time. It was not measured, nor run on a GPU.
-A step passes if any gradient has changed, as by clipping, or by a `backward()` that adds to the old ones.
+A step passes if any gradient has changed, as by clipping, or by a `backward()` that adds to the old ones. [That is open](bug-some-mistakes-look-like-right-scripts.md).
+
+**Attempts to break it.** An independent check stepped through a `GradScaler` after a loop, with new gradients, and called PyTorch's `get_state_dict` and `set_state_dict` there. It also ended loops with sparse, complex and sharded gradients, and with a compiled update. Nothing was refused or failed.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_newcomer_s_chararray_still_ignores_trailing_spaces` in `tests/test_subclasses_in_the_state.py`.
 
 **Cost.** A state's description has one more kind. A newcomer of an earlier release raises `Mismatch` on it.
+
+**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_state_may_hold_a_computed_tensor_inside_another_object` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** One more Python call for each tensor in `state`, in every attempt.
+
+**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_expanded_buffers_get_the_first_replica_s_values` and `test_an_abort_undoes_a_change_to_an_expanded_buffer` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.

@@ -3,7 +3,9 @@
 import contextlib
 import gc
 import inspect
+import io
 import itertools
+import operator
 import sys
 from collections.abc import Generator, Iterator, Sequence
 from types import FrameType, GeneratorType
@@ -19,6 +21,7 @@ _WRAPPERS = (*_ZIPS, tuple, enumerate, itertools.islice)
 _RANGES = (range, type(iter(range(0))), type(iter(range(1 << 64))))
 _COUNTERS = (*_RANGES, itertools.count, itertools.repeat)
 _BY_INDEX = type(iter(type("Indexed", (), {"__getitem__": None})()))
+_Loop = Generator[int, None, None]
 
 
 class ZipWatch:
@@ -33,12 +36,12 @@ class ZipWatch:
         self._exempt = exempt
         self._checked: set[object] = set()
 
-    def watching(self, loop: Generator[int, None, None], caller: FrameType) -> Iterator[int]:
+    def watching(self, loop: _Loop, count: int, caller: FrameType) -> Iterator[int]:
         """The search goes through all of the process's objects, so each line is checked once."""
         line = caller.f_code, caller.f_lineno
-        return loop if line in self._checked else self._watch(loop, line)
+        return loop if line in self._checked else self._watch(loop, count, line)
 
-    def _watch(self, loop: Generator[int, None, None], line: object) -> Iterator[int]:
+    def _watch(self, loop: _Loop, count: int, line: object) -> Iterator[int]:
         partners: list[Any] = []
         before: list[object] = []
         with contextlib.closing(loop):
@@ -46,18 +49,25 @@ class ZipWatch:
                 yield iteration
                 if line in self._checked:
                     continue
-                if not partners:
-                    partners = self._partners(_running_generators())
-                    if before := [_place(it) for it in partners]:
+                is_first = not partners
+                if is_first:
+                    generators = _running_generators()
+                    # A generator around the loop may yield only once the whole loop is over.
+                    partners, is_direct = self._partners(generators), len(generators) == 1
+                    del generators  # It holds this one, which `break` must be able to close.
+                    before = [_place(it) for it in partners]
+                    if partners and iteration < count - 1:
                         continue
-                if [_place(it) for it in partners] != before:
+                has_moved = [_place(it) for it in partners] != before
+                if has_moved or (is_direct and any(map(_is_data, partners))):
                     raise ConfigError(
                         "the loop is zipped with data. After an abort it would skip some, and a "
                         "replacement would start again from the beginning. Read data[i] or "
                         "driftsum.torch.Batches(loader)[i] instead, or pass check_loader=False if "
                         "the script keeps its own place"
                     )
-                self._checked.add(line)
+                if not (is_first and partners):
+                    self._checked.add(line)
 
     def _partners(self, holders: list[Any]) -> list[Any]:
         """Follows the references back from the running loop, to each zip that is reading it."""
@@ -109,6 +119,17 @@ def _holds_no_data(iterator: Any) -> bool:
         counts = is_bar and type(frame.f_locals.get("iterable")) in _COUNTERS
         return counts or "iteration" in frame.f_code.co_names
     return type(iterator) in _COUNTERS
+
+
+def _is_data(iterator: Any) -> bool:
+    """Whether its kind tells, as it must if it hides its place, or the loop has no second body."""
+    if type(iterator) is map:
+        sources = (it for its in gc.get_referents(iterator) if type(its) is tuple for it in its)
+        return any(type(it) is itertools.count or _is_data(it) for it in sources)
+    is_builtin = type(iterator).__module__ == "builtins" and type(iterator) not in _COUNTERS
+    return isinstance(iterator, io.IOBase) or (
+        is_builtin and operator.length_hint(iterator, -1) >= 0
+    )
 
 
 def _place(iterator: Any) -> object:
