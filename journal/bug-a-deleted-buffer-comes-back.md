@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_checkpoint_knows_whether_an_unsaved_buffer_was_deleted` and `test_a_heal_deletes_an_unsaved_buffer_and_brings_what_describes_it` in `tests/test_replica_first_buffers.py`.
 
 **Cost.** A heal's state and a checkpoint's tree have one more entry each. Earlier checkpoints still load.
+
+**Attempts to break it.** Read only, by a second reader, who found nothing.

@@ -15,3 +15,5 @@ Nor did it wait for [the copies of the unsaved buffers](bug-a-rollback-to-the-st
 **Test.** `test_the_first_replica_s_buffers_outlive_it_as_its_weights_do` and `test_the_first_replica_may_be_replaced_between_its_early_save_and_training` in `tests/test_replica_first_buffers.py`.
 
 **Cost.** Iteration 0 copies the buffers once more. The time in which the job can't do without its first replica is longer by one or two broadcasts.
+
+**Attempts to break it.** A second reader read the fix and ran its tests under stress, and found nothing. It wrote no script of its own.

@@ -13,3 +13,5 @@ One called `teacher.to(device)` on a sharded module in its body, and got "Couldn
 
 **Cost.** An outside parameter that a body deletes may stay in memory until that iteration's update, or until the loop ends if it has had a gradient.
 Two kinds of script that were right in a job without heals are still refused, until they put the parameter in `state`: one that averages an outside parameter's gradient by hand, and one whose body feeds master weights that the model holds only quantized.
+
+**Attempts to break it.** Read only, by a second reader, who found nothing.
