@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_writer_that_began_alone_and_hangs_costs_only_its_replica` in `tests/test_lone_saves.py`.
 
 **Cost.** A lone write that takes between `timeout / 2 + patience` and `timeout` used to be waited for. Now its replica is dropped if `max_missing` allows, finishes the writing, and comes back. The drop comes in time only if `patience` is well below half of `timeout`, as by default.
+
+**Attempts to break it.** An independent check read the fix and ran its test, and tried nothing else.

@@ -13,3 +13,5 @@ This came with the fix for lone saves, and was in no release.
 **Test.** In `tests/test_lone_saves.py`: `test_a_long_body_after_a_lone_save_costs_no_replica`, and for the drop that must remain, `test_a_rank_that_holds_up_a_save_is_dropped_though_the_writer_has_gone_on`. The simulator makes no roll calls.
 
 **Cost.** The wire's version rises. A roll call has six small calls and not three, and waits for two of them in turn. Calls that are left behind still stay until one of their ranks leaves, so `close` may wait `patience` for them.
+
+**Attempts to break it.** An independent check tested the agent's rule by itself: a rank is kept only if the group is a roll call and all callers have withdrawn. In 600 lone saves the job went on, but [it slowed down more and more](bug-lone-saves-pile-up.md), which is open.

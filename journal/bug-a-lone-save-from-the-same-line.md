@@ -13,3 +13,5 @@ A round that some rank has left in this way is void, and the others hold another
 
 **Cost.** A replica that names another folder than the writer's, or spells it differently, now waits 3 s at each save before it warns, and [leaves calls behind](bug-a-lone-save-can-cost-a-replica.md).
 If a save to a common folder follows before the next iteration, it may warn of that too. One call of the roll call has 8 bytes for each replica.
+
+**Attempts to break it.** An independent check ran [random series of saves](bug-some-partial-saves-stop-the-job.md) from one line, to common folders and to each replica's own. A save that raised no doubt was always whole. One replica warned of a save by all that had been written.

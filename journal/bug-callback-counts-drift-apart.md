@@ -17,3 +17,6 @@ That is enough. Two twins' calls can share a step only if, in that step or an ea
 `test_two_callbacks_of_one_function_are_never_summed_with_each_other` holds what must still be refused.
 
 **Cost.** The wire's version rises, and a frame whose call is from a callback has up to 3 bytes more. `Origin` has two new fields. Twins are numbered modulo 65,535.
+
+**Attempts to break it.** Read only. An independent check went through the orders in which twins and their nested callbacks can overtake each other. It found none that pairs calls wrongly without a flag, unless two twins get the same number.
+That takes a callback that attaches one function over 1,021 times, or 65,535 twins that are pending at once.

@@ -29,6 +29,9 @@ from driftsum.torch._policy import Phase
 
 # How long a rank waits for the others before it acts alone. Any time gives the right outcome.
 _ALONE_AFTER_S = 3.0
+# The share of `timeout` for which a rank waits before it refuses a save. The rest is left so that
+# the calls in which the other ranks wait can still be answered.
+_REFUSES_AFTER = 0.5
 _POLL_S = 0.01
 _LOST = (driftsum.Incomplete, driftsum.TooManyMissing)
 _FAULTS = (*_LOST, *OUT_OF_THE_JOB)
@@ -75,13 +78,13 @@ class _Question:
         except _FAULTS as fault:
             self.fault = fault
 
-    def withdraw(self) -> None:
+    def withdraw(self, message: npt.NDArray[np.int64] | None = None) -> "_Question":
         """Tells the agents that this rank waits no longer, so that nobody is late for its sake.
 
         That takes the group's next call, so all ranks must do it, even if they have the answer.
         """
-        with contextlib.suppress(*_FAULTS):
-            self._group.barrier_async()
+        (withdrawal := _Question(self._group)).ask(message)
+        return withdrawal
 
     def is_open(self) -> bool:
         """A rank that polls this counts as waiting."""
@@ -101,6 +104,19 @@ class _Question:
             if time.monotonic() < deadline:
                 raise _Deserted(str(error), ranks=error.ranks) from None
             raise waited_in_vain(error) from error
+
+    def insist(self, rule: str) -> None:
+        """Like `wait`, but a script that stays deserted is refused for having broken `rule`.
+
+        A rank that seems to wait elsewhere may only have started an asynchronous call, and be late.
+        """
+        deadline = time.monotonic() + _REFUSES_AFTER * self._group._native.timeout_s()
+        while True:
+            try:
+                return self.wait()
+            except _Deserted as error:
+                if time.monotonic() >= deadline:
+                    raise _refusal(rule, error) from None
 
 
 class RollCall:
@@ -158,10 +174,7 @@ class RollCall:
         if (ranks := tuple(self._ranks(self._replicas))) not in self._groups_for_bodies:
             self._groups_for_bodies[ranks] = self._comm.group(ranks, name=self._prefix)
         (arrival := _Question(self._groups_for_bodies[ranks])).ask()
-        try:
-            arrival.wait()
-        except _Deserted as error:
-            raise _refusal("In a body, every rank must call it", error) from None
+        arrival.insist("In a body, every rank must call it")
 
     def _ask(self, write_alone: Task, is_repeated: bool) -> _Answer:
         """One round. If this replica leaves, it gets `HAS_WRITTEN` or `HAS_FAILED`."""
@@ -172,10 +185,7 @@ class RollCall:
             choice = self._choose(arrival, is_repeated)
         finally:
             arrival.withdraw()
-        # A replica that waits with no time limit has nothing to agree on, unless it is deserted.
-        if choice or is_writer or is_repeated or self._agree:
-            choice = self._agreed(choice, mates)
-        if choice:
+        if choice := self._agreed(choice, mates):
             ending.ask()
             ending.withdraw()
             # Only the writer speaks for the checkpoint, as the others' folders may differ.
@@ -232,9 +242,7 @@ class RollCall:
             return own
         mates.ask(most := np.array([-own], np.int64))
         try:
-            mates.wait()
-        except _Deserted as error:
-            raise _refusal("All ranks of a replica must call it together", error) from None
+            mates.insist("All ranks of a replica must call it together")
         finally:
             mates.withdraw()
         return _Choice.STAY if mates.fault else _Choice(-most[0])
@@ -247,7 +255,7 @@ class RollCall:
     def _hear(self, outcome: _Question, fault: driftsum.Error | None) -> tuple[_Answer, bool]:
         """Also says whether the writer was at another save. `fault` has ended the last wait."""
         outcome.ask(most := self._message(_Answer.WAITS))
-        outcome.fault = outcome.fault or fault
+        outcome.fault, has_left = outcome.fault or fault, np.ones(1, np.int64)
         try:
             try:
                 outcome.wait()
@@ -257,12 +265,18 @@ class RollCall:
                     raise
                 # The writer has used up `timeout` too, and will be dropped after `patience`.
                 outcome.wait()
+            has_left[0] = False
         except _Deserted as error:
             self.absent = error.ranks
             return _Answer.HAS_FAILED, False
         finally:
-            outcome.withdraw()
-        if not (fault := outcome.fault):
+            withdrawal = outcome.withdraw(has_left)
+        if not (fault := outcome.fault) and most[0] == _Answer.WAITS:
+            # A rank that said so may since have given up, and would never come to take turns.
+            withdrawal.insist("Every rank must call it")
+            if not (fault := withdrawal.fault) and has_left[0]:
+                return _Answer.HAS_LEFT, False
+        if not fault:
             own = most[1 + self._replicas.index(self._comm.replica)]
             return _Answer(most[0]), bool(own != most[1])
         ranks = fault.ranks if isinstance(fault, _LOST) else []

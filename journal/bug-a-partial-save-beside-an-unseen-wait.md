@@ -1,0 +1,13 @@
+# A partial save times out if the other ranks wait in another library or a `recv`
+
+Status: open
+
+**How it showed.** This is what is left of [partial saves](bug-some-partial-saves-stop-the-job.md). The second replica calls `save_checkpoint`, and the first waits for it where no agent can see that. The save raises `Timeout`, and nothing is written.
+
+**Cause.** The caller can't tell such a rank from one that is late, which it must wait for. A `recv` says nothing either, since pipelines post theirs ahead of time.
+
+**Fix.** None was built. With a time limit, as the first replica has, two replicas would write in every save to which the first comes late.
+
+**Test.** `test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it` in `tests/test_partial_saves.py`, which is expected to fail.
+
+**Cost.** None known.
