@@ -279,6 +279,12 @@ def test_a_lone_save_gives_up_on_a_folder_that_holds_a_later_iteration(launch, t
     assert [it.name for it in tmp_path.iterdir()] == [f"save-9-{'0' * 16}"]
 
 
+def refuse_at_once():
+    from driftsum.torch import _checkpoint_roll_call
+
+    _checkpoint_roll_call._REFUSES_AFTER = 0
+
+
 def test_a_lone_save_in_a_body_is_refused_and_the_state_stays(launch, tmp_path):
     def script(_):
         def body(_):
@@ -305,6 +311,7 @@ def test_a_save_by_part_of_a_replica_is_refused_and_the_state_stays(launch, tmp_
     def script(_):
         replica, train = with_no_wait()
         train(1)
+        refuse_at_once()
         if MEMORY.comm.shard == 0:
             with pytest.raises(driftsum.ConfigError, match="All ranks of a replica"):
                 replica.save_checkpoint(tmp_path)
