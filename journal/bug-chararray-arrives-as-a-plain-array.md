@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** A state's description has one more kind. A newcomer of an earlier release raises `Mismatch` on it.
 
-**Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.
+**Attempts to break it.** An independent check read the fix, and found nothing. It wrote no script against it.

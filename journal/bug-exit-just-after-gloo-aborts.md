@@ -1,0 +1,15 @@
+# With Gloo inside each replica, a rank that had finished could die of SIGABRT as it exited
+
+Status: fixed
+
+**How it showed.** In a run of CI, one rank of `test_a_replica_is_restarted_if_its_ranks_skip_different_calls` printed "terminate called without an active exception" after its last line.
+Its launcher took that for a crash, and exited with an error. No sum was wrong.
+
+**Cause.** `Replica` ends each iteration, and `wait_for_all`, with a small call in Gloo. Gloo's thread frees that call's tensor after the call has returned, and needs the GIL to do so. Python ends a thread that
+waits for the GIL as the interpreter ends, and in C++ that aborts the process. The failed run left no core, so this is inferred. A script that makes that call with Gloo's threads at the lowest priority, and then exits, died with the same words in 2 runs of 5.
+
+**Fix.** An exit handler waits until Gloo has freed those tensors. That script then passed 12 runs of 12. A script's own calls in Gloo have the same race, which is PyTorch's, and so do those that PyTorch makes for a checkpoint.
+
+**Test.** `tests/test_exit_after_gloo.py`, in which a thread of the test stands in for Gloo's.
+
+**Cost.** If such a call has failed, and something still holds it, the exit takes 5 s longer.
