@@ -403,3 +403,4 @@ Each was by reading only.
 | Two expected failures of a loop that overruns get their timeout injected, and not from a stall | Agreed | Read only. A second timeout could have made the old ones pass. On request, the marks accept only an `AssertionError`. |
 | The docs name the loops whose block is never void | Agreed | On a condition, which was met: the README's known issue lists them too. |
 | The test of a save by part of a replica is refused at once, and not after half of `timeout` | Agreed | On a condition, which was met: the docs give the new delay. No assertion changes, and the test in a body keeps the real delay. |
+| Each mutation's build gets its share of the cores | Agreed | None: no mutation, judge or seed changes. |
