@@ -13,4 +13,4 @@ They were then spares of the first job, and when one of that job's hosts was kil
 
 **Cost.** The note has one more field, with up to 16 ids. Older notes are still read. To go back into the first job takes its `DRIFTSUM_JOB`, as the launcher says.
 
-**Attempts to break it.** An independent check reran the test under load, and read the rest. A launch without `--restart` in between forgets the list, and a host that was never in the first launch has no note, [as before](bug-second-launch-looks-like-a-repair.md).
+**Attempts to break it.** An independent check reran the test under load, and read the rest. A launch without `--restart` in between [forgot the list](bug-a-launch-without-restarts-forgets-the-others.md). A host that was never in the first launch has no note, [as before](bug-second-launch-looks-like-a-repair.md).

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import re
 import socket
 import subprocess
 from pathlib import Path
@@ -337,6 +338,30 @@ def test_a_second_launch_that_is_started_again_still_stays_out_of_the_first(clus
         stop(spares)
         spares = start((1, 2), "100", "1s")
         until(lambda spares=spares: any("takes rank 0" in it.log() for it in spares))
+
+
+def test_a_launch_without_restarts_hands_on_which_launches_to_stay_out_of(cluster):
+    cluster.use_fixed_ports()
+    (cluster.folder / "hold 0").touch()
+
+    def note_after(value, *options):
+        launchers = [cluster.start(it, options=options, VALUE=value) for it in range(2)]
+        until(lambda: all(it.log().count("got") == 5 for it in launchers))
+        tags = [it.name.split("-")[2] for it in cluster.folder.glob("driftsum-run-*")]
+        for launcher in launchers:
+            launcher.terminate()
+        for launcher in launchers:
+            launcher.wait(LIMIT_S)
+        notes = [
+            it for tag in sorted(tags) for it in Path("/tmp").glob(f"driftsum-finished-{tag}-*")
+        ]
+        return [re.findall(rb'"shunned":\[(\d+)', it.read_bytes()) for it in notes]
+
+    (cluster.folder / "hold 1").touch()
+    note_after("1", "--restart")
+    shunned = note_after("2", "--restart")
+    assert len(shunned) == 2 and all(shunned)
+    assert note_after("2") == shunned
 
 
 @pytest.mark.xfail(strict=True, reason="half of each launch looks just like one whole launch")
