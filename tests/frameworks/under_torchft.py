@@ -118,3 +118,18 @@ def test_an_abort_fails_every_rank_until_the_next_quorum():
         assert tensor.tolist() == [3] * 4 and group.size() == 2 and not group.errored()
     for group in groups:
         group.shutdown()
+
+
+def test_a_wait_that_begins_after_the_failure_still_names_its_cause():
+    store, token = dist.TCPStore("127.0.0.1", 0, is_master=True), secrets.token_hex(16)
+    groups = [ProcessGroupDriftsum(timedelta(seconds=LIMIT_S), token=token) for _ in range(2)]
+    address = f"127.0.0.1:{store.port}/1"
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda rank: groups[rank].configure(address, "", rank, 2), range(2)))
+    work = groups[0].allreduce([torch.ones(4)], dist.ReduceOp.SUM)
+    groups[1].abort()
+    # The second wait is sure to begin after the failure.
+    for _ in range(2):
+        with pytest.raises(driftsum.TooManyMissing):
+            work.wait()
+    groups[0].shutdown()

@@ -53,6 +53,8 @@ class Task:
         """Whether somebody has got the error in `outcome`, or has a future that will."""
         self.is_told = False
         """Whether a wait has got it. The program may not look at a future until much later."""
+        self.may_resume = True
+        """If not, every wait after a pause gets that pause's error."""
         self.aborted = self.has_called = False
         self.call_count = 0
         self.number = 0
@@ -247,7 +249,8 @@ class Task:
             self._changed.wait_for(lambda: self._state is not _State.PAUSED)
 
     def _is_resumable(self) -> bool:
-        return self._state is _State.PAUSED and self.outcome.done() and not self._is_given_up
+        is_paused = self._state is _State.PAUSED and self.outcome.done()
+        return is_paused and self.may_resume and not self._is_given_up
 
     def _resume(self, timeout_s: float | None) -> None:
         self._renew_outcome()
