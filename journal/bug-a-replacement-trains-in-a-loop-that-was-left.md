@@ -15,4 +15,5 @@ Python closes a generator in the same way after an exception, so `break` is know
 **Cost.** A replacement passes such a loop as it does a finished one, without running the body. So a flag that the body sets before its `break` belongs in `state`. The state that a heal carries has one more entry.
 
 **Attempts to break it.** A first form counted exceptions too. An independent check broke that with two right scripts, in which one rank goes to another loop after an error of its own. Both pass now, and one is a test.
-A third still fails, in which [one rank alone breaks](bug-one-ranks-break-is-taken-for-the-jobs.md).
+A third, in which [one rank alone breaks](bug-one-ranks-break-is-taken-for-the-jobs.md), led to a fix in part.
+Another check ran the test for `break`, without the rest of `Replica`, on Python 3.10.13, 3.11.7, 3.12.1 and 3.13.0. It tried `break`, `return` and exceptions, inside `with` and `try`, and through `enumerate`, `zip`, `tqdm` and a generator. No exception was taken for a `break`. It missed a `break` only if the progress bar was kept in a variable.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `test_a_writer_that_wakes_late_does_not_delete_the_checkpoint_that_is_being_written` in `tests/frameworks/titan_replicas.py`, which `./x frameworks` runs.
 
-**Cost.** What a killed writer has left stays on the disk for one save longer. A writer that is so late that a later checkpoint is whole may still have its folder deleted, and fail.
+**Cost.** What a killed writer has left stays on the disk for one save longer. A writer that is so late that a later checkpoint is whole may [still have its folder deleted](bug-torchtitan-purges-a-very-late-writers-folder.md), and fail.
 
 **Attempts to break it.** Read only. An independent check saw that a first form counted an earlier run's later checkpoints as the newest. Hence "up to its own step", which has no test of its own.

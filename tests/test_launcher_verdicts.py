@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 from pathlib import Path
 
 import pytest
@@ -434,6 +435,50 @@ def test_a_shell_whose_file_is_replaced_does_not_shield_its_rank(tmp_path):
     finally:
         (tmp_path / "gone").touch()
         send(sleepers(tmp_path), signal.SIGKILL)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shells are known by their names")
+def test_a_shell_under_another_name_does_not_shield_its_rank(tmp_path):
+    shutil.copy(shutil.which("bash"), tmp_path / "shell")
+    cleanup = "until [ -e gone ]; do sleep 0.05; done"
+    (tmp_path / "inner").write_text(f"trap '{cleanup}' EXIT\ntimeout 600 {sleeper(tmp_path)}\n")
+    launcher = start(tmp_path, "", "sh", "-c", "./shell inner; true")
+    try:
+        until((tmp_path / "up").exists)
+        launcher.terminate()
+        finish(tmp_path, launcher)
+        # No state shows that a signal will never come. One that was sent takes far less.
+        time.sleep(2)
+        assert not sleepers(tmp_path)
+    finally:
+        (tmp_path / "gone").touch()
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shell's traps don't count")
+def test_a_rank_gets_no_signal_but_the_one_that_an_inner_script_passes_on(tmp_path):
+    """The script passes SIGTERM on as SIGUSR1, so that the two can be told apart."""
+    (tmp_path / "rank.py").write_text(
+        "import os, pathlib, signal\n"
+        "signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM, signal.SIGUSR1})\n"
+        "os.setsid(); open('up', 'w')\n"
+        "signal.sigtimedwait({signal.SIGUSR1}, 600)\n"
+        "pathlib.Path('part').write_text(str(signal.SIGTERM in signal.sigpending()))\n"
+        "os.rename('part', 'got both')\n"
+    )
+    (tmp_path / "inner").write_text(
+        "trap 'until [ -e gone ]; do sleep 0.05; done; kill -USR1 $!' TERM\n"
+        "python rank.py & wait; wait\n"
+    )
+    launcher = start(tmp_path, "", "sh", "-c", "bash inner; true")
+    try:
+        until((tmp_path / "up").exists)
+        launcher.terminate()
+        finish(tmp_path, launcher)
+    finally:
+        (tmp_path / "gone").touch()
+    until((tmp_path / "got both").exists)
+    assert (tmp_path / "got both").read_text() == "False"
 
 
 def test_a_helper_that_a_rank_shields_from_signals_is_spared_under_a_script_too(tmp_path):

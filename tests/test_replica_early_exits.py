@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import runpy
 
 import pytest
 
@@ -11,6 +12,7 @@ from test_replica import die, replace, started, state_of  # noqa: E402
 from test_replica_places import assert_as_undisturbed, learn, linear  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
+from driftsum.torch._successors import always_leads_to  # noqa: E402
 
 
 class Converged(Exception):
@@ -91,3 +93,111 @@ def test_a_rank_may_fall_back_to_another_loop_by_a_break_of_its_own(launch):
     job.start(script)
     replace(job, 1)
     assert job[1].run(script) == 5
+
+
+def two_for_loops(victim):
+    """A function inside a test would reach the ranks without its source."""
+    model = linear()
+    replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+    try:
+        for iteration in replica.iterations(9):
+            if iteration == 2:
+                raise Converged
+            learn(model, iteration)
+    except Converged:
+        print("converged")
+    for iteration in replica.iterations(5):
+        if iteration == 3:
+            die(victim)
+        learn(model, iteration, target=1.0)
+    return state_of(model)
+
+
+def test_a_replacement_passes_a_for_loop_that_an_error_has_ended(launch):
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, two_for_loops)
+
+
+def fallback(victim, target):
+    def first(iteration):
+        if iteration == 2:
+            raise MemoryError
+        learn(model, iteration)
+
+    def second(iteration):
+        if iteration == 3:
+            die(victim)
+        learn(model, iteration, target)
+
+    model, has_failed = linear(), False
+    replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+    try:
+        replica.run(5, first)
+    except MemoryError:
+        has_failed = True
+    if has_failed:
+        replica.run(5, second)
+    return state_of(model)
+
+
+@pytest.mark.parametrize(
+    "target", [0.0, pytest.param(1.0, marks=BY_ERROR)], ids=["the same loss", "another loss"]
+)
+def test_all_ranks_may_go_to_a_loop_that_only_an_error_leads_to(launch, target):
+    assert_as_undisturbed(
+        started(launch, [[0], [1]]), 1, functools.partial(fallback, target=target)
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no commit has shown who has left")
+def test_a_rank_may_break_alone_just_before_the_other_dies(launch):
+    """Iteration 1 begins with a comparison, so rank 1 is in it before the `break` aborts it."""
+
+    def script(_):
+        model, tries = linear(), 0
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+        for iteration in replica.iterations(5):
+            tries += iteration == 1
+            if (replica.index, iteration) == (0, 1):
+                break
+            if tries == 2:
+                die(1)
+            learn(model, iteration)
+        if replica.index == 0:
+            replica.run(5, functools.partial(learn, model))
+        return replica.iteration
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    replace(job, 1)
+    assert job[1].run(script) == 5
+
+
+@pytest.mark.parametrize(
+    ("source", "leads"),
+    [
+        ("try: first()|except E: pass|second()", True),
+        ("with a:| for i in first(): break|b = 1|for i in second(): pass", True),
+        ("try: first()|except E: second()", False),
+        ("try: first()|except E: size = 1|second()", False),
+        ("try: first()|except E: model.shrink()|second()", False),
+        ("try:| first()| size = 1|except E: pass|second()", False),
+        ("try: first()|except E: pass|else: size = 1|second()", False),
+        ("with a: first()|if b: return|second()", False),
+        ("with a: first()|if b: sys.exit()|second()", False),
+        ("with a: first()|if b: second()", False),
+        ("with a: first()|b and second()", False),
+        ("if a:| with b: first()|else: second()", False),
+        ("with a:| for i in first(): pass| else: return|second()", False),
+        ("while a:| with b: first()|second()", False),
+    ],
+)
+def test_a_loop_follows_another_only_if_nothing_but_logs_depends_on_the_error(
+    tmp_path, source, leads
+):
+    lines = ["def script():", *(f" {it}" for it in source.split("|"))]
+    (path := tmp_path / "script.py").write_text("\n".join(lines))
+    first, second = (
+        next(number for number, it in enumerate(lines, 1) if call in it)
+        for call in ("first", "second")
+    )
+    assert always_leads_to(runpy.run_path(str(path))["script"].__code__, first, second) == leads

@@ -3,8 +3,9 @@
 import dis
 import inspect
 import weakref
+import zlib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from types import CodeType
 from typing import Any
 
@@ -12,6 +13,7 @@ from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
 
 import driftsum
+from driftsum.torch._successors import always_leads_to
 
 _MISSED = (
     "this rank has missed the training of an earlier Replica, and the job's present one lacks some "
@@ -103,9 +105,38 @@ class Loop:
         # How often the job has left each loop by `break`, and how often this process has passed it
         # for that. A script that comes back to a loop more often must enter it, or it would spin.
         self._breaks, self._passes = Counter[str](), Counter[str]()
+        # The breaks since the last commit. Each may yet turn out to be this rank's alone.
+        self._recent: list[str] = []
+        self._failed: tuple[str, CodeType, int] | None = None
+        self.marks_present: Container[int] = ()
+        """The marks of some of the loops in which the open attempt's ranks are."""
 
-    def note_break(self, name: str) -> None:
+    @property
+    def mark(self) -> int:
+        return _mark(self.name)
+
+    def note_start(self, code: CodeType, line: int) -> None:
+        """An exception counts as a `break` if skipping its loop brings a script here too."""
+        failed, self._failed = self._failed, None
+        if failed and failed[1] is code and always_leads_to(code, failed[2], line):
+            self._note_break(failed[0])
+
+    def note_early_end(self, name: str, code: CodeType, line: int) -> None:
+        if _is_at_break(code):
+            self._note_break(name)
+        else:
+            self._failed = name, code, line
+
+    def _note_break(self, name: str) -> None:
         self._breaks[name] += 1
+        self._recent.append(name)
+
+    def note_commit(self) -> None:
+        """The job has not left a loop in which another rank has just made an iteration."""
+        for name in self._recent:
+            if name != self.name and _mark(name) in self.marks_present:
+                self._breaks[name] -= 1
+        self._recent = []
 
     def note_pass(self, name: str) -> None:
         self._passes[name] += 1
@@ -113,14 +144,19 @@ class Loop:
     def is_other_than(self, name: str) -> bool:
         return name != self.name and (self.has_gone_back or self._passes[name] < self._breaks[name])
 
-    def state_dict(self) -> tuple[bool, str, dict[str, int]]:
-        return self.has_gone_back, self.name, dict(self._breaks)
+    def state_dict(self) -> tuple[bool, str, dict[str, int], list[str]]:
+        return self.has_gone_back, self.name, dict(self._breaks), list(self._recent)
 
-    def load_state_dict(self, state: tuple[bool, str, dict[str, int]]) -> None:
+    def load_state_dict(self, state: tuple[bool, str, dict[str, int], list[str]]) -> None:
         self.has_gone_back, self.name, self._breaks = state[0], state[1], Counter(state[2])
+        self._recent = list(state[3])
 
 
-def is_at_break(code: CodeType | None) -> bool:
+def _mark(name: str) -> int:
+    return zlib.crc32(name.encode())
+
+
+def _is_at_break(code: CodeType) -> bool:
     """Whether the function with this code is leaving a `for` loop by `break` or `return`.
 
     An exception closes the loop's generator in just the same way, but it may be one rank's own, and
