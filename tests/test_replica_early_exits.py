@@ -49,7 +49,7 @@ def two_phases(victim, leaves_by):
 BY_ERROR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a rank's own")
 
 
-@pytest.mark.parametrize("leaves_by", ["break", pytest.param("an error", marks=BY_ERROR)])
+@pytest.mark.parametrize("leaves_by", ["break", "an error"])
 def test_a_replacement_passes_a_loop_that_the_job_has_left_early(launch, leaves_by):
     script = functools.partial(two_phases, leaves_by=leaves_by)
     assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
@@ -74,7 +74,6 @@ def test_a_rank_may_fall_back_to_another_loop_after_an_error_of_its_own(launch):
     assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its donor has left the loop")
 def test_a_rank_may_fall_back_to_another_loop_by_a_break_of_its_own(launch):
     def script(_):
         model = linear()
