@@ -12,4 +12,7 @@ waits for the GIL as the interpreter ends, and in C++ that aborts the process. T
 
 **Test.** `tests/test_exit_after_gloo.py`, in which a thread of the test stands in for Gloo's.
 
-**Cost.** If such a call has failed, and something still holds it, the exit takes 5 s longer.
+**Cost.** The exit waits for a moment, and at most 5 s. It doesn't wait after a call that failed, so the race remains there.
+
+**Attempts to break it.** An independent check ran the script with starved threads 6 more times, and the test 4 times with late ranks. After 2,000 calls the exit waited at most 0.01 s. By reading, it found that
+a failed call's traceback held up the exit, and so the news of a crash, by 5 s. That is mended, and has a test.

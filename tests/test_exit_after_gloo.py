@@ -31,3 +31,17 @@ PROGRAM = """if True:
 
 def test_the_exit_waits_until_gloo_has_let_go_of_our_tensors():
     run_together(["driftsum", "run", "-n", "2", "--", "python", "-c", PROGRAM])
+
+
+def test_the_exit_does_not_wait_for_the_tensor_of_a_call_that_failed():
+    program = """if True:
+        import numpy as np
+        from driftsum.torch import _inside
+        _inside._AT_EXIT_S = 3600
+        try:
+            _inside.minimum(None, np.zeros(1, np.int64))  # There is no process group.
+        except ValueError as error:
+            kept = error
+        assert kept
+    """
+    run_together(["python", "-c", program])
