@@ -45,7 +45,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 ## Verdicts
 
-**76 held, 36 are broken, and 1 was not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**76 held, 36 are broken, and 1 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -80,14 +80,14 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P24 | held | | the families, `compiled` (`Incomplete`), `hoarders` (`OutOfMemory`) | `Mismatch` in a plain job |
 | P25 | held | | the families from 3000, `compiled` | differing types, roots and splits |
 | P26 | held | | `partings`; `compiled`, that none comes early | transactional jobs' choice of kind |
-| P27 | held | | `partings`, within 3 s more | a new process that takes the rank |
+| P27 | **broken** | [a close that seems to fail](bug-close-that-seems-to-fail-is-heard-late.md) | `partings`, within 3 s more | a new process that takes the rank |
 | P28 | held | | the families, `callers`, `compiled` | |
 | P29 | held | | `compiled` | any bad argument but a null pointer |
 | P30 | held | | the families from 1500, `voters` | how soon a wait ends |
 | P31 | held | | the families, `firewalls` | |
 | P32 | held | | the families, `callers` | |
 | P33 | **broken** | [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
-| P34 | **broken** | [a short pause of a host](bug-agent-blames-its-own-short-pause-on-a-rank.md), [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md), [a lone save](bug-a-lone-save-can-cost-a-replica.md) | the families, `firewalls`, `intruders` | everyone late together |
+| P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `firewalls`, `intruders` | everyone late together |
 | P35 | held | | the families, `detour`, `firewalls` | over 32 hosts |
 | P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `watchers` | |
 | P37 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `rolling` | |
@@ -121,8 +121,8 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P65 | **broken** | [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md) | `backend`: ten kinds of operation | other types and operations; frameworks |
 | P66 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `backend` | Ctrl-C |
 | P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
-| P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
-| P69 | **broken** | [a rollback to the start](bug-a-rollback-to-the-start-keeps-a-buffer.md) | `checkpoints` | a writer that is always slower than `patience` |
+| P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [a loop left by an exception](bug-a-failed-run-looks-like-a-second-try.md), [one rank's break](bug-one-ranks-break-is-taken-for-the-jobs.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
+| P69 | held | | `checkpoints` | a writer that is always slower than `patience` |
 | P70 | held | | `quorums`, within 3 s more | torchft's asynchronous quorums; a fault during `configure`, except by chance |
 | P71 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
 | P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
@@ -147,7 +147,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P91 | held | | the transactional families, within 5 s more | |
 | P92 | held | | `partings`, within 3 s more | that a rank keeps its state |
 | P93 | held | | the families, `callers`, `partnered` | |
-| P94 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md) | `callers` | 65,000 groups |
+| P94 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md), [lone saves](bug-lone-saves-pile-up.md) | `callers` | 65,000 groups |
 | P95 | held | | `callers`, for forks | 7,000 arrays; that a kept result costs no more memory |
 | P96 | held | | `forgetful` | transactional jobs; calls but `all_reduce` |
 | P97 | held | | `duties`, with hundreds of moves of each kind | that a slice is completed once shows only in its bits |
@@ -160,7 +160,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P104 | **broken** | [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
 | P105 | held | | `habits` | |
 | P106 | held | | `habits`, `checkpoints` | |
-| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [two unseen mistakes](bug-two-mistakes-go-unseen.md), [a step between loops](bug-a-step-between-loops-is-accepted.md) | | No workload makes these mistakes |
+| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [mistakes that look right](bug-some-mistakes-look-like-right-scripts.md) | | No workload makes these mistakes |
 | P108 | held | | `divergers` | sharded models; the comparisons after a rank has come; which difference is the first, once it has spread to the weights |
 | P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
 | P110 | held | | `titans`, with FSDP inside three replicas | the refusals; pipelines |
@@ -168,7 +168,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | held | | `neighbours`, `relapses` | the Slurm recipe's token; datagrams with a right tag under another token |
 
-[A refused callback](bug-callback-counts-drift-apart.md) breaks no row. Nor does [a save by only some replicas](bug-some-partial-saves-stop-the-job.md), which the documents never allowed, or [a lone one from the same line](bug-a-lone-save-from-the-same-line.md).
+[A refused callback](bug-callback-counts-differ-while-a-twin-is-pending.md) breaks no row. Nor does [a partial save beside an unseen wait](bug-a-partial-save-beside-an-unseen-wait.md), which the documents never allowed, or [converting a sharded model](bug-a-sharded-model-cannot-be-converted.md).
 
 ## Where the load of a thousand ranks comes from
 
