@@ -43,3 +43,15 @@ processor time: 133 to 306 s a run with the new commit, and 56 to 71 s with the 
 That doesn't rule out that the new commit suffers more when processors are scarce.
 
 None of this uses `Replica`, whose iterations [have two more steps now](bug-a-new-seed-is-seen-late.md).
+
+## The fixes to late updates, loops and saves
+
+At 502b15b, against 5b274b7, in turn and five times each, with four ranks on one quiet 32-core AMD EPYC. These are the ranges.
+
+| what | 5b274b7 | 502b15b |
+|---|---|---|
+| a `comm.iteration` with one sum of 16 numbers | 0.15 to 0.22 ms | 0.15 to 0.21 ms |
+| an iteration of `Replica`, with 20 layers of 64 x 64 and AdamW | 12.9 to 14.6 ms | 12.9 to 14.3 ms |
+| its first 20 iterations | 0.55 to 0.70 s | 0.67 to 0.74 s |
+
+So only the start may be slower, by about 30 ms. Saves, a custom `update` and the lab's scenarios were not measured.
