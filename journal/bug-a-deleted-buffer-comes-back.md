@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** A heal's state and a checkpoint's tree have one more entry each. Earlier checkpoints still load.
 
 **Attempts to break it.** Read only, by a second reader, who found nothing.
+A later check deleted two buffers, registered one of them again, and replaced either rank: the bits were those of an undisturbed run. But [an abort of the body that deletes one](bug-an-abort-makes-a-deleted-buffer-persistent.md) goes wrong.

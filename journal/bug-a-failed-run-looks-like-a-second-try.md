@@ -16,3 +16,4 @@ Nor can bodies of different loops simply be refused. The two cases of `test_all_
 **Cost.** The script's file is parsed when a loop follows one that an exception has ended.
 
 **Attempts to break it.** An independent check reran three scripts that had broken the earlier form, and they pass. It saw by reading that a replacement would run what the exception had skipped after the loop. Hence the rule that the loop is last.
+Another killed and replaced a rank in two more scripts. In one, a single rank had errors of its own and went on to a second loop, twice. In the other, all left two loops in a row by exceptions. Both ended with the bits of an undisturbed run.

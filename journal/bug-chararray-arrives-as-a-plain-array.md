@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** A state's description has one more kind. A newcomer of an earlier release raises `Mismatch` on it.
 
 **Attempts to break it.** An independent check read the fix, and found nothing. It wrote no script against it.
+A later check healed ones that were transposed, a view of another, empty, of bytes, and without dimensions. Types, shapes and values all arrived.

@@ -22,3 +22,5 @@ the check waits for the namespace, each file of tests restores the environment, 
 **Test.** `.ci/run` on a fresh clone.
 
 **Cost.** A run that fails early no longer ends early.
+
+**Attempts to break it.** Read only: an independent check read this page, and not the scripts. Other tests have failed by chance since, as [the failed runs](failed-runs.md) record, so this fix covers only the causes above.

@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** One more Python call for each tensor in `state`, in every attempt.
 
 **Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.
+A later check called the copy directly, with one computed tensor in two places, one in a `deque` in an object, and views, a sparse tensor and a lazy layer's state beside them. Nothing raised, and what was shared stayed so.

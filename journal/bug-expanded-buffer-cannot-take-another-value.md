@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** None known.
 
 **Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.
+A later check healed such a buffer that differed between replicas, and wrote directly to ones that were transposed, empty, boolean or expanded from a scalar, and wrote NaNs. All were right.

@@ -12,3 +12,5 @@ That came with [the heal of such buffers](bug-heal-is-no-exact-copy-of-a-second-
 **Test.** `test_a_module_in_state_may_have_an_expanded_buffer` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran no script with such a teacher, but called the function that writes to it on five odd kinds of expanded tensor, and all were right. A model with a *persistent* expanded buffer is still refused at the start, with `ConfigError`.

@@ -14,3 +14,4 @@ It stays open if there is no such commit, since the others are out or die at onc
 **Cost.** 16 more bytes in a step of each comparison, and one more entry in the state that a heal carries.
 
 **Attempts to break it.** An independent check made one rank 2 s late after every commit, and the first test still passed.
+Another found that the fix [misleads a replacement if the ranks break one after another](bug-breaks-in-different-iterations-mislead-a-replacement.md).

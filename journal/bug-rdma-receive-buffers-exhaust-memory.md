@@ -14,3 +14,5 @@ new run.
 `crates/agent/src/net/rdma/tests.rs`. `./x rdma` runs them.
 
 **Cost.** One copy of each small payload, which has not been measured on hardware.
+
+**Attempts to break it.** Read only. An independent check compared this page with the code that copies payloads out, and ran nothing.

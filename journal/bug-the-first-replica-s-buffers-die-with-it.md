@@ -17,3 +17,4 @@ Nor did it wait for [the copies of the unsaved buffers](bug-a-rollback-to-the-st
 **Cost.** Iteration 0 copies the buffers once more. The time in which the job can't do without its first replica is longer by one or two broadcasts.
 
 **Attempts to break it.** A second reader read the fix and ran its tests under stress, and found nothing. It wrote no script of its own.
+A later check gave each replica other weights, statistics and unsaved buffers, and replaced either in iteration 2: the bits were those of an undisturbed run. Its two runs with a kill in iteration 0 ended early, on [another bug](bug-an-abort-makes-a-deleted-buffer-persistent.md).

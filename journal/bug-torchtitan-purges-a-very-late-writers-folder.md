@@ -8,6 +8,6 @@ Status: open
 
 **Fix.** None was built. The writer could ignore its failure if a later checkpoint is whole, but all ranks of its replica would have to agree on that. Use `--restart`, or set `keep_latest_k` to 0.
 
-**Test.** None yet. In a draft the paused replica was never woken, so it was not kept.
+**Test.** `test_the_purge_spares_a_paused_writers_folder_though_a_later_one_is_whole` in `tests/frameworks/titan_replicas.py`, which `./x frameworks` runs, is expected to fail. It calls the purge directly, and so shows the deletion, but not the writer's failure.
 
 **Cost.** None known.

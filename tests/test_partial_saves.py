@@ -10,7 +10,7 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from test_checkpoints import counter, saved_weights, step  # noqa: E402
-from test_lone_saves import save_and_doubt, set_wait, with_no_wait  # noqa: E402
+from test_lone_saves import refuse_at_once, save_and_doubt, set_wait, with_no_wait  # noqa: E402
 from test_replica import started, started_warm  # noqa: E402
 
 import driftsum  # noqa: E402
@@ -113,3 +113,30 @@ def test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it(launch,
     job = started_warm(launch, [[0], [1]], timeout=12)
     job.start(script)
     job[1].result()
+
+
+@pytest.mark.xfail(strict=True, raises=driftsum.ConfigError, reason="it looks like a lone save")
+def test_a_very_late_rank_with_an_asynchronous_call_is_not_refused(launch, tmp_path):
+    """Rank 0's half of `timeout` is cut to nothing, so that it has passed when rank 1 comes."""
+
+    def script(_):
+        def body(_):
+            if replica.index == 1:
+                call = metrics.all_reduce_async(np.ones(1))
+                until((tmp_path / "deserted").exists)
+                replica.save_checkpoint(tmp_path / "latest")
+            else:
+                touch_when_deserted(tmp_path / "deserted")
+                replica.save_checkpoint(tmp_path / "latest")
+                call = metrics.all_reduce_async(np.ones(1))
+            call.wait()
+            step(replica._model)
+
+        (replica, train), metrics = counter(), MEMORY.comm.group([0, 1], name="metrics")
+        train(1)
+        refuse_at_once()
+        replica.run(2, body)
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    job[0].result()

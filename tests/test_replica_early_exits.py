@@ -171,6 +171,26 @@ def test_a_rank_may_break_alone_just_before_the_other_dies(launch):
     assert job[1].run(script) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the donor has withdrawn its break")
+def test_a_replacement_passes_a_loop_that_the_ranks_have_left_one_after_another(launch):
+    """Rank 0 breaks an iteration before rank 1. The loss changes only once both have."""
+
+    def script(victim):
+        model = linear()
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+        for iteration in replica.iterations(6):
+            if iteration == 1 + replica.index:
+                break
+            learn(model, iteration)
+        for iteration in replica.iterations(6):
+            if iteration == 4:
+                die(victim)
+            learn(model, iteration, target=float(iteration > 2))
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
 @pytest.mark.parametrize(
     ("source", "leads"),
     [

@@ -103,3 +103,17 @@ def test_a_heal_deletes_an_unsaved_buffer_and_brings_what_describes_it(launch, t
 
     job = started(launch, [[0], [1]], max_missing=1)
     assert with_a_replacement(job, 1, script, tmp_path / "waits") == [(False, 0)] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it comes back as a saved one")
+def test_an_abort_brings_a_deleted_buffer_back_as_an_unsaved_one(launch):
+    """A `break` aborts the attempt, as a fault does."""
+
+    def script(_):
+        model, replica = by_rank()
+        for _ in replica.iterations(1):
+            del model.scale
+            break
+        return model.scale.item(), "scale" in model.state_dict()
+
+    assert started(launch, [[0]]).run(script) == [(1, False)]

@@ -159,3 +159,10 @@ def test_an_earlier_runs_last_checkpoint_is_not_taken_for_this_ones(tmp_path):
 def test_what_is_not_handled_is_refused_at_the_start():
     # In a process of its own, since TorchTitan must be imported with the stand-in for a GPU.
     run_together(["python", "tests/frameworks/titan_refusals.py"])
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="its folder looks abandoned")
+def test_the_purge_spares_a_paused_writers_folder_though_a_later_one_is_whole(tmp_path):
+    run_together(["python", "tests/frameworks/titan_purge.py", tmp_path])
+    assert not (tmp_path / "step-2").exists()
+    assert list((tmp_path / "step-1").iterdir())
