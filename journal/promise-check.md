@@ -2,7 +2,7 @@
 
 Someone who wrote none of the library checked [the list of promises](../docs/promises.md) against records of real processes under faults.
 With the fixes in, **one record had a wrong sum**, whose cause is [since fixed](bug-queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code.
-Records show [a stall](#a-stall-that-is-left) and [memory that isn't freed](bug-idle-ranks-keep-freed-results.md), which are open. Other promises are broken by the README's
+Records show [a stall](#a-stall-that-is-left), [memory that isn't freed](bug-idle-ranks-keep-freed-results.md) and [a seed with too many peers](bug-most-hosts-turn-to-one-after-faults.md), which are open. Other promises are broken by the README's
 [known issues](../README.md#known-issues), which no record provokes. [Each promise has a verdict](#verdicts).
 
 ## How
@@ -45,7 +45,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 ## Verdicts
 
-**76 held, 36 are broken, and 1 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**76 held, 37 are broken, and 0 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -63,7 +63,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P7 | held | | the families; `firewalls` pauses a host for 31 s | a subgroup of a plain job, which never takes a rank back |
 | P8 | held | | the families | two hosts, which can't lose one |
 | P9 | held | | the families, which kill any host | every order of arrival; counts of messages |
-| P10 | not checked | | | `thousand` passed only before the fixes. Its one run since then failed a bound on time, with too few cores. `paced` has run with 128 ranks, and with 125 hosts of one rank, where no agent ended with over 37 sockets |
+| P10 | **broken** | [probes of the seeds](bug-most-hosts-turn-to-one-after-faults.md) | `paced`, for start-up and view changes at 1,000 ranks, in a transactional job | a plain job of that size since the fixes; counts of messages, which only the simulator makes |
 | P11 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `terrain` | times |
 | P12 | **broken** | [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a proxy](bug-lost-large-packets-behind-a-proxy.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `firewalls` | |
 | P13 | held | | the families | |
@@ -211,3 +211,5 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `starts` 0, in a draft | 5b274b7 | a malformed `DRIFTSUM_TIMEOUT` was accepted; a second torchrun's workers didn't wait | The check was wrong twice. It also gave `timeout=`, which rightly won. And without a fixed port the second torchrun was another job, which rightly began at step 0 |
 | `neighbours` 0, in two drafts | 5b274b7 | no rank started; the run never ended | The check was wrong. Its user could not run Python, and then it tried to kill itself along with a host |
 | `quorums` 0, in a draft | 5b274b7 | the verifier missed a forged time | It had no bound for the paused rank itself. It now has, and that record passes |
+| `paced` 2 | 729d001 | an agent had 82 sockets, where the bound is 49.5. All sums were right | **open**: [most hosts probe the seeds](bug-most-hosts-turn-to-one-after-faults.md) |
+| `titans` 28 | 502b15b | no rank trained, even in plain TorchTitan | The installation was wrong. TorchTitan can't start with `tokenizers` 1.0.1, which it gets unless the rest of `packaging/requirements-frameworks.txt` is installed too |

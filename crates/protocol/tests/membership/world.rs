@@ -61,6 +61,8 @@ pub struct Agent {
     pub wedges: u32,
     /// Messages and seed probes, in and out.
     pub messages: u64,
+    /// The agents whose seed probes have reached it.
+    pub probed_by: BTreeSet<usize>,
     waiting: Waiting,
     backlog: Vec<Event>,
     timer: Option<Time>,
@@ -167,6 +169,7 @@ impl World {
             refusals: Vec::new(),
             wedges: 0,
             messages: 0,
+            probed_by: BTreeSet::new(),
             waiting: Waiting::No,
             backlog: Vec::new(),
             timer: None,
@@ -374,6 +377,7 @@ impl World {
                     && self.agents[to].state == State::Running
                     && self.connected(at, to)
                 {
+                    self.agents[to].probed_by.insert(at);
                     self.travel(to, Event::Met(at));
                     self.travel(at, Event::Met(to));
                 }
