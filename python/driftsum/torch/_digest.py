@@ -84,10 +84,10 @@ class Comparison:
     def __init__(self, comm: driftsum.Communicator, peers: Sequence[int]) -> None:
         self._peers = comm.group(peers, name="replica's digests")
         self._world = comm.group(range(comm.world_size), name="replica's verdicts")
-        self.marks: tuple[int, ...] = ()
-        """The least and the greatest `mark` that the ranks gave to the last comparison."""
+        self.marks: list[list[int]] = []
+        """For each of the last comparison's `marks`, the least and the greatest of any rank."""
 
-    def difference(self, facts: Facts, first_replica: int, mark: int) -> str | None:
+    def difference(self, facts: Facts, first_replica: int, marks: Sequence[int]) -> str | None:
         """Says how some rank differs from its peer in the first replica. Every rank gets the same.
 
         All ranks of an attempt call it. While they agree, it takes two steps of a few bytes.
@@ -103,9 +103,10 @@ class Comparison:
                     f"({theirs.get(name, 'missing')}) on rank {self._peers.ranks[first_replica]}"
                 )
         nobody = self._world.world_size
-        least = np.array([self._world.rank if text else nobody, mark, -mark], np.int64)
+        signed = (sign * it for it in marks for sign in (1, -1))
+        least = np.array([self._world.rank if text else nobody, *signed], np.int64)
         self._world.all_reduce(least, op="min")
-        teller, self.marks = int(least[0]), (int(least[1]), -int(least[2]))
+        teller, self.marks = int(least[0]), (least[1:].reshape(-1, 2) * [1, -1]).tolist()
         return None if teller == nobody else _spread(self._world, text, teller)
 
 

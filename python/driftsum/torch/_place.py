@@ -5,7 +5,7 @@ import inspect
 import weakref
 import zlib
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 from types import CodeType
 from typing import Any
 
@@ -108,12 +108,15 @@ class Loop:
         # The breaks since the last commit. Each may yet turn out to be this rank's alone.
         self._recent: list[str] = []
         self._failed: tuple[str, CodeType, int] | None = None
-        self.marks_present: Container[int] = ()
-        """The marks of some of the loops in which the open attempt's ranks are."""
+        # The breaks that don't count, until the ranks that had stayed break too.
+        self._withdrawn: list[str] = []
+        self.marks_heard: Sequence[Container[int]] = (), ()
+        """Some of the `marks` of the open attempt's ranks."""
 
     @property
-    def mark(self) -> int:
-        return _mark(self.name)
+    def marks(self) -> tuple[int, int]:
+        """Of the loop that this rank is in, and of the one that it has just left."""
+        return _mark(self.name), _mark(self._recent[0] if self._recent else "")
 
     def note_start(self, code: CodeType, line: int) -> None:
         """An exception counts as a `break` if skipping its loop brings a script here too."""
@@ -133,8 +136,14 @@ class Loop:
 
     def note_commit(self) -> None:
         """The job has not left a loop in which another rank has just made an iteration."""
+        present, left = self.marks_heard
+        for name in list(self._withdrawn):
+            if _mark(name) in left and _mark(name) not in present:
+                self._withdrawn.remove(name)
+                self._breaks[name] += 1
         for name in self._recent:
-            if name != self.name and _mark(name) in self.marks_present:
+            if name != self.name and _mark(name) in present:
+                self._withdrawn.append(name)
                 self._breaks[name] -= 1
         self._recent = []
 
@@ -144,12 +153,15 @@ class Loop:
     def is_other_than(self, name: str) -> bool:
         return name != self.name and (self.has_gone_back or self._passes[name] < self._breaks[name])
 
-    def state_dict(self) -> tuple[bool, str, dict[str, int], list[str]]:
-        return self.has_gone_back, self.name, dict(self._breaks), list(self._recent)
+    def state_dict(self) -> tuple[bool, str, dict[str, int], list[str], list[str]]:
+        lists = list(self._recent), list(self._withdrawn)
+        return self.has_gone_back, self.name, dict(self._breaks), *lists
 
-    def load_state_dict(self, state: tuple[bool, str, dict[str, int], list[str]]) -> None:
+    def load_state_dict(
+        self, state: tuple[bool, str, dict[str, int], list[str], list[str]]
+    ) -> None:
         self.has_gone_back, self.name, self._breaks = state[0], state[1], Counter(state[2])
-        self._recent = list(state[3])
+        self._recent, self._withdrawn = list(state[3]), list(state[4])
 
 
 def _mark(name: str) -> int:
