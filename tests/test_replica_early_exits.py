@@ -171,7 +171,6 @@ def test_a_rank_may_break_alone_just_before_the_other_dies(launch):
     assert job[1].run(script) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the donor has withdrawn its break")
 def test_a_replacement_passes_a_loop_that_the_ranks_have_left_one_after_another(launch):
     """Rank 0 breaks an iteration before rank 1. The loss changes only once both have."""
 

@@ -105,7 +105,6 @@ def test_a_heal_deletes_an_unsaved_buffer_and_brings_what_describes_it(launch, t
     assert with_a_replacement(job, 1, script, tmp_path / "waits") == [(False, 0)] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it comes back as a saved one")
 def test_an_abort_brings_a_deleted_buffer_back_as_an_unsaved_one(launch):
     """A `break` aborts the attempt, as a fault does."""
 
