@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_an_abort_brings_a_deleted_buffer_back_as_an_unsaved_one` in `tests/test_replica_first_buffers.py`.
 
 **Cost.** A copy of that set for each module, in every attempt.
+
+**Attempts to break it.** Read only, by a second reader, who reported nothing.

@@ -405,3 +405,4 @@ Each was by reading only.
 | The test of a save by part of a replica is refused at once, and not after half of `timeout` | Agreed | On a condition, which was met: the docs give the new delay. No assertion changes, and the test in a body keeps the real delay. |
 | Each mutation's build gets its share of the cores | Agreed | None: no mutation, judge or seed changes. |
 | The marks are off the tests of a loop that an error has ended, and of one rank's `break` | Agreed | Not for the first form of the fix, which missed a loop inside an `if`. The reader ran the second. Two new tests that are expected to fail show what is left. |
+| The marks are off the tests of ranks that break one after another, and of a deleted buffer that an abort brings back | Agreed | Read only. The page now says that of three loops at a time one can be missed. |
