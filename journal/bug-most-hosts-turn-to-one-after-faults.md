@@ -7,7 +7,7 @@ In the last faults, host 0, which is a seed, had been paused for 31 s while two 
 
 That record doesn't name the agent, so those faults were repeated with hosts of one rank, and each agent's connections were listed every 1.5 s:
 
-| hosts | who was paused | its peers before | at most, after it woke | 15 s after it woke |
+| hosts | who was paused | its peers before | at most, after it woke | 20 s after it woke |
 |---|---|---|---|---|
 | 125 | a seed | 22 | 75, with 81 sockets | 24 or fewer |
 | 64 | a seed | 18 | 53 | 20 or fewer |

@@ -37,15 +37,18 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 5b274b7 | `everything`, 6, still without the workloads of the next row | 52 | 536 | not counted | 0 |
 | 5b274b7, and just after | `starts`, `relapses`, `divergers`, `forgetful`, `duties`, `quorums`, `titans`, `leaks` and `neighbours`, with their drafts | 20 | not counted | not counted | 4, all by mistakes in drafts |
 | the same | `paced`, with 128 ranks twice, and with 125 hosts of one rank | 3 | 24 | 4,435 | 0 |
+| 729d001 | `paced` 2, with 1,000 ranks | 1 | 15 | 40,072 | 1 |
+| 502b15b | `everything`, 7 | 61 | 708 | not counted | 1, by a wrong installation |
+| 502b15b | that run, `titans` 28, with the installation put right | 1 | 4 | not counted | 0 |
 
-A launch counts as one fault. A result is one rank's, and a commit counts as one. The library has had further fixes since 5b274b7.
+A launch counts as one fault. A result is one rank's, and a commit counts as one.
 
 **The verifiers can fail.** After each run that passes, the further workloads forge its record in several ways, such as a bit, a member, a state, an exit code or a wait,
 and the run fails unless each is noticed. And before the fixes, four of them found the bugs that they were written for: see [the failed runs](#every-failed-run).
 
 ## Verdicts
 
-**76 held, 37 are broken, and 0 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**75 held, 38 are broken, and 0 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -105,7 +108,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P49 | held | | `few`, `leaving`, `callers` | |
 | P50 | **broken** | [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md) | `encore`, `callers` | |
 | P51 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | `launches`, within 10 s; `firewalls` | SIGTERM to an agent |
-| P52 | held | | `launches`, the soak | which code a failure has |
+| P52 | **broken** | [a script within a script](bug-shells-are-told-by-their-names.md) | `launches`, the soak | which code a failure has |
 | P53 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
 | P54 | held | | the transactional families, `callers`, `compiled` | |
 | P55 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
@@ -168,7 +171,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | held | | `neighbours`, `relapses` | the Slurm recipe's token; datagrams with a right tag under another token |
 
-[A refused callback](bug-callback-counts-differ-while-a-twin-is-pending.md) breaks no row. Nor does [a partial save beside an unseen wait](bug-a-partial-save-beside-an-unseen-wait.md), which the documents never allowed, or [converting a sharded model](bug-a-sharded-model-cannot-be-converted.md).
+[A refused callback](bug-callback-counts-differ-while-a-twin-is-pending.md) breaks no row. Nor does [a partial save beside an unseen wait](bug-a-partial-save-beside-an-unseen-wait.md), which the documents never allowed, [converting a sharded model](bug-a-sharded-model-cannot-be-converted.md), or [a very late writer under TorchTitan](bug-torchtitan-purges-a-very-late-writers-folder.md).
 
 ## Where the load of a thousand ranks comes from
 
@@ -212,4 +215,4 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `neighbours` 0, in two drafts | 5b274b7 | no rank started; the run never ended | The check was wrong. Its user could not run Python, and then it tried to kill itself along with a host |
 | `quorums` 0, in a draft | 5b274b7 | the verifier missed a forged time | It had no bound for the paused rank itself. It now has, and that record passes |
 | `paced` 2 | 729d001 | an agent had 82 sockets, where the bound is 49.5. All sums were right | **open**: [most hosts probe the seeds](bug-most-hosts-turn-to-one-after-faults.md) |
-| `titans` 28 | 502b15b | no rank trained, even in plain TorchTitan | The installation was wrong. TorchTitan can't start with `tokenizers` 1.0.1, which it gets unless the rest of `packaging/requirements-frameworks.txt` is installed too |
+| `titans` 28 | 502b15b | no rank trained, even in plain TorchTitan | The installation was wrong. TorchTitan can't start with `tokenizers` 1.0.1, which it gets unless the rest of `packaging/requirements-frameworks.txt` is installed too. With 0.23.3, that seed passed |
