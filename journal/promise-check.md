@@ -48,7 +48,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 ## Verdicts
 
-**75 held, 38 are broken, and 0 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**74 held, 39 are broken, and 0 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -144,7 +144,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P85 | held | | the families, `compiled` | the GIL |
 | P86 | held | | the families, `callers` | which step a queued call's error names |
 | P87 | held | | `leaks`, `starts` | whether the cryptography is sound; a lane after its first frame |
-| P88 | held | | `watchers`, 6.5 s after a fault began | slow paths; reports; whether a punctual rank is named |
+| P88 | **broken** | [a busy host](bug-a-busy-host-misses-a-slow-path.md) | `watchers`, 6.5 s after a fault began | slow paths; reports; whether a punctual rank is named |
 | P89 | held | | `terrain` | the syntax of `DRIFTSUM_NICS`; a job without a token |
 | P90 | held | | `firewalls`, `intruders` | |
 | P91 | held | | the transactional families, within 5 s more | |
