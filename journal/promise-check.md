@@ -40,6 +40,7 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 729d001 | `paced` 2, with 1,000 ranks | 1 | 15 | 40,072 | 1 |
 | 502b15b | `everything`, 7 | 61 | 708 | not counted | 1, by a wrong installation |
 | 502b15b | that run, `titans` 28, with the installation put right | 1 | 4 | not counted | 0 |
+| 8eb8c6f | `everything`, 8, without `leaks`, `quorums` and `titans` | 58 | 647 | not counted | 0 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one.
 
