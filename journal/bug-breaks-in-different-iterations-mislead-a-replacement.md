@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** 16 more bytes in a step of each comparison, and one more entry in the state that a heal carries.
 
-**Attempts to break it.** Read only. A second reader followed three ranks that break in turn, and one that breaks alone, and found only the limit of two loops.
+**Attempts to break it.** A second reader followed three ranks that break in turn, and one that breaks alone, and found only the limit of two loops. An independent check then ran three such ranks with kills, and found [a case that is still wrong](bug-a-replacement-forgets-the-breaks.md).

@@ -125,7 +125,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P65 | **broken** | [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md) | `backend`: ten kinds of operation | other types and operations; frameworks |
 | P66 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `backend` | Ctrl-C |
 | P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
-| P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [a loop left by an exception](bug-a-failed-run-looks-like-a-second-try.md), [one rank's break](bug-one-ranks-break-is-taken-for-the-jobs.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
+| P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [a loop left by an exception](bug-a-failed-run-looks-like-a-second-try.md), [one rank's break](bug-one-ranks-break-is-taken-for-the-jobs.md), [forgotten breaks](bug-a-replacement-forgets-the-breaks.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
 | P69 | held | | `checkpoints` | a writer that is always slower than `patience` |
 | P70 | held | | `quorums`, within 3 s more | torchft's asynchronous quorums; a fault during `configure`, except by chance |
 | P71 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |

@@ -219,3 +219,34 @@ def test_a_loop_follows_another_only_if_nothing_but_logs_depends_on_the_error(
         for call in ("first", "second")
     )
     assert always_leads_to(runpy.run_path(str(path))["script"].__code__, first, second) == leads
+
+
+@pytest.mark.xfail(strict=False, reason="a replacement forgets the breaks; it depends on the donor")
+def test_a_rank_that_was_replaced_between_two_breaks_still_tells_of_them(launch):
+    """The ranks break in iterations 1, 3 and 6. The loss changes only once all have."""
+    kills = [(1, 4), (0, 14)]
+
+    def script(_, kills=kills):
+        model = linear()
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.01))
+
+        def body(iteration, target):
+            for rank, at in kills:
+                if iteration == at:
+                    die(rank)
+            learn(model, iteration, target)
+
+        for iteration in replica.iterations(20):
+            if (1, 3, 6)[replica.index] <= iteration < 10:
+                break
+            body(iteration, 0.0)
+        for iteration in replica.iterations(20):
+            body(iteration, float(iteration >= 10))
+        return state_of(model)
+
+    job = started(launch, [[0], [1], [2]])
+    job.start(script)
+    for rank, _ in kills:
+        replace(job, rank)
+        job[rank].start(script)
+    assert job.results() == job.run(lambda _: script(_, []))
