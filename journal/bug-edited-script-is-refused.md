@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** A script whose code is rewritten as it is imported is no longer refused for that mistake.
 
-**Attempts to break it.** An independent check found nothing, by reading only.
+**Attempts to break it.** An independent check found nothing by reading. A second ran the refusal on a right script whose file was changed in 13 ways after the start: its `try` or `with` was taken out, its lines moved,
+and it was cut short, emptied, deleted, made binary or a folder, or cached with other text. None was refused, and a wrong script still was after a comment had been added. A file that became one sum of 20,000 terms raised `RecursionError`,
+but Python can't run that file either. Without any edit, [a call in the head of a `with` is refused](bug-a-call-in-the-head-of-a-with-is-refused.md).

@@ -45,3 +45,28 @@ def test_the_exit_does_not_wait_for_the_tensor_of_a_call_that_failed():
         assert kept
     """
     run_together(["python", "-c", program])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only successes are waited for")
+def test_the_exit_waits_until_gloo_has_let_go_after_a_call_that_failed():
+    program = """if True:
+        import atexit, contextlib, os, threading, time
+        held = []
+        atexit.register(lambda: held and os._exit(7))
+        import numpy as np, torch.distributed as dist
+        from driftsum.torch import _inside
+        _inside._AT_EXIT_S = 3600
+
+        def all_reduce(tensor, op, group):
+            held.append(tensor)
+            raise RuntimeError("Connection closed by peer")
+
+        dist.all_reduce = all_reduce
+        with contextlib.suppress(RuntimeError):
+            _inside.minimum(None, np.zeros(1, np.int64))
+        is_exiting = threading.Event()
+        atexit.register(is_exiting.set)
+        let_go = lambda: (is_exiting.wait(), time.sleep(3), held.clear())
+        threading.Thread(target=let_go, daemon=True).start()
+    """
+    run_together(["python", "-c", program])

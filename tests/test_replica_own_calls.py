@@ -51,3 +51,22 @@ def test_a_script_is_not_judged_by_a_file_that_was_edited_after_its_start(tmp_pa
     settings = {"DRIFTSUM_MAX_MISSING": "1", "DRIFTSUM_PATIENCE": "1h"}
     code, output = finish(tmp_path, start(tmp_path, "-n2", "python", str(script), **settings))
     assert code == 0, output
+
+
+CAUGHT_IN_A_HEAD = """\
+    class Synchronized(contextlib.nullcontext):
+        def __enter__(self):
+            comm.barrier()
+
+    with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost), Synchronized():
+        pass
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a `with`'s body is looked at")
+def test_a_call_in_the_head_of_a_with_may_be_caught_by_an_earlier_item(tmp_path):
+    original = SCRIPT.removesuffix("    average()\n")
+    (script := tmp_path / "train.py").write_text(original + CAUGHT_IN_A_HEAD)
+    settings = {"DRIFTSUM_MAX_MISSING": "1", "DRIFTSUM_PATIENCE": "1h"}
+    code, output = finish(tmp_path, start(tmp_path, "-n2", "python", str(script), **settings))
+    assert code == 0, output
