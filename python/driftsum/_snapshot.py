@@ -30,6 +30,8 @@ from driftsum._inputs import LEAVES, Inputs, fingerprints, names_in, place
 from driftsum._reference import Array
 
 Restore = Callable[[], contextlib.AbstractContextManager[None]]
+# Whether PyTorch is in inference mode, whether it records gradients, and autocast's type by device.
+_Modes = tuple[bool, bool, dict[str, Any]]
 
 _UNSET: Any = object()
 _STANDARD = sysconfig.get_path("stdlib")
@@ -40,8 +42,8 @@ class Snapshot:
 
     It follows calls within the function's own folder, but not into libraries, whose private state
     must never be turned back. Of PyTorch's tensors it keeps only `grad` and `requires_grad`. It
-    also keeps random generators' states, the environment, context variables and a `StringIO`.
-    `inputs` covers the rest, and `others`, which the function reads too.
+    also keeps random generators' states, the environment, context variables, a `StringIO` and
+    PyTorch's modes. `inputs` covers the rest, and `others`, which the function reads too.
     """
 
     def __init__(self, function: Callable[[], object], *others: object) -> None:
@@ -58,7 +60,7 @@ class Snapshot:
             found = self._walk()
         self._parts = [part for item in found for part in self._copy(item)]
         self._parts += _copy_hidden(self.inputs)
-        self._reads = Reads()
+        self._reads, self._modes = Reads(), _modes()
 
     def lasting_change(self) -> str | None:
         """Says what has changed that can't be put back, if anything has."""
@@ -89,7 +91,8 @@ class Snapshot:
                 return changed
             reached = {path for path, _ in before ^ state()}
             places = list(map(place, moved))
-            changed_file = self._reads.first_changed_in(update)
+            with _restore_modes(self._modes):
+                changed_file = self._reads.first_changed_in(update)
             has_used_one = places != list(map(place, moved))
             after = state()
         if changed_file:
@@ -239,6 +242,32 @@ def _generators(inputs: Inputs) -> Iterator[tuple[Callable[[], Any], Callable[[A
         shared = torch.default_generator, *torch.cuda.default_generators
         for it in (*shared, *inputs.instances(torch.Generator)):
             yield it.get_state, it.set_state
+
+
+def _modes() -> _Modes | None:
+    if not (torch := sys.modules.get("torch")):
+        return None
+    casts = {
+        device: torch.get_autocast_dtype(device) if torch.is_autocast_enabled(device) else None
+        for device in ("cpu", "cuda")
+    }
+    return torch.is_inference_mode_enabled(), torch.is_grad_enabled(), casts
+
+
+@contextlib.contextmanager
+def _restore_modes(saved: _Modes | None) -> Iterator[None]:
+    """The loop's test of `comm.committed` is outside any `with` that was around the block."""
+    with contextlib.ExitStack() as stack:
+        if saved and (later := _modes()):
+            torch, (inference, grad, casts) = sys.modules["torch"], saved
+            if inference != later[0]:
+                stack.enter_context(torch.inference_mode(inference))
+            if grad != torch.is_grad_enabled():
+                stack.enter_context(torch.set_grad_enabled(grad))
+            for device, dtype in casts.items():
+                if dtype != later[2][device]:
+                    stack.enter_context(torch.autocast(device, dtype, enabled=dtype is not None))
+        yield
 
 
 @contextlib.contextmanager

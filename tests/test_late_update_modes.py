@@ -1,0 +1,51 @@
+"""A late `update` runs in the modes of PyTorch that were set around its block."""
+
+import contextlib
+import threading
+
+import pytest
+from test_late_update_passes import LateVote
+
+import driftsum
+
+torch = pytest.importorskip("torch")
+
+MODES = {
+    "no_grad": torch.no_grad,
+    "inference_mode": torch.inference_mode,
+    "autocast": lambda: torch.autocast("cpu", torch.bfloat16),
+}
+
+
+def modes():
+    product = torch.ones(1, 1) @ torch.ones(1, 1)
+    return torch.is_grad_enabled(), torch.is_inference_mode_enabled(), str(product.dtype)
+
+
+def train(comm, mode):
+    seen = []
+    while comm.committed < 2:
+        block = comm.iteration(lambda: seen.append(modes()))
+        with contextlib.suppress(driftsum.Timeout), MODES[mode](), block as it:
+            if it.number == 1:
+                it._attempt = LateVote(it._attempt)
+    return *seen, modes()
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_an_update_that_the_loops_test_applies_has_the_modes_of_its_block(launch, mode):
+    on_time, late, afterwards = launch([[0]], replica_size=1)[0].run(lambda comm: train(comm, mode))
+    assert late == on_time != afterwards == modes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the program can enter it again")
+def test_a_late_update_holds_the_lock_that_was_around_its_block(launch):
+    def rank(comm):
+        seen, lock = [], threading.Lock()
+        while comm.committed < 1:
+            block = comm.iteration(lambda: seen.append(lock.locked()))
+            with contextlib.suppress(driftsum.Timeout), lock, block as it:
+                it._attempt = LateVote(it._attempt)
+        return seen
+
+    assert launch([[0]], replica_size=1)[0].run(rank) == [True]
