@@ -36,6 +36,8 @@ _UNSET = object()
 _HOLDERS = threading.local, io.BytesIO, io.StringIO
 # Their iterators keep their places in native memory, and asking runs no code of the program.
 _NATIVE_MODULES = "builtins", "itertools", "_collections", "collections"
+_LIST_ITERATOR: Any = type(iter([]))
+_AT_ITS_LAST_ITEM = object()
 # These bases have no method that reads an attribute by itself.
 _PASSIVE_BASES = {
     "object",
@@ -81,7 +83,7 @@ class Inputs:
             item
             for (item, _), before in zip(self._found.values(), self._contents, strict=True)
             if _is_native_iterator(item) and type(item) is not GeneratorType
-            if place(item) not in (before, 0)
+            if _contents(item) != before and place(item) != 0
         ]
 
     def first_change(self, spared: Iterable[Any] = ()) -> str | None:
@@ -244,7 +246,8 @@ def _items(item: Any) -> list[Any]:
 def _contents(item: Any) -> object:
     """Something small that differs if an object's bytes do, or an iterator's place."""
     if _is_native_iterator(item):
-        return place(item)
+        # With no item left, it gives the same whether or not it has said so yet.
+        return 0 if (now := place(item)) is _AT_ITS_LAST_ITEM else now
     if type(item) is io.StringIO:
         return None if item.closed else (item.getvalue(), item.tell())
     if _is_tensor(item):
@@ -282,6 +285,9 @@ def place(iterator: Any) -> object:
         return iterator.gi_frame and iterator.gi_frame.f_lasti
     if type(iterator) is itertools.count:
         return repr(iterator)
+    # After its last item it has none left, but its pickle changes once it has been asked for more.
+    if type(iterator) is _LIST_ITERATOR and not operator.length_hint(iterator):
+        return _AT_ITS_LAST_ITEM if len(iterator.__reduce__()) > 2 else 0
     # One over a range may have more left than a length can say.
     with contextlib.suppress(OverflowError):
         return operator.length_hint(iterator)
