@@ -250,3 +250,72 @@ def test_peers_hear_at_once_of_a_close_during_an_error_that_c_code_absorbs(tmp_p
     """
     _, output = run(tmp_path, "-n2", script, DRIFTSUM_TIMEOUT="5s")
     assert "left the job for good" in output, output
+
+
+SEEMS_TO_FAIL = """
+    import atexit
+    def leave():
+        sys.exit(0)
+
+    def work():
+        try:
+            raise EOFError
+        except EOFError:
+            comm.close()
+            {then}
+            raise
+
+    comm = driftsum.init()
+    if comm.rank == 0:
+        try:
+            comm.barrier()
+            comm.barrier()
+        finally:
+            pathlib.Path("over").touch()
+    comm.barrier()
+    atexit.register(wait_for, pathlib.Path("over").exists)
+    {call}
+"""
+
+
+def test_peers_hear_of_a_close_during_an_error_that_a_callback_absorbs(tmp_path):
+    call = "import ctypes; ctypes.CFUNCTYPE(None)(work)(); wait_for(pathlib.Path('over').exists)"
+    script = SEEMS_TO_FAIL.format(then="pass", call=call)
+    _, output = run(tmp_path, "-n2", script, DRIFTSUM_TIMEOUT="1h")
+    assert "left the job for good" in output, output
+
+
+@pytest.mark.xfail(strict=True, reason="an exit handler can't learn the exit code")
+def test_peers_hear_at_once_of_a_close_before_an_exit_with_0_that_waits_for_them(tmp_path):
+    script = SEEMS_TO_FAIL.format(then="leave()", call="work()")
+    _, output = run(tmp_path, "-n2", script, DRIFTSUM_TIMEOUT="5s", DRIFTSUM_TEST_EXIT_WITHIN="1h")
+    assert "left the job for good" in output, output
+
+
+@pytest.mark.skipif(not READS_BYTECODE, reason="on this Python, no error is seen to be uncaught")
+def test_a_rank_whose_error_is_replaced_by_another_is_still_waited_for(tmp_path):
+    """Python frees the property's error, and calls `__getattr__`."""
+    script = """
+        class Source:
+            @property
+            def more(self):
+                try:
+                    raise AttributeError
+                finally:
+                    comm.close()
+
+            def __getattr__(self, name):
+                raise MemoryError
+
+        comm = driftsum.init(replica_size=1)
+        try:
+            train(comm, 3)
+            if (comm.rank, life) == (1, 0):
+                Source().more
+            train(comm, 6)
+            print("reached", comm.committed, "in life", life)
+        finally:
+            time.sleep(2 * (comm.committed < 6))
+    """
+    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", script)
+    assert code == 0 and "[0] reached 6 in life 0" in output, output

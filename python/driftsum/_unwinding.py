@@ -5,12 +5,20 @@ end to it. The bytecode differs, so this follows the way that the exception has 
 doubt the answer is no.
 """
 
+import _thread
+import contextlib
 import dis
 import inspect
+import os
 import sys
+import time
+import weakref
+from collections.abc import Callable
 from types import FrameType
 
 _SUSPENDS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_POLL_S, _QUIET_POLLS = 0.05, 10
+_watching = _thread.allocate_lock()
 
 
 def is_bound_to_fail(error: BaseException) -> bool:
@@ -33,6 +41,52 @@ def is_bound_to_fail(error: BaseException) -> bool:
         # `dis` needs room on the stack, and can't print every constant.
         return False
     return frame is program_frame()
+
+
+def when_absorbed(error: BaseException, then: Callable[[], None]) -> None:
+    """Calls `then` on another thread, if the program goes on without `error` after all.
+
+    Bytecode doesn't show that C code, such as `hasattr`, will catch an error. But then the error is
+    freed. It may have been replaced by another, so the program must also run on for half a second
+    with no exception in hand. That is as long as any close in a handler waits for the exit.
+    """
+    process, thread, program = os.getpid(), _thread.get_ident(), program_frame()
+
+    def is_running() -> bool:
+        frame = sys._current_frames().get(thread)
+        while frame and frame is not program:
+            frame = frame.f_back
+        return bool(frame) and os.getpid() == process
+
+    def watch() -> None:
+        quiet_polls = 0
+        while quiet_polls < _QUIET_POLLS:
+            time.sleep(_POLL_S)
+            with _watching:
+                if not is_running():
+                    return
+                # It is a triple before Python 3.12.
+                handled: object = sys._current_exceptions().get(thread)
+                is_quiet = handled is None or (type(handled) is tuple and handled[1] is None)
+                quiet_polls = quiet_polls + 1 if is_quiet else 0
+                if quiet_polls == _QUIET_POLLS:
+                    then()
+
+    def start() -> None:
+        # Cleanup code may join every thread that `threading` knows of.
+        with contextlib.suppress(RuntimeError):
+            if not sys.is_finalizing():
+                _thread.start_new_thread(watch, ())
+
+    # A built-in exception takes no weak reference. A set does, and the error can still be pickled.
+    weakref.finalize(vars(error).setdefault("_driftsum_mark", set()), start).atexit = False
+
+
+def await_watchers() -> None:
+    """Called at exit. A thread that came back from native code later could abort the process."""
+    # A forked child may have inherited the lock as held.
+    if _watching.acquire(timeout=5):
+        _watching.release()
 
 
 def program_frame() -> FrameType | None:
