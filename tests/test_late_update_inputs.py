@@ -162,8 +162,10 @@ def test_a_layer_that_has_no_weights_yet_does_not_stop_a_late_update():
     assert run_late(lambda: layer.out_features, lambda: None) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="its place would not show whether `update` has used it")
-@pytest.mark.parametrize("kind", ["generator", "used up"])
+UNSEEN = pytest.mark.xfail(strict=True, reason="its place would not show whether `update` used it")
+
+
+@pytest.mark.parametrize("kind", [pytest.param("generator", marks=UNSEEN), "used up"])
 def test_no_iterator_that_update_leaves_alone_stops_it(kind):
     trainer = {"rate": 1, "batches": two_rates() if kind == "generator" else iter([1])}
     assert run_late(lambda: trainer["rate"], lambda: next(trainer["batches"])) == 1
@@ -176,3 +178,16 @@ def test_a_log_that_is_read_and_rewritten_does_not_stop_a_late_update(tmp_path):
 
     (file := tmp_path / "log").touch()
     assert run_late(log, log) != "refused"
+
+
+@UNSEEN
+def test_an_iterator_that_has_said_that_it_is_used_up_does_not_stop_a_late_update():
+    trainer = {"rate": 1, "batches": iter([1])}
+    assert run_late(lambda: trainer["rate"], lambda: list(trainer["batches"])) == 1
+
+
+def test_an_iterator_that_had_no_item_left_at_the_vote_may_be_asked_for_more():
+    next(batches := iter([1]))
+    assert run_late(lambda: next(batches, 0), lambda: None) == 0
+    next(batches := iter([1]))
+    assert run_late(lambda: next(batches, 0), lambda: next(batches, None)) == 0

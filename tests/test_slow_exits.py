@@ -226,7 +226,6 @@ def test_a_rank_that_closes_and_runs_to_its_end_may_wait_for_its_peers_at_exit(t
     assert code == 0 and told.exists(), output
 
 
-@pytest.mark.xfail(READS_BYTECODE, strict=True, reason="the bytecode doesn't show every catcher")
 def test_peers_hear_at_once_of_a_close_during_an_error_that_c_code_absorbs(tmp_path):
     script = """
         class Source:
