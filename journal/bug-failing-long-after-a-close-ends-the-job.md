@@ -15,6 +15,8 @@ before the two differ, so the peers of the second get it too. Looking further in
   `test_a_rank_that_closes_and_does_not_fail_may_wait_for_its_peers` shows that.
 - The peers can't have their error and yet be made to keep the state. It is in their own memory, and the error hands control to their programs, which may change it or exit. A program that
   catches `TooManyMissing` and [enters again](../docs/errors.md#a-rank-that-has-left-for-good) does keep it.
+- A close could be taken back if the process fails later, so that a replacement may join. That changes nothing for peers that have had their error and exited, which is when the state is lost.
+  Those that catch the error and enter again are covered above.
 
 **Test.** `test_a_rank_that_decides_to_fail_long_after_it_has_closed_is_waited_for` in `tests/test_slow_exits.py` is expected to fail.
 

@@ -13,6 +13,6 @@ The older check of contents asked a parameter that had none for its address.
 **Test.** The last four in `tests/test_late_update_inputs.py`.
 
 **Cost.** If `update` does use such an iterator, that is seen only once it has run, so the rank's own copy is wrong until it loads another's. A generator or a used-up iterator still counts unused,
-since its place would not show a use. And any moved iterator still withdraws a vote that is undecided in the first try.
+since its place would not show a use. A list's iterator that has just given its last item was mended later: its `__reduce__` shows whether it has been asked for more. And any moved iterator still withdraws a vote that is undecided in the first try.
 
 **Attempts to break it.** An independent check found nothing, by reading only. A second one ran the generator and the used-up iterator, which do stop a right update, and added tests that are expected to fail.

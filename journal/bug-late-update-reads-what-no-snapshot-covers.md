@@ -13,9 +13,13 @@ Status: open
   a `while`. It remains for a `break` out of a `for`, for a test that calls a method or reads a property, for a loop with two blocks, for a loop without source, as at a prompt, and with `agree=`.
   It also remains wherever [a void pass might do harm](bug-void-block-costs-a-right-loop-a-batch.md), as with a loop around or after the `while`.
 - It is such a `while`, and its void pass takes a batch that a later loop needs. That takes a function that is called twice, with one source of batches that its lines don't show to be shared, as in `batches.pop(0)` or `loader.next_batch()`.
-  The fix for the overrun brought this in: before it, the first loop trained on that batch instead. We keep that fix, since an abort costs such a loop a batch too. Derive each batch from `it.number`.
+  The fix for the overrun brought this in: before it, the first loop trained on that batch instead. We keep that fix, for [the reasons below](#why-void-blocks-stay). A function that the loop calls may hide the `next` too. Derive each batch from `it.number`.
 - It changes something that only looks like an input, and that costs the state as above. One case is a log that both the loop and `update` read and rewrite, which can't be told from a gradient in a file.
-  The other is a generator or a used-up iterator that `update` can reach but doesn't use, whose place would not show a use. No fix was built for these.
+  The other is a generator or a used-up iterator that `update` can reach but doesn't use, whose place would not show a use. A list's iterator that has just given its last item no longer counts.
+  For generators a fix was built and not kept: a profile function saw whether `update` resumed one. It missed a use on another thread, and that update was wrong in silence. To ask that no other thread
+  exists was sound, but then a single idle thread brought the false alarm back. For the log none is possible: `file.write(f(file.read()))` makes the same calls whether the file holds a log or the weights.
+
+An `update` that the test of `comm.committed` applies runs outside any `with` that was around its block, such as a lock or a CUDA stream. Only [PyTorch's modes](bug-late-update-loses-pytorch-s-modes.md) are set again. Enter the rest inside `update`.
 
 Two lesser cases have no test. If both `update` and the loop change one variable, the loop's value wins. And if `update` writes to an element
 that the loop has meanwhile set to the value that it already had, the update's value wins.
@@ -50,10 +54,10 @@ Five more were built and run, and not kept. Each broke a loop that passes withou
 Three gaps are left on purpose. To read a GPU's memory could wait for ever, behind a stuck kernel (P6). A library's global variables include its caches and counters,
 which any handler changes, so noticing them would cost right loops their state. And with `agree=`, a replica's ranks must run the same bodies (P63), so one can't add a pass.
 
-**Test.** Twelve are expected to fail. For a wrong update: `test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed` in `tests/test_late_update_inputs.py`.
+**Test.** Thirteen are expected to fail. For a wrong update: `test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed` in `tests/test_late_update_inputs.py`.
 For a lost state: `test_a_late_update_never_reads_a_file_that_the_loop_has_changed` and `test_the_only_replica_keeps_its_state_whatever_the_loop_clears` in
 `tests/test_late_updates.py`. For the count: the three in `tests/test_late_update_passes.py`, and those of two blocks and of `agree=` in `tests/test_late_update_void_blocks.py`.
-For the batch: `share_batches_behind_a_function` there. For the false alarms: the last two tests in `tests/test_late_update_inputs.py`, one of which has two cases.
+For the lock: `tests/test_late_update_modes.py`. For the batch: `share_batches_behind_a_function` there. For the false alarms: the last three tests in `tests/test_late_update_inputs.py`.
 
 **Cost.** None known.
 
@@ -62,3 +66,21 @@ For the batch: `share_batches_behind_a_function` there. For the false alarms: th
 buffers](bug-late-update-swaps-in-a-cleared-buffer.md), which are now noticed if `save` returns them. Three were the lesser cases above, or a loop that changes
 the state itself. The other seven were of [kinds that are now put back or noticed](bug-late-update-reads-hidden-inputs.md). Reading
 also showed that [`Replica` never undid a late abort](bug-late-abort-is-not-undone.md), which is fixed.
+
+## Why void blocks stay
+
+A void block mends one silent error and brought in another, so we tried to narrow it, and to undo it. When the block decides, a program that will call its function again
+looks just like one that won't. So each rule only chooses which of the two is wrong. These are the loops that failed, among the tests of late updates and three more.
+
+| rule | loops that lose a batch | loops that overrun or fail, and pass today |
+|---|---|---|
+| as it is | 2 | 0 |
+| void only if the loop calls nothing that could take a batch | 1, whose helper takes the batch and also holds the block | 5. One `print` in the loop was enough |
+| no void blocks | 0 | 9 |
+
+The overrun is the worse bug. It hits a script that keeps all [four rules](../docs/api.md), and commits an iteration that nobody asked for. The lost batch takes a script that breaks the third,
+"derive each batch from `it.number`", and any abort costs that script a batch too. To raise an error at the first block after a void one would end every right script that trains in two phases.
+
+One more fix was built: a trace function on the loop's frame waited again for the outcome as soon as the loop had left its `try`, so that the loop tested a true count. It mended the lost batch, a `break` out of a `for`,
+a test that calls a method, two blocks and `agree=`. It is not kept. It needs more rules about the caller's source, since `update` must not run outside a lock that was around its block, and such rules have caused
+most of the bugs on these pages. It also does nothing under a debugger, and makes a line of the script wait for up to `timeout`.

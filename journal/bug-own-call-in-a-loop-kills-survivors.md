@@ -16,11 +16,13 @@ a call in the first body of its first `Replica`, and source that shows that noth
 What stays open is every script that leaves a doubt, as under a `try` for some other error, or in a notebook. To refuse those would refuse right scripts. So does a call that first comes in a later body, where
 a refusal would end a healthy job that has trained. And so does a job with `max_missing=0`, whose script may mean to end at a fault.
 
-Two other fixes were built and run, and not kept:
+Three other fixes were built and run, and not kept:
 
 - The call returned a stand-in, with a report that named only this rank. The test below then passed. But a script that catches `Aborted`, and otherwise records the average of the ranks' numbers,
   recorded a 0 on rank 0 beside the true 1 and 0.5, in silence.
 - A trace function tried to jump from the error to the loop's head. Python refuses that: "can only jump from a 'line' trace event".
+- The two together, on a model of the loop: the call returned a stand-in, and a trace function jumped to the loop's head at its next line, which Python allows. But the rest of the calling line and of
+  its function had used the stand-in by then, a `with` in the body was never left, and the jump began the loop again from its first iteration.
 
 **Test.** `tests/test_replica_own_calls.py` for the refusal. `test_a_call_of_the_library_s_own_in_a_body_survives_an_abort` in `tests/test_replica_habits.py` runs under a `try`, and its case *iterations* is expected to fail.
 
