@@ -488,3 +488,19 @@ fn still_open_a_host_that_is_cut_off_for_a_minute_as_the_job_starts_again_ends()
         assert!(job.launchers[0].is_none(), "the fault no longer shows");
     });
 }
+
+#[test]
+fn still_open_spares_take_places_from_the_side_of_a_split_that_trains_on() {
+    for_each_job(5, 2, |job| {
+        // Three of five working hosts are the agents' quorum, so they train on, and the other
+        // side's agents can admit nobody.
+        (0..3).for_each(|host| job.host(host).side = 1);
+        (5..7).for_each(|spare| job.host(spare).kept_out = Some(0));
+        job.pass(60);
+        (0..3).for_each(|host| job.host(host).side = 0);
+        job.pass(5);
+        let is_kept =
+            |place: Place| job.host(place as usize).gossip.duty() == Duty::Run { run: 0, place };
+        assert!(!(0..3).all(is_kept), "the fault no longer shows");
+    });
+}
