@@ -93,6 +93,9 @@ class Inputs:
         """
         may_move = set(map(id, spared))
         for (item, before), contents in zip(self._found.values(), self._contents, strict=True):
+            # One with no item left drops its list when it is asked for more, which changes nothing.
+            if type(item) is _LIST_ITERATOR and contents == 0 == _contents(item):
+                continue
             now = self._children(item)
             is_same = len(now) == len(before) and all(map(_is_same, now, before))
             if not is_same or (id(item) not in may_move and _contents(item) != contents):
