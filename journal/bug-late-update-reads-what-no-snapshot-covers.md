@@ -9,7 +9,7 @@ Status: open
   the place in an `itertools.cycle`, or a GPU's tensor through `.data`. That rank's update is wrong, with no error.
 - It changes one that can be seen but not put back, such as a set, a file or a tensor's contents. The rank [withdraws its
   vote](bug-freed-vote-loses-the-state.md) if it sees that in time, but the iteration may have committed. If all replicas do, they get `StateLost`.
-- It tests a count in its own state, which lacks the late update, and so makes one iteration too many. [That is fixed](bug-late-update-makes-a-loop-overrun.md) for
+- It can't [catch up](bug-late-update-comes-after-the-loops-test.md), and tests a count in its own state, which lacks the late update, and so makes one iteration too many. [That is fixed](bug-late-update-makes-a-loop-overrun.md) for
   a `while`. It remains for a `break` out of a `for`, for a test that calls a method or reads a property, for a loop with two blocks, for a loop without source, as at a prompt, and with `agree=`.
   It also remains wherever [a void pass might do harm](bug-void-block-costs-a-right-loop-a-batch.md), as with a loop around or after the `while`.
 - It is such a `while`, and its void pass takes a batch that a later loop needs. That takes a function that is called twice, with one source of batches that its lines don't show to be shared, as in `batches.pop(0)` or `loader.next_batch()`.
@@ -54,10 +54,10 @@ Five more were built and run, and not kept. Each broke a loop that passes withou
 Three gaps are left on purpose. To read a GPU's memory could wait for ever, behind a stuck kernel (P6). A library's global variables include its caches and counters,
 which any handler changes, so noticing them would cost right loops their state. And with `agree=`, a replica's ranks must run the same bodies (P63), so one can't add a pass.
 
-**Test.** Thirteen are expected to fail. For a wrong update: `test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed` in `tests/test_late_update_inputs.py`.
+**Test.** Ten are expected to fail. For a wrong update: `test_a_late_update_never_reads_what_only_the_kernel_knows_to_have_changed` in `tests/test_late_update_inputs.py`.
 For a lost state: `test_a_late_update_never_reads_a_file_that_the_loop_has_changed` and `test_the_only_replica_keeps_its_state_whatever_the_loop_clears` in
-`tests/test_late_updates.py`. For the count: the three in `tests/test_late_update_passes.py`, and those of two blocks and of `agree=` in `tests/test_late_update_void_blocks.py`.
-For the lock: `tests/test_late_update_modes.py`. For the batch: `share_batches_behind_a_function` there. For the false alarms: the last three tests in `tests/test_late_update_inputs.py`.
+`tests/test_late_updates.py`. For the count: the last in `tests/test_late_update_passes.py`, and that of two blocks in `tests/test_late_update_catching_up.py`.
+For the lock: `tests/test_late_update_modes.py`. For the batch: `share_batches_behind_a_function` in `tests/test_late_update_catching_up.py`. For the false alarms: the last three tests in `tests/test_late_update_inputs.py`.
 
 **Cost.** None known.
 
@@ -81,6 +81,4 @@ looks just like one that won't. So each rule only chooses which of the two is wr
 The overrun is the worse bug. It hits a script that keeps all [four rules](../docs/api.md), and commits an iteration that nobody asked for. The lost batch takes a script that breaks the third,
 "derive each batch from `it.number`", and any abort costs that script a batch too. To raise an error at the first block after a void one would end every right script that trains in two phases.
 
-One more fix was built: a trace function on the loop's frame waited again for the outcome as soon as the loop had left its `try`, so that the loop tested a true count. It mended the lost batch, a `break` out of a `for`,
-a test that calls a method, two blocks and `agree=`. It is not kept. It needs more rules about the caller's source, since `update` must not run outside a lock that was around its block, and such rules have caused
-most of the bugs on these pages. It also does nothing under a debugger, and makes a line of the script wait for up to `timeout`.
+Most loops now [catch up before their test](bug-late-update-comes-after-the-loops-test.md), and need no void block.

@@ -77,6 +77,13 @@ class Inputs:
     def instances(self, *kinds: type) -> list[Any]:
         return [item for item, _ in self._found.values() if issubclass(type(item), kinds)]
 
+    def includes(self, name: str, value: Any) -> bool:
+        """Whether a variable or attribute of this name and value may be among them."""
+        if type(value) in LEAVES:
+            functions = self.instances(FunctionType)
+            return name in self._names or any(name in it.__code__.co_freevars for it in functions)
+        return id(value) in self._found and not issubclass(type(value), ModuleType)
+
     def moved_iterators(self) -> list[Any]:
         """Those that have moved, and whose places would show it if they were asked for more."""
         return [

@@ -3,9 +3,13 @@
 `while model.steps < 100` is tested before the next block applies the update that is still due. If
 that update was the hundredth, the block would make one too many. After any other the block must be
 real: the other ranks make that pass, with its batch. So in every doubt the answer is no.
+
+By then the pass may have taken a batch, which nothing can give back. So where it is safe, the
+update is applied before the loop's test: see `_catch_up.py`.
 """
 
 import ast
+import contextlib
 import dis
 import inspect
 from collections.abc import Iterator
@@ -14,8 +18,10 @@ from typing import Any
 
 import numpy as np
 
-from driftsum._inputs import LEAVES
+from driftsum._inputs import LEAVES, Inputs
 from driftsum._source import is_as_in_its_file, parse, statements_around
+
+Loop = ast.For | ast.AsyncFor | ast.While
 
 # A condition is evaluated only if it consists of these, since anything else may have effects.
 _PLAIN = (
@@ -41,6 +47,7 @@ class LoopTest:
         self._frame, loop = frame, None
         while self._frame and not (loop := _innermost_loop(self._frame)):
             self._frame = self._frame.f_back
+        self.place = (self._frame, loop) if self._frame and loop else None
         self._loop = loop if isinstance(loop, ast.While) else None
         exits = filter(_is_plain, _exits(self._loop)) if self._loop else ()
         self._operands = {it: values for it in exits if (values := self._values(it))}
@@ -68,6 +75,34 @@ class LoopTest:
         """Whether the loop would now end, by a condition that was not met before."""
         return any(map(self._is_met, self._operands))
 
+    def reads(self, inputs: Inputs) -> bool:
+        """Whether a way out of the loop, of whatever kind, tests something that `update` can reach.
+
+        A loop that tests `comm.committed` has no need to know, since that waits by itself.
+        """
+        parts = [it for condition in self._all_exits() for it in ast.walk(condition)]
+        if any(getattr(it, "attr", None) == "committed" for it in parts):
+            return False
+        for it in parts:
+            with contextlib.suppress(Exception):
+                if isinstance(it, ast.Name | ast.Attribute) and self._is_safe_to_read(it):
+                    name = it.id if isinstance(it, ast.Name) else it.attr
+                    if inputs.includes(name, self._evaluate(it)):
+                        return True
+        return False
+
+    def ends_anyway(self) -> bool:
+        """As by a flag that the loop's handler has set, to give up."""
+        return any(self._plain_operands(it) and self._is_met(it) for it in self._all_exits())
+
+    def _all_exits(self) -> Iterator[ast.expr]:
+        loop = self.place[1] if self.place else None
+        if isinstance(loop, ast.While) and not isinstance(loop.test, ast.Constant):
+            yield from _exits(loop)
+        for it in loop.body if loop else ():
+            if isinstance(it, ast.If) and isinstance(it.body[-1], ast.Break | ast.Return):
+                yield from _split(it.test, ast.Or)
+
     def _is_met(self, condition: ast.expr) -> bool | None:
         try:
             return bool(self._evaluate(condition))
@@ -80,13 +115,20 @@ class LoopTest:
         parts = [it for it in ast.walk(condition) if isinstance(it, _VARIABLES)]
         if set(map(ast.unparse, parts)) & set(_assigned_in(self._loop)):
             return None
+        return self._plain_operands(condition)
+
+    def _plain_operands(self, condition: ast.expr) -> list[object] | None:
         try:
-            # An owner comes before its attribute, so no property is run.
-            if any(map(self._is_property, reversed(parts))):
+            if not self._is_safe_to_read(condition):
                 return None
             return [_plain_value(self._evaluate(it)) for it in _operands(condition)]
         except Exception:
             return None
+
+    def _is_safe_to_read(self, node: ast.expr) -> bool:
+        parts = [it for it in ast.walk(node) if isinstance(it, _VARIABLES)]
+        # An owner comes before its attribute, so no property is run.
+        return _is_plain(node) and not any(map(self._is_property, reversed(parts)))
 
     def _is_property(self, node: ast.expr) -> bool:
         if not isinstance(node, ast.Attribute):
@@ -108,7 +150,7 @@ def call_path(frame: FrameType | None) -> list[tuple[CodeType, int]]:
     return path
 
 
-def _innermost_loop(frame: FrameType) -> ast.stmt | None:
+def _innermost_loop(frame: FrameType) -> Loop | None:
     around = reversed(statements_around(frame) or [])
     return next((it for it in around if isinstance(it, _LOOPS)), None)
 
