@@ -84,9 +84,6 @@ def train(comm, loop, late):
     return "".join(updates)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="a call in a loop's test may have effects")
-
-
 @pytest.mark.parametrize(
     ("loop", "late"),
     [
@@ -98,7 +95,7 @@ UNSEEN = pytest.mark.xfail(strict=True, reason="a call in a loop's test may have
         (alternate_two_blocks, "c"),
         (watch_the_clock_too, "d"),
         (call_a_method, "b"),
-        pytest.param(call_a_method, "d", marks=UNSEEN),
+        (call_a_method, "d"),
     ],
 )
 def test_a_loop_makes_the_updates_that_it_would_make_on_time(launch, loop, late):
@@ -127,7 +124,6 @@ def break_out_of_a_for(attempt, updates):
         attempt(batch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a `for` may need each of its passes")
 def test_a_for_that_ends_by_break_makes_no_iteration_past_its_end(launch):
     job = launch([[0]], replica_size=1)
     assert job[0].run(lambda comm: train(comm, break_out_of_a_for, "d")) == "abcd"

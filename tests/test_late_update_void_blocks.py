@@ -167,8 +167,8 @@ def known_issue(loop, late, reason):
         (share_batches_among_epochs, "b"),
         (share_batches_with_a_second_loop, "b"),
         (share_batches_among_calls, "b"),
-        known_issue(share_batches_behind_a_function, "b", "nothing shows that a batch is taken"),
-        known_issue(end_after_two_blocks, "d", "another block may belong to the same pass"),
+        (share_batches_behind_a_function, "b"),
+        (end_after_two_blocks, "d"),
     ],
 )
 def test_a_loop_applies_the_batches_that_it_would_apply_on_time(launch, loop, late):
@@ -213,6 +213,5 @@ def train_with_agree(comm):
     return train(comm, pull_batches, "d")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all ranks must run the same bodies")
 def test_a_loop_with_agree_makes_no_iteration_past_its_end(launch):
     assert launch([[0]], replica_size=1)[0].run(train_with_agree) == "abcd"
