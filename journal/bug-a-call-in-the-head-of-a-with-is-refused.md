@@ -1,12 +1,14 @@
 # A right script is refused if its call is made by a later item of the `with` that catches the error
 
-Status: open
+Status: fixed
 
 **How it showed.** An independent check wrote `with contextlib.suppress(driftsum.Aborted), Synchronized():` in the first body of `Replica.iterations`, where `Synchronized.__enter__` calls `comm.barrier()`.
 It got the `ConfigError` for [a call that nothing catches](bug-own-call-in-a-loop-kills-survivors.md), before any training.
 
 **Cause.** `statements_around` counts a `with` only if the running line is in its body. While a context manager is entered or left, that line is the head.
 
-**Fix.** None tried. A `with` whose head is running should leave a doubt too.
+**Fix.** A `with` whose head is running leaves a doubt too, if an item before its last may catch an error.
 
-**Test.** `test_a_call_in_the_head_of_a_with_may_be_caught_by_an_earlier_item` in `tests/test_replica_own_calls.py` is expected to fail.
+**Test.** `test_a_call_in_the_head_of_a_with_may_be_caught_by_an_earlier_item` in `tests/test_replica_own_calls.py`.
+
+**Cost.** An uncaught call in such a head is no longer refused.

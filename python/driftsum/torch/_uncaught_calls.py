@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from types import FrameType
 
 import driftsum
-from driftsum._source import is_as_in_its_file, statements_around
+from driftsum._source import is_as_in_its_file, parse, statements_around
 
 # Context managers whose names begin so let every error pass.
 _TRANSPARENT = "torch.no_grad(", "torch.inference_mode(", "torch.autocast(", "driftsum.init("
@@ -65,7 +65,17 @@ def _may_catch(frame: FrameType) -> bool:
     around = statements_around(frame)
     if around is None or not all(map(_lets_errors_pass, around)):
         return True
-    return not is_as_in_its_file(frame.f_code)
+    return _is_in_a_head_that_may_catch(frame) or not is_as_in_its_file(frame.f_code)
+
+
+def _is_in_a_head_that_may_catch(frame: FrameType) -> bool:
+    """An item of a `with` gets the errors of those after it, as they are made, entered or left."""
+    return any(
+        isinstance(it, ast.With | ast.AsyncWith)
+        and it.lineno <= frame.f_lineno <= (it.end_lineno or 0)
+        and not all(ast.unparse(item).startswith(_TRANSPARENT) for item in it.items[:-1])
+        for it in ast.walk(parse(frame.f_code) or ast.Pass())
+    )
 
 
 def _lets_errors_pass(statement: ast.stmt) -> bool:
