@@ -63,7 +63,6 @@ CAUGHT_IN_A_HEAD = """\
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a `with`'s body is looked at")
 def test_a_call_in_the_head_of_a_with_may_be_caught_by_an_earlier_item(tmp_path):
     original = SCRIPT.removesuffix("    average()\n")
     (script := tmp_path / "train.py").write_text(original + CAUGHT_IN_A_HEAD)
