@@ -1,15 +1,22 @@
-# The memory of old results stays in use for as long as the ranks are idle
+# The memory of old results stayed in use for as long as the ranks were idle
 
-Status: open
+Status: fixed
 
 **How it showed.** `python -m testing.checks.hoarders FOLDER 102 --seconds 30` ends with 130 idle seconds. The agents had then unmapped all of their results, but the ranks
 of each host still mapped 54 to 146 MiB of them. After one sum of 256 MiB, all 256 stayed until the ranks' next call. [The agent's page](../docs/agent.md#memory) says that a segment is freed after a minute or two without use.
 
-**Cause.** The agent tells its ranks to unmap a segment that it frees. But a rank reads its socket only while a call is under way, and the pages last as long as anyone maps them.
+**Cause.** The agent tells its ranks to unmap a segment that it frees. But a rank read its socket only while a call was under way, and the pages last as long as anyone maps them.
+The agent can't take them away, since the segment is sealed against that. Likewise an idle rank never said that it had dropped a borrowed result, and kept its copies of old inputs.
 
-**Fix.** None has been tried. The agent can't take the pages away, since the segment is sealed against that. So an idle rank needs a thread that reads for it, which
-today only asynchronous calls have. That thread would also be the first to see an agent's death, and every program would have it when it forks.
+**Fix.** Each communicator has a thread that wakes once a second (`session/sweeper.rs`). It reads what the agent has sent, and unmaps the freed segments. It frees copies of inputs that have been unused for a minute,
+and tells the agent of what the program has dropped. A borrowed result has its own reference to its segment, so one that is still held stays valid.
 
-**Test.** `test_an_idle_rank_lets_go_of_a_segment_that_its_agent_has_freed` in `tests/test_shared_memory.py`. It passes if the idle rank makes a call.
+The thread acts on no notice. Those, and the agent's death, are kept in order for the program's next call, which therefore sees what it saw before. The thread skips whatever another thread has locked,
+sends nothing while a vote is open or the agent isn't reading, and has all signals blocked. `close()` ends it.
 
-**Cost.** A job that turns to other work keeps the memory of its last results. No result is wrong, and the memory doesn't grow. A rank's copies of its inputs stay likewise, until it next copies one.
+**Test.** In `tests/test_shared_memory.py`: `test_an_idle_rank_lets_go_of_a_segment_that_its_agent_has_freed`, `test_an_idle_rank_gives_a_borrowed_result_back_once_it_is_dropped_and_no_sooner`
+and `test_the_thread_that_frees_memory_takes_no_signal_and_ends_with_the_communicator`. All three fail without the fix, and none times the second. In Rust: `reading_ahead_unmaps_only_what_no_notice_needs_and_loses_nothing`
+and `only_slabs_that_no_call_has_used_for_long_are_idle`. Seed 102 of `hoarders` now passes.
+
+**Cost.** One more thread in every rank, for which glibc may reserve 64 MiB of addresses. From Python 3.12 on, `os.fork()` gives a `DeprecationWarning` in a process with several threads, which a rank now always is.
+A result that comes after its call has timed out stays until the program's next call or wait.

@@ -1,10 +1,12 @@
 """Shared arrays in forked children, and the limits on shared memory."""
 
+import contextlib
 import ctypes
 import errno
 import os
 import platform
 import resource
+import signal
 import struct
 import time
 
@@ -297,3 +299,50 @@ def test_an_idle_rank_lets_go_of_a_segment_that_its_agent_has_freed(launch):
     freed = shared - mapped_segments(agent)
     time.sleep(2)  # For the rank to notice.
     assert not freed & mapped_segments(idle)
+
+
+def test_an_idle_rank_gives_a_borrowed_result_back_once_it_is_dropped_and_no_sooner(launch):
+    def borrow(comm):
+        MEMORY.result = comm.all_reduce(np.full(SIZE, 3, np.uint8), borrow=True).result
+        with open("/proc/self/maps") as file:
+            files = {int(line.split("-")[0], 16): line.split()[4] for line in file}
+        return files[max(start for start in files if start <= MEMORY.result.ctypes.data)]
+
+    def prepare(comm):
+        MEMORY.result, MEMORY.alone, MEMORY.array = None, comm.group([0]), comm.empty(25 << 20)
+
+    def find_no_room(_):
+        """The agent then frees its empty segments, without waiting for two minutes."""
+        with pytest.raises(driftsum.OutOfMemory):
+            MEMORY.alone.all_reduce(MEMORY.array)
+
+    def is_unmapped():
+        job[0].run(find_no_room)
+        return segment not in mapped_segments(idle)
+
+    job = launch([[0, 1]], threads=1)
+    idle, segment = job[1].run(lambda _: os.getpid()), job.run(borrow)[1]
+    limit_addresses(job.agent(0), 50 << 20)
+    job[0].run(prepare)
+    for _ in range(3):
+        time.sleep(1)
+        assert not is_unmapped()
+    assert job[1].run(lambda _: set(MEMORY.result.tolist())) == {6}
+    job[1].run(lambda _: delattr(MEMORY, "result"))
+    until(is_unmapped)
+
+
+def test_the_thread_that_frees_memory_takes_no_signal_and_ends_with_the_communicator(launch):
+    def blocked_by_it():
+        for thread in os.listdir(f"/proc/{rank}/task"):
+            with contextlib.suppress(OSError), open(f"/proc/{rank}/task/{thread}/status") as file:
+                if "driftsum-sweep" in (status := file.read()):
+                    return int(status.split("SigBlk:")[1].split()[0], 16)
+
+    job = launch([[0]])
+    rank = job[0].run(lambda _: os.getpid())
+    until(blocked_by_it)
+    assert blocked_by_it() & 1 << signal.SIGTERM - 1
+    assert signal.SIGTERM not in job[0].run(lambda _: signal.pthread_sigmask(signal.SIG_BLOCK, []))
+    job[0].run(lambda comm: comm.close())
+    until(lambda: blocked_by_it() is None)

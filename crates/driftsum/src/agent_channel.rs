@@ -1,7 +1,7 @@
 //! The rank's sending and receiving halves of its connection to the agent. They track the shared-memory segments that
 //! messages refer to.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -32,6 +32,9 @@ const PROMPT_RETURN_BYTES: u64 = 1 << 20;
 /// Each export keeps a descriptor open. This many are left, since a rank that can't receive the descriptor of a result's
 /// segment loses its connection.
 const SPARE_DESCRIPTORS: u64 = 16;
+
+/// How many messages an idle rank reads ahead. Later ones stay in the socket and the agent's queue, which is bounded.
+const MAX_READ_AHEAD: usize = 4096;
 
 /// Held by each call that wants `Partial` notices. The agent sends them for all calls while any such handle exists.
 #[derive(Clone, Debug, Default)]
@@ -92,7 +95,14 @@ pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentRece
     };
     Ok((
         to_agent,
-        AgentReceiver { receiver, segments: HashMap::new(), reservations: None, lease, busy_poll },
+        AgentReceiver {
+            receiver,
+            ahead: VecDeque::new(),
+            segments: HashMap::new(),
+            reservations: None,
+            lease,
+            busy_poll,
+        },
     ))
 }
 
@@ -211,6 +221,8 @@ impl AgentSender {
 #[derive(Debug)]
 pub(crate) struct AgentReceiver {
     receiver: Receiver,
+    /// What [`AgentReceiver::read_ahead`] has left for [`AgentReceiver::next`], oldest first. An error comes last.
+    ahead: VecDeque<io::Result<ToRank>>,
     segments: HashMap<SegmentId, Arc<Segment>>,
     reservations: Option<Arc<Reservations>>,
     lease: Arc<Lease>,
@@ -220,6 +232,9 @@ pub(crate) struct AgentReceiver {
 impl AgentReceiver {
     /// Waits until the socket is readable or, with `for_room`, writable. Returns whether a signal interrupted the wait.
     pub fn wait(&mut self, timeout: Duration, for_room: bool) -> bool {
+        if !self.ahead.is_empty() {
+            return false;
+        }
         let events = if for_room { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN };
         let began = Instant::now();
         loop {
@@ -242,15 +257,9 @@ impl AgentReceiver {
     /// The next notice among those already read.
     pub fn next(&mut self) -> io::Result<Option<Notice<Span>>> {
         loop {
-            match self.receiver.buffered()? {
-                Some(ToRank::Attach(id)) => {
-                    self.segments.insert(id, Arc::new(self.receiver.take_segment(id)?));
-                }
+            match self.ahead.pop_front().map_or_else(|| self.decode(), |it| it.map(Some))? {
+                Some(ToRank::Attach(_) | ToRank::Reservations(_)) => {}
                 Some(ToRank::Detach(id)) => drop(self.segments.remove(&id)),
-                Some(ToRank::Reservations(id)) => {
-                    self.reservations =
-                        Some(Reservations::respect(self.receiver.take_segment(id)?));
-                }
                 Some(ToRank::Notice(notice)) => {
                     if let Notice::Done { .. } = notice {
                         self.busy_poll.step_ended();
@@ -260,6 +269,49 @@ impl AgentReceiver {
                 None => return Ok(None),
             }
         }
+    }
+
+    /// Reads all that has come, and returns the segments that the agent has freed. Notices, and the end of the
+    /// connection, are kept for [`AgentReceiver::next`].
+    pub fn read_ahead(&mut self) -> Vec<Arc<Segment>> {
+        let mut freed = Vec::new();
+        while self.ahead.len() < MAX_READ_AHEAD && self.ahead.back().is_none_or(|it| it.is_ok()) {
+            match self.decode() {
+                Ok(Some(ToRank::Detach(id))) if !self.is_named_ahead(id) => {
+                    freed.extend(self.segments.remove(&id));
+                }
+                Ok(Some(message)) => self.ahead.push_back(Ok(message)),
+                Ok(None) => match self.receiver.read() {
+                    Ok(true) => {}
+                    Ok(false) => break,
+                    Err(error) => self.ahead.push_back(Err(error)),
+                },
+                Err(error) => self.ahead.push_back(Err(error)),
+            }
+        }
+        freed
+    }
+
+    /// Whether a `Partial` that has yet to be taken lies in this segment. A `Done` can't, since its result is on loan.
+    fn is_named_ahead(&self, id: SegmentId) -> bool {
+        self.ahead.iter().any(
+            |it| matches!(it, Ok(ToRank::Notice(Notice::Partial { result, .. })) if result.segment == id),
+        )
+    }
+
+    /// The next message among the datagrams already read. If a segment comes with it, that is mapped.
+    fn decode(&mut self) -> io::Result<Option<ToRank>> {
+        let message = self.receiver.buffered()?;
+        match message {
+            Some(ToRank::Attach(id)) => {
+                self.segments.insert(id, Arc::new(self.receiver.take_segment(id)?));
+            }
+            Some(ToRank::Reservations(id)) => {
+                self.reservations = Some(Reservations::respect(self.receiver.take_segment(id)?));
+            }
+            _ => {}
+        }
+        Ok(message)
     }
 
     /// Where a span is. The region stays readable until the next notice is taken.
@@ -294,5 +346,43 @@ impl Drop for Loan {
         if self.span.len > 0 && self.lease.process == Process::current() {
             self.lease.returns.lock().push(self.span);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftsum_protocol::GroupId;
+    use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+
+    use super::*;
+
+    #[test]
+    fn reading_ahead_unmaps_only_what_no_notice_needs_and_loses_nothing() {
+        let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
+        let (near, far) = socketpair(family, kind, SocketFlags::CLOEXEC, None).unwrap();
+        let ((sender, receiver), (mut agent, _)) =
+            (driftsum_ipc::split(near), driftsum_ipc::split(far));
+        let (_to_agent, mut from_agent) =
+            open(Connection { sender, receiver, agent_pid: 0 }).unwrap();
+        let [named, unnamed] = [(); 2].map(|()| Segment::create(8).unwrap());
+        let (group, result) = (GroupId::WORLD, named.span(0, 8));
+        let partial = Notice::Partial { group, step: 0, attempt: 0, result, bytes: 0..8 };
+        [&named, &unnamed].iter().for_each(|it| agent.push_segment(&ToRank::Attach(it.id()), it));
+        agent.push(&ToRank::Notice(partial));
+        [&named, &unnamed].iter().for_each(|it| agent.push(&ToRank::Detach(it.id())));
+        agent.send(&ToRank::Notice(Notice::Rejoined { step: 7 })).unwrap();
+
+        let freed = Vec::from_iter(from_agent.read_ahead().iter().map(|it| it.id()));
+        assert_eq!(freed, [unnamed.id()]);
+        // The socket is empty now, so this would hang if it waited for that.
+        from_agent.wait(Duration::from_secs(3600), false);
+        agent.shut_down();
+        assert!(from_agent.read_ahead().is_empty());
+
+        assert!(matches!(from_agent.next(), Ok(Some(Notice::Partial { .. }))));
+        assert!(from_agent.locate(result).is_ok());
+        assert!(matches!(from_agent.next(), Ok(Some(Notice::Rejoined { step: 7 }))));
+        assert!(from_agent.locate(result).is_err());
+        assert_eq!(from_agent.next().unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     }
 }

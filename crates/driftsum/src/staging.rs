@@ -72,12 +72,7 @@ impl Staging {
     /// Room for `len` bytes.
     pub fn take(&mut self, len: usize) -> Result<Exported> {
         let now = Instant::now();
-        for slab in self.slabs.iter_mut().filter(|slab| Arc::strong_count(&slab.export) == 1) {
-            slab.top = 0;
-        }
-        // Another thread may have read a slab just before dropping its reference. Order that read before our writes.
-        fence(Ordering::Acquire);
-        self.slabs.retain(|slab| slab.top > 0 || now - slab.last_used < KEEP_IDLE);
+        self.take_idle(now);
 
         let roomy =
             self.slabs.iter().enumerate().filter(|(_, slab)| slab.bytes() - slab.top >= len);
@@ -91,6 +86,17 @@ impl Staging {
         (slab.top, slab.last_used) = ((slab.top + len).next_multiple_of(ALIGNMENT), now);
         slab.extent = slab.extent.max(slab.top);
         Ok(exported)
+    }
+
+    /// Empties the slabs that no call uses, and removes those that none has used for long.
+    pub fn take_idle(&mut self, now: Instant) -> Vec<Arc<Export>> {
+        for slab in self.slabs.iter_mut().filter(|slab| Arc::strong_count(&slab.export) == 1) {
+            slab.top = 0;
+        }
+        // Another thread may have read a slab just before dropping its reference. Order that read before our writes.
+        fence(Ordering::Acquire);
+        let is_idle = |slab: &mut Slab| slab.top == 0 && now - slab.last_used >= KEEP_IDLE;
+        self.slabs.extract_if(.., is_idle).map(|slab| slab.export).collect()
     }
 
     fn grow(&mut self, len: usize, now: Instant) -> io::Result<usize> {
@@ -130,6 +136,17 @@ mod tests {
             staging.take(step * 7919 * 131 % (8 << 20) + 1).unwrap();
             assert!(held(&staging) <= 8 << 20);
         }
+    }
+
+    #[test]
+    fn only_slabs_that_no_call_has_used_for_long_are_idle() {
+        let mut staging = Staging::default();
+        let (kept, done) = (staging.take(1 << 20).unwrap(), staging.take(4 << 20).unwrap());
+        let last_used = staging.slabs[1].last_used;
+        drop(done);
+        assert!(staging.take_idle(last_used + KEEP_IDLE / 2).is_empty());
+        assert_eq!(staging.take_idle(last_used + KEEP_IDLE).len(), 1);
+        assert_eq!(held(&staging), kept.len);
     }
 
     #[test]

@@ -1,0 +1,81 @@
+//! The thread that frees shared memory while the program makes no calls.
+//!
+//! Shared pages last as long as any process maps them, and only a call reads from the agent or writes to it. So without
+//! this thread an idle rank would keep the segments that its agent has freed, and the agent those that the rank has.
+//! It acts on no notice and runs none of the program's code, so the program learns of everything when it would have.
+
+use std::mem::MaybeUninit;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use driftsum_protocol::iteration::Stage;
+
+use super::Session;
+
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) struct Sweeper {
+    /// The thread ends when this is dropped. It never waits on a `parking_lot` lock or condition, since a forked child
+    /// would inherit its entry in that crate's table of waiting threads.
+    keep_going: mpsc::SyncSender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Sweeper {
+    /// `None` if no thread can be started. Calls work all the same, and each frees what is due.
+    pub fn start(session: Arc<Session>) -> Option<Sweeper> {
+        let (keep_going, stop) = mpsc::sync_channel(0);
+        let run = move || {
+            let _ = stop.recv();
+            while stop.recv_timeout(SWEEP_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                session.sweep();
+            }
+        };
+        let builder = thread::Builder::new().name("driftsum-sweep".into());
+        let thread = with_signals_blocked(|| builder.spawn(run)).ok()?;
+        // A new thread's first allocation maps addresses. Wait for that, or it could race with a limit that the program sets.
+        keep_going.send(()).ok()?;
+        Some(Sweeper { keep_going, thread })
+    }
+
+    pub fn stop(self) {
+        drop(self.keep_going);
+        // A panic has been printed, so there is nothing more to report.
+        let _ = self.thread.join();
+    }
+}
+
+impl Session {
+    /// Skips whatever another thread is using. Unmapping takes long, so it happens outside the locks.
+    fn sweep(&self) {
+        drop(self.staging.try_lock().map(|mut staging| staging.take_idle(Instant::now())));
+        let Some(mut state) = self.state.try_lock() else { return };
+        let freed = state.from_agent.as_mut().map(|from_agent| from_agent.read_ahead());
+        // Nothing may come between a vote and its withdrawal, nor pile up in front of an agent that is stopped.
+        if state.check_connected().is_ok()
+            && state.participant.stage() != Stage::Deciding
+            && !state.to_agent.has_backlog()
+        {
+            state.to_agent.give_back();
+            state.to_agent.flush();
+        }
+        drop(state);
+        drop(freed);
+    }
+}
+
+/// A thread that starts meanwhile never takes a signal, so one that the program blocks in order to wait for it stays
+/// pending.
+fn with_signals_blocked<T>(f: impl FnOnce() -> T) -> T {
+    let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
+    // SAFETY: both sets are filled before they are read.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, all.as_ptr(), before.as_mut_ptr());
+    }
+    let value = f();
+    // SAFETY: as above.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, before.as_ptr(), std::ptr::null_mut()) };
+    value
+}
