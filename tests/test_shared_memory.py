@@ -285,7 +285,6 @@ def mapped_segments(pid):
         return {line.split()[4] for line in file if "memfd:" in line}
 
 
-@pytest.mark.xfail(strict=True, reason="no thread of an idle rank reads what its agent says")
 def test_an_idle_rank_lets_go_of_a_segment_that_its_agent_has_freed(launch):
     job = launch([[0, 1]], threads=1)
     job.run(lambda comm: step(comm, SIZE))
@@ -297,8 +296,7 @@ def test_an_idle_rank_lets_go_of_a_segment_that_its_agent_has_freed(launch):
     job[0].run(lambda comm: comm.group([0]).all_reduce(np.ones(100 << 20, np.uint8)))
     until(lambda: shared - mapped_segments(agent))
     freed = shared - mapped_segments(agent)
-    time.sleep(2)  # For the rank to notice.
-    assert not freed & mapped_segments(idle)
+    until(lambda: not freed & mapped_segments(idle))
 
 
 def test_an_idle_rank_gives_a_borrowed_result_back_once_it_is_dropped_and_no_sooner(launch):
