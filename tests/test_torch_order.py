@@ -717,3 +717,45 @@ def test_the_flight_recorder_writes_its_file_though_pytorch_has_no_backends_in_p
     start(job, range(2), "cpu")
     job[0].run(run)
     assert (tmp_path / "trace0").exists()
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_pytorchs_tool_finds_the_absent_rank_in_the_flight_recorders_files(
+    launch, tmp_path, caplog, is_old
+):
+    """The file must be the same, whether PyTorch's recorder writes it or the one for 2.11."""
+    fr_trace = pytest.importorskip("torch.distributed.flight_recorder.fr_trace")
+
+    def prepare(_):
+        os.environ["TORCH_FR_DUMP_TEMP_FILE"] = str(tmp_path / "traces" / "rank_")
+        if is_old:
+            backend = driftsum.torch._device_backend.DeviceBackend
+            backend.__init__ = mock.Mock(side_effect=TypeError)
+
+    def run(_):
+        rank, other = dist.get_rank(), dist.new_group(timeout=timedelta(seconds=0.2))
+        sum_of(1)
+        (dist.recv if rank else dist.send)(torch.ones(2, dtype=torch.int64), 1 - rank)
+        # Each rank makes a call that the other doesn't.
+        with impatient(), pytest.raises(driftsum.Timeout):
+            dist.all_reduce(torch.ones(5), group=other if rank else None)
+
+    (tmp_path / "traces").mkdir()
+    (job := launch([[0], [1]], init=False)).run(prepare)
+    start(job, range(2), "cpu")
+    job.run(run)
+    entries = pickle.loads((tmp_path / "traces" / "rank_0").read_bytes())["entries"]
+    keys = "profiling_name", "input_sizes", "input_dtypes", "state", "collective_seq_id"
+    assert [[entry[key] for key in keys] for entry in entries] == [
+        ["driftsum:all_reduce", [[4, 3]], ["Float"], "completed", 1],
+        ["driftsum:send 0->1", [[2]], ["Long"], "completed", 1],
+        ["driftsum:all_reduce", [[5]], ["Float"], "scheduled", 2],
+    ]
+    assert "sum_of" in [frame["name"] for frame in entries[0]["frames"]]
+    # The tool fails on a message outside a batch, whichever recorder has written it.
+    for file in (tmp_path / "traces").iterdir():
+        dump = pickle.loads(file.read_bytes())
+        dump["entries"] = [entry for entry in dump["entries"] if not entry["is_p2p"]]
+        file.write_bytes(pickle.dumps(dump))
+    fr_trace.main([str(tmp_path / "traces")])
+    assert {"missing ranks: {0}", "missing ranks: {1}"} <= set(caplog.messages)

@@ -15,6 +15,7 @@ from torch._C._distributed_c10d import Backend, DebugLevel, Store, get_debug_lev
 from torch.distributed.distributed_c10d import BackendConfig
 
 from driftsum.torch._group import NAME, ProcessGroup
+from driftsum.torch._recorder import recorder
 from driftsum.torch._work import uncompiled
 
 _FORWARDED = (
@@ -102,6 +103,7 @@ def for_pytorch(group: ProcessGroup, options: Any) -> Backend | dist.ProcessGrou
         if _is_mixed():
             text = "this PyTorch is too old to mix driftsum with another backend in one group"
             raise NotImplementedError(text) from error
+        group.recorder = recorder()
         return group
     if _is_mixed() or get_debug_level() == DebugLevel.DETAIL:
         return backend
