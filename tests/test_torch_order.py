@@ -701,7 +701,6 @@ def test_no_call_takes_the_step_of_an_asynchronous_one_that_timed_out_unmade(job
     assert job[0].run(go_on) == job[1].result() == 202
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 def test_the_flight_recorder_writes_its_file_though_pytorch_has_no_backends_in_python(
     launch, tmp_path
 ):
