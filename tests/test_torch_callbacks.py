@@ -333,3 +333,30 @@ def test_one_rank_may_have_used_a_callback_more_often_while_its_twin_is_pending(
         return sum_while_a_callback_is_pending(functools.partial(total, False))
 
     assert job.run(run) == [2, 2]
+
+
+def test_twins_that_look_like_those_of_the_last_test_are_never_summed_with_each_other(job):
+    """Until the first call, each rank does just what it does there. Here, to pair them is wrong."""
+
+    def add(tensor, _):
+        if tensor is not None:
+            with contextlib.suppress(RuntimeError):
+                dist.all_reduce(tensor)
+
+    def run(_):
+        tensors, is_over = [torch.ones(1), torch.full((1,), 100.0)], threading.Event()
+        # Both ranks attach the same three callbacks. Only their timing differs.
+        callbacks = [functools.partial(add, it) for it in (None, *tensors)]
+        if dist.get_rank() == 0:
+            at_once(callbacks.pop(0)).wait()
+        pending = when(is_over, callbacks.pop(0))
+        at_once(callbacks.pop(0)).wait()
+        is_over.set()
+        pending.wait()
+        for callback in callbacks:
+            at_once(callback).wait()
+        return [it.item() for it in tensors]
+
+    limit = timedelta(seconds=5)  # A rank that has stopped its group makes no more calls.
+    job.run(lambda _: dist.group.WORLD.set_timeout(limit))
+    assert job.run(run) == [[1, 100]] * 2
