@@ -186,6 +186,15 @@ def test_it_names_a_slow_path(tmp_path: Path) -> None:
     assert re.search("host 1 .* path to host 2 is slow", line)
 
 
+@pytest.mark.alone
+def test_it_names_a_slow_path_whatever_the_processors(tmp_path: Path) -> None:
+    """If only the last test fails, the machine was short of processors: see the known issues."""
+    seen = watch(tmp_path, "slow-path", "--set", "rail_mbit=100", "--set", f"bytes=[{4 << 20}]")
+    assert seen.names() == (set(), {(1, 2)}, set())
+    (line,) = seen.log
+    assert re.search("host 1 .* path to host 2 is slow", line)
+
+
 def test_it_names_a_dead_path(tmp_path: Path) -> None:
     seen = watch(tmp_path, "dead-path")
     assert seen.names() == (set(), {(1, 6)}, set())

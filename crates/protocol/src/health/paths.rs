@@ -161,3 +161,45 @@ impl Paths {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::status::Names;
+
+    /// The paths that are named after 10 s in which the path to host 2 runs at a tenth of 1 Gbit/s. Every round trip
+    /// also includes a wait for a processor. A lane's window stays the same, so that wait lowers its rate.
+    fn named(for_a_processor: Duration) -> Vec<Host> {
+        let lane = |host, on_the_path_ms| {
+            let queued = Duration::from_millis(on_the_path_ms) + for_a_processor;
+            LaneReading {
+                host,
+                rail: 0,
+                queued,
+                usual_there: Some(Duration::from_millis(3) + for_a_processor),
+                rate: Some(125e3 / queued.as_secs_f32()),
+                base_rtt: Duration::from_micros(50),
+                totals: Default::default(),
+                lost_per_mille: None,
+            }
+        };
+        let (mut paths, names) = (Paths::new(Duration::from_secs(10)), Names::default());
+        for now in (0..1000).map(|sample| Time::from_millis(10 * sample)) {
+            paths.sample(now, Who { me: 1, names: &names }, &[lane(0, 3), lane(2, 10), lane(3, 3)]);
+        }
+        paths.slow().collect()
+    }
+
+    #[test]
+    fn a_slow_path_is_named_if_waits_for_a_processor_are_short() {
+        assert_eq!(named(Duration::ZERO), [2]);
+        assert_eq!(named(Duration::from_millis(2)), [2]);
+    }
+
+    /// An open fault, so this passes for as long as it shows. The slow path's queue is 1.4 times the others', as in
+    /// runs that were logged on a busy machine.
+    #[test]
+    fn still_open_long_waits_for_a_processor_hide_a_slow_path() {
+        assert!(named(Duration::from_millis(15)).is_empty(), "the fault no longer shows");
+    }
+}
