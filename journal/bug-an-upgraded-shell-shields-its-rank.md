@@ -13,4 +13,4 @@ Status: fixed
 **Cost.** None known.
 
 **Attempts to break it.** An independent check reran the test under load, and found nothing by reading.
-Another showed that [a shell under another name](bug-shells-are-told-by-their-names.md) still shields its rank.
+Another showed that [a shell under another name](bug-shells-are-told-by-their-names.md) still shielded its rank.

@@ -16,5 +16,5 @@ script, so the launcher sent it to every descendant in another group.
 
 **Attempts to break it.** An independent check found that a first form let a rank outlive its launcher under a script with a trap for `EXIT`, for which
 bash handles the signal. Hence the rule for shells, and `test_a_script_that_cleans_up_as_it_exits_does_not_shield_its_rank`.
-Another check ran bash and dash, alone and nested, and found that [a shell whose file was replaced](bug-an-upgraded-shell-shields-its-rank.md) still shielded its rank. So does one under a name that isn't in the list, such as a copy of bash.
-And since shells don't count, an inner script that traps the signal can't shield a helper, and a rank to which it passes the signal on gets it twice. Those are [open](bug-shells-are-told-by-their-names.md).
+Another check ran bash and dash, alone and nested, and found that [a shell whose file was replaced](bug-an-upgraded-shell-shields-its-rank.md) still shielded its rank. So did [a copy of bash under another name](bug-shells-are-told-by-their-names.md).
+And since shells don't count, an inner script that traps the signal can't shield a helper, and a rank to which it passes the signal on gets it twice. Those are [open](bug-inner-script-doubles-a-signal.md).

@@ -505,6 +505,44 @@ def test_a_helper_that_a_rank_shields_from_signals_is_spared_under_a_script_too(
     assert (tmp_path / "saved").read_text() == "the model"
 
 
+def test_a_program_that_handles_every_signal_is_not_taken_for_a_shell(tmp_path):
+    script = """
+        import subprocess
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        helper = subprocess.Popen(["cat"], start_new_session=True, **pipes)
+        for number in set(range(1, 32)) - {signal.SIGKILL, signal.SIGSTOP}:
+            signal.signal(number, lambda *_: None)
+        pathlib.Path("up").touch()
+        wait_for(pathlib.Path("launcher has gone").exists)
+        pathlib.Path("saving").write_bytes(helper.communicate(b"the model")[0])
+        os.rename("saving", "saved")
+    """
+    launcher = start(tmp_path, "", "sh", "-c", '"$@"; true', "sh", "python", "-c", program(script))
+    try:
+        until((tmp_path / "up").exists)
+    finally:
+        launcher.terminate()
+        finish(tmp_path, launcher)
+        (tmp_path / "launcher has gone").touch()
+    until((tmp_path / "saved").exists)
+    assert (tmp_path / "saved").read_text() == "the model"
+
+
+def test_a_script_that_traps_the_signal_only_to_clean_up_does_not_shield_its_rank(tmp_path):
+    cleanup = "until [ -e gone ]; do sleep 0.05; done"
+    text = f"trap '{cleanup}' TERM\ntimeout 600 {sleeper(tmp_path)} & wait\n"
+    (tmp_path / "inner").write_text(text)
+    launcher = start(tmp_path, "", "sh", "-c", "bash inner; true")
+    try:
+        until((tmp_path / "up").exists)
+        launcher.terminate()
+        finish(tmp_path, launcher)
+        until(lambda: not sleepers(tmp_path))
+    finally:
+        (tmp_path / "gone").touch()
+        send(sleepers(tmp_path), signal.SIGKILL)
+
+
 def test_the_agent_does_not_count_as_one_of_its_first_ranks_processes(tmp_path):
     script = """
         with driftsum.init() as comm:

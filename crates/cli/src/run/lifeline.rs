@@ -25,6 +25,11 @@ const F_SETSIG: i32 = 10;
 /// These handle a signal just to run a trap for `EXIT`, and don't pass it on.
 const SHELLS: [&str; 6] = ["sh", "bash", "dash", "ksh", "zsh", "busybox"];
 
+/// Under whatever name it runs, bash handles all of these once it has a trap for `EXIT`. It leaves SIGURG and SIGPROF alone,
+/// unlike a program in Go, or one that handles every signal.
+const EXIT_TRAP: [Signal; 5] =
+    [Signal::ILL, Signal::TRAP, Signal::SYS, Signal::XCPU, Signal::VTALARM];
+
 /// A pipe that only the launcher can write to, and whose closing kills a process group.
 pub struct Lifeline {
     reader: PipeReader,
@@ -99,13 +104,17 @@ impl Descendant {
         let program = fs::read_link(format!("/proc/{}/exe", pid.as_raw_pid())).ok()?;
         // The kernel adds this once the file is gone, as after an upgrade.
         let name = program.file_name()?.to_string_lossy();
-        let handled = handled.filter(|_| !SHELLS.contains(&name.trim_end_matches(" (deleted)")));
+        let handles = |it: Signal| handled.is_some_and(|bits| bits >> (it.as_raw() - 1) & 1 == 1);
+        let is_shell = SHELLS.contains(&name.trim_end_matches(" (deleted)"))
+            || EXIT_TRAP.into_iter().all(handles)
+                && !handles(Signal::URG)
+                && !handles(Signal::PROF);
         Some(Descendant {
             pid,
             parent: Pid::from_raw(field("PPid:")?.parse().ok()?),
             // SAFETY: the call only reads a number.
             group: unsafe { libc::getpgid(pid.as_raw_pid()) },
-            handles_signal: handled.is_some_and(|bits| bits >> (signal.as_raw() - 1) & 1 == 1),
+            handles_signal: handles(signal) && !is_shell,
         })
     }
 }
