@@ -437,7 +437,6 @@ def test_a_shell_whose_file_is_replaced_does_not_shield_its_rank(tmp_path):
         send(sleepers(tmp_path), signal.SIGKILL)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shells are known by their names")
 def test_a_shell_under_another_name_does_not_shield_its_rank(tmp_path):
     shutil.copy(shutil.which("bash"), tmp_path / "shell")
     cleanup = "until [ -e gone ]; do sleep 0.05; done"
