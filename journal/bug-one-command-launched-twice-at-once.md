@@ -19,13 +19,14 @@ messages, with the same chances if they draw random numbers. The first execution
 was is known only to the user. Waiting longer doesn't help, since the hour can be any time. Nor does a name that the launchers agree on, since they
 agree on it in both.
 
-Whatever refuses the second execution thus refuses the first, which is right today. We looked at three such rules:
+Whatever refuses the second execution thus refuses the first, which is right today. We looked at four such rules:
 
 | rule | why not |
 |---|---|
 | Hosts must have the same variables and directory. | Nearly all real jobs fail it: `HOSTNAME`, `SSH_CONNECTION`, a pod's index, a local scratch folder. |
 | The same, but only for variables that the user has set. | The first row above fails it. And launches that differ in a file still mix. |
 | Several hosts always need `DRIFTSUM_JOB`. | It refuses every such script. And a name that is exported once, as the token is, is the same in both launches. |
+| The ids of other schedulers, such as PBS, are part of the name. | `ssh` and `pdsh` drop them on all hosts but the first, and a repair from a login lacks them. |
 
 The missing fact can only come from whoever starts the launch: give each its own `DRIFTSUM_JOB`. Under Slurm the job's id does that.
 

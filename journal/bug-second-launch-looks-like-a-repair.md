@@ -19,6 +19,14 @@ For that hour, every process on both hosts has the same inputs in the two, so th
 [the documents promise](../docs/launchers.md#spare-hosts). Comparing variables across logins would even refuse a repair with no edit at all, since each
 login and each start by systemd has variables of its own, and no list of them is complete.
 
+A later review looked for a partial fix, which would refuse only some second launches. Each that it found refuses a repair too:
+
+| refuse the launch if | the repair that this refuses |
+|---|---|
+| a file that the command names has changed | one whose edit mends the crash |
+| a variable has changed that was equal on all hosts | one with another `PATH` or `NCCL_DEBUG`, or from a login with another `TERM` |
+| a variable has changed in the same shell, though the first launch never joined | one that corrects the variable which kept the rank from starting |
+
 Ranks that never joined have no run to name, and their launcher may have met no other. Host 0 may then belong to the first launch, or have been
 started once, beside a false start on host 1 that the user has corrected. That is [the case of two launches at once](bug-one-command-launched-twice-at-once.md).
 [A launcher that was killed](bug-second-launch-follows-a-killed-launcher.md) is covered. Give each launch its own `DRIFTSUM_JOB`, or start the second only
