@@ -1,19 +1,23 @@
-# One rank that exits with 0 early sends the spares away
+# One rank that exits with 0 early sent the spares away
 
-Status: open
+Status: fixed
 
-**How it showed.** By reading, and then in the launchers' simulation. The job may go on without that rank, but no dead host is replaced any more, and
-`--restart-job` starts nothing again.
+**How it showed.** By reading, and then in the launchers' simulation. The job could go on without that rank, but no dead host was replaced any more, and
+`--restart-job` started nothing again.
 
-**Cause.** Launchers take the first success for the end of the job.
+**Cause.** Launchers took the first success for the end of the job.
 
-**Fix.** None yet. One seems possible, and was designed but not written. At the usual end, hosts finish one by one while a rank still saves the model. A
-spare must not take those hosts' places, and the job must never start again. Only a commit beyond the count at which the first rank finished shows that
-the job goes on. So launchers would gossip the furthest commit, and take the end back when it passes that count. But the end is what keeps the next
-launch's launchers out, and that rule relies on its being final. Spares would also have to stay until the last host has gone, and a whole restart would
-need a host for the rank that left. A mistake there trains a finished job again, which is worse than this bug. To take a host out, send its launcher
-SIGTERM.
+**Fix.** At the usual end, hosts finish one by one while a rank still saves the model. A spare must not take those hosts' places, and the job must never
+start again. Only a commit beyond the count at which a rank has finished shows that the job goes on. So launchers gossip two counts for each job of the
+agents: the furthest finish, and the furthest commit. Both only grow, and the job has finished unless the second is the higher. Spares stay until the
+last host has gone.
 
-**Test.** `crates/cli/src/run/gossip/tests.rs`: `still_open_one_rank_that_finishes_early_sends_the_spares_away`.
+A launcher that exits says whether its ranks have finished. If so, no spare takes its place before a whole restart, and the others ignore the next
+launcher on its host, which belongs to another launch. That one also ignores them, by the note that its predecessor leaves.
+[Where no commit shows that the job goes on](bug-early-finish-with-no-commit-after-it.md), the bug remains.
 
-**Cost.** None.
+**Test.** `tests/test_early_finish.py`, whose first two tests fail without the fix. `crates/cli/src/run/gossip/tests.rs`:
+`after_an_early_finish_a_spare_takes_only_a_dead_hosts_place`, and the four that follow it.
+
+**Cost.** The gossip has changed, so the wire version is 43. A spare of a transactional job exits with the last host, and no longer with the first. If a
+host dies on which only some ranks had finished, the spare starts all of them. A whole restart needs a spare for each host that has left.

@@ -196,6 +196,11 @@ impl Ranks {
         self.ranks[0].restart_dir.finished().filter(|_| self.health() == Health::Finished)
     }
 
+    /// How far each rank has come.
+    pub fn progress(&self) -> Vec<Progress> {
+        self.ranks.iter().filter_map(|rank| rank.restart_dir.progress()).collect()
+    }
+
     pub fn have_ended(&self) -> bool {
         self.ranks.iter().all(|rank| matches!(rank.state, State::Ended))
     }
@@ -218,15 +223,22 @@ impl Ranks {
 
     /// What the ranks know of the job.
     pub fn health(&self) -> Health {
-        // A rank that catches the error may write a checkpoint, or begin a new job itself, so wait for its exit.
-        let is_lost = |rank: &Rank| {
-            matches!(rank.state, State::Ended) && rank.restart_dir.read() == Some(RankState::Failed)
-        };
         let has_finished = |rank: &Rank| rank.has_succeeded() || rank.was_dismissed;
         // The exit of a rank that was asked to stop says nothing about the job.
         if !self.is_stopping && self.ranks.iter().any(has_finished) {
             Health::Finished
-        } else if self.replica_size().is_none() {
+        } else {
+            self.health_of_the_rest()
+        }
+    }
+
+    /// The same, if the job has gone on without the ranks that have finished.
+    pub fn health_of_the_rest(&self) -> Health {
+        // A rank that catches the error may write a checkpoint, or begin a new job itself, so wait for its exit.
+        let is_lost = |rank: &Rank| {
+            matches!(rank.state, State::Ended) && rank.restart_dir.read() == Some(RankState::Failed)
+        };
+        if self.replica_size().is_none() {
             Health::Unknown
         } else if !self.is_stopping && self.ranks.iter().any(is_lost) {
             Health::Lost

@@ -17,7 +17,7 @@ use driftsum_ipc::Progress;
 use serde::{Deserialize, Serialize};
 
 use self::election::{Claim, Election};
-use self::roster::{Age, Peer, Roster, Title};
+use self::roster::{Age, Peer, Presence, Roster, Title};
 pub use self::roster::{Ending, HostIndex, Place};
 use super::budget::Budget;
 
@@ -129,6 +129,8 @@ pub struct Gossip {
     replica_size: Option<u32>,
     /// See [`Gossip::set_closed`].
     has_closed: bool,
+    /// Whether the last call of [`Gossip::swap_finished`] had a count.
+    is_finish_counted: bool,
     has_started: bool,
     /// It ends for lack of a majority. It tells nobody that the job is over, since the job may be well.
     has_given_up: bool,
@@ -155,6 +157,7 @@ impl Gossip {
             joined: 0,
             replica_size: None,
             has_closed: false,
+            is_finish_counted: false,
             // Without spares the places are known, so there is nothing to wait for.
             has_started: hosts == config.places as usize,
             has_given_up: false,
@@ -182,9 +185,10 @@ impl Gossip {
     }
 
     pub fn duty(&self) -> Duty {
-        match (self.roster.ending, self.place_of(self.me)) {
+        match (self.roster.ending(), self.place_of(self.me)) {
             // Ranks may still be writing their results.
             (Some(Ending::Finished), Some(place)) => Duty::Run { run: self.roster.run, place },
+            (Some(Ending::Finished), None) if self.may_go_on() => Duty::Wait,
             (Some(ending), _) => Duty::End(ending),
             _ if self.has_given_up => Duty::End(Ending::TooFewHosts),
             (_, Some(place)) if self.has_started => Duty::Run { run: self.roster.run, place },
@@ -208,7 +212,7 @@ impl Gossip {
     /// Whether a host is waiting that could take this one's place.
     pub fn has_a_spare(&self) -> bool {
         let Some(place) = self.place_of(self.me) else { return false };
-        self.free_hosts().any(|host| self.fits(host, place))
+        !self.has_finished() && self.free_hosts().any(|host| self.fits(host, place))
     }
 
     /// Whether any rank has joined the current run.
@@ -231,14 +235,38 @@ impl Gossip {
         self.roster.worked.is_some_and(|age| age >= SILENT)
     }
 
+    /// Whether a rank has finished, and no other is known to have committed an iteration since.
     pub fn has_finished(&self) -> bool {
-        self.roster.ending == Some(Ending::Finished)
+        self.roster.ending() == Some(Ending::Finished)
     }
 
-    /// Adds how far a rank of this host had come when it finished, and returns the furthest on any host.
-    pub fn swap_finished(&mut self, here: Option<Progress>) -> Option<Progress> {
-        self.roster.finished = self.roster.finished.max(here);
-        self.roster.finished
+    /// Adds how far a rank of this host had come when it finished, and how far each has come now. Returns the furthest
+    /// finish on any host, or `here` if the job has gone on since.
+    pub fn swap_finished(
+        &mut self,
+        here: Option<Progress>,
+        ranks: &[Progress],
+    ) -> Option<Progress> {
+        self.is_finish_counted = here.is_some();
+        if let Some(Progress { committed, run }) = here {
+            let finish = self.roster.finishes.entry(run).or_default();
+            finish.committed = finish.committed.max(committed);
+        }
+        for &Progress { committed, run } in ranks {
+            if let Some(finish) = self.roster.finishes.get_mut(&run)
+                && committed > finish.committed.max(finish.reached)
+            {
+                // Hosts on which a rank has finished may not have said for a while that their other ranks work.
+                (finish.reached, self.roster.worked) = (committed, Some(0));
+            }
+        }
+        self.roster.finished().or(here)
+    }
+
+    /// Whether the job has gone on after a rank had finished at `end`.
+    pub fn has_passed(&self, end: Progress) -> bool {
+        !self.has_finished()
+            && self.roster.finishes.get(&end.run).is_some_and(|it| it.reached > end.committed)
     }
 
     /// Whether `--host-timeout` has just passed since the start, with no word from any other launcher.
@@ -315,14 +343,14 @@ impl Gossip {
         self.sign();
         match health {
             Health::Working => self.roster.worked = Some(0),
-            Health::Finished => self.finish(),
+            Health::Finished => self.finish_here(),
             Health::Unknown | Health::Lost => {}
         }
         // Ranks are told the hosts of all places as they start, so first let spares fill the empty ones.
         self.has_started |= self.roster.peers.iter().all(|peer| peer.id.is_some())
             || self.ticks >= SILENT.into() && self.vacancies().next().is_none()
             || self.ticks >= 2 * u32::from(SILENT);
-        if self.roster.ending.is_none() {
+        if self.roster.ending().is_none() {
             self.judge_run(now, health);
             self.claim_a_place(now);
         }
@@ -332,10 +360,12 @@ impl Gossip {
     /// Says that this launcher exits, so that a spare can take its place at once.
     pub fn leave(&mut self, health: Health) {
         if health == Health::Finished {
-            self.finish();
+            self.finish_here();
         }
         self.sign();
-        self.roster.peers[self.me as usize].has_left = true;
+        let is_through = health == Health::Finished || self.duty() == Duty::End(Ending::Finished);
+        self.roster.peers[self.me as usize].presence =
+            if is_through { Presence::Finished } else { Presence::Left };
         self.tell_some(FAREWELLS, Purpose::Tell);
     }
 
@@ -353,12 +383,28 @@ impl Gossip {
             && (highest.len() <= OVERTAKERS || highest.pop_first() != Some(number))
     }
 
-    fn finish(&mut self) {
-        self.roster.ending = Some(Ending::Finished);
+    fn finish_here(&mut self) {
+        // Without a count of commits, nothing could show that the job goes on.
+        if !self.is_finish_counted || self.replica_size.is_none() {
+            self.roster.verdict = Some(Ending::Finished);
+        }
         if self.replica_size.is_some() {
             // The whole job may have passed between two ticks.
             self.roster.worked.get_or_insert(0);
         }
+    }
+
+    /// Whether some host's ranks may yet commit beyond the one that has finished.
+    fn may_go_on(&self) -> bool {
+        self.roster.verdict.is_none() && self.vacancies().count() < self.config.places as usize
+    }
+
+    /// The vacancies that a spare may fill. Ranks that have finished are needed again only by a new run.
+    fn openings(&self) -> impl Iterator<Item = Place> {
+        self.vacancies().filter(|&place| {
+            let holder = self.roster.peers[self.roster.title(place).host as usize];
+            holder.presence != Presence::Finished || self.is_restarting()
+        })
     }
 
     /// A host may launch the same command again while others still wind the last launch up. Neither may heed the other.
@@ -369,8 +415,9 @@ impl Gossip {
             && (theirs.moved.iter())
                 .all(|(&place, title)| place < self.config.places && (title.host as usize) < hosts);
         let shuts_out = |roster: &Roster, host: HostIndex, id: Option<u32>| {
-            let known = roster.peers[host as usize].id;
-            roster.ending.is_some() && known.is_some() && known != id
+            let Peer { id: known, presence, .. } = roster.peers[host as usize];
+            let is_over = roster.ending().is_some() || presence == Presence::Finished;
+            is_over && known.is_some() && known != id
         };
         is_sound
             && theirs.peers[self.me as usize].id.is_none_or(|id| !self.shunned.contains(&id))
@@ -387,26 +434,30 @@ impl Gossip {
         let has_majority = self.has_majority();
         if is_lost && has_majority && self.has_closed {
             // The ranks failed after the job's end, and their replacements have found it gone. It must not run again.
-            return self.finish();
+            self.roster.verdict = Some(Ending::Finished);
+            return self.finish_here();
         }
         if is_lost && has_majority {
             match self.config.runs.spend(now) {
                 true => (self.roster.run, self.roster.worked) = (self.roster.run + 1, None),
-                false => self.roster.ending = Some(Ending::StateLost),
+                false => self.roster.verdict = Some(Ending::StateLost),
             }
             (self.stuck, self.uncovered) = (0, 0);
             return;
         }
         let lacks_hosts = self.is_restarting() && self.vacancies().next().is_some();
-        let is_alone = !has_majority && (is_lost || self.place_of(self.me).is_none());
+        // Most hosts may have finished early. A spare then waits for the rest, to learn how the job ends.
+        let is_idle = self.place_of(self.me).is_none() && self.roster.finishes.is_empty();
+        let is_alone = !has_majority && (is_lost || is_idle);
         self.stuck = if lacks_hosts || is_alone { self.stuck + 1 } else { 0 };
 
         // A farewell just before the silence shows that the others have ended, and are not merely out of reach.
-        let others_left = self.roster.peers.iter().any(|it| it.has_left && it.age < Age::MAX);
+        let others_left =
+            self.roster.peers.iter().any(|it| it.presence != Presence::Here && it.age < Age::MAX);
         let is_hopeless = lacks_hosts || health == Health::Lost || others_left;
         if self.stuck >= if is_hopeless { SHORT_WAIT } else { LONG_WAIT } {
             self.has_given_up = true;
-            self.roster.ending = has_majority.then_some(Ending::TooFewHosts);
+            self.roster.verdict = has_majority.then_some(Ending::TooFewHosts);
         }
     }
 
@@ -438,7 +489,7 @@ impl Gossip {
             return;
         }
         let mut free = Vec::from_iter(self.free_hosts());
-        let mine = self.vacancies().find(|&place| {
+        let mine = self.openings().find(|&place| {
             let first = free.iter().position(|&host| self.fits(host, place));
             first.map(|index| free.remove(index)) == Some(self.me)
         });
@@ -456,7 +507,7 @@ impl Gossip {
         self.election.release(&self.holders());
         // A launcher that has just started finds everybody silent. It may also have forgotten an earlier vote.
         self.ticks >= SILENT.into()
-            && self.vacancies().any(|place| place == claim.place)
+            && self.openings().any(|place| place == claim.place)
             && claim.title.term > self.roster.title(claim.place).term
             && self.election.vote(now, claim)
     }
@@ -484,7 +535,7 @@ impl Gossip {
 
     fn is_heard(&self, host: HostIndex, within: Age) -> bool {
         let peer = self.roster.peers[host as usize];
-        peer.age < within && !peer.has_left
+        peer.age < within && peer.presence == Presence::Here
     }
 
     fn place_of(&self, host: HostIndex) -> Option<Place> {
@@ -501,7 +552,7 @@ impl Gossip {
     /// Writes this launcher's own entry, over whatever others remember of its predecessor.
     fn sign(&mut self) {
         self.roster.peers[self.me as usize] =
-            Peer { id: Some(self.id), age: 0, has_left: false, joined: self.joined };
+            Peer { id: Some(self.id), age: 0, presence: Presence::Here, joined: self.joined };
     }
 
     fn tell_some(&mut self, count: usize, purpose: Purpose) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use driftsum_ipc::Progress;
+use driftsum_protocol::Step;
 use serde::{Deserialize, Serialize};
 
 /// A line of the hostfile.
@@ -26,14 +27,31 @@ pub enum Ending {
     Finished,
 }
 
+/// Whether a launcher has said that it exits, and why. The greater one is the later news.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Presence {
+    Here,
+    Left,
+    /// It has done its part. No spare takes its place in this run, and the next launcher on its host is another launch's.
+    Finished,
+}
+
+/// Two counts of commits in one job of the agents. That job has finished unless `reached` is the higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finish {
+    /// The furthest that any rank had come when it finished. A rank that has come as far was not out.
+    pub committed: Step,
+    /// The furthest that any rank is known to have come.
+    pub reached: Step,
+}
+
 /// The last news of one host's launcher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
     /// Drawn by each launcher as it starts. `None` if none has been heard of on that host.
     pub id: Option<u32>,
     pub age: Age,
-    /// The launcher has said that it exits.
-    pub has_left: bool,
+    pub presence: Presence,
     /// A bit for each of its first 32 ranks, set while that rank is in the job.
     pub joined: u32,
 }
@@ -60,9 +78,10 @@ pub struct Roster {
     pub run: u32,
     /// Since any launcher had a rank in this run. `None` until one has joined, and always in a plain job.
     pub worked: Option<Age>,
-    pub ending: Option<Ending>,
-    /// The furthest that any rank had come when it finished. A rank that has come as far was not out.
-    pub finished: Option<Progress>,
+    /// An ending that nothing can take back. See also [`Roster::ending`].
+    pub verdict: Option<Ending>,
+    /// For each [`Progress::run`] in which a rank has finished.
+    pub finishes: BTreeMap<u64, Finish>,
     pub peers: Vec<Peer>,
     /// The places that have changed hands.
     pub moved: BTreeMap<Place, Title>,
@@ -70,8 +89,21 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(hosts: usize) -> Roster {
-        let peers = vec![Peer { id: None, age: Age::MAX, has_left: false, joined: 0 }; hosts];
-        Roster { run: 0, worked: None, ending: None, finished: None, peers, moved: BTreeMap::new() }
+        let peers =
+            vec![Peer { id: None, age: Age::MAX, presence: Presence::Here, joined: 0 }; hosts];
+        let (finishes, moved) = (BTreeMap::new(), BTreeMap::new());
+        Roster { run: 0, worked: None, verdict: None, finishes, peers, moved }
+    }
+
+    /// Where a rank has finished, unless another has committed an iteration since. That rank has then only left early.
+    pub fn finished(&self) -> Option<Progress> {
+        let last = self.finishes.iter().filter(|(_, it)| it.reached <= it.committed);
+        last.map(|(&run, it)| Progress { committed: it.committed, run }).max()
+    }
+
+    /// Why the job is over, as far as is known now.
+    pub fn ending(&self) -> Option<Ending> {
+        self.finished().map(|_| Ending::Finished).or(self.verdict)
     }
 
     pub fn title(&self, place: Place) -> Title {
@@ -90,17 +122,24 @@ impl Roster {
         } else if other.run == self.run {
             self.worked = self.worked.into_iter().chain(other.worked).min();
         }
+        let is_over = self.ending().is_some();
         for (ours, theirs) in self.peers.iter_mut().zip(other.peers) {
+            // Once the job or a host's part is over, a new launcher there belongs to the next launch of the same command.
+            let is_open = !is_over && ours.presence != Presence::Finished;
+            let is_later = theirs.age < ours.age || theirs.presence == Presence::Finished;
             if ours.id == theirs.id {
-                let has_left = ours.has_left || theirs.has_left;
-                *ours = Peer { has_left, ..if theirs.age < ours.age { theirs } else { *ours } };
-            } else if ours.id.is_none() || theirs.age < ours.age && self.ending.is_none() {
-                // Once the job is over, a new launcher on a host belongs to the next launch of the same command.
+                let presence = ours.presence.max(theirs.presence);
+                *ours = Peer { presence, ..if theirs.age < ours.age { theirs } else { *ours } };
+            } else if ours.id.is_none() || is_open && is_later {
                 *ours = theirs;
             }
         }
-        self.ending = self.ending.max(other.ending);
-        self.finished = self.finished.max(other.finished);
+        self.verdict = self.verdict.max(other.verdict);
+        for (run, theirs) in other.finishes {
+            let ours = self.finishes.entry(run).or_default();
+            ours.committed = ours.committed.max(theirs.committed);
+            ours.reached = ours.reached.max(theirs.reached);
+        }
         for (place, title) in other.moved {
             self.moved.insert(place, title.max(self.title(place)));
         }

@@ -463,6 +463,104 @@ fn a_launcher_of_another_launch_gets_no_place_in_this_one_or_in_its_next_run() {
     });
 }
 
+impl Job {
+    /// The host's ranks finish after so many commits, and its launcher exits.
+    fn finish_at(&mut self, host: usize, committed: u64) {
+        let (now, gossip) = (self.now, &mut self.host(host).gossip);
+        gossip.swap_finished(Some(Progress { committed, run: gossip.roster.run.into() }), &[]);
+        gossip.leave(Health::Finished);
+        let farewells = Vec::from_iter(std::iter::from_fn(|| gossip.poll_message()));
+        self.in_flight.extend(farewells.into_iter().map(|(to, message)| (now, to, message)));
+        self.kill(&[host]);
+        self.pass(2);
+    }
+
+    fn commit(&mut self, host: usize, committed: u64) {
+        let gossip = &mut self.host(host).gossip;
+        gossip.swap_finished(None, &[Progress { committed, run: gossip.roster.run.into() }]);
+        self.pass(2);
+    }
+}
+
+#[test]
+fn after_an_early_finish_a_spare_takes_only_a_dead_hosts_place() {
+    for_each_job(5, 2, |job| {
+        job.finish_at(0, 3);
+        // One iteration may take longer than any of the launchers' times.
+        job.pass(60);
+        job.commit(1, 4);
+        job.kill(&[2]);
+        job.pass(30);
+        assert_eq!(job.host(1).gossip.holders(), [0, 1, 5, 3, 4]);
+        [1, 3, 4, 5].into_iter().for_each(|host| job.finish_at(host, 9));
+        assert_eq!(job.endings, [Ending::Finished]);
+    });
+}
+
+#[test]
+fn nothing_is_replaced_or_started_again_after_the_last_commit() {
+    for is_first_early in [false, true] {
+        for_each_job(4, 3, |job| {
+            job.finish_at(0, if is_first_early { 3 } else { 9 });
+            (1..4).for_each(|host| job.commit(host, 9));
+            job.finish_at(1, 9);
+            job.kill(&[2]);
+            job.report(3, Health::Lost);
+            job.pass(60);
+            let last = &job.host(3).gossip;
+            assert_eq!((last.holders(), last.roster.run), (vec![0, 1, 2, 3], 0));
+            // It would otherwise give way, and kill a rank that is saving the model.
+            assert!(!last.has_a_spare());
+            job.kill(&[3]);
+            job.pass(30);
+            assert_eq!(job.endings, [Ending::Finished; 3]);
+        });
+    }
+}
+
+#[test]
+fn a_new_run_has_finished_even_at_a_lower_count_than_an_early_finish_of_the_last() {
+    for_each_job(4, 1, |job| {
+        job.finish_at(0, 50);
+        job.commit(1, 60);
+        job.report(1, Health::Lost);
+        job.pass(10);
+        job.assert_whole(1);
+        job.finish_at(1, 40);
+        job.report(2, Health::Lost);
+        job.pass(60);
+        let last = &mut job.host(2).gossip;
+        assert_eq!(last.swap_finished(None, &[]), Some(Progress { committed: 40, run: 1 }));
+        assert_eq!((last.has_finished(), last.roster.run), (true, 1));
+    });
+}
+
+#[test]
+fn the_next_launch_on_a_host_that_finished_early_stays_out_of_the_jobs_next_run() {
+    for_each_job(4, 1, |job| {
+        job.finish_at(0, 3);
+        job.commit(1, 4);
+        job.boot(0);
+        job.report(0, Health::Unknown);
+        job.pass(10);
+        job.report(1, Health::Lost);
+        job.pass(10);
+        assert_eq!(job.host(4).gossip.duty(), Duty::Run { run: 1, place: 0 });
+        assert_eq!(job.host(0).gossip.roster.run, 0);
+    });
+}
+
+#[test]
+fn a_spare_does_not_fail_because_most_hosts_have_finished_early() {
+    for_each_job(4, 1, |job| {
+        (0..3).for_each(|host| job.finish_at(host, 3));
+        job.commit(3, 4);
+        job.pass(700);
+        job.finish_at(3, 9);
+        assert_eq!(job.endings, [Ending::Finished]);
+    });
+}
+
 // Each of the following passes for as long as its fault shows. The README lists them as known issues.
 
 #[test]

@@ -1,0 +1,66 @@
+"""A rank that exits with 0 while the job trains on must not end its launchers' care for the job."""
+
+import signal
+import subprocess
+
+import pytest
+from test_lasting import RANK, hosts, send  # noqa: F401
+from test_launcher_verdicts import program, run
+
+# Rank 0 leaves the first run after three iterations. While "hold" exists, the rest make no fourth.
+LEAVES = RANK.replace(
+    "while not stop[0]:\n",
+    """while not stop[0]:
+    if (run, comm.rank, comm.committed) == ("0", 0, 3):
+        break
+    while comm.committed == 3 and os.path.exists("hold"):
+        time.sleep(0.05)
+""",
+)
+
+
+def test_a_spare_replaces_a_dead_host_but_not_one_that_has_finished(hosts, tmp_path):  # noqa: F811
+    (tmp_path / "hold").touch()
+    job = hosts(6, "--restart", "--spares=2", program=LEAVES, replica_size=1, max_missing=2)
+    assert job.exit_codes(0) == [0]
+    with pytest.raises(subprocess.TimeoutExpired):
+        job.launchers[4].wait(1)
+    (tmp_path / "hold").unlink()
+    job.until(1, "run 0 has 3 ranks")
+    send(job.processes(3), signal.SIGKILL)
+    job.until(4, "[3] run 0 has 3 ranks")
+    job.finish(1, 2, 4, 5)
+    assert "takes rank 0" not in job.logs()
+
+
+def test_the_whole_job_starts_again_if_it_is_lost_after_an_early_finish(hosts):  # noqa: F811
+    job = hosts(4, "--restart-job", "--spares=1", program=LEAVES, replica_size=1, max_missing=1)
+    assert job.exit_codes(0) == [0]
+    job.until_again(1, "run 0 has 2 ranks")
+    send(copies := job.ranks(1) + job.ranks(2), signal.SIGSTOP)
+    send(copies, signal.SIGKILL)
+    job.until(3, "[0] run 1 has 3 ranks")
+    job.finish(1, 2, 3)
+    assert "run 2" not in job.logs()
+
+
+def test_a_host_on_which_one_rank_has_finished_still_counts_as_working(tmp_path):
+    """Else the run would seem deserted, and be started again."""
+    script = """
+        with driftsum.init(replica_size=1, max_missing=1) as comm:
+            train(comm, 3 if comm.rank == 0 else 60, lambda it: time.sleep(0.05))
+    """
+    code, output = run(tmp_path, "-n2 --restart-job --host-timeout=1s", script)
+    assert (code, output.count("began at 0")) == (0, 1), output
+
+
+def test_a_job_that_fails_after_its_end_is_not_trained_again_after_an_early_finish(hosts):  # noqa: F811
+    script = """
+        with driftsum.init(replica_size=1, max_missing=1) as comm:
+            train(comm, 3 if comm.rank == 2 else 40, lambda it: time.sleep(0.05))
+        sys.exit(0 if comm.rank == 2 else 3)
+    """
+    job = hosts(4, "--restart-job", "--spares=1", "--max-restarts=1", program=program(script))
+    codes = job.exit_codes()
+    assert all(codes[:2]) and job.log(0).count("began at 0") == 1, job.logs()
+    assert "run 1" not in job.logs()
