@@ -589,3 +589,17 @@ def test_the_launchers_folder_is_private_whatever_the_umask(tmp_path):
     prefix = ["sh", "-c", 'umask 0; exec "$@"', "sh"]
     launcher = start(tmp_path, "", "sh", "-c", script, prefix=prefix, TMPDIR=os.fspath(tmp_path))
     assert "mode 700" in finish(tmp_path, launcher)[1]
+
+
+def test_a_spare_does_not_have_a_job_trained_again_that_failed_after_closing(hosts):  # noqa: F811
+    """The replacements take longer than `--host-timeout` to reach `init`."""
+    script = """
+        if life:
+            time.sleep(3600)
+        with driftsum.init(replica_size=1) as comm:
+            train(comm, 20, lambda it: time.sleep(0.05))
+        sys.exit(3)
+    """
+    job = hosts(5, "--restart-job", "--spares=3", program=program(script))
+    until(lambda: "run 1" in job.logs() or job.launchers[0].poll() is not None)
+    assert "run 1" not in job.logs() and all(job.exit_codes(0, 1)), job.logs()

@@ -396,7 +396,11 @@ impl Gossip {
 
     /// Whether some host's ranks may yet commit beyond the one that has finished.
     fn may_go_on(&self) -> bool {
-        self.roster.verdict.is_none() && self.vacancies().count() < self.config.places as usize
+        self.roster.verdict.is_none() && self.hears_a_holder()
+    }
+
+    fn hears_a_holder(&self) -> bool {
+        self.vacancies().count() < self.config.places as usize
     }
 
     /// The vacancies that a spare may fill. Ranks that have finished are needed again only by a new run.
@@ -437,7 +441,9 @@ impl Gossip {
             self.roster.verdict = Some(Ending::Finished);
             return self.finish_here();
         }
-        if is_lost && has_majority {
+        // A spare can't know whether the ranks had closed, so it leaves the decision to their hosts while any is left.
+        let may_decide = self.place_of(self.me).is_some() || !self.hears_a_holder();
+        if is_lost && has_majority && may_decide {
             match self.config.runs.spend(now) {
                 true => (self.roster.run, self.roster.worked) = (self.roster.run + 1, None),
                 false => self.roster.verdict = Some(Ending::StateLost),

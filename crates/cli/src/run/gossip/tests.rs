@@ -561,6 +561,28 @@ fn a_spare_does_not_fail_because_most_hosts_have_finished_early() {
     });
 }
 
+#[test]
+fn a_spare_does_not_start_a_run_again_whose_ranks_had_all_closed() {
+    for_each_job(3, 2, |job| {
+        for host in 0..3 {
+            job.host(host).gossip.set_closed(true);
+            job.report(host, Health::Unknown);
+        }
+        job.pass(30);
+        assert_eq!(job.duties(), [0, 1, 2].map(|place| Duty::Run { run: 0, place }));
+    });
+}
+
+#[test]
+fn spares_start_a_run_again_that_has_lost_all_of_its_hosts() {
+    for_each_job(2, 3, |job| {
+        (2..5).for_each(|spare| job.host(spare).says = Some((0, Health::Unknown)));
+        job.kill(&[0, 1]);
+        job.pass(50);
+        job.assert_whole(1);
+    });
+}
+
 // Each of the following passes for as long as its fault shows. The README lists them as known issues.
 
 #[test]
