@@ -1,13 +1,16 @@
-# `model.to(...)` fails for a sharded model once it has a `Replica`
+# `model.to(...)` failed for a sharded model once it had a `Replica`
 
-Status: open
+Status: fixed
 
 **How it showed.** An independent check called `model.to(torch.float64)` on an FSDP2 model after training, and got "Couldn't swap" from PyTorch. Without `Replica` that works.
 
-**Cause.** PyTorch converts a sharded parameter by `swap_tensors`, which refuses a tensor that has a weak reference. `Replica` has those, to know which parameters [a later `Replica`](../python/driftsum/torch/_place.py) leaves behind, and which gradients it has applied.
+**Cause.** PyTorch converts a sharded parameter by `swap_tensors`, which refuses a tensor that has a weak reference. `Replica` had those, to know which parameters [a later `Replica`](../python/driftsum/torch/_place.py) leaves behind, and which gradients it has applied.
 
-**Fix.** None was tried. The error is loud, and loses nothing. To drop the references alone may be worse: a swapped parameter is a new tensor under the old name, and `Replica`'s hooks were put on the old one. Convert the model before making the `Replica`, or convert the tensors of its `state_dict()`.
+**Fix.** The weak references now lead to a list of the parameters, which their `Replica` keeps alive, and to each gradient's storage.
 
-**Test.** `test_a_sharded_model_may_be_converted_after_training` in `tests/test_replica_outside_the_model.py`, which is expected to fail.
+That alone would be worse than the error. A swapped parameter's hooks no longer run, not even those that are added later, so under tensor parallelism `backward()` would return with the replica's own gradients, and the body would clip those.
+So a body that finds a parameter swapped first makes new buckets, and binds the hooks to the new tensor. A swap in the body itself, before the gradients are averaged, raises `ConfigError`. It used to raise "Couldn't swap".
 
-**Cost.** None.
+**Test.** `test_a_sharded_model_may_be_converted_after_training`, `test_backward_returns_averages_after_the_model_is_converted` and `test_a_conversion_before_a_bodys_backward_is_refused` in `tests/test_replica_outside_the_model.py`.
+
+**Cost.** Two comparisons for each parameter in each iteration. This has not run on a GPU.

@@ -23,4 +23,4 @@ such as the frames of a spinner, or with a `map` that ignores its counter, needs
 None was refused. [Two others broke](bug-the-watch-for-strays-breaks-right-scripts.md), and are fixed.
 
 The first fix missed a parameter that begins to train later, so the search is now repeated. It also missed a file, `map(load, itertools.count())`, and a list beside a loop of one iteration. Those are now refused by their kind, if the `zip` reads the loop with no generator between.
-The test is `test_a_parameter_that_trains_later_and_data_that_hides_its_place_are_refused` in `tests/test_replica_outside_the_model.py`. [Some mistakes still pass](bug-some-mistakes-look-like-right-scripts.md).
+The test is `test_a_parameter_that_trains_later_and_data_that_hides_its_place_are_refused` in `tests/test_replica_outside_the_model.py`. [Hooks](bug-a-parameter-that-seldom-trains-goes-unseen.md) now cover the bodies between two searches. [Some mistakes still pass](bug-some-mistakes-look-like-right-scripts.md).

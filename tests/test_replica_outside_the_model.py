@@ -1,8 +1,13 @@
 """Parameters and data beside a `Replica`: right scripts, refused ones, and mistakes that pass."""
 
+import copy
+import gc
 import io
 import itertools
+import pickle
 import random
+import threading
+import weakref
 
 import pytest
 
@@ -13,6 +18,8 @@ from test_replica_beside_the_loop import PARAMETER, ZIPPED, bar, beside, data  #
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
+from torch.distributed.tensor import DTensor, parallel  # noqa: E402
+from torch.utils.data import DataLoader  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
@@ -134,6 +141,173 @@ def test_a_parameter_that_trains_later_and_data_that_hides_its_place_are_refused
     assert [part in text for part, text in texts] == [True] * 4
 
 
+def test_a_loader_beside_a_loop_of_one_iteration_is_refused(launch):
+    wrong = [
+        lambda: DataLoader(data()),
+        lambda: bar(DataLoader(data())),
+        lambda: enumerate(DataLoader(data())),
+        lambda: driftsum.torch.Batches(data()),
+    ]
+    right = [lambda: bar(range(9)), lambda: enumerate(range(9)), lambda: bar(drawn_batches())]
+    scripts = [lambda it, read=read: for_one_iteration(read, it) for read in wrong + right]
+    assert [ZIPPED in it for it in refusals(launch, scripts)] == [True] * 4 + [False] * 3
+
+
+def once(model, is_by_hand=False, is_made_later=False, is_frozen=False):
+    """Trains an outside parameter in iteration 6 alone, and no search comes before that one."""
+    made = []
+
+    def make():
+        scale = nn.Parameter(torch.ones(1), requires_grad=not is_frozen)
+        made.extend([scale, None if is_by_hand else optim.SGD([scale])])
+
+    def body(iteration):
+        if is_made_later and iteration == 5:
+            make()
+        factor = made[0].requires_grad_().mean() if iteration == 6 else 1
+        (model(batch(iteration, 0)) * factor).sum().backward()
+
+    def update():
+        first.step()
+        if made and made[0].grad is not None and is_by_hand:
+            made[0].data.sub_(made[0].grad)
+        elif made and not is_by_hand:
+            made[1].step()
+        if made:
+            made[0].grad = None
+
+    if not is_made_later:
+        make()
+    replica = Replica(model, first := optim.SGD(model.parameters()), update=update)
+    replica.run(3, body)
+    replica.run(8, body)
+
+
+def sharded_once(model):
+    def body(iteration):
+        extra = head(batch(iteration, 0)) if iteration == 3 else 0
+        (model(batch(iteration, 0)) + extra).sum().backward()
+
+    first, second = optim.SGD(model.parameters()), optim.SGD((head := sharded()).parameters())
+    Replica(model, first, update=lambda: (first.step(), second.step())).run(4, body)
+
+
+def refilled_from_iteration_3(model):
+    """Outside the body its gradient looks like one that nothing reads or clears."""
+
+    def body(iteration):
+        scale.grad.zero_()
+        (model(batch(iteration, 0)) * (scale if iteration >= 3 else 1)).sum().backward()
+
+    first, scale = optim.SGD(model.parameters()), nn.Parameter(torch.ones(1))
+    scale.grad = torch.zeros(1)
+    Replica(model, first, update=lambda: (first.step(), scale.data.sub_(scale.grad))).run(6, body)
+
+
+@pytest.mark.parametrize("restarts", ["0", "1"])
+def test_a_parameter_that_trains_in_one_iteration_is_refused(launch, monkeypatch, restarts):
+    monkeypatch.setenv("TORCHELASTIC_MAX_RESTARTS", restarts)
+    scripts = [
+        once,
+        sharded_once,
+        refilled_from_iteration_3,
+        lambda it: once(it, is_by_hand=True),
+        lambda it: once(it, is_made_later=True),
+        lambda it: once(it, is_frozen=True),
+    ]
+    assert [PARAMETER in it for it in refusals(launch, scripts)] == [True] * 6
+
+
+def with_an_average_that_gets_a_gradient(model):
+    def body(iteration):
+        with torch.set_grad_enabled(iteration in (3, 5)):
+            target = average(batch(iteration, 0))
+        (model(batch(iteration, 0)) - target).sum().backward()
+
+    @torch.no_grad()
+    def update():
+        optimizer.step()
+        for old, new in zip(average.parameters(), model.parameters(), strict=True):
+            old.lerp_(new, 0.1)
+
+    average, optimizer = copy.deepcopy(model), optim.SGD(model.parameters())
+    Replica(model, optimizer, update=update).run(8, body)
+    pickle.dumps(copy.deepcopy(average))
+
+
+def with_a_second_replica(model):
+    """Each body gives both models gradients."""
+
+    def body(iteration):
+        critic(model(batch(iteration, 0))).sum().backward()
+
+    critic = nn.Linear(1, 1)
+    pairs = [(it, optim.Adam(it.parameters())) for it in (model, critic)]
+    replicas = [Replica(it, optimizer, update=optimizer.step) for it, optimizer in pairs]
+    for count in range(1, 8):
+        for replica in replicas:
+            replica.run(count, body)
+
+
+def with_a_teacher_that_is_swapped_and_deleted(model):
+    def body(iteration):
+        if iteration == 3:
+            for it in teachers[0].parameters():
+                torch.utils.swap_tensors(it, nn.Parameter(it.detach().clone()))
+            teachers[0].bias.register_post_accumulate_grad_hook(heard.append)
+            teachers[0].bias.sum().backward()
+            assert heard.pop() is teachers[0].bias
+        if iteration == 6:
+            weight = weakref.ref(teachers.pop().weight)
+            gc.collect()
+            assert weight() is None
+        model(batch(iteration, 0)).sum().backward()
+
+    heard, teachers, optimizer = [], [nn.Linear(8, 1)], optim.SGD(model.parameters())
+    Replica(model, optimizer, update=optimizer.step).run(7, body)
+
+
+def test_the_watch_between_searches_leaves_right_scripts_alone(launch):
+    scripts = [
+        with_an_average_that_gets_a_gradient,
+        with_a_second_replica,
+        with_a_teacher_that_is_swapped_and_deleted,
+    ]
+    assert refusals(launch, scripts) == [""] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a search would find it")
+def test_a_new_parameter_that_is_stepped_once_by_hand_is_refused(launch):
+    assert refusals(launch, [lambda it: once(it, is_by_hand=True, is_made_later=True)]) != [""]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a search reads every gradient")
+def test_the_gradients_of_another_threads_model_are_left_alone(launch):
+    """To read one while that thread writes it crashes the process, but only now and then."""
+
+    def script(_):
+        def train_a_probe():
+            ids.extend(map(id, (probe := nn.Linear(8, 1)).parameters()))
+            probe(batch(0, 0)).sum().backward()
+            has_begun.set()
+            may_end.wait()
+
+        def read(parameter):
+            seen.add(id(parameter))
+            return torch.Tensor.grad.__get__(parameter)
+
+        ids, seen, has_begun, may_end = [], set(), threading.Event(), threading.Event()
+        threading.Thread(target=train_a_probe, daemon=True).start()
+        has_begun.wait()
+        nn.Parameter.grad = property(read, torch.Tensor.grad.__set__)
+        optimizer = optim.SGD((model := nn.Linear(8, 1)).parameters())
+        Replica(model, optimizer, update=optimizer.step).run(1, lambda _: None)
+        may_end.set()
+        return seen.isdisjoint(ids)
+
+    assert started(launch, [[0]]).run(script) == [True]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="right scripts look the same")
 @pytest.mark.parametrize(
     "script",
@@ -156,3 +330,48 @@ def test_a_sharded_model_may_be_converted_after_training(launch):
         model.to(torch.float64)
 
     started(launch, [[0]]).run(script)
+
+
+@pytest.mark.parametrize("kind", ["FSDP2", "HSDP", "tensor parallel", "plain"])
+def test_backward_returns_averages_after_the_model_is_converted(launch, kind):
+    """The same `Replica` trains on after each conversion, and at last a new one does."""
+
+    def script(_):
+        mesh = init_device_mesh("cpu", (2, 1), mesh_dim_names=("replicate", "inside"))
+        model, seen = nn.Linear(8, 1, bias=False), []
+        if kind == "plain":
+            torch.__future__.set_swap_module_params_on_conversion(True)
+        elif kind == "tensor parallel":
+            parallel.parallelize_module(model, mesh["inside"], parallel.ColwiseParallel())
+        else:
+            fully_shard(model, mesh=mesh if kind == "HSDP" else mesh["inside"])
+
+        def body(_):
+            model(torch.full((1, 8), 2.0 * replica.index, dtype=dtype)).sum().backward()
+            gradient = model.weight.grad
+            gradient = gradient.to_local() if isinstance(gradient, DTensor) else gradient
+            seen.append((gradient.dtype, gradient.mean().item()))
+
+        replica, dtype = Replica(model, optim.SGD(model.parameters())), torch.float32
+        replica.run(1, body)
+        model.to("cpu").to("cpu")
+        replica.run(2, body)
+        # Once it has run, FSDP2 computes in one type only, with or without `Replica`.
+        model.to(dtype := torch.float32 if "SDP" in kind else torch.float64)
+        replica.run(3, body)
+        model.to("cpu")
+        replica = Replica(model, optim.SGD(model.parameters()))
+        replica.run(1, body)
+        return seen == [(torch.float32, 1)] * 2 + [(dtype, 1)] * 2
+
+    assert started(launch, [[0], [1]]).run(script) == [True] * 2
+
+
+def test_a_conversion_before_a_bodys_backward_is_refused(launch):
+    def script(_):
+        replica = Replica(model := sharded(), optim.SGD(model.parameters()))
+        with pytest.raises(driftsum.ConfigError, match="has converted the model"):
+            replica.run(1, lambda it: model.to("cpu")(batch(it, 0)).sum().backward())
+        return replica.iteration
+
+    assert started(launch, [[0]]).run(script) == [0]

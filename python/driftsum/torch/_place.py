@@ -5,7 +5,7 @@ import inspect
 import weakref
 import zlib
 from collections import Counter
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from types import CodeType
 from typing import Any
 
@@ -44,6 +44,14 @@ class _MissedShard(DTensor):
 _BARRED: dict[type, type] = {nn.Parameter: _MissedParameter, DTensor: _MissedShard}
 
 
+class Healed(list[Tensor]):
+    """The parameters that a heal of one `Replica` brings. That `Replica` keeps this list alive.
+
+    A weak reference to each would make `Module.to` fail for a sharded model, and a plain one from
+    the `Place` would keep the model and the job in memory for ever.
+    """
+
+
 class Place:
     """What the `Replica`s that one process makes, one after the other, must know of each other."""
 
@@ -58,18 +66,19 @@ class Place:
         """The job's state, if that is of a `Replica` that this process has yet to reach."""
         self.left_behind: list[list[int]] = []
         """By each earlier `Replica`'s number, the indices of its parameters that the next lacks."""
-        self._parameters: list[weakref.ref[Tensor]] = []
+        self._parameters: Callable[[], Healed | None] = Healed
         self._barred: set[int] = set()
 
-    def add_replica(self, parameters: Iterable[Tensor]) -> None:
+    def add_replica(self, parameters: Iterable[Tensor]) -> Healed:
         """`parameters` are all that a heal of the new `Replica` brings."""
         known = {id(it): it for it in parameters}
-        left = [index for index, it in enumerate(self._parameters) if id(it()) not in known]
+        left = [index for index, it in enumerate(self._parameters() or ()) if id(it) not in known]
         if self.kept and not self._barred.issuperset(left):
             raise driftsum.ConfigError(_MISSED)
         self.left_behind.append(left)
         self.newest += 1
-        self._parameters, self._barred = [weakref.ref(it) for it in known.values()], set()
+        self._parameters, self._barred = weakref.ref(healed := Healed(known.values())), set()
+        return healed
 
     def bar(self, left_behind: list[list[int]]) -> None:
         """Makes each use fail of those of the newest `Replica`'s parameters that no heal brings.
@@ -77,8 +86,10 @@ class Place:
         `left_behind` is a donor's, which has gone on to a later one. A script that has finished
         with those parameters can then join that. Another library's subclass can't be barred.
         """
+        parameters = self._parameters()
+        assert parameters is not None, "the Replica that is being healed holds them"
         for index in left_behind[self.newest]:
-            parameter = self._parameters[index]()
+            parameter = parameters[index]
             if barred := _BARRED.get(type(parameter)):
                 parameter.__class__ = barred
                 self._barred.add(index)

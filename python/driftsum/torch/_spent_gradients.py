@@ -18,7 +18,7 @@ from driftsum import ConfigError
 from driftsum.torch import _digest
 from driftsum.torch._policy import Phase, Policy
 from driftsum.torch._refusals import has_gradient, is_idle
-from driftsum.torch._state import Stateful, groups_of
+from driftsum.torch._state import Stateful, groups_of, has_values, local
 
 
 class SpentGradients:
@@ -26,7 +26,7 @@ class SpentGradients:
         self._policy = policy
         self._optimizers = [it for it in (optimizer, *state) if isinstance(it, Optimizer)]
         self._has_stepped = [False] * len(self._optimizers)
-        self._spent: dict[int, list[tuple[weakref.ref[Tensor], int, str]]] = {}
+        self._spent: dict[int, list[tuple[weakref.ref[object], int, int, str]]] = {}
         for index, it in enumerate(self._optimizers):
             it.register_step_pre_hook(functools.partial(self._before_step, index))
 
@@ -39,7 +39,7 @@ class SpentGradients:
             if is_last and self._has_stepped[index]:
                 gradients = (it.grad for it in _with_gradients(optimizer))
                 self._spent[index] = [
-                    (weakref.ref(it), it._version, _digest.digest(it))
+                    (weakref.ref(_memory_of(it)), id(it), it._version, _digest.digest(it))
                     for it in gradients
                     if it is not None
                 ]
@@ -64,12 +64,20 @@ class SpentGradients:
         if any(it.is_cuda for it in parameters) and torch.cuda.is_current_stream_capturing():
             return False
         is_same = len(parameters) == len(spent) and all(
-            (it := old()) is parameter.grad
-            and it is not None
-            and (it._version, _digest.digest(it)) == (version, digest)
-            for parameter, (old, version, digest) in zip(parameters, spent, strict=True)
+            (it := parameter.grad) is not None
+            and _memory_of(it) is memory()
+            and [id(it), it._version, _digest.digest(it)] == marks
+            for parameter, (memory, *marks) in zip(parameters, spent, strict=True)
         )
         return is_same and any(map(has_gradient, parameters))
+
+
+def _memory_of(gradient: Tensor) -> object:
+    """A weak reference to the gradient itself would make `Module.to` fail for a sharded model."""
+    if has_values(part := local(gradient)):
+        return part.untyped_storage()
+    # It is sparse, or an empty shard.
+    return getattr(gradient, "_local_tensor", gradient)
 
 
 def _with_gradients(optimizer: Optimizer) -> list[Tensor]:

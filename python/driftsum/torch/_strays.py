@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import weakref
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -13,6 +14,7 @@ from torch.optim import Optimizer
 
 from driftsum import ConfigError
 from driftsum._inputs import Inputs
+from driftsum.torch import _outside
 from driftsum.torch._digest import digest
 from driftsum.torch._refusals import has_gradient
 from driftsum.torch._state import Stateful, groups_of, has_values, local
@@ -23,6 +25,14 @@ _UPDATES_CHECKED_BY_VALUE = 2
 _SEARCH_EVERY = 256
 # How many of its first values tell a master weight.
 _HEAD = 8
+# For how many updates a parameter is watched, and so kept in memory, after a hook has heard of its
+# gradient. An `update` may step it only now and then.
+_UPDATES_AFTER_GRADIENT = 16
+_KINDS = Tensor, nn.Parameter, DTensor
+_TRAINS = (
+    "`update` trains a parameter that isn't in the model, so Replica would neither average its "
+    "gradient nor heal it. Register it in the model, or pass an nn.ModuleList that holds both"
+)
 
 
 class Strays:
@@ -42,6 +52,7 @@ class Strays:
         self._changed: list[Tensor | Optimizer] = []
         # The ids of the parameters that are known to be no strays.
         self._settled: set[int] = set()
+        self._heard = _Heard()
         self._is_started = self._may_heal = False
         self._updates = self._updates_at_search = 0
 
@@ -56,30 +67,50 @@ class Strays:
             if is_ours and not any(it is part for part in self._shared):
                 self._optimizers.append(weakref.ref(it))
 
-    def before_body(self) -> None:
-        """A parameter may begin to train at any time, but the search is too slow for every body."""
+    @contextlib.contextmanager
+    def body(self) -> Iterator[None]:
+        self._search()
+        with _outside.noting_gradients(self._heard.fed if self._is_started else {}):
+            yield
+
+    def _search(self) -> None:
+        """It is too slow for every body, so it leaves a hook on each parameter for the others."""
         is_due = self._updates.bit_count() < 2 or self._updates % _SEARCH_EVERY == 0
         if self._is_started and is_due:
             watched = set(map(id, self._parameters))
-            for it in _instances(Tensor, nn.Parameter, DTensor):
+            self._hook(found := _instances(*_KINDS))
+            for it in found:
                 is_new = id(it) not in self._settled and id(it) not in watched
                 if is_new and it.requires_grad and it.is_leaf:
                     self._parameters.append(it)
                     self._gradients_before[id(it)] = _gradient_mark(it)
             self._updates_at_search = self._updates
 
+    def _hook(self, tensors: Sequence[Tensor]) -> None:
+        """Also a frozen parameter, which the script may thaw."""
+        unsettled = (it for it in tensors if id(it) not in self._settled and type(it) in _KINDS)
+        _outside.hook(it for it in unsettled if it.requires_grad or isinstance(it, nn.Parameter))
+
     def after_loop(self) -> None:
         """The script may now want to free them."""
+        self._heard.forget()
         self._parameters, self._gradients_before = [], {}
 
     @contextlib.contextmanager
     def update(self) -> Iterator[None]:
+        if not self._is_started:
+            yield
+            return
         if self._gradients_before:
             self._parameters = list(filter(self._is_trained, self._parameters))
             self._gradients_before = {}
         watched = [*self._parameters, *_alive(self._optimizers)]
         before = [self._marks(it) for it in watched]
-        yield
+        stepped: list[Tensor] = []
+        with self._heard.update(self._settled, watched, stepped), _outside.noting_steps(stepped):
+            yield
+        # The script may have made them since the last search.
+        self._hook(stepped)
         self._changed += [
             it for it, old in zip(watched, before, strict=True) if self._marks(it) != old
         ]
@@ -94,7 +125,10 @@ class Strays:
 
     def check(self, update: Callable[[], object], facts: Callable[[], object]) -> None:
         """`facts` describes all that a heal carries."""
-        changed, self._changed = self._changed, []
+        if self._heard.has_spent_gradient():
+            raise ConfigError(_TRAINS)
+        by_hand = {id(it) for it in self._heard.by_hand}
+        changed, self._changed = [*self._changed, *self._heard.take_changed()], []
         if not changed:
             return
         self._settled |= set(map(id, changed))
@@ -106,12 +140,15 @@ class Strays:
         if parameters:
             # Another thread may have changed one at the same time.
             reached = set(map(id, Inputs(update).tensors()))
-            if not _show_in(facts, [it for it in parameters if id(it) in reached]):
-                raise ConfigError(
-                    "`update` trains a parameter that isn't in the model, so Replica would neither "
-                    "average its gradient nor heal it. Register it in the model, or pass an "
-                    "nn.ModuleList that holds both"
-                )
+            if not _show_in(facts, parameters := [it for it in parameters if id(it) in reached]):
+                # A moving average of the model may get gradients that nothing reads, and is right
+                # in a job without heals. But whoever applies a gradient must clear it.
+                may_be_average = not self._may_heal and by_hand.issuperset(map(id, parameters))
+                if not (may_be_average and any(map(has_gradient, parameters))):
+                    raise ConfigError(_TRAINS)
+                self._heard.spare(parameters)
+                # A body may clear and refill a gradient unseen, so each search must judge them too.
+                self._settled -= set(map(id, parameters))
         for it in changed:
             if isinstance(it, Optimizer) and not _show_in(facts, _tensors_of(it)):
                 raise ConfigError(
@@ -121,8 +158,69 @@ class Strays:
 
     def _marks(self, watched: Tensor | Optimizer) -> object:
         is_early = self._updates - self._updates_at_search < _UPDATES_CHECKED_BY_VALUE
-        by_value = isinstance(watched, Tensor) and is_early
-        return [(id(it), it._version, by_value and digest(it)) for it in _tensors_of(watched)]
+        return _value_marks(watched, by_value=isinstance(watched, Tensor) and is_early)
+
+
+class _Heard:
+    """The parameters whose hooks have heard of a gradient in a recent body."""
+
+    def __init__(self) -> None:
+        self.fed: dict[int, Tensor] = {}
+        """Those since the last update, by id. Any thread's backward adds to it."""
+        self.by_hand: list[Tensor] = []
+        """Those that an update has changed without an optimizer."""
+        self._stepped: list[Tensor] = []
+        # By id, each with the number of updates for which it is yet to be watched.
+        self._recent: dict[int, tuple[Tensor, int]] = {}
+        # By id, how many updates have directly followed a gradient.
+        self._counts = Counter[int]()
+        self._spared: set[int] = set()
+        self._gradients: list[tuple[Tensor, Tensor | None]] = []
+
+    def forget(self) -> None:
+        self.fed, self._recent, self._spared, self._gradients = {}, {}, set(), []
+
+    @contextlib.contextmanager
+    def update(
+        self, settled: set[int], left_out: Sequence[object], stepped: Sequence[Tensor]
+    ) -> Iterator[None]:
+        """By the end of the block, `stepped` holds the parameters of the update's optimizers."""
+        fed, self.fed, skipped = self.fed.copy(), {}, self._spared.union(map(id, left_out))
+        self._counts.update(fed.keys())
+        recent = self._recent | {key: (it, _UPDATES_AFTER_GRADIENT) for key, it in fed.items()}
+        self._recent = {
+            key: (it, left - 1)
+            for key, (it, left) in recent.items()
+            if left and key not in settled and key not in skipped and type(it) in _KINDS
+        }
+        watched = [
+            (it, key in fed and self._counts[key] <= _UPDATES_CHECKED_BY_VALUE)
+            for key, (it, _) in self._recent.items()
+        ]
+        before = [_value_marks(*it) for it in watched]
+        yield
+        pairs = zip(watched, before, strict=True)
+        if changed := [it for (it, by_value), old in pairs if _value_marks(it, by_value) != old]:
+            optimized = set(map(id, stepped))
+            for it in changed:
+                (self._stepped if id(it) in optimized else self.by_hand).append(it)
+
+    def take_changed(self) -> list[Tensor]:
+        changed, self._stepped, self.by_hand = [*self._stepped, *self.by_hand], [], []
+        return changed
+
+    def spare(self, parameters: Sequence[Tensor]) -> None:
+        """From now on only one gradient of theirs is watched. They must have one."""
+        self._spared |= set(map(id, parameters))
+        self._gradients.append((it := next(filter(has_gradient, parameters)), it.grad))
+
+    def has_spent_gradient(self) -> bool:
+        """Whether a gradient that `spare` has noted has been cleared or replaced."""
+        return any(it.grad is not old or not has_gradient(it) for it, old in self._gradients)
+
+
+def _value_marks(watched: Tensor | Optimizer, by_value: bool) -> object:
+    return [(id(it), it._version, by_value and digest(it)) for it in _tensors_of(watched)]
 
 
 def _without_masters(parameters: Sequence[Tensor], model: nn.Module) -> list[Tensor]:

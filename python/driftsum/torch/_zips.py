@@ -11,8 +11,10 @@ from collections.abc import Generator, Iterator, Sequence
 from types import FrameType, GeneratorType
 from typing import Any
 
+from torch.utils.data.dataloader import DataLoader, _BaseDataLoaderIter
+
 from driftsum import ConfigError
-from driftsum.torch._batches import DEPTH, place_of
+from driftsum.torch._batches import DEPTH, Batches, place_of
 
 _ZIPS = (zip, itertools.zip_longest, map)
 # What may lie between the loop and a zip. A zip keeps its iterators in a tuple.
@@ -115,14 +117,25 @@ def _are_iterators(items: tuple[Any, ...]) -> bool:
 def _holds_no_data(iterator: Any) -> bool:
     """A counter, a progress bar over one, or a generator that asks for `replica.iteration`."""
     if frame := getattr(iterator, "gi_frame", None):
-        is_bar = frame.f_globals.get("__name__", "").startswith("tqdm.")
-        counts = is_bar and type(frame.f_locals.get("iterable")) in _COUNTERS
-        return counts or "iteration" in frame.f_code.co_names
+        return type(_under_bar(iterator)) in _COUNTERS or "iteration" in frame.f_code.co_names
     return type(iterator) in _COUNTERS
+
+
+def _under_bar(iterator: Any) -> object:
+    """What it reads from, if it is a progress bar."""
+    frame = getattr(iterator, "gi_frame", None)
+    is_bar = frame and frame.f_globals.get("__name__", "").startswith("tqdm.")
+    return frame.f_locals.get("iterable") if frame and is_bar else None
 
 
 def _is_data(iterator: Any) -> bool:
     """Whether its kind tells, as it must if it hides its place, or the loop has no second body."""
+    if (inner := _under_bar(iterator)) is not None:
+        return _is_data(inner)
+    if type(iterator) is enumerate or type(iterator) is _BY_INDEX:
+        return any(_is_data(it) for it in gc.get_referents(iterator) if type(it) is not tuple)
+    if issubclass(type(iterator), DataLoader | _BaseDataLoaderIter | Batches):
+        return True
     if type(iterator) is map:
         sources = (it for its in gc.get_referents(iterator) if type(its) is tuple for it in its)
         return any(type(it) is itertools.count or _is_data(it) for it in sources)
