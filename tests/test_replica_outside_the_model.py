@@ -90,6 +90,10 @@ def drawn_batches():
         yield batch(generator.randrange(1000), 0)
 
 
+def own_generator():
+    yield from data()
+
+
 def clipped_and_stepped_after_the_loop(model):
     replica = Replica(model, optimizer := optim.SGD(model.parameters()))
     replica.run(2, lambda it: model(batch(it, 0)).sum().backward())
@@ -139,6 +143,16 @@ def test_a_parameter_that_trains_later_and_data_that_hides_its_place_are_refused
     ]
     texts = zip([PARAMETER, ZIPPED, ZIPPED, ZIPPED], refusals(launch, scripts), strict=True)
     assert [part in text for part, text in texts] == [True] * 4
+
+
+def test_a_scale_in_one_iteration_and_a_bar_beside_one_iteration_are_refused(launch):
+    scripts = [
+        lambda it: with_a_scale_in([3], it),
+        lambda it: for_one_iteration(lambda: bar(data()), it),
+    ]
+    scale, zipped = refusals(launch, scripts)
+    assert PARAMETER in scale
+    assert ZIPPED in zipped
 
 
 def test_a_loader_beside_a_loop_of_one_iteration_is_refused(launch):
@@ -312,9 +326,8 @@ def test_the_gradients_of_another_threads_model_are_left_alone(launch):
 @pytest.mark.parametrize(
     "script",
     [
-        pytest.param(lambda it: with_a_scale_in([3], it), id="a parameter that seldom trains"),
         pytest.param(lambda it: beside(it, drawn_batches()), id="batches that are drawn"),
-        pytest.param(lambda it: for_one_iteration(lambda: bar(data()), it), id="one iteration"),
+        pytest.param(lambda it: for_one_iteration(own_generator, it), id="one iteration"),
         clipped_and_stepped_after_the_loop,
     ],
 )
@@ -322,7 +335,6 @@ def test_a_mistake_that_looks_like_a_right_script_is_refused(launch, script):
     assert refusals(launch, [script]) != [""]
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="Replica has weak references to it")
 def test_a_sharded_model_may_be_converted_after_training(launch):
     def script(_):
         replica = Replica(model := sharded(), optim.SGD(model.parameters()))
