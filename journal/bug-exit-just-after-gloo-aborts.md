@@ -12,10 +12,10 @@ waits for the GIL as the interpreter ends, and in C++ that aborts the process. T
 
 **Test.** `tests/test_exit_after_gloo.py`, in which a thread of the test stands in for Gloo's.
 
-**Cost.** The exit waits for a moment, and at most 5 s. It doesn't wait after a call that failed, so the race remains there.
+**Cost.** The exit waits for a moment, and at most 5 s. At first it didn't wait after a call that failed, which is [fixed too](bug-exit-after-a-failed-gloo-call-aborts.md).
 
 **Attempts to break it.** An independent check ran the script with starved threads 6 more times, and the test 4 times with late ranks. After 2,000 calls the exit waited at most 0.01 s. By reading, it found that
 a failed call's traceback held up the exit, and so the news of a crash, by 5 s. That is mended, and has a test.
 
 A second check attacked that mended form, with Gloo's threads starved and an exit right after the call. Without the exit handler 15 processes of 20 died of SIGABRT. With it none of 60 did, also after `check_in_step`, and under hooks for saved tensors.
-After `wait_for_all`, no exit of 140 waited over a second, under the profiler, `TORCH_DISTRIBUTED_DEBUG=DETAIL` or an uncaught error too. But [the race after a failed call](bug-exit-after-a-failed-gloo-call-aborts.md) is real.
+After `wait_for_all`, no exit of 140 waited over a second, under the profiler, `TORCH_DISTRIBUTED_DEBUG=DETAIL` or an uncaught error too. But [the race after a failed call](bug-exit-after-a-failed-gloo-call-aborts.md) was real.
