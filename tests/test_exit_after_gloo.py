@@ -47,7 +47,6 @@ def test_the_exit_does_not_wait_for_the_tensor_of_a_call_that_failed():
     run_together(["python", "-c", program])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only successes are waited for")
 def test_the_exit_waits_until_gloo_has_let_go_after_a_call_that_failed():
     program = """if True:
         import atexit, contextlib, os, threading, time
