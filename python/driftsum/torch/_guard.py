@@ -55,14 +55,14 @@ class Guard:
     def note_update(self) -> None:
         self._updates_in_epoch += 1
 
-    def difference(self, first_replica: int, is_start: bool, marks: tuple[int, int]) -> str | None:
+    def difference(self, first_replica: int, is_start: bool, has_news: bool) -> str | None:
         """At the start, weights have yet to be copied from the first replica, and so may differ."""
         facts = self._settings | _digest.of_parameters(self._parameters, values=not is_start)
         if is_start:
             buffers = self._model.named_buffers()
             facts |= {f"buffer {name}": _digest.shape_of(it) for name, it in buffers}
         facts |= _digest.of_optimizer(self._optimizer, self._parameters) | self.state_facts()
-        return self._comparison.difference(facts, first_replica, marks)
+        return self._comparison.difference(facts, first_replica, has_news)
 
     def state_facts(self) -> Facts:
         return {key: fact for part in self._by_part().values() for key, fact in part.items()}

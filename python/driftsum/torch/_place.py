@@ -2,10 +2,10 @@
 
 import dis
 import inspect
+import json
 import weakref
-import zlib
 from collections import Counter
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import CodeType
 from typing import Any
 
@@ -108,6 +108,9 @@ class Loop:
     As a rule the number of updates shows whether a loop is over. But `break` leaves a loop before
     its count, and a checkpoint that is loaded between two loops turns the number back. Then a loop
     is known by its count and its line.
+
+    A `break` aborts the attempt, so a comparison comes before the next commit. There all ranks tell
+    where they are, and all count alike, so it doesn't matter which of them is a later donor.
     """
 
     def __init__(self) -> None:
@@ -116,18 +119,25 @@ class Loop:
         # How often the job has left each loop by `break`, and how often this process has passed it
         # for that. A script that comes back to a loop more often must enter it, or it would spin.
         self._breaks, self._passes = Counter[str](), Counter[str]()
-        # The breaks since the last commit. Each may yet turn out to be this rank's alone.
-        self._recent: list[str] = []
+        # As `_breaks`, but with this rank's breaks that the others have yet to follow.
+        self._own = Counter[str]()
+        # The loops left since the last commit. Until the next, that is taken for the job's doing.
+        self._recent: set[str] = set()
         self._failed: tuple[str, CodeType, int] | None = None
-        # The breaks that don't count, until the ranks that had stayed break too.
-        self._withdrawn: list[str] = []
-        self.marks_heard: Sequence[Container[int]] = (), ()
-        """Some of the `marks` of the open attempt's ranks."""
+        self.reports: Sequence[str] = ()
+        """Each `report` of the last comparison's ranks, if any of them had news."""
 
     @property
-    def marks(self) -> tuple[int, int]:
-        """Of the loop that this rank is in, and of the one that it has just left."""
-        return _mark(self.name), _mark(self._recent[0] if self._recent else "")
+    def has_news(self) -> bool:
+        return bool(self._recent)
+
+    @property
+    def report(self) -> str:
+        """The loop that this rank is in, how often it has left that, and its recent breaks."""
+        return json.dumps([self.name, self._own[self.name], self._recent_counts()], sort_keys=True)
+
+    def _recent_counts(self) -> dict[str, int]:
+        return {name: self._own[name] for name in self._recent}
 
     def note_start(self, code: CodeType, line: int) -> None:
         """An exception counts as a `break` if skipping its loop brings a script here too."""
@@ -142,41 +152,42 @@ class Loop:
             self._failed = name, code, line
 
     def _note_break(self, name: str) -> None:
-        self._breaks[name] += 1
-        self._recent.append(name)
+        self._own[name] += 1
+        self._recent.add(name)
+
+    def note_join(self, name: str) -> None:
+        """This rank takes part from this loop, whichever its donor is in."""
+        self.name = name
 
     def note_commit(self) -> None:
-        """The job has not left a loop in which another rank has just made an iteration."""
-        present, left = self.marks_heard
-        for name in list(self._withdrawn):
-            if _mark(name) in left and _mark(name) not in present:
-                self._withdrawn.remove(name)
-                self._breaks[name] += 1
-        for name in self._recent:
-            if name != self.name and _mark(name) in present:
-                self._withdrawn.append(name)
-                self._breaks[name] -= 1
-        self._recent = []
+        """The job has left a loop only as often as each rank that is still in it."""
+        reports, self.reports = [json.loads(it) for it in self.reports], ()
+        for name in {name for _, _, recent in reports for name in recent}:
+            inside = [count for loop, count, _ in reports if loop == name]
+            count = min(inside) if inside else max(recent.get(name, 0) for _, _, recent in reports)
+            self._breaks[name] = max(self._breaks[name], count)
+        if reports:
+            self._own |= self._breaks
+            self._recent = set()
 
     def note_pass(self, name: str) -> None:
         self._passes[name] += 1
 
     def is_other_than(self, name: str) -> bool:
-        return name != self.name and (self.has_gone_back or self._passes[name] < self._breaks[name])
+        return name != self.name and (self.has_gone_back or self._is_left(name))
 
-    def state_dict(self) -> tuple[bool, str, dict[str, int], list[str], list[str]]:
-        lists = list(self._recent), list(self._withdrawn)
-        return self.has_gone_back, self.name, dict(self._breaks), *lists
+    def _is_left(self, name: str) -> bool:
+        return self._passes[name] < (self._own if name in self._recent else self._breaks)[name]
 
-    def load_state_dict(
-        self, state: tuple[bool, str, dict[str, int], list[str], list[str]]
-    ) -> None:
-        self.has_gone_back, self.name, self._breaks = state[0], state[1], Counter(state[2])
-        self._recent, self._withdrawn = list(state[3]), list(state[4])
+    def state_dict(self) -> list[Any]:
+        return [self.has_gone_back, self.name, dict(self._breaks), self._recent_counts()]
 
-
-def _mark(name: str) -> int:
-    return zlib.crc32(name.encode())
+    def load_state_dict(self, state: list[Any]) -> None:
+        """A rank that was dropped keeps its own breaks, of which the job may not have heard."""
+        self.has_gone_back, self.name, breaks, recent = state
+        self._breaks = Counter(breaks)
+        self._own |= self._breaks | Counter(recent)
+        self._recent |= set(recent)
 
 
 def _is_at_break(code: CodeType) -> bool:
