@@ -250,3 +250,129 @@ def test_a_rank_that_was_replaced_between_two_breaks_still_tells_of_them(launch)
         replace(job, rank)
         job[rank].start(script)
     assert job.results() == job.run(lambda _: script(_, []))
+
+
+class Plateau(Exception):
+    def __init__(self, *, target):
+        super().__init__("no progress", object())
+        self.target = target
+
+
+@pytest.mark.parametrize("killed_in", [3, 7], ids=["before its count", "after its count"])
+def test_a_replacement_follows_the_job_into_the_handler_of_an_error(launch, killed_in):
+    """The handler changes the shared state too, which must not happen twice."""
+
+    def script(victim):
+        def first(iteration):
+            if iteration == 2:
+                raise Plateau(target=torch.ones((), requires_grad=True) * 2)
+            learn(model, iteration)
+
+        def second(target, iteration):
+            if iteration == killed_in:
+                die(victim)
+            learn(model, iteration, target)
+
+        model = linear()
+        replica = Replica(model, optimizer := torch.optim.SGD(model.parameters(), lr=0.1))
+        try:
+            replica.run(5, first)
+        except Plateau as error:
+            optimizer.param_groups[0]["lr"] /= 2
+            replica.run(9, functools.partial(second, error.target.item()))
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+def test_a_replacement_raises_no_error_that_only_its_donor_has_had(launch):
+    """Rank 0 tries its loop again, and after a second error goes to another."""
+
+    def script(victim):
+        def body(iteration):
+            if replica.index == 0 and iteration == 1 + len(errors) < 3:
+                raise MemoryError
+            if iteration == 4:
+                die(victim)
+            learn(model, iteration)
+
+        model, errors = linear(), []
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+        while len(errors) < 2 and replica.iteration < 6:
+            try:
+                replica.run(6, body)
+            except MemoryError:
+                errors.append(replica.iteration)
+        replica.run(6, body)
+        return state_of(model), errors
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generator is shown no exception")
+def test_a_replacement_follows_the_job_from_a_for_loop_to_one_that_only_an_error_leads_to(launch):
+    def script(victim):
+        model, has_failed = linear(), False
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+        try:
+            for iteration in replica.iterations(5):
+                if iteration == 2:
+                    raise Converged
+                learn(model, iteration)
+        except Converged:
+            has_failed = True
+        for iteration in replica.iterations(5) if has_failed else ():
+            if iteration == 3:
+                die(victim)
+            learn(model, iteration, target=1.0)
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+def test_a_replacement_passes_a_loop_that_all_have_only_just_left(launch):
+    """No commit has followed the `break`. Its test is a call of all, which one can't repeat."""
+
+    def script(victim):
+        model = linear()
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+        for iteration in replica.iterations(5):
+            is_over = torch.tensor(float((replica.index, iteration) == (0, 2)))
+            torch.distributed.all_reduce(is_over, torch.distributed.ReduceOp.MAX)
+            if is_over:
+                break
+            learn(model, iteration)
+        die(victim)
+        replica.run(5, functools.partial(learn, model, target=1.0))
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+def test_a_replacement_passes_a_loop_though_each_rank_was_replaced_after_its_break(launch):
+    """The ranks break in iterations 1 and 4. The loss changes only once both have."""
+    kills = [(0, 2), (1, 7)]
+
+    def script(_, kills=kills):
+        def body(iteration, target):
+            for rank, at in kills:
+                if iteration == at:
+                    die(rank)
+            learn(model, iteration, target)
+
+        model = linear()
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.01))
+        for iteration in replica.iterations(9):
+            if (1, 4)[replica.index] <= iteration < 6:
+                break
+            body(iteration, 0.0)
+        for iteration in replica.iterations(9):
+            body(iteration, float(iteration >= 6))
+        return state_of(model)
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    for rank, _ in kills:
+        replace(job, rank)
+        job[rank].start(script)
+    assert job.results() == job.run(lambda _: script(_, []))

@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
 
 import driftsum
+from driftsum.torch._copied_errors import Description, describe, rebuild
 from driftsum.torch._successors import always_leads_to
 
 _MISSED = (
@@ -123,7 +124,13 @@ class Loop:
         self._own = Counter[str]()
         # The loops left since the last commit. Until the next, that is taken for the job's doing.
         self._recent: set[str] = set()
+        # The last loop, if an exception has ended it here, and that exception if `run` saw it.
         self._failed: tuple[str, CodeType, int] | None = None
+        self._error: Description | None = None
+        # The loops whose last `break` was in fact an exception, which a replacement must raise too.
+        self._errors: dict[str, Description] = {}
+        # That of the loop which this rank has just passed.
+        self._due: Description | None = None
         self.reports: Sequence[str] = ()
         """Each `report` of the last comparison's ranks, if any of them had news."""
 
@@ -139,11 +146,22 @@ class Loop:
     def _recent_counts(self) -> dict[str, int]:
         return {name: self._own[name] for name in self._recent}
 
-    def note_start(self, code: CodeType, line: int) -> None:
-        """An exception counts as a `break` if skipping its loop brings a script here too."""
-        failed, self._failed = self._failed, None
+    def note_start(self, name: str, code: CodeType, line: int) -> None:
+        """An exception counts as a `break` if a replacement can come here too.
+
+        It can if skipping the loop brings it here, or else by raising the same exception.
+        """
+        failed, error = self._failed, self._error
+        self._failed = self._error = self._due = None
         if failed and failed[1] is code and always_leads_to(code, failed[2], line):
             self._note_break(failed[0])
+        elif failed and error and failed[0] != name:
+            self._note_break(failed[0])
+            self._errors[failed[0]] = error
+
+    def note_error(self, error: Exception) -> None:
+        """Only `run` sees the exception that ends its loop."""
+        self._error = describe(error)
 
     def note_early_end(self, name: str, code: CodeType, line: int) -> None:
         if _is_at_break(code):
@@ -154,10 +172,12 @@ class Loop:
     def _note_break(self, name: str) -> None:
         self._own[name] += 1
         self._recent.add(name)
+        self._errors.pop(name, None)
 
     def note_join(self, name: str) -> None:
         """This rank takes part from this loop, whichever its donor is in."""
         self.name = name
+        self._errors.pop(name, None)
 
     def note_commit(self) -> None:
         """The job has left a loop only as often as each rank that is still in it."""
@@ -171,7 +191,15 @@ class Loop:
             self._recent = set()
 
     def note_pass(self, name: str) -> None:
+        """A rank that is behind passes this loop, because of a `break` or of its count."""
+        if name != self.name and self._is_left(name):
+            self._due = self._errors.get(name)
         self._passes[name] += 1
+
+    def raise_as_the_job_did(self) -> None:
+        """After a pass. Otherwise the rank would miss the handler, and whatever that leads to."""
+        if self._due:
+            raise rebuild(self._due)
 
     def is_other_than(self, name: str) -> bool:
         return name != self.name and (self.has_gone_back or self._is_left(name))
@@ -180,12 +208,15 @@ class Loop:
         return self._passes[name] < (self._own if name in self._recent else self._breaks)[name]
 
     def state_dict(self) -> list[Any]:
-        return [self.has_gone_back, self.name, dict(self._breaks), self._recent_counts()]
+        counts = dict(self._breaks), self._recent_counts()
+        return [self.has_gone_back, self.name, *counts, dict(self._errors)]
 
     def load_state_dict(self, state: list[Any]) -> None:
         """A rank that was dropped keeps its own breaks, of which the job may not have heard."""
-        self.has_gone_back, self.name, breaks, recent = state
+        self.has_gone_back, self.name, breaks, recent, errors = state
         self._breaks = Counter(breaks)
+        uncounted = self._own - self._breaks
+        self._errors = {name: it for name, it in self._errors.items() if name in uncounted} | errors
         self._own |= self._breaks | Counter(recent)
         self._recent |= set(recent)
 
