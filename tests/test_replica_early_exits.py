@@ -46,9 +46,6 @@ def two_phases(victim, leaves_by):
     return state_of(model)
 
 
-BY_ERROR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a rank's own")
-
-
 @pytest.mark.parametrize("leaves_by", ["break", "an error"])
 def test_a_replacement_passes_a_loop_that_the_job_has_left_early(launch, leaves_by):
     script = functools.partial(two_phases, leaves_by=leaves_by)
@@ -138,9 +135,7 @@ def fallback(victim, target):
     return state_of(model)
 
 
-@pytest.mark.parametrize(
-    "target", [0.0, pytest.param(1.0, marks=BY_ERROR)], ids=["the same loss", "another loss"]
-)
+@pytest.mark.parametrize("target", [0.0, 1.0], ids=["the same loss", "another loss"])
 def test_all_ranks_may_go_to_a_loop_that_only_an_error_leads_to(launch, target):
     assert_as_undisturbed(
         started(launch, [[0], [1]]), 1, functools.partial(fallback, target=target)
@@ -221,7 +216,6 @@ def test_a_loop_follows_another_only_if_nothing_but_logs_depends_on_the_error(
     assert always_leads_to(runpy.run_path(str(path))["script"].__code__, first, second) == leads
 
 
-@pytest.mark.xfail(strict=False, reason="a replacement forgets the breaks; it depends on the donor")
 def test_a_rank_that_was_replaced_between_two_breaks_still_tells_of_them(launch):
     """The ranks break in iterations 1, 3 and 6. The loss changes only once all have."""
     kills = [(1, 4), (0, 14)]
