@@ -1,13 +1,16 @@
-# Hundreds of lone saves slow a job down more and more
+# Hundreds of lone saves slowed a job down more and more
 
-Status: open
+Status: fixed
 
 **How it showed.** An independent check had the first of two replicas save alone after each iteration. On a busy machine, 50 iterations took about 1 s at first, 7 s by the 500th save, and 29 s by the 600th, when that host's agent used a whole core. Every save succeeded.
 
-**Cause.** [A lone save](bug-a-save-on-one-rank-stops-the-job.md) leaves calls in three new groups, for ranks that may only be late. They stay until one of their ranks leaves, and the agent keeps visiting all of them. By reading, so does any partial save, and one for which the replicas name different folders.
+**Cause.** [A lone save](bug-a-save-on-one-rank-stops-the-job.md) leaves calls in three new groups, for ranks that may only be late. They stayed until one of their ranks left, and the agent kept visiting all of them. So did those of any partial save, and of one for which the replicas name different folders.
 
-**Fix.** One part of the agent's scan is quadratic in the number of groups. Making that linear only moved the steep rise from about 550 saves to 700, so it was left out. The calls themselves must end once a later iteration has committed, and the protocol has no way yet to end a call.
+**Fix.** The protocol has no way to take a call back, but the ranks that never came can still make theirs. In every 16th iteration, all ranks tell each other which roll calls are open.
+Once that iteration has committed, nobody is on the way to those saves, and each rank makes the calls that it lacks (`_checkpoint_leftovers.py`). The steps then end, and their groups are freed.
 
-**Test.** `test_the_calls_of_earlier_lone_saves_are_freed` in `tests/test_lone_saves_pile_up.py`, which is expected to fail.
+Making the agent's scan linear in the number of groups had only moved the steep rise from about 550 saves to 700, so it was left out.
 
-**Cost.** None known.
+**Test.** `test_the_calls_of_earlier_lone_saves_are_freed` and `test_no_call_of_any_partial_save_stays` in `tests/test_lone_saves_pile_up.py`.
+
+**Cost.** Every job under `Replica` makes one more call of 8 bytes in every 16th iteration, and a few more if it finds something. The calls of a `Replica`'s last 16 iterations or fewer still stay until one of their ranks leaves.

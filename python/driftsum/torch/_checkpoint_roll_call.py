@@ -24,6 +24,7 @@ import numpy.typing as npt
 
 import driftsum
 from driftsum._iteration import Agree
+from driftsum.torch._checkpoint_leftovers import Leftovers, RecordedGroup
 from driftsum.torch._checkpoint_turns import OUT_OF_THE_JOB, Task, is_needed, waited_in_vain
 from driftsum.torch._policy import Phase
 
@@ -65,8 +66,8 @@ class _Deserted(driftsum.Error):
 class _Question:
     """A call that some of its ranks may never make. It gives the maximum of their messages."""
 
-    def __init__(self, group: driftsum.Group) -> None:
-        self._group = group
+    def __init__(self, record: RecordedGroup) -> None:
+        self._record, self._group = record, record.group
         self._call: driftsum.Handle | None = None
         self.fault: driftsum.Error | None = None
         """Why there will be no answer, once that is known."""
@@ -75,6 +76,7 @@ class _Question:
         try:
             message = np.zeros(1, np.int64) if message is None else message
             self._call = self._group.all_reduce_async(message, op="max")
+            self._record.calls.append(self._call)
         except _FAULTS as fault:
             self.fault = fault
 
@@ -83,7 +85,7 @@ class _Question:
 
         That takes the group's next call, so all ranks must do it, even if they have the answer.
         """
-        (withdrawal := _Question(self._group)).ask(message)
+        (withdrawal := _Question(self._record)).ask(message)
         return withdrawal
 
     def is_open(self) -> bool:
@@ -120,8 +122,11 @@ class _Question:
 
 
 class RollCall:
-    def __init__(self, comm: driftsum.Communicator, agree: Agree | None, number: int) -> None:
+    def __init__(
+        self, comm: driftsum.Communicator, agree: Agree | None, number: int, leftovers: Leftovers
+    ) -> None:
         self._comm, self._agree, self._size = comm, agree, comm.replica_size or 1
+        self._leftovers = leftovers
         self._prefix = f"{_PREFIX} of Replica {number}"
         self._name = self._prefix
         self._groups_for_bodies: dict[tuple[int, ...], driftsum.Group] = {}
@@ -173,7 +178,7 @@ class RollCall:
         # A replacement has missed earlier attempts at this iteration, so the groups can't be new.
         if (ranks := tuple(self._ranks(self._replicas))) not in self._groups_for_bodies:
             self._groups_for_bodies[ranks] = self._comm.group(ranks, name=self._prefix)
-        (arrival := _Question(self._groups_for_bodies[ranks])).ask()
+        (arrival := _Question(RecordedGroup(self._groups_for_bodies[ranks]))).ask()
         arrival.insist("In a body, every rank must call it")
 
     def _ask(self, write_alone: Task, is_repeated: bool) -> _Answer:
@@ -304,7 +309,7 @@ class RollCall:
             ended.set()
 
     def _question(self, replicas: Sequence[int]) -> _Question:
-        return _Question(self._comm.group(self._ranks(replicas), name=self._name))
+        return _Question(self._leftovers.group(self._name, tuple(self._ranks(replicas))))
 
     def _ranks(self, replicas: Sequence[int]) -> list[int]:
         return [it * self._size + shard for it in replicas for shard in range(self._size)]

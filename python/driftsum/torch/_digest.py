@@ -96,7 +96,7 @@ class Comparison:
         self._peers.all_reduce(bounds := np.array([own, -own], np.int64), op="max")
         text = ""
         if bounds[0] != -bounds[1]:
-            theirs = json.loads(_spread(self._peers, json.dumps(facts), first_replica))
+            theirs = json.loads(spread(self._peers, json.dumps(facts), first_replica))
             if name := first_difference(facts, theirs):
                 text = (
                     f"{name} is ({facts.get(name, 'missing')}) on rank {self._world.rank}, but "
@@ -106,7 +106,7 @@ class Comparison:
         least = np.array([self._world.rank if text else nobody, not has_news], np.int64)
         self._world.all_reduce(least, op="min")
         teller, self.has_news = int(least[0]), not least[1]
-        return None if teller == nobody else _spread(self._world, text, teller)
+        return None if teller == nobody else spread(self._world, text, teller)
 
     def distinct(self, text: str) -> list[str]:
         """The texts of all ranks of an attempt, each once. It takes three steps for each."""
@@ -117,10 +117,10 @@ class Comparison:
             self._world.all_reduce(teller, op="min")
             if teller[0] == nobody:
                 return texts
-            texts.append(_spread(self._world, text, int(teller[0])))
+            texts.append(spread(self._world, text, int(teller[0])))
 
 
-def _spread(group: driftsum.Group, text: str, root: int) -> str:
+def spread(group: driftsum.Group, text: str, root: int) -> str:
     own = np.frombuffer(bytearray(text.encode()), np.uint8)
     group.broadcast(length := np.array([own.size], np.int64), root)
     group.broadcast(data := own if group.rank == root else np.empty(length[0], np.uint8), root)
