@@ -140,3 +140,59 @@ def test_a_very_late_rank_with_an_asynchronous_call_is_not_refused(launch, tmp_p
     job = started(launch, [[0], [1]])
     job.start(script)
     job[0].result()
+
+
+def go_on_after(seconds):
+    """Shortens the half of `timeout` after which a replica saves without the absent ranks."""
+    from driftsum.torch import _checkpoint_roll_call
+
+    _checkpoint_roll_call._GOES_ON_AFTER = seconds / MEMORY.comm._native.timeout_s()
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_replicas_may_save_while_the_first_waits_for_their_messages(launch, tmp_path, size):
+    def script(_):
+        (replica, train), comm = counter(), MEMORY.comm
+        train(1)
+        go_on_after(2)
+        if replica.index:
+            save_and_doubt(replica, tmp_path)
+            comm.send(np.ones(1), comm.shard)
+        else:
+            for other in (1, 2):
+                comm.recv(np.empty(1), other * size + comm.shard)
+        train(2)
+
+    layout = [list(range(2 * size)), list(range(2 * size, 3 * size))]
+    started(launch, layout, replica_size=size).run(script)
+    assert saved_weights(tmp_path) == [1]
+
+
+@pytest.mark.parametrize("has_later", [False, True])
+def test_a_save_by_all_is_written_though_the_first_replica_is_very_late(
+    launch, tmp_path, has_later
+):
+    """It comes once the others' half of `timeout` has passed."""
+
+    def script(_):
+        from driftsum.torch import _checkpoint
+
+        def look(*arguments):
+            (tmp_path / f"passed {replica.index}").touch()
+            return has_later_save(*arguments)
+
+        replica, train = counter()
+        has_later_save, _checkpoint.has_later_save = _checkpoint.has_later_save, look
+        train(1)
+        go_on_after(2)
+        if replica.index == 0:
+            until(lambda: len(list(tmp_path.glob("passed *"))) == 2)
+        outcome = save_and_doubt(replica, tmp_path / "latest")
+        train(2)
+        return outcome
+
+    if has_later:
+        (tmp_path / "latest" / f"save-9-{'0' * 16}").mkdir(parents=True)
+    first, *others = started(launch, [[0, 1], [2]]).run(script)
+    assert first == (True, False) and saved_weights(tmp_path / "latest") == [1]
+    assert not has_later or others == [(False, False)] * 2

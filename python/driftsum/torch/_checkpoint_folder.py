@@ -34,6 +34,20 @@ def version_of(folder: Folder) -> object:
         return None
 
 
+def has_later_save(folder: Folder, iteration: int) -> bool:
+    """If so, no replica may write there by itself: see `Save.may_begin`."""
+    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    try:
+        return any(int(it[2]) > iteration for it in _entries(files.ls(path, detail=False)))
+    except OSError:
+        return False
+
+
+def _entries(paths: list[str]) -> list[re.Match[str]]:
+    names = (path.rstrip("/").rpartition("/")[2] for path in paths)
+    return [entry for name in names if (entry := _ENTRY.fullmatch(name))]
+
+
 class Save:
     """One try at writing a checkpoint. Only the first rank of the replica that writes has one."""
 
@@ -56,9 +70,8 @@ class Save:
             paths = self._files.ls(self._folder, detail=False)
         except OSError as error:
             self._error, paths = error, []
-        for path in paths:
-            entry = _ENTRY.fullmatch(path.rstrip("/").rpartition("/")[2])
-            if entry and entry[1] != self.name:
+        for entry in _entries(paths):
+            if entry[1] != self.name:
                 self._others[entry[1]] = int(entry[2])
 
     def may_begin(self, is_confirmed: bool) -> bool:
