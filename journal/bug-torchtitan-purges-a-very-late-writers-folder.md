@@ -1,13 +1,15 @@
-# With TorchTitan, a replica that wakes after a later checkpoint is whole may fail in its own save
+# With TorchTitan, a replica that woke after a later checkpoint was whole failed in its own save
 
-Status: open
+Status: fixed
 
-**How it showed.** An independent check paused the first replica in its save of step 1. Once the second had saved steps 2 and 3, the folder of step 1 was gone. That the first fails on waking is known only from reading.
+**How it showed.** An independent check paused the first replica in its save of step 1. Once the second had saved steps 2 and 3, the folder of step 1 was gone. On waking, the first failed with `CheckpointException`.
 
-**Cause.** It is what is left of [the bug with two writers](bug-torchtitan-deletes-another-replicas-checkpoint.md). An unfinished checkpoint that is older than a whole one looks abandoned, and is deleted. The later one is not harmed.
+**Cause.** It was left of [the bug with two writers](bug-torchtitan-deletes-another-replicas-checkpoint.md). An unfinished checkpoint that is older than a whole one looks abandoned, and is deleted. The later one is not harmed.
 
-**Fix.** None was built. The writer could ignore its failure if a later checkpoint is whole, but all ranks of its replica would have to agree on that. Use `--restart`, or set `keep_latest_k` to 0.
+**Fix.** The folder is still deleted, since a killed writer leaves the same traces and `keep_latest_k` must hold. But the saves in it are cancelled first, by taking their tickets, so none can publish what is left of it.
+A writer whose save fails warns and goes on, if its ticket is gone and a later checkpoint is whole. Each of its ranks reads that from the disk, so they need no call. Any other failure is raised as before.
 
-**Test.** `test_the_purge_spares_a_paused_writers_folder_though_a_later_one_is_whole` in `tests/frameworks/titan_replicas.py`, which `./x frameworks` runs, is expected to fail. It calls the purge directly, and so shows the deletion, but not the writer's failure.
+**Test.** `test_a_frameworks_save_fails_unless_a_later_one_has_deleted_its_folder` in `tests/test_checkpoints.py`, and `test_a_writer_that_wakes_after_its_folder_was_purged_goes_on` in `tests/frameworks/titan_replicas.py`, which `./x frameworks` runs.
+That has replaced a test which asked for the folder to be kept.
 
-**Cost.** None known.
+**Cost.** Each folder is listed once more before it is deleted.

@@ -9,6 +9,7 @@ import functools
 import itertools
 import os
 import pickle
+import shutil
 import signal
 import sys
 import threading
@@ -461,6 +462,41 @@ def test_a_frameworks_own_save_leaves_its_folder_whole(launch, tmp_path, save):
         return [key for key, _ in itertools.groupby(seen)]
 
     assert started(launch, [[0, 1]], replica_size=None).run(script)[0] == [[1], [2]]
+
+
+@pytest.mark.parametrize("save", [dcp.save, dcp.async_save])
+def test_a_frameworks_save_fails_unless_a_later_one_has_deleted_its_folder(launch, tmp_path, save):
+    """Its files are lost once they are written. Only the last time is that for a later one."""
+
+    def script(_):
+        from driftsum.torch._checkpoint import write_aside
+        from driftsum.torch._checkpoint_folder import cancel_saves
+
+        def has_failed(is_cancelled, is_outdated):
+            class Writer(dcp.FileSystemWriter):
+                def finish(self, *arguments, **options):
+                    if is_cancelled:
+                        cancel_saves(folder)
+                    shutil.rmtree(self.path)
+                    super().finish(*arguments, **options)
+
+            def write(subfolder):
+                return save({"weight": torch.ones(4)}, storage_writer=Writer(subfolder))
+
+            folder = tmp_path / f"{is_cancelled} {is_outdated}"
+            try:
+                if saving := write_aside(write, str(folder), 5, None, lambda: is_outdated):
+                    saving.result(HANG_SECONDS)
+            except dcp.CheckpointException:
+                return True
+            assert not (folder / ".metadata").exists()
+            return False
+
+        return [has_failed(*it) for it in [(False, True), (True, False), (True, True)]]
+
+    first, second = started(launch, [[0, 1]], replica_size=None).run(script)
+    # The first rank takes its ticket away when it has failed, so the second may miss that failure.
+    assert first == [True, True, False] and second[1:] == [True, False]
 
 
 def test_a_frameworks_save_may_return_whatever_pytorchs_does(launch, tmp_path):

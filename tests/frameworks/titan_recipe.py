@@ -153,6 +153,29 @@ def finish_purging_on_waking(manager, _, saving_step):
         (FOLDER / "purged").touch()
 
 
+@after(FileSystemWriter, "write_data")
+def pause_within_the_write(writer, *_, **__):
+    if RANK == 0 and f"/step-{OPTIONS.get('outsleeps_the_purge_of')}/" in str(writer.path):
+        (FOLDER / "paused").write_text(str(os.getpid()))
+        os.kill(os.getpid(), signal.SIGSTOP)
+        (FOLDER / "back 0").touch()
+
+
+@after(TrainingEngine, "start_profiler")
+def keep_few_checkpoints(engine, _):
+    if OPTIONS.get("outsleeps_the_purge_of"):
+        engine.checkpointer.keep_latest_k = 2
+
+
+@after(CheckpointManager, "_purge_stale_checkpoints")
+def wake_the_writer_once_its_folder_is_gone(*_, saving_step):
+    step = OPTIONS.get("outsleeps_the_purge_of")
+    if RANK == 1 and step and saving_step == step + 2:
+        while (FOLDER / f"checkpoint/step-{step}").exists():
+            time.sleep(0.1)
+        os.kill(int((FOLDER / "paused").read_text()), signal.SIGCONT)
+
+
 @after(MetricsProcessor, "log")
 def report(_, __, step, loss, worst, norm, extra_metrics):
     optim = seen.engine.optim

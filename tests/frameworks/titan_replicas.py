@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import pytest
 from launching import free_ports, run_on_hosts, run_together
+from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 # Gradients are added in another order, which changes the last bits of each sum.
 ROUNDING = 1e-4
@@ -166,3 +167,14 @@ def test_the_purge_spares_a_paused_writers_folder_though_a_later_one_is_whole(tm
     run_together(["python", "tests/frameworks/titan_purge.py", tmp_path])
     assert not (tmp_path / "step-2").exists()
     assert list((tmp_path / "step-1").iterdir())
+
+
+def test_a_writer_that_wakes_after_its_folder_was_purged_goes_on(tmp_path):
+    options = {"folder": str(tmp_path), "steps": 4, "checkpoint_every": 1, "replica_size": 1}
+    options |= {"ports": free_ports(2), "outsleeps_the_purge_of": 1}
+    launcher = ["driftsum", "run", "-n", 2, "--"]
+    output = run_together([*launcher, *PROGRAM, json.dumps(options)], patience="30s")
+    assert "step-1 was deleted for a later checkpoint" in output, output
+    assert not (tmp_path / "checkpoint/step-1/.metadata").exists(), output
+    for step in 3, 4:
+        dcp_to_torch_save(tmp_path / f"checkpoint/step-{step}", tmp_path / "loaded")

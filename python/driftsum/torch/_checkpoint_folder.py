@@ -16,6 +16,7 @@ import re
 import secrets
 from pathlib import Path
 
+from fsspec import AbstractFileSystem
 from fsspec.core import url_to_fs
 from fsspec.implementations.local import LocalFileSystem
 from torch.distributed.checkpoint.metadata import Metadata
@@ -41,6 +42,26 @@ def has_later_save(folder: Folder, iteration: int) -> bool:
         return any(int(it[2]) > iteration for it in _entries(files.ls(path, detail=False)))
     except OSError:
         return False
+
+
+def cancel_saves(folder: Folder) -> None:
+    """Call it before deleting a folder, or a paused writer could publish the remains."""
+    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    with contextlib.suppress(OSError):
+        for name in {entry[1] for entry in _entries(files.ls(path, detail=False))}:
+            _cancel(files, path, name)
+
+
+def has_ticket(folder: Folder, name: str) -> bool:
+    """Whether the save of this name is still under way, and not cancelled."""
+    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    return bool(files.exists(f"{path}/{name}.ticket"))
+
+
+def _cancel(files: AbstractFileSystem, folder: str, name: str) -> None:
+    for path in (f"{folder}/{name}.ticket", f"{folder}/{name}/.unpublished"):
+        with contextlib.suppress(FileNotFoundError):
+            files.rm_file(path)
 
 
 def _entries(paths: list[str]) -> list[re.Match[str]]:
@@ -109,7 +130,7 @@ class Save:
             if self.is_cancelled():
                 return False
             for name in self._others:
-                self._cancel(name)
+                _cancel(self._files, self._folder, name)
             self._may_be_published = True
             (os.replace if self._is_local else self._files.mv)(draft, published)
         except FileNotFoundError:
@@ -127,11 +148,6 @@ class Save:
             if not self._may_be_published:
                 self._remove(self.name)
             self._files.rm_file(self._ticket(self.name))
-
-    def _cancel(self, name: str) -> None:
-        for path in (self._ticket(name), self._draft(name)):
-            with contextlib.suppress(FileNotFoundError):
-                self._files.rm_file(path)
 
     def _remove(self, name: str) -> None:
         # Its writer may still be making files there. The next save to this folder tries again.

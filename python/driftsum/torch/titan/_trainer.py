@@ -26,7 +26,7 @@ from torchtitan.training_engine import TrainingEngine
 
 import driftsum
 from driftsum.torch._checkpoint import write_aside
-from driftsum.torch._checkpoint_folder import version_of
+from driftsum.torch._checkpoint_folder import cancel_saves, version_of
 from driftsum.torch._inside import ReplicaStore
 from driftsum.torch._replica import Commit, Replica
 from driftsum.torch._state import unpickle
@@ -116,6 +116,8 @@ class _Engine(TrainingEngine):
             self._write, self.checkpointer.dcp_save = self.checkpointer.dcp_save, self._write_aside
             storage = self.checkpointer._storage
             self._list_all, storage.listdir = storage.listdir, self._list_settled
+            if purges := getattr(self.checkpointer, "purge_queue", None):
+                self._purge, purges.put = purges.put, self._cancel_and_purge
         # `Optim.step` clips, checks that all is finite, and updates. This copy updates nothing.
         self._clipper = copy.copy(self.optim)
         self._clipper.optimizers = self._clipper.lr_schedulers = SimpleNamespace(step=lambda: None)
@@ -127,7 +129,22 @@ class _Engine(TrainingEngine):
         def write(subfolder: str) -> Any:
             return self._write(state, checkpoint_id=subfolder, **options)
 
-        return write_aside(write, checkpoint_id, self.num_completed_steps, self.replica.group)
+        def is_outdated() -> bool:
+            checkpointer = self.checkpointer
+            return any(
+                (checkpointer._parse_step(name) or 0) > step
+                and checkpointer._is_valid_checkpoint(f"{checkpointer.folder}/{name}")
+                for name in self._list_all(checkpointer.folder)
+            )
+
+        step = self.num_completed_steps
+        return write_aside(write, checkpoint_id, step, self.replica.group, is_outdated)
+
+    def _cancel_and_purge(self, folder: str | None) -> None:
+        """A paused replica may be writing there. None ends TorchTitan's purging thread."""
+        if folder:
+            cancel_saves(folder)
+        self._purge(folder)
 
     def _list_settled(self, folder: str) -> list[str]:
         """Leaves out the unfinished checkpoints after the newest whole one up to this step.
