@@ -11,7 +11,6 @@ from test_replica import started  # noqa: E402
 from test_status import status  # noqa: E402
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 def test_the_calls_of_earlier_lone_saves_are_freed(launch, tmp_path):
     """An agent that has those of several hundred saves spends all its time on them."""
     saves = 20

@@ -98,7 +98,6 @@ def test_a_replica_whose_ranks_see_a_loss_and_a_desertion_goes_one_way(launch, t
     job.results(range(4))
 
 
-@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="see the README's known issues")
 def test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it(launch, tmp_path):
     """A file stands for another library's barrier, or for a message."""
 
