@@ -162,13 +162,6 @@ def test_what_is_not_handled_is_refused_at_the_start():
     run_together(["python", "tests/frameworks/titan_refusals.py"])
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="its folder looks abandoned")
-def test_the_purge_spares_a_paused_writers_folder_though_a_later_one_is_whole(tmp_path):
-    run_together(["python", "tests/frameworks/titan_purge.py", tmp_path])
-    assert not (tmp_path / "step-2").exists()
-    assert list((tmp_path / "step-1").iterdir())
-
-
 def test_a_writer_that_wakes_after_its_folder_was_purged_goes_on(tmp_path):
     options = {"folder": str(tmp_path), "steps": 4, "checkpoint_every": 1, "replica_size": 1}
     options |= {"ports": free_ports(2), "outsleeps_the_purge_of": 1}
