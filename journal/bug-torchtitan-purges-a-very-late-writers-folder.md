@@ -12,4 +12,4 @@ A writer whose save fails warns and goes on, if its ticket is gone and a later c
 **Test.** `test_a_frameworks_save_fails_unless_a_later_one_has_deleted_its_folder` in `tests/test_checkpoints.py`, and `test_a_writer_that_wakes_after_its_folder_was_purged_goes_on` in `tests/frameworks/titan_replicas.py`, which `./x frameworks` runs.
 That has replaced a test which asked for the folder to be kept.
 
-**Cost.** Each folder is listed once more before it is deleted.
+**Cost.** Each folder is listed once more before it is deleted. If an outdated save fails for another reason, only the replica's first rank is sure to raise.
