@@ -12,3 +12,6 @@ It got the `ConfigError` for [a call that nothing catches](bug-own-call-in-a-loo
 **Test.** `test_a_call_in_the_head_of_a_with_may_be_caught_by_an_earlier_item` in `tests/test_replica_own_calls.py`.
 
 **Cost.** An uncaught call in such a head is no longer refused.
+
+**Attempts to break it.** An independent check asked the rule about seven forms of `with`, on one line and on several, as items are made, entered and left. None that catches the error was refused.
+A call in the first of two items is let through, although nothing catches it.

@@ -16,3 +16,5 @@ The older check of contents asked a parameter that had none for its address.
 since its place would not show a use. A list's iterator that has just given its last item was mended later: its `__reduce__` shows whether it has been asked for more. And any moved iterator still withdraws a vote that is undecided in the first try.
 
 **Attempts to break it.** An independent check found nothing, by reading only. A second one ran the generator and the used-up iterator, which do stop a right update, and added tests that are expected to fail.
+
+A third attacked the mend for lists, with each of three updates late in turn. All were applied, where two cost the state at 64d2354. An `update` that does use the last item is still stopped. A tuple's iterator still costs the state at its last item.

@@ -13,3 +13,6 @@ Anything else that is entered around the block, such as a lock or a CUDA stream,
 **Test.** `tests/test_late_update_modes.py`. Autocast for CUDA was not run.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check compared a late `update` with one on time under seven nestings of the modes, such as `autocast` turned off inside `autocast`, with AdamW. The modes were right in all.
+In two, the values differed, since [the cache of casts is gone](bug-late-update-lacks-autocasts-cache.md).

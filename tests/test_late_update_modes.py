@@ -49,3 +49,27 @@ def test_a_late_update_holds_the_lock_that_was_around_its_block(launch):
         return seen
 
     assert launch([[0]], replica_size=1)[0].run(rank) == [True]
+
+
+def run_the_model_after_the_step(comm, late):
+    model, seen = torch.nn.Linear(1, 1, bias=False), []
+    torch.nn.init.ones_(model.weight)
+
+    def update():
+        model.weight.data += 1
+        seen.append(model(torch.ones(1)).item())
+
+    while comm.committed < 2:
+        block = comm.iteration(update)
+        with contextlib.suppress(driftsum.Timeout), MODES["autocast"](), block as it:
+            model(torch.ones(1))
+            if it.number == late:
+                it._attempt = LateVote(it._attempt)
+    return seen
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch has dropped its cache")
+def test_a_late_update_uses_the_weights_that_autocast_had_cached(launch):
+    on_time, late = (launch([[0]], replica_size=1)[0] for _ in range(2))
+    expected = on_time.run(lambda comm: run_the_model_after_the_step(comm, None))
+    assert late.run(lambda comm: run_the_model_after_the_step(comm, 1)) == expected

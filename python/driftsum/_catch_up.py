@@ -10,7 +10,7 @@ import sys
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from driftsum._errors import Timeout
+from driftsum._errors import Error
 from driftsum._inputs import Inputs
 from driftsum._loop_test import Loop, LoopTest
 from driftsum._source import is_as_in_its_file, parse
@@ -27,8 +27,11 @@ def catch_up_after_the_statement(late: "Iteration", test: LoopTest, inputs: Inpu
     """Called as leaving `late` fails. A debugger or a coverage tool keeps its trace function."""
     if not test.place or sys.gettrace() not in (None, _TRACE_NO_OTHERS) or not test.reads(inputs):
         return
+    # Ctrl-C, or another signal's exception, asks for an end to waiting.
+    if not isinstance(sys.exc_info()[1], Error):
+        return
     frame, loop = test.place
-    own = [it for it in loop.body if _holds(it, frame)]
+    own = [it for it in loop.body if _holds(it, frame) and not _may_keep_a_copy(it)]
     if own and is_as_in_its_file(frame.f_code) and not _is_in_a_context(frame, own[-1]):
         frame.f_trace = _Tracer(late, test, loop, own[-1])
         sys.settrace(_TRACE_NO_OTHERS)
@@ -41,35 +44,58 @@ class _Tracer:
         self._has_waited = False
 
     def __call__(self, frame: FrameType, event: str, _: object) -> "_Tracer | None":
+        try:
+            self._follow(frame, event)
+        finally:
+            # Before 3.13, Python now writes its copy of the frame's variables back. That would undo
+            # a `nonlocal` assignment in `update`, unless the copy is made afresh.
+            _ = frame.f_locals
+        return self if frame.f_trace else None
+
+    def _follow(self, frame: FrameType, event: str) -> None:
         comm = self._late._comm
         has_left = event == "return" or (event == "line" and frame.f_lineno not in self._lines)
         is_due = event == "line" and not has_left and not _holds(self._statement, frame)
         if is_due and not self._has_waited:
             self._has_waited = True
-            self._wait()
-        if has_left or (self._has_waited and not comm._postponed):
+            # From Python 3.12, `torch.compile` does nothing inside a trace function, so `update`
+            # could give other bits than on the other ranks.
+            sys.call_tracing(self._wait, ())
+        interrupt = None if isinstance(comm._postponed, Error) else comm._postponed
+        if has_left or (self._has_waited and not interrupt):
             frame.f_trace = None
             if sys.gettrace() is _TRACE_NO_OTHERS:
                 sys.settrace(None)
-        if has_left and self._has_waited and (error := comm._postponed):
+        if has_left and self._has_waited and interrupt:
             # There may be no next block to raise it.
             comm._postponed = None
-            raise error
-        # Before 3.13, Python now writes its copy of the frame's variables back. That would undo a
-        # `nonlocal` assignment in `update`, unless the copy is made afresh.
-        _ = frame.f_locals
-        return self if frame.f_trace else None
+            raise interrupt
 
     def _wait(self) -> None:
-        comm = self._late._comm
+        late, comm = self._late, self._late._comm
+        if comm._undecided is not late or comm._postponed or not late._snapshot:
+            return
         try:
-            if comm._undecided is self._late and not self._test.ends_anyway():
-                self._late._settle()
+            # The loop may undo its change before the next block, which can also load a state.
+            if not self._test.ends_anyway() and not late._snapshot.inputs.first_change():
+                late._settle()
         except KeyboardInterrupt as error:
             comm._postponed = error
-        # The program has not asked for this wait, so its next block still gets one of its own.
-        if comm._undecided is self._late and isinstance(comm._postponed, Timeout):
+        if comm._undecided is late and isinstance(comm._postponed, Error):
+            # The program has not asked for this wait, so its next block still gets one of its own.
             comm._postponed = None
+        failure = comm._postponed
+        if comm._undecided is not late and failure and not isinstance(failure, Error):
+            # After half an `update`, no line may go on to save the state.
+            comm._postponed = None
+            raise failure
+
+
+def _may_keep_a_copy(statement: ast.stmt) -> bool:
+    """Of the state, in a handler. The next line may save it, with what it takes for its count."""
+    handlers = (it for it in ast.walk(statement) if isinstance(it, ast.ExceptHandler))
+    values = (it.value for each in handlers for it in ast.walk(each) if isinstance(it, ast.Assign))
+    return any(isinstance(it, ast.Call | ast.Attribute) for each in values for it in ast.walk(each))
 
 
 def _is_in_a_context(loop_frame: FrameType, statement: ast.stmt) -> bool:
