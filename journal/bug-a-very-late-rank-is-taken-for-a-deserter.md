@@ -6,8 +6,14 @@ Status: open
 
 **Cause.** The agents know who has made a call, but not who waits for it. So this looks like [a save by only some ranks](bug-some-partial-saves-stop-the-job.md). Before that was refused, the late rank had all of `timeout`.
 
-**Fix.** None was built. To wait longer would let the other ranks of a mistaken script time out. Ranks would have to tell their agents which call they are blocked in. Start the collective on the same side of the save on all ranks, or raise `timeout`.
+**Fix.** It is fixed for replicas of one rank. After half of `timeout` a rank now goes on with its body, and says so in a second call. The first replica then writes by itself, whenever it comes.
+The refusal moves to the end of the body. By then the rank has made all its calls, so one that still waits for it is in the vote, and has certainly left the save out.
 
-**Test.** `test_a_very_late_rank_with_an_asynchronous_call_is_not_refused` in `tests/test_partial_saves.py`, which is expected to fail. It cuts the half of `timeout` to nothing, so that it need not wait.
+It stays open for replicas of several ranks. The late rank may then hold a shard, so a rank that went on would lose the checkpoint. And to wait longer would let the other ranks of a mistaken script time out.
+The agents would have to tell each other which ranks are blocked, which changes the protocol and was not built. Start the collective on the same side of the save on all ranks, or raise `timeout`.
 
-**Cost.** None known.
+**Test.** In `tests/test_partial_saves.py`: `test_a_very_late_rank_with_an_asynchronous_call_is_not_refused` and `test_a_very_late_rank_costs_a_body_no_checkpoint`.
+`test_a_very_late_rank_of_a_sharded_replica_is_not_refused` is expected to fail. They cut the half of `timeout` to nothing, so that they need not wait.
+
+**Cost.** One more small call for a save in a body. With so late a rank, the other replicas warn that they can't confirm the save, and it can't replace a later iteration's checkpoint.
+A first replica that saves alone in a body now writes its checkpoint before it is refused.

@@ -195,3 +195,53 @@ def test_a_save_by_all_is_written_though_the_first_replica_is_very_late(
     first, *others = started(launch, [[0, 1], [2]]).run(script)
     assert first == (True, False) and saved_weights(tmp_path / "latest") == [1]
     assert not has_later or others == [(False, False)] * 2
+
+
+def straddle_a_save(replica, metrics, folder, late):
+    """The `late` rank starts a call before the save, and comes once the others have given up."""
+    if dist.get_rank() == late:
+        call = metrics.all_reduce_async(np.ones(1))
+        until((folder.parent / f"{folder.name} deserted").exists)
+        outcome = save_and_doubt(replica, folder)
+    else:
+        touch_when_deserted(folder.parent / f"{folder.name} deserted")
+        outcome = save_and_doubt(replica, folder)
+        call = metrics.all_reduce_async(np.ones(1))
+    call.wait()
+    return outcome
+
+
+@pytest.mark.parametrize("late", [0, 2])
+def test_a_very_late_rank_costs_a_body_no_checkpoint(launch, tmp_path, late):
+    """The save comes after the body's gradients, and one with nobody late follows it."""
+
+    def script(_):
+        def body(_):
+            step(replica._model)
+            outcomes.append(straddle_a_save(replica, metrics, tmp_path / "first", late))
+            outcomes.append(save_and_doubt(replica, tmp_path / "second"))
+
+        (replica, train), metrics = counter(), MEMORY.comm.group(range(3), name="metrics")
+        train(1)
+        refuse_at_once()
+        outcomes = []
+        replica.run(2, body)
+        train(3)
+        return outcomes
+
+    first, *others = started(launch, [[0, 1], [2]]).run(script)
+    assert first == [(True, False)] * 2 and [it[1] for it in others] == [(False, False)] * 2
+    assert saved_weights(tmp_path / "first") == saved_weights(tmp_path / "second") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=driftsum.ConfigError, reason="it looks like a lone save")
+def test_a_very_late_rank_of_a_sharded_replica_is_not_refused(launch, tmp_path):
+    def script(_):
+        (replica, train), metrics = counter(), MEMORY.comm.group([0, 1], name="metrics")
+        train(1)
+        refuse_at_once()
+        straddle_a_save(replica, metrics, tmp_path / "latest", late=1)
+
+    job = started(launch, [[0], [1]], replica_size=2)
+    job.start(script)
+    job[0].result()

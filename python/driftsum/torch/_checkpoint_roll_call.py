@@ -36,11 +36,14 @@ _ALONE_AFTER_S = 3.0
 _REFUSES_AFTER = 0.5
 # The same for a replica that may save, if nothing shows whether the absent ranks wait for it.
 _GOES_ON_AFTER = 0.5
+# At the end of a body a desertion is certain, once it has outlasted the agent's earlier notices.
+_CERTAIN_AFTER_S = 2.0
 _POLL_S = 0.01
 _LOST = (driftsum.Incomplete, driftsum.TooManyMissing)
 _FAULTS = (*_LOST, *OUT_OF_THE_JOB)
 # The agents know a roll call by this: see `crates/protocol/src/stragglers/roll_calls.rs`.
 _PREFIX = "driftsum roll call"
+_IN_A_BODY = "In a body, every rank must call it"
 
 
 class _Choice(enum.IntEnum):
@@ -128,12 +131,13 @@ class _Question:
             self.fault = None
         self.wait(1 - _GOES_ON_AFTER)
 
-    def insist(self, rule: str) -> None:
+    def insist(self, rule: str, seconds: float | None = None) -> None:
         """Like `wait`, but a script that stays deserted is refused for having broken `rule`.
 
         A rank that seems to wait elsewhere may only have started an asynchronous call, and be late.
         """
-        deadline = time.monotonic() + _REFUSES_AFTER * self._group._native.timeout_s()
+        seconds = seconds or _REFUSES_AFTER * self._group._native.timeout_s()
+        deadline = time.monotonic() + seconds
         while True:
             try:
                 return self.wait()
@@ -151,6 +155,8 @@ class RollCall:
         self._prefix = f"{_PREFIX} of Replica {number}"
         self._name = self._prefix
         self._groups_for_bodies: dict[tuple[int, ...], driftsum.Group] = {}
+        self.left_in_body: list[_Question] = []
+        """The calls of this body's saves whose answers this rank has gone on without."""
         # Those that still take part. It is empty once this one doesn't.
         self._replicas: list[int] = []
         # A digest of what this rank saves.
@@ -182,8 +188,9 @@ class RollCall:
         self._replicas, self._target = list(present), zlib.crc32(ascii(target).encode())
         self.is_other_save, self.absent = False, []
         if phase is Phase.BODY:
-            self._insist_on_all()
-            return None
+            if self._wait_for_all():
+                return None
+            return self._comm.replica == present[0] and write_alone()
         if len(present) == 1 and self._size > 1 and not self._agree:
             # Only to refuse a save by part of the replica.
             with contextlib.suppress(driftsum.Closed):
@@ -202,13 +209,35 @@ class RollCall:
             is_repeated = True
         return None
 
-    def _insist_on_all(self) -> None:
-        """In a body no call may be left behind, since the vote would wait for it."""
+    def end_body(self) -> None:
+        """Refuses a save that some ranks have left out of this body.
+
+        By its end this rank has made all its calls. So a rank that still waits for it does so in
+        the vote, and is not merely late.
+        """
+        # Each must be waited for again, since a call whose last wait has failed aborts the attempt.
+        for question in self.left_in_body:
+            question.insist(_IN_A_BODY, _CERTAIN_AFTER_S)
+
+    def _wait_for_all(self) -> bool:
+        """False if a rank has gone on alone. The others must then come before the vote."""
         # A replacement has missed earlier attempts at this iteration, so the groups can't be new.
         if (ranks := tuple(self._ranks(self._replicas))) not in self._groups_for_bodies:
             self._groups_for_bodies[ranks] = self._comm.group(ranks, name=self._prefix)
         (arrival := _Question(RecordedGroup(self._groups_for_bodies[ranks]))).ask()
-        arrival.insist("In a body, every rank must call it")
+        has_left = np.zeros(1, np.int64)
+        try:
+            arrival.insist(_IN_A_BODY)
+        except driftsum.ConfigError:
+            # Part of a replica can't write, and the absent ranks may be of this one.
+            if self._size > 1:
+                raise
+            self.left_in_body += [arrival, arrival.withdraw(has_left + 1)]
+            return False
+        if self._size == 1:
+            (withdrawal := arrival.withdraw(has_left)).insist(_IN_A_BODY)
+            return bool(withdrawal.fault) or not has_left[0]
+        return True
 
     def _ask(self, write_alone: Task, needs_all: Callable[[], bool], is_repeated: bool) -> _Answer:
         """One round. If this replica leaves, it gets `HAS_WRITTEN` or `HAS_FAILED`."""
@@ -348,7 +377,6 @@ class RollCall:
 
 def _refusal(rule: str, error: _Deserted) -> driftsum.ConfigError:
     return driftsum.ConfigError(
-        f"ranks {error.ranks} have gone on without calling save_checkpoint, so nothing was "
-        f"written. {rule}",
+        f"ranks {error.ranks} have gone on without calling save_checkpoint. {rule}",
         ranks=error.ranks,
     )
