@@ -114,7 +114,6 @@ def test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it(launch,
     job[1].result()
 
 
-@pytest.mark.xfail(strict=True, raises=driftsum.ConfigError, reason="it looks like a lone save")
 def test_a_very_late_rank_with_an_asynchronous_call_is_not_refused(launch, tmp_path):
     """Rank 0's half of `timeout` is cut to nothing, so that it has passed when rank 1 comes."""
 
