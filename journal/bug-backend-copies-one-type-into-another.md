@@ -12,4 +12,5 @@ Status: fixed
 
 **Cost.** A script that sends one type and receives another on purpose must pass views of one type. That holds for empty tensors too.
 
-**Attempts to break it.** None yet by anybody but its author.
+**Attempts to break it.** An independent check made 14 kinds of copying call on three ranks, with six pairs of types, contiguous and strided, on the CPU. All 168 with one type succeeded. All 96 whose input and output differed raised, and so did 166 of 168 whose ranks differed.
+Two broadcasts did not. They were not traced, but PyTorch's `broadcast` itself turns both kinds of 8-bit float into bytes, before any backend sees them.

@@ -14,4 +14,5 @@ state as it is. A checkpoint that is written before every block, and ahead of an
 
 **Cost.** Each read of the count, and each call of `iteration`, notes its caller's line.
 
-**Attempts to break it.** None yet by anybody but its author.
+**Attempts to break it.** An independent check tried nine loops. The count was right at the head of the body, from a thread, and after a copy in the handler if the loop tested `comm.committed`. But in four
+[a checkpoint passed for the loop's test](bug-a-checkpoint-passes-for-the-loops-test.md).

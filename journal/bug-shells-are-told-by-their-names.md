@@ -12,3 +12,6 @@ The same check found that [a script which passes the signal on doubles it](bug-i
 **Test.** `tests/test_launcher_verdicts.py`: `test_a_shell_under_another_name_does_not_shield_its_rank`. `test_a_program_that_handles_every_signal_is_not_taken_for_a_shell` guards the other side.
 
 **Cost.** A program that handles just such a set of signals no longer shields its helpers. We know of none but bash.
+
+**Attempts to break it.** An independent check ran copies of bash and dash with a trap for `EXIT` in eight ways: with other traps, an ignored SIGXCPU, `nohup` and `--posix`. The rank got the signal once in each.
+Under a copy of bash with a trap for SIGTERM alone it got none, which [is known](bug-inner-script-doubles-a-signal.md).

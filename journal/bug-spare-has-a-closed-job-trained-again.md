@@ -14,3 +14,6 @@ had closed, and a spare often came first.
 `a_spare_does_not_start_a_run_again_whose_ranks_had_all_closed`. The one after it checks that spares alone can still start a run again.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check found no second run when a rank was out as the others closed and failed, or when a host died in a final save that the others completed.
+But [a spare that has taken a dead host's place](bug-spare-in-a-dead-hosts-place-trains-again.md) still starts one.

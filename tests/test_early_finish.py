@@ -64,3 +64,22 @@ def test_a_job_that_fails_after_its_end_is_not_trained_again_after_an_early_fini
     codes = job.exit_codes()
     assert all(codes[:2]) and job.log(0).count("began at 0") == 1, job.logs()
     assert "run 1" not in job.logs()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a success ends its host's restarts")
+def test_a_rank_is_restarted_though_another_of_its_host_has_finished_early(tmp_path):
+    script = """
+        with driftsum.init(replica_size=1, max_missing=2) as comm:
+            train(comm, 3)
+            if comm.rank == 0:
+                pathlib.Path("finished").write_text(str(os.getpid()))
+                sys.exit()
+            train(comm, 5)
+            if (comm.rank, life) == (1, 0):
+                wait_for_exit(pathlib.Path("finished").read_text())
+                train(comm, comm.committed + 20, lambda it: time.sleep(0.05))
+                die()
+            train(comm, 200, lambda it: time.sleep(0.05))
+    """
+    _, output = run(tmp_path, "-n3 --restart --host-timeout=4s", script, DRIFTSUM_PATIENCE="1h")
+    assert "rank 1 died of SIGKILL; starting it again" in output, output

@@ -624,3 +624,19 @@ fn still_open_spares_take_places_from_the_side_of_a_split_that_trains_on() {
         assert!(!(0..3).all(is_kept), "the fault no longer shows");
     });
 }
+
+#[test]
+fn still_open_a_spare_in_a_dead_hosts_place_starts_a_run_again_whose_ranks_had_all_closed() {
+    for_each_job(4, 1, |job| {
+        // The ranks have closed, and are saving when host 1 dies.
+        (0..4).for_each(|host| job.host(host).gossip.set_closed(true));
+        job.kill(&[1]);
+        job.pass(50);
+        assert_eq!(job.host(4).gossip.duty(), Duty::Run { run: 0, place: 1 });
+        // The others fail and are restarted. Of all that get `StateLost`, the spare's exits first.
+        job.report(4, Health::Lost);
+        job.pass(5);
+        let first = job.host(0).gossip.duty();
+        assert_eq!(first, Duty::Run { run: 1, place: 0 }, "the fault no longer shows");
+    });
+}
