@@ -13,3 +13,5 @@ With real Gloo, its threads starved, and the error dropped or kept, 7 processes 
 **Test.** `test_the_exit_waits_until_gloo_has_let_go_after_a_call_that_failed` in `tests/test_exit_after_gloo.py`.
 
 **Cost.** Those exits waited 0.18 s at most. A debugger finds no variables in PyTorch's frames of such an error. Its text and its lines are as before.
+
+**Attempts to break it.** The check that found this ran its case 15 more times, and 18 with the error kept, uncaught, or raised from `check_in_step`. No process died of SIGABRT, and no exit waited over 2 s.

@@ -40,7 +40,9 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 729d001 | `paced` 2, with 1,000 ranks | 1 | 15 | 40,072 | 1 |
 | 502b15b | `everything`, 7 | 61 | 708 | not counted | 1, by a wrong installation |
 | 502b15b | that run, `titans` 28, with the installation put right | 1 | 4 | not counted | 0 |
-| 8eb8c6f | `everything`, 8, without `leaks`, `quorums` and `titans` | 58 | 647 | not counted | 0 |
+| 8eb8c6f | `everything`, 8 | 61 | 669 | not counted | 0 |
+| 64d2354 | `everything`, 9, at a load of 30 to 50 | 61 | 686 | not counted | 0 |
+| 64d2354, and for the launcher dd1c78e too | [throw-away scripts for the gaps](#the-gaps-tried-once) | 146 | 1,262, without the launcher's stories | not counted | see there |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one.
 
@@ -173,6 +175,22 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P113 | held | | `neighbours`, `relapses` | the Slurm recipe's token; datagrams with a right tag under another token |
 
 [A refused callback](bug-callback-counts-differ-while-a-twin-is-pending.md) breaks no row. Nor does [a partial save beside an unseen wait](bug-a-partial-save-beside-an-unseen-wait.md), which the documents never allowed, [converting a sharded model](bug-a-sharded-model-cannot-be-converted.md), or [a very late writer under TorchTitan](bug-torchtitan-purges-a-very-late-writers-folder.md).
+
+## The gaps, tried once
+
+Scripts that were not kept tried some of the last column, on real processes. No sum and no weight was wrong.
+
+| what | promises | runs | faults | found |
+|---|---|---|---|---|
+| a plain job whose ranks differ in type, size, root, splits or kind of call; bad arguments; borrowed results after `close`; children that outlive their parents; faults during the first start; everyone paused; SIGTERM to an agent | P19, P21, P24, P25, P29, P46, P51 | 10 | 231 | `init` may raise `AgentLost`, which errors.md now says |
+| `Replica` with Gloo inside, under the launcher, with tensor parallelism or FSDP2, and RAdam or Adadelta, against one process | P63, P68, P103, P109 | 4 | 105 | nothing |
+| random scripts of several loops and `Replica`s, with `break`, loads, frozen layers and a `GradScaler`, against an undisturbed run | P105, P114 | 40 | 620 | [no collective after `break`](bug-no-collective-works-after-a-break.md), in one run before any fault. The others left that out |
+| DDP with `average_hook`, and sums of seven types, while two of five ranks are lost | P65, P67 | 20 | 40 | nothing |
+| random splits of working hosts and spares | P36, P60, P98, P99 | 10 | 116 | [a split loses the state](bug-spares-replace-the-side-that-trains.md), in five runs. Three that avoided such splits passed |
+| two hosts at a time that are cut off, lose only UDP or TCP, are paused, drained or killed | P98, P99 | 6 | 150 | one run failed, and the check was wrong: a spare that was cut off just after a peer's farewell gave up, as launchers.md says |
+| stories of early finishes, second launches and failed final saves | P121, P123 | 56 | not counted | [a job is trained again](bug-spare-in-a-dead-hosts-place-trains-again.md), and [ranks aren't restarted](bug-early-finish-ends-its-hosts-restarts.md) |
+
+The reviews of f7d8a68 came with 141 scripts that show their bugs. On 64d2354, 126 found the behaviour right, and 14 need a GPU. The last [is itself at fault](bug-token-is-dropped-in-silence.md).
 
 ## Where the load of a thousand ranks comes from
 
