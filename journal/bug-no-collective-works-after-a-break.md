@@ -1,4 +1,4 @@
-# After all ranks have left a `Replica`'s loop by `break`, a collective raises `Aborted`
+# After all ranks have left a `Replica`'s loop early, a collective raises `Aborted`
 
 Status: open
 
@@ -7,6 +7,9 @@ The documents allow such a `break`, and say that collectives work between and af
 
 **Cause.** `break` aborts the attempt, and a call between iterations can only follow a commit.
 
-**Fix.** None tried. `wait_for_all` commits an empty iteration, after which collectives work again. `Replica` can't simply do that at the `break`, since it can't tell whether all ranks have left the loop.
+**Fix.** In part. After `break`, a rank's first call of `torch.distributed` commits an empty iteration first. Ranks that make no such call hear of it in the comparison, and join it from their next loop or from `wait_for_all`. A `break` itself waits for nothing.
+It stays open after an exception. That may be one rank's own, and a `barrier` in its `finally` would then hold up the job until `timeout`, where it now fails at once. For the same reason nothing is done for a group of one, or on another thread. After a new `Replica` has been made, a collective fails as before until its first commit. `wait_for_all` commits an empty iteration in all these cases.
 
-**Test.** `tests/test_replica_calls_after_a_break.py`, whose case without `wait_for_all` is expected to fail.
+**Test.** `tests/test_replica_calls_after_a_break.py`, in which `test_a_collective_works_after_an_error_has_ended_the_loop_on_all_ranks` is expected to fail.
+
+**Cost.** That first call waits for all ranks, even if it is asynchronous, and compares the replicas. If one rank alone breaks and makes a call, the job gets `Timeout`, where that rank got `Aborted`. So it does if a rank dies before the call and `max_missing` doesn't let the job go on without it, since its replacement leaves the call out.

@@ -21,6 +21,8 @@ _MISSED = (
     "of that model's parameters, so nothing can heal them. Keep the earlier model in this one or "
     "in `state`, or use it only in its own Replica's `on_commit`"
 )
+AFTER = "after the loop "
+"""Before a loop's name, it names the place of a rank that makes collectives after a `break`."""
 _POPS = ("POP_TOP", "POP_ITER")
 
 
@@ -143,6 +145,11 @@ class Loop:
         """The loop that this rank is in, how often it has left that, and its recent breaks."""
         return json.dumps([self.name, self._own[self.name], self._recent_counts()], sort_keys=True)
 
+    def is_commit_awaited(self) -> bool:
+        """Whether a rank in the `reports` needs a commit after leaving a loop other than ours."""
+        places = (json.loads(it)[0] for it in self.reports)
+        return any(it.startswith(AFTER) and it != AFTER + self.name for it in places)
+
     def _recent_counts(self) -> dict[str, int]:
         return {name: self._own[name] for name in self._recent}
 
@@ -163,11 +170,13 @@ class Loop:
         """Only `run` sees the exception that ends its loop."""
         self._error = describe(error)
 
-    def note_early_end(self, name: str, code: CodeType, line: int) -> None:
-        if _is_at_break(code):
+    def note_early_end(self, name: str, code: CodeType, line: int) -> bool:
+        """Says whether it is a `break`."""
+        if is_break := _is_at_break(code):
             self._note_break(name)
         else:
             self._failed = name, code, line
+        return is_break
 
     def _note_break(self, name: str) -> None:
         self._own[name] += 1
