@@ -11,10 +11,8 @@ from test_replica import started  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 
-IS_OPEN = pytest.mark.xfail(strict=True, raises=driftsum.Aborted, reason="break aborts an attempt")
 
-
-@pytest.mark.parametrize("waits_first", [pytest.param(False, marks=IS_OPEN), True])
+@pytest.mark.parametrize("waits_first", [False, True])
 def test_a_collective_works_after_all_ranks_have_left_a_loop_by_break(launch, waits_first):
     def stop_early(_):
         model = torch.nn.Linear(1, 1)
