@@ -8,7 +8,7 @@ The documents allow such a `break`, and say that collectives work between and af
 **Cause.** `break` aborts the attempt, and a call between iterations can only follow a commit.
 
 **Fix.** In part. After `break`, a rank's first call of `torch.distributed` commits an empty iteration first. Ranks that make no such call hear of it in the comparison, and join it from their next loop or from `wait_for_all`. A `break` itself waits for nothing.
-It stays open after an exception. That may be one rank's own, and a `barrier` in its `finally` would then hold up the job until `timeout`, where it now fails at once. For the same reason nothing is done for a group of one, or on another thread. After a new `Replica` has been made, a collective fails as before until its first commit. `wait_for_all` commits an empty iteration in all these cases.
+It stays open after an exception. That may be one rank's own, and a `barrier` in its `finally` would then hold up the job until `timeout`, where it now fails at once. Nothing is done for a call in a group of one, or on another thread. If only some ranks make a call, and the others end their script, the call gets `TooManyMissing` unless `max_missing` allows for that. After a new `Replica` has been made, a collective fails as before until its first commit. `wait_for_all` commits an empty iteration in all these cases.
 
 **Test.** `tests/test_replica_calls_after_a_break.py`, in which `test_a_collective_works_after_an_error_has_ended_the_loop_on_all_ranks` is expected to fail.
 
