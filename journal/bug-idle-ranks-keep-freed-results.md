@@ -20,3 +20,11 @@ and `only_slabs_that_no_call_has_used_for_long_are_idle`. Seed 102 of `hoarders`
 
 **Cost.** One more thread in every rank, for which glibc may reserve 64 MiB of addresses. From Python 3.12 on, `os.fork()` gives a `DeprecationWarning` in a process with several threads, which a rank now always is.
 A result that comes after its call has timed out stays until the program's next call or wait.
+A rank can no longer call `unshare(CLONE_NEWUSER)`, which Linux allows only to a single thread. It must do so before `init`.
+
+**Attempts to break it.** An independent check built the library with a sweep every 0.3 ms, and with copies of inputs kept for 20 ms. On that build 158 tests of borrowing, waiting, leaving, rejoining and iterations passed,
+and so did 135 of stalls, wrongful drops, failed calls and closing. Seeds 1502, 1503 and 1905 of `testing.checks` (kills, pauses, interrupts and timeouts) found no violation. Two ranks made 1,500 sums with
+timeouts and held results, and forked 3,000 times each, with no hang and no wrong value. Some of the children began jobs of their own.
+
+On the ordinary build, `sigwait`, `setgid` and an exit without a close worked in C, and a close took about 1 ms. Under `ulimit -v` the thread took 2 MiB, and 64 more only where about 130 were free. Nothing crashed with as little as 1 MiB to spare.
+A limit on the number of threads was not tried. The check found [one bug](bug-a-program-outlives-its-last-thread.md), which is fixed.

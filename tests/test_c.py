@@ -70,6 +70,10 @@ def test_calls_work_in_an_atexit_handler(edges):
     run_together([edges, "exit"])
 
 
+def test_a_program_ends_with_its_last_thread_though_its_communicator_is_open(edges):
+    run_together([edges, "thread"])
+
+
 def test_a_call_with_a_bad_argument_aborts_its_attempt(edges):
     run_together([edges, "fail"], replica_size=1)
 

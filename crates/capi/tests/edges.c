@@ -4,6 +4,7 @@
 #define _POSIX_C_SOURCE 200809L
 #include <assert.h>
 #include <driftsum.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -114,6 +115,7 @@ int main(int count, char **words) {
     while (status == DRIFTSUM_TIMEOUT);
     assert(status == DRIFTSUM_OK);
     if (!strcmp(words[1], "exit")) return report_and_fail(), atexit(call_at_exit);
+    if (!strcmp(words[1], "thread")) report_and_fail(), atexit(call_at_exit), pthread_exit(NULL);
     if (!strcmp(words[1], "fail")) fail_a_call();
     if (!strcmp(words[1], "fork")) fork_after_a_commit();
     if (!strcmp(words[1], "free")) free_after_a_timeout(false);

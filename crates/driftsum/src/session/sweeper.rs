@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use driftsum_protocol::iteration::Stage;
 
@@ -28,7 +29,9 @@ impl Sweeper {
         let (keep_going, stop) = mpsc::sync_channel(0);
         let run = move || {
             let _ = stop.recv();
-            while stop.recv_timeout(SWEEP_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+            while stop.recv_timeout(SWEEP_EVERY) == Err(mpsc::RecvTimeoutError::Timeout)
+                && !main_thread_has_ended()
+            {
                 session.sweep();
             }
         };
@@ -41,8 +44,11 @@ impl Sweeper {
 
     pub fn stop(self) {
         drop(self.keep_going);
-        // A panic has been printed, so there is nothing more to report.
-        let _ = self.thread.join();
+        // The last thread to end runs the exit handlers, so this may be that very thread.
+        if !self.thread.is_finished() {
+            // A panic has been printed, so there is nothing more to report.
+            let _ = self.thread.join();
+        }
     }
 }
 
@@ -63,6 +69,13 @@ impl Session {
         drop(state);
         drop(freed);
     }
+}
+
+/// After `pthread_exit` in `main`, a process ends with its last thread, so this one must not stay. Linux then has no
+/// link to the program any more.
+fn main_thread_has_ended() -> bool {
+    fs::read_link("/proc/self/exe").is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        && fs::read_link("/proc/self").is_ok()
 }
 
 /// A thread that starts meanwhile never takes a signal, so one that the program blocks in order to wait for it stays

@@ -1,0 +1,14 @@
+# A C program whose `main` ended with `pthread_exit` never exited, and ignored SIGTERM
+
+Status: fixed
+
+**How it showed.** An independent check attacked [the thread that frees memory](bug-idle-ranks-keep-freed-results.md), which brought this bug. A program left `main` with `pthread_exit`
+while its communicator was open, as one does that closes it in an exit handler. Only SIGKILL ended the process. No sum was wrong.
+
+**Cause.** Such a process ends with its last thread. Ours stayed, and it blocks every signal.
+
+**Fix.** That thread ends once the main thread has, which it sees in `/proc`. The exit handlers may then run on it, so `close()` doesn't wait for a thread that has done its work.
+
+**Test.** `test_a_program_ends_with_its_last_thread_though_its_communicator_is_open` in `tests/test_c.py`.
+
+**Cost.** Such a program exits up to a second later, and its other threads free memory only in their calls. The thread for asynchronous calls still lasts until the close, as it always has, but takes signals.
