@@ -15,3 +15,7 @@ With real Gloo, its threads starved, and the error dropped or kept, 7 processes 
 **Cost.** Those exits waited 0.18 s at most. A debugger finds no variables in PyTorch's frames of such an error. Its text and its lines are as before.
 
 **Attempts to break it.** The check that found this ran its case 15 more times, and 18 with the error kept, uncaught, or raised from `check_in_step`. No process died of SIGABRT, and no exit waited over 2 s.
+
+Another check failed calls in real Gloo, by a peer's death and by a timeout, with Gloo's threads at the lowest priority. It did so in `minimum` and `check_in_step`, with the error kept or uncaught,
+and under the profiler, logging, `TORCH_DISTRIBUTED_DEBUG=DETAIL` and trace functions. None of the 11 processes aborted, and ten exits waited under 0.1 s. The other waited the full 5 s: its trace function
+had read each frame's `f_locals`, as a debugger does, and Python 3.11 doesn't clear that copy.

@@ -15,6 +15,18 @@ def test_buffers_are_shared(replica_size):
     run_on_hosts([1, 1], "env", "CUDA_VISIBLE_DEVICES=", "python", __file__, replica_size)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP asks only a Backend for memory")
+def test_ddps_buckets_are_shared_though_pytorch_has_no_backends_in_python():
+    program = f"""if True:
+        import runpy, sys, unittest.mock
+        from driftsum.torch._device_backend import DeviceBackend
+        DeviceBackend.__init__ = unittest.mock.Mock(side_effect=TypeError)
+        sys.path.insert(0, "tests")
+        runpy.run_path({__file__!r}, run_name="__main__")
+    """
+    run_on_hosts([1, 1], "env", "CUDA_VISIBLE_DEVICES=", "python", "-c", program, "none")
+
+
 def is_shared(tensor):
     with open("/proc/self/maps") as maps:
         spans = [line.split()[0].split("-") for line in maps if "memfd:driftsum" in line]

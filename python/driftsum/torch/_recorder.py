@@ -1,6 +1,7 @@
 """A flight recorder for versions of PyTorch whose own can't see a backend written in Python.
 
 It follows the same environment variables, and writes the same file, which `torchfrtrace` reads.
+The tool of 2.11 itself refuses it, since that knows only NCCL and XCCL.
 """
 
 import collections
