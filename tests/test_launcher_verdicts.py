@@ -603,3 +603,32 @@ def test_a_spare_does_not_have_a_job_trained_again_that_failed_after_closing(hos
     job = hosts(5, "--restart-job", "--spares=3", program=program(script))
     until(lambda: "run 1" in job.logs() or job.launchers[0].poll() is not None)
     assert "run 1" not in job.logs() and all(job.exit_codes(0, 1)), job.logs()
+
+
+def test_a_spare_that_replaces_a_host_whose_ranks_had_closed_does_not_train_again(hosts):  # noqa: F811
+    """The rank fails after closing, and so does its replacement. Its launcher then gives way."""
+    script = """
+        if not life:
+            with driftsum.init(replica_size=1) as comm:
+                train(comm, 20, lambda it: time.sleep(0.05))
+        sys.exit(3)
+    """
+    options = ["--restart-job", "--spares=2", "--max-restarts=1"]
+    job = hosts(3, *options, program=program(script))
+    until(lambda: "run 1" in job.logs() or None not in [it.poll() for it in job.launchers.values()])
+    assert "run 1" not in job.logs() and job.exit_codes(0) == [3], job.logs()
+
+
+def test_a_spare_starts_the_job_again_if_its_ranks_closed_only_because_they_were_drained(hosts):  # noqa: F811
+    script = """
+        stop = []
+        signal.signal(signal.SIGTERM, lambda *_: stop.append(1))
+        with driftsum.init(replica_size=1) as comm:
+            while not stop:
+                train(comm, comm.committed + 1, lambda it: time.sleep(0.05))
+                print("trained", comm.committed, "in run", os.environ["DRIFTSUM_RUN"])
+    """
+    job = hosts(3, "--restart-job", "--spares=2", program=program(script))
+    job.until(0, "trained 40 ")
+    job.launchers[0].terminate()
+    until(lambda: "in run 1" in job.log(1) + job.log(2))

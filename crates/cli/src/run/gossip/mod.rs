@@ -17,7 +17,7 @@ use driftsum_ipc::Progress;
 use serde::{Deserialize, Serialize};
 
 use self::election::{Claim, Election};
-use self::roster::{Age, Peer, Presence, Roster, Title};
+use self::roster::{Age, Peer, Presence, Roster, Title, Trial};
 pub use self::roster::{Ending, HostIndex, Place};
 use super::budget::Budget;
 
@@ -129,6 +129,10 @@ pub struct Gossip {
     replica_size: Option<u32>,
     /// See [`Gossip::set_closed`].
     has_closed: bool,
+    /// The run in which the previous host of this one's place had closed, until a rank here sees a commit.
+    inherited_close: Option<u32>,
+    /// Whether the last call of [`Gossip::swap_finished`] had a rank that has seen a commit. One that finds its job gone hasn't.
+    has_taken_part: bool,
     /// Whether the last call of [`Gossip::swap_finished`] had a count.
     is_finish_counted: bool,
     has_started: bool,
@@ -146,7 +150,8 @@ impl Gossip {
         let (hosts, mut rng) = (config.slots.len(), fastrand::Rng::with_seed(seed));
         Gossip {
             me,
-            id: rng.u32(..),
+            // 28 bits take four bytes in a datagram, which must have room for every host's id.
+            id: rng.u32(..1 << 28),
             shunned: Vec::new(),
             roster: Roster::new(hosts),
             election: Election::new(hosts, config.host_timeout),
@@ -157,6 +162,8 @@ impl Gossip {
             joined: 0,
             replica_size: None,
             has_closed: false,
+            inherited_close: None,
+            has_taken_part: false,
             is_finish_counted: false,
             // Without spares the places are known, so there is nothing to wait for.
             has_started: hosts == config.places as usize,
@@ -248,6 +255,8 @@ impl Gossip {
         ranks: &[Progress],
     ) -> Option<Progress> {
         self.is_finish_counted = here.is_some();
+        self.has_taken_part = ranks.iter().any(|it| it.committed > 0);
+        self.inherited_close.take_if(|_| self.has_taken_part);
         if let Some(Progress { committed, run }) = here {
             let finish = self.roster.finishes.entry(run).or_default();
             finish.committed = finish.committed.max(committed);
@@ -306,8 +315,10 @@ impl Gossip {
             self.config.runs.spend(now);
             (self.stuck, self.uncovered) = (0, 0);
         }
+        let wronged = self.holders_taken_for_dead(&roster);
         self.roster.merge(roster);
         self.sign();
+        wronged.into_iter().for_each(|(place, host)| self.give_back(place, host));
         match purpose {
             Purpose::Tell => {}
             Purpose::Claim(claim) if self.vote(now, claim) => {
@@ -341,6 +352,7 @@ impl Gossip {
         self.ticks = self.ticks.saturating_add(1);
         self.roster.grow_older();
         self.sign();
+        self.confirm_own_title();
         match health {
             Health::Working => self.roster.worked = Some(0),
             Health::Finished => self.finish_here(),
@@ -381,6 +393,53 @@ impl Gossip {
         let highest = self.received.entry((from, id)).or_default();
         highest.insert(number)
             && (highest.len() <= OVERTAKERS || highest.pop_first() != Some(number))
+    }
+
+    /// The hosts that this launcher still hears in their places, though `theirs` has given those to spares on trial.
+    fn holders_taken_for_dead(&self, theirs: &Roster) -> Vec<(Place, HostIndex)> {
+        // A launcher that has only just started takes every place to be with its first host.
+        if !self.has_started || theirs.run != self.roster.run {
+            return Vec::new();
+        }
+        let places = theirs.trials.keys().copied().filter(|&place| {
+            theirs.is_on_trial(place)
+                && theirs.title(place) > self.roster.title(place)
+                && self.is_held_firmly(place)
+        });
+        places.map(|place| (place, self.roster.title(place).host)).collect()
+    }
+
+    /// Ends a trial in favour of the previous host. That host's ranks may have trained on, and killing them and their agent
+    /// could lose the state. This needs no votes, since all who hear that host write the same title.
+    fn give_back(&mut self, place: Place, host: HostIndex) {
+        if self.roster.is_on_trial(place) && self.place_of(host).is_none() {
+            let term = self.roster.title(place).term.saturating_add(1);
+            self.roster.moved.insert(place, Title { term, host });
+        }
+    }
+
+    /// Ends this host's trial once the agents have admitted one of its ranks, or the previous host's run is over.
+    fn confirm_own_title(&mut self) {
+        if let Some(place) = self.place_of(self.me)
+            && let Some(&Trial { title, run }) = self.roster.trials.get(&place)
+            && title == self.roster.title(place)
+            && (self.joined != 0 || run != self.roster.run)
+        {
+            self.roster.moved.insert(place, Title { term: title.term.saturating_add(2), ..title });
+        }
+    }
+
+    /// Whether the place's host is within reach, and not on trial.
+    fn is_held_firmly(&self, place: Place) -> bool {
+        self.is_heard(self.roster.title(place).host, SILENT / 2) && !self.roster.is_on_trial(place)
+    }
+
+    /// Whether the places that `has` picks are most of the places, and have most of the ranks, as the agents' quorum must.
+    fn is_quorum(&self, has: impl Fn(Place) -> bool) -> bool {
+        let slots = &self.config.slots[..self.config.places as usize];
+        let picked = Vec::from_iter((0..).zip(slots).filter(|&(place, _)| has(place)));
+        let ranks = picked.iter().map(|&(_, &ranks)| u64::from(ranks)).sum::<u64>();
+        2 * picked.len() > slots.len() && 2 * ranks > slots.iter().copied().map(u64::from).sum()
     }
 
     fn finish_here(&mut self) {
@@ -436,12 +495,12 @@ impl Gossip {
         let is_uncovered = self.uncovered > u32::from(SILENT / 2);
         let is_lost = health == Health::Lost || self.is_deserted() || is_uncovered;
         let has_majority = self.has_majority();
-        if is_lost && has_majority && self.has_closed {
+        if is_lost && has_majority && self.knows_of_a_close() {
             // The ranks failed after the job's end, and their replacements have found it gone. It must not run again.
             self.roster.verdict = Some(Ending::Finished);
             return self.finish_here();
         }
-        // A spare can't know whether the ranks had closed, so it leaves the decision to their hosts while any is left.
+        // A spare's news of whether the ranks had closed may be old, so it leaves the decision to their hosts while any is left.
         let may_decide = self.place_of(self.me).is_some() || !self.hears_a_holder();
         if is_lost && has_majority && may_decide {
             match self.config.runs.spend(now) {
@@ -467,12 +526,31 @@ impl Gossip {
         }
     }
 
+    fn is_own_place_closed(&self) -> bool {
+        self.has_closed || self.inherited_close == Some(self.roster.run)
+    }
+
+    /// Whether the run is gone because its ranks had closed. A host whose ranks were never in it goes by the others' word.
+    fn knows_of_a_close(&self) -> bool {
+        // The job may have gone on after a host had finished.
+        let has_closed = |&host: &HostIndex| {
+            let peer = self.roster.peers[host as usize];
+            peer.has_closed && peer.presence != Presence::Finished
+        };
+        self.is_own_place_closed()
+            || !self.has_taken_part && self.has_begun() && self.holders().iter().any(has_closed)
+    }
+
     /// Whether some shard has no rank in the job, and a spare has taken the place of one.
     ///
     /// The agents would rather wait for a silent host than lose the last copy, and admit no spare meanwhile. They can't know
     /// that the host's launcher will kill its ranks if it ever returns.
     fn has_given_a_shard_away(&self) -> bool {
         let Some(size) = self.replica_size.filter(|_| self.has_begun()) else { return false };
+        if self.is_quorum(|place| !self.is_held_firmly(place)) {
+            // Those hosts may be training beyond a split. If they are dead, the ranks here fail after their `timeout`.
+            return false;
+        }
         let (mut rank, mut held, mut moved) = (0, BTreeSet::new(), BTreeSet::new());
         for place in 0..self.config.places {
             let Title { host, term } = self.roster.title(place);
@@ -521,6 +599,14 @@ impl Gossip {
     fn count(&mut self, now: Duration, voter: HostIndex, claim: Claim) {
         let is_open = claim.title.term > self.roster.title(claim.place).term;
         if is_open && self.place_of(self.me).is_none() && self.election.count(now, voter, claim) {
+            let previous = self.roster.peers[self.roster.title(claim.place).host as usize];
+            self.inherited_close =
+                (previous.has_closed && self.has_begun()).then_some(self.roster.run);
+            // Launchers count the spares towards a majority, and agents don't. So this may be the side that can't train.
+            if previous.id.is_some() && !self.is_quorum(|place| self.is_held_firmly(place)) {
+                let trial = Trial { title: claim.title, run: self.roster.run };
+                self.roster.trials.insert(claim.place, trial);
+            }
             self.roster.moved.insert(claim.place, claim.title);
         }
     }
@@ -557,8 +643,9 @@ impl Gossip {
 
     /// Writes this launcher's own entry, over whatever others remember of its predecessor.
     fn sign(&mut self) {
+        let (id, joined, has_closed) = (Some(self.id), self.joined, self.is_own_place_closed());
         self.roster.peers[self.me as usize] =
-            Peer { id: Some(self.id), age: 0, presence: Presence::Here, joined: self.joined };
+            Peer { id, age: 0, presence: Presence::Here, joined, has_closed };
     }
 
     fn tell_some(&mut self, count: usize, purpose: Purpose) {

@@ -54,6 +54,8 @@ pub struct Peer {
     pub presence: Presence,
     /// A bit for each of its first 32 ranks, set while that rank is in the job.
     pub joined: u32,
+    /// All ranks of its place have left the run on purpose, and have done nothing in it since.
+    pub has_closed: bool,
 }
 
 impl Peer {
@@ -71,6 +73,16 @@ pub struct Title {
     pub host: HostIndex,
 }
 
+/// A title that was won while the agents' quorum may have been out of reach. The greater one is the later news.
+///
+/// It ends with a higher title: by one term if the place is given back, and by two if its winner is confirmed. So a launcher that
+/// gives a place back on old news, as after a pause, can't unseat a spare that works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Trial {
+    pub title: Title,
+    pub run: u32,
+}
+
 /// One launcher's picture of the job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -85,14 +97,16 @@ pub struct Roster {
     pub peers: Vec<Peer>,
     /// The places that have changed hands.
     pub moved: BTreeMap<Place, Title>,
+    /// The last trial of each place that has had one.
+    pub trials: BTreeMap<Place, Trial>,
 }
 
 impl Roster {
     pub fn new(hosts: usize) -> Roster {
-        let peers =
-            vec![Peer { id: None, age: Age::MAX, presence: Presence::Here, joined: 0 }; hosts];
-        let (finishes, moved) = (BTreeMap::new(), BTreeMap::new());
-        Roster { run: 0, worked: None, verdict: None, finishes, peers, moved }
+        let (age, presence) = (Age::MAX, Presence::Here);
+        let peers = vec![Peer { id: None, age, presence, joined: 0, has_closed: false }; hosts];
+        let (finishes, moved, trials) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        Roster { run: 0, worked: None, verdict: None, finishes, peers, moved, trials }
     }
 
     /// Where a rank has finished, unless another has committed an iteration since. That rank has then only left early.
@@ -108,6 +122,11 @@ impl Roster {
 
     pub fn title(&self, place: Place) -> Title {
         self.moved.get(&place).copied().unwrap_or(Title { term: 0, host: place })
+    }
+
+    /// Whether the place's host must give it back if the previous one turns out to be alive.
+    pub fn is_on_trial(&self, place: Place) -> bool {
+        self.trials.get(&place) == Some(&Trial { title: self.title(place), run: self.run })
     }
 
     pub fn grow_older(&mut self) {
@@ -142,6 +161,10 @@ impl Roster {
         }
         for (place, title) in other.moved {
             self.moved.insert(place, title.max(self.title(place)));
+        }
+        for (place, theirs) in other.trials {
+            let ours = self.trials.entry(place).or_insert(theirs);
+            *ours = theirs.max(*ours);
         }
     }
 }

@@ -583,6 +583,149 @@ fn spares_start_a_run_again_that_has_lost_all_of_its_hosts() {
     });
 }
 
+impl Job {
+    /// Cuts `side` off from the rest, whose agents can admit no spare. Returns the places' hosts as the split ends.
+    fn split(&mut self, side: &[usize], seconds: u64) -> Vec<HostIndex> {
+        let hosts = self.launchers.len();
+        side.iter().for_each(|&host| self.host(host).side = 1);
+        (self.config.places as usize..hosts).for_each(|it| self.host(it).kept_out = Some(0));
+        self.pass(seconds);
+        side.iter().for_each(|&host| self.host(host).side = 0);
+        self.host(hosts - 1).gossip.holders()
+    }
+}
+
+#[test]
+fn a_side_without_the_agents_quorum_gives_back_the_places_that_its_spares_took() {
+    // In the last, spares take the places of all copies of a shard.
+    let splits = [(5, 2, &[0, 1, 2][..]), (4, 2, &[0, 1]), (4, 3, &[0, 1, 2])];
+    for (places, spares, side) in splits {
+        for_each_job(places, spares, |job| {
+            for _ in 0..2 {
+                let first = Vec::from_iter(0..places);
+                assert_ne!(job.split(side, 90), first);
+                for _ in 0..200 {
+                    job.now += STEP;
+                    job.step();
+                    // Even a moment's change would kill ranks.
+                    for &host in side {
+                        let gossip = &job.host(host).gossip;
+                        assert_eq!((gossip.holders(), gossip.roster.run), (first.clone(), 0));
+                    }
+                }
+                job.assert_whole(0);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_spare_on_trial_keeps_its_place_once_the_agents_have_admitted_it() {
+    for_each_job(2, 1, |job| {
+        job.host(0).is_paused = true;
+        job.pass(60);
+        job.host(0).is_paused = false;
+        job.pass(5);
+        assert_eq!(job.host(0).gossip.holders(), [2, 1]);
+    });
+}
+
+#[test]
+fn a_host_that_wakes_to_old_news_of_a_trial_does_not_unseat_the_spare() {
+    for is_restarted in [false, true] {
+        for_each_job(4, 2, |job| {
+            (4..6).for_each(|spare| job.host(spare).kept_out = Some(0));
+            (0..2).for_each(|host| job.host(host).is_paused = true);
+            job.pass(90);
+            let sender = &mut job.host(2).gossip;
+            sender.outbox.push((0, Purpose::Tell));
+            let (_, queued) = sender.poll_message().unwrap();
+            for spare in 4..6 {
+                job.host(spare).kept_out = is_restarted.then_some(1);
+            }
+            job.report(2, if is_restarted { Health::Lost } else { Health::Working });
+            job.pass(5);
+            let holders = job.host(2).gossip.holders();
+            assert!(job.host(0).gossip.handle_message(TIMEOUT, queued));
+            job.host(0).is_paused = false;
+            job.pass(5);
+            assert_eq!(job.host(0).gossip.holders(), holders);
+        });
+    }
+}
+
+#[test]
+fn a_spare_on_trial_keeps_its_place_from_a_new_launcher() {
+    for_each_job(4, 2, |job| {
+        (4..6).for_each(|spare| job.host(spare).kept_out = Some(0));
+        job.kill(&[0, 1]);
+        job.pass(90);
+        job.boot(0);
+        job.pass(5);
+        job.assert_whole(0);
+        assert_eq!(job.host(0).gossip.duty(), Duty::Wait);
+    });
+}
+
+#[test]
+fn a_run_that_has_lost_most_of_its_hosts_starts_again_on_spares() {
+    for_each_job(4, 4, |job| {
+        (4..8).for_each(|spare| job.host(spare).kept_out = Some(0));
+        (0..3).for_each(|host| job.host(host).is_paused = true);
+        job.pass(90);
+        job.report(3, Health::Lost);
+        job.pass(5);
+        (0..3).for_each(|host| job.host(host).is_paused = false);
+        job.pass(5);
+        job.assert_whole(1);
+        assert_eq!(job.host(0).gossip.duty(), Duty::Wait);
+    });
+}
+
+#[test]
+fn spares_do_not_start_a_run_again_whose_hosts_died_after_closing() {
+    for dead in [&[0][..], &[0, 1]] {
+        for_each_job(2, 3, |job| {
+            (0..2).for_each(|host| job.host(host).gossip.set_closed(true));
+            job.pass(3);
+            (0..2).for_each(|host| job.report(host, Health::Unknown));
+            (2..5).for_each(|spare| job.report(spare, Health::Lost));
+            job.kill(dead);
+            job.pass(60);
+            let mut left = job.launchers.iter().flatten();
+            assert!(left.all(|it| it.gossip.has_finished() && it.gossip.roster.run == 0));
+            assert!(job.endings.iter().all(|&it| it == Ending::Finished));
+        });
+    }
+}
+
+#[test]
+fn a_run_starts_again_that_went_on_after_a_spare_replaced_a_host_that_had_closed() {
+    for_each_job(3, 1, |job| {
+        job.host(0).gossip.set_closed(true);
+        job.pass(3);
+        job.kill(&[0]);
+        job.pass(40);
+        job.commit(3, 7);
+        job.report(3, Health::Lost);
+        job.pass(5);
+        job.assert_whole(1);
+    });
+}
+
+#[test]
+fn a_roster_of_4096_hosts_with_32_ranks_each_fits_in_a_datagram() {
+    let runs = Budget::new(0, Duration::MAX);
+    let config = Config { slots: vec![32; 4096], places: 4000, host_timeout: TIMEOUT, runs };
+    let mut gossip = Gossip::new(config, 0, 0);
+    gossip.set_ranks(u32::MAX, Some(32));
+    gossip.handle_tick(STEP, Health::Working);
+    let own = gossip.roster.peers[0];
+    gossip.roster.peers.fill(own);
+    // The rest of the 65,507 bytes is for places that have moved.
+    assert!(postcard::to_stdvec(&gossip.poll_message().unwrap().1).unwrap().len() < 55_000);
+}
+
 // Each of the following passes for as long as its fault shows. The README lists them as known issues.
 
 #[test]
@@ -639,4 +782,17 @@ fn still_open_a_spare_in_a_dead_hosts_place_starts_a_run_again_whose_ranks_had_a
         let first = job.host(0).gossip.duty();
         assert_eq!(first, Duty::Run { run: 1, place: 0 }, "the fault no longer shows");
     });
+}
+
+#[test]
+fn still_open_a_side_with_most_hosts_that_takes_the_job_for_lost_starts_it_again() {
+    // A side has no rank at all, or lacks a shard and has half of the places.
+    for (places, spares, side) in [(2, 3, [0, 1]), (4, 2, [0, 2])] {
+        for_each_job(places, spares, |job| {
+            (places..places + spares).for_each(|spare| job.report(spare as usize, Health::Unknown));
+            job.split(&side, 90);
+            job.pass(5);
+            assert_eq!(job.host(0).gossip.roster.run, 1, "the fault no longer shows");
+        });
+    }
 }
