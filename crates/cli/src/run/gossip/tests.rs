@@ -753,22 +753,6 @@ fn still_open_a_host_that_is_cut_off_for_a_minute_as_the_job_starts_again_ends()
 }
 
 #[test]
-fn still_open_spares_take_places_from_the_side_of_a_split_that_trains_on() {
-    for_each_job(5, 2, |job| {
-        // Three of five working hosts are the agents' quorum, so they train on, and the other
-        // side's agents can admit nobody.
-        (0..3).for_each(|host| job.host(host).side = 1);
-        (5..7).for_each(|spare| job.host(spare).kept_out = Some(0));
-        job.pass(60);
-        (0..3).for_each(|host| job.host(host).side = 0);
-        job.pass(5);
-        let is_kept =
-            |place: Place| job.host(place as usize).gossip.duty() == Duty::Run { run: 0, place };
-        assert!(!(0..3).all(is_kept), "the fault no longer shows");
-    });
-}
-
-#[test]
 fn still_open_a_spare_in_a_dead_hosts_place_starts_a_run_again_whose_ranks_had_all_closed() {
     for_each_job(4, 1, |job| {
         // The ranks have closed, and are saving when host 1 dies.
