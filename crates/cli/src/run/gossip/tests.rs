@@ -726,6 +726,23 @@ fn a_roster_of_4096_hosts_with_32_ranks_each_fits_in_a_datagram() {
     assert!(postcard::to_stdvec(&gossip.poll_message().unwrap().1).unwrap().len() < 55_000);
 }
 
+#[test]
+fn a_spare_in_a_dead_hosts_place_does_not_start_a_run_again_whose_ranks_had_all_closed() {
+    for_each_job(4, 1, |job| {
+        // The ranks have closed, and are saving when host 1 dies.
+        (0..4).for_each(|host| job.host(host).gossip.set_closed(true));
+        job.kill(&[1]);
+        job.pass(50);
+        assert_eq!(job.host(4).gossip.duty(), Duty::Run { run: 0, place: 1 });
+        // The others fail and are restarted. Of all that get `StateLost`, the spare's exits first.
+        job.report(4, Health::Lost);
+        job.pass(5);
+        let first = job.host(0).gossip.duty();
+        assert_eq!(first, Duty::Run { run: 0, place: 0 });
+        assert!(job.host(0).gossip.has_finished());
+    });
+}
+
 // Each of the following passes for as long as its fault shows. The README lists them as known issues.
 
 #[test]
@@ -749,22 +766,6 @@ fn still_open_a_host_that_is_cut_off_for_a_minute_as_the_job_starts_again_ends()
         job.host(0).side = 1;
         job.pass(60);
         assert!(job.launchers[0].is_none(), "the fault no longer shows");
-    });
-}
-
-#[test]
-fn still_open_a_spare_in_a_dead_hosts_place_starts_a_run_again_whose_ranks_had_all_closed() {
-    for_each_job(4, 1, |job| {
-        // The ranks have closed, and are saving when host 1 dies.
-        (0..4).for_each(|host| job.host(host).gossip.set_closed(true));
-        job.kill(&[1]);
-        job.pass(50);
-        assert_eq!(job.host(4).gossip.duty(), Duty::Run { run: 0, place: 1 });
-        // The others fail and are restarted. Of all that get `StateLost`, the spare's exits first.
-        job.report(4, Health::Lost);
-        job.pass(5);
-        let first = job.host(0).gossip.duty();
-        assert_eq!(first, Duty::Run { run: 1, place: 0 }, "the fault no longer shows");
     });
 }
 
