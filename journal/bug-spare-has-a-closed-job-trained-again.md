@@ -16,4 +16,4 @@ had closed, and a spare often came first.
 **Cost.** None known.
 
 **Attempts to break it.** An independent check found no second run when a rank was out as the others closed and failed, or when a host died in a final save that the others completed.
-But [a spare that has taken a dead host's place](bug-spare-in-a-dead-hosts-place-trains-again.md) still starts one.
+But [a spare that had taken a dead host's place](bug-spare-in-a-dead-hosts-place-trains-again.md) still started one, which is now fixed too.

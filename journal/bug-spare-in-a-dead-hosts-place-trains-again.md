@@ -15,4 +15,4 @@ A close is known only once the rank's process has exited and its launcher has sa
 **Test.** `tests/test_launcher_verdicts.py`: `test_a_spare_that_replaces_a_host_whose_ranks_had_closed_does_not_train_again`, and the one after it for drained ranks. `crates/cli/src/run/gossip/tests.rs`:
 `spares_do_not_start_a_run_again_whose_hosts_died_after_closing`, and the one after it for a job that goes on.
 
-**Cost.** A higher wire version. To make room in the datagram, a launcher's id has 28 bits, and no longer 32.
+**Cost.** A higher wire version. To make room in the datagram, a launcher's id has 28 bits, and no longer 32. That keeps datagrams at their size. (Beyond the documented 4,096 hosts they may not fit, as before.)
