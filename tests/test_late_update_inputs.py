@@ -162,6 +162,25 @@ def test_a_layer_that_has_no_weights_yet_does_not_stop_a_late_update():
     assert run_late(lambda: layer.out_features, lambda: None) == 1
 
 
+@pytest.mark.parametrize("offset", [0, 2])
+def test_a_shard_of_a_larger_buffer_does_not_stop_a_late_update(offset):
+    """FSDP2's gradients are such shards."""
+    torch = pytest.importorskip("torch")
+    from torch.distributed.tensor import DTensor, Shard, init_device_mesh
+
+    torch.distributed.init_process_group(
+        "gloo", store=torch.distributed.HashStore(), rank=0, world_size=1
+    )
+    try:
+        shard = DTensor.from_local(
+            torch.ones(4)[offset:], init_device_mesh("cpu", (1,)), [Shard(0)]
+        )
+        assert run_late(lambda: shard.to_local()[0].item(), lambda: None) == 1
+        assert run_late(lambda: shard.to_local()[0].item(), lambda: shard.zero_()) == "refused"
+    finally:
+        torch.distributed.destroy_process_group()
+
+
 UNSEEN = pytest.mark.xfail(strict=True, reason="its place would not show whether `update` used it")
 
 

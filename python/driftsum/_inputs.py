@@ -319,6 +319,8 @@ def _sparse_parts(tensor: Any) -> list[Any]:
 def _has_storage(tensor: Any) -> bool:
     """Sparse tensors have none, and neither do those that wrap another, such as a `DTensor`."""
     try:
-        return bool(tensor.data_ptr() and tensor.untyped_storage().nbytes())
+        # A wrapper's own `data_ptr` is its offset, so only the storage's tells.
+        storage = tensor.untyped_storage()
+        return bool(tensor.data_ptr() and storage.data_ptr() and storage.nbytes())
     except RuntimeError:
         return False
