@@ -73,3 +73,43 @@ def test_a_late_update_uses_the_weights_that_autocast_had_cached(launch):
     on_time, late = (launch([[0]], replica_size=1)[0] for _ in range(2))
     expected = on_time.run(lambda comm: run_the_model_after_the_step(comm, None))
     assert late.run(lambda comm: run_the_model_after_the_step(comm, 1)) == expected
+
+
+CASTS = {
+    "cached": MODES["autocast"],
+    "uncached": lambda: torch.autocast("cpu", torch.bfloat16, cache_enabled=False),
+    "off": lambda: torch.autocast("cpu", enabled=False),
+}
+
+
+def run_the_model_around_the_step(comm, late, around, by_the_test):
+    """The loop's test applies a late update, or else the next block does."""
+    model, seen = torch.nn.Linear(1, 1, bias=False), []
+    torch.nn.init.ones_(model.weight)
+
+    def forward():
+        with MODES["autocast"]():
+            seen.append(model(torch.ones(1)).item())
+
+    def update():
+        forward()
+        model.weight.data += 1
+        forward()
+
+    for _ in range(3):
+        if by_the_test and comm.committed == 3:
+            break
+        block = comm.iteration(update)
+        with contextlib.suppress(driftsum.Timeout), CASTS[around](), block as it:
+            forward()
+            if it.number == late:
+                it._attempt = LateVote(it._attempt)
+    return seen
+
+
+@pytest.mark.parametrize("by_the_test", [False, True])
+@pytest.mark.parametrize("around", CASTS)
+def test_autocast_caches_the_same_for_a_late_update(launch, around, by_the_test):
+    on_time, late = (launch([[0]], replica_size=1)[0] for _ in range(2))
+    expected = on_time.run(lambda c: run_the_model_around_the_step(c, None, around, by_the_test))
+    assert late.run(lambda c: run_the_model_around_the_step(c, 1, around, by_the_test)) == expected

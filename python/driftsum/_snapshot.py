@@ -30,8 +30,9 @@ from driftsum._inputs import LEAVES, Inputs, fingerprints, names_in, place
 from driftsum._reference import Array
 
 Restore = Callable[[], contextlib.AbstractContextManager[None]]
-# Whether PyTorch is in inference mode, whether it records gradients, and autocast's type by device.
-_Modes = tuple[bool, bool, dict[str, Any]]
+# Whether PyTorch is in inference mode, whether it records gradients, autocast's type by device,
+# whether autocast caches its casts, and how many of its regions are open.
+_Modes = tuple[bool, bool, dict[str, Any], bool, int]
 
 _UNSET: Any = object()
 _STANDARD = sysconfig.get_path("stdlib")
@@ -251,7 +252,32 @@ def _modes() -> _Modes | None:
         device: torch.get_autocast_dtype(device) if torch.is_autocast_enabled(device) else None
         for device in ("cpu", "cuda")
     }
-    return torch.is_inference_mode_enabled(), torch.is_grad_enabled(), casts
+    cache = torch.is_autocast_cache_enabled(), _autocast_depth(torch)
+    return torch.is_inference_mode_enabled(), torch.is_grad_enabled(), casts, *cache
+
+
+def _autocast_depth(torch: Any) -> int:
+    """PyTorch tells it only as it changes it. It drops its cached casts when it is back at 0."""
+    torch.autocast_increment_nesting()
+    return int(torch.autocast_decrement_nesting())
+
+
+def _set_autocast_depth(torch: Any, depth: int) -> None:
+    while _autocast_depth(torch) < depth:
+        torch.autocast_increment_nesting()
+    while _autocast_depth(torch) > depth:
+        torch.autocast_decrement_nesting()
+
+
+def drop_cached_casts() -> None:
+    """Under `torch.autocast`, `update` would use the copies of the weights that the body has made.
+
+    Those are gone if `update` is late, and can't be made again. So no `update` gets or leaves any.
+    """
+    torch: Any = sys.modules.get("torch")
+    # Another thread may be in the middle of importing it.
+    if hasattr(torch, "autocast") and _autocast_depth(torch):
+        torch.clear_autocast_cache()
 
 
 @contextlib.contextmanager
@@ -259,7 +285,7 @@ def _restore_modes(saved: _Modes | None) -> Iterator[None]:
     """The loop's test of `comm.committed` is outside any `with` that was around the block."""
     with contextlib.ExitStack() as stack:
         if saved and (later := _modes()):
-            torch, (inference, grad, casts) = sys.modules["torch"], saved
+            torch, (inference, grad, casts, caches, depth) = sys.modules["torch"], saved
             if inference != later[0]:
                 stack.enter_context(torch.inference_mode(inference))
             if grad != torch.is_grad_enabled():
@@ -267,6 +293,11 @@ def _restore_modes(saved: _Modes | None) -> Iterator[None]:
             for device, dtype in casts.items():
                 if dtype != later[2][device]:
                     stack.enter_context(torch.autocast(device, dtype, enabled=dtype is not None))
+            stack.callback(torch.set_autocast_cache_enabled, later[3])
+            torch.set_autocast_cache_enabled(caches)
+            stack.callback(_set_autocast_depth, torch, _autocast_depth(torch))
+            _set_autocast_depth(torch, depth)
+            stack.callback(drop_cached_casts)
         yield
 
 
