@@ -15,3 +15,4 @@ It got the `ConfigError` for [a call that nothing catches](bug-own-call-in-a-loo
 
 **Attempts to break it.** An independent check asked the rule about seven forms of `with`, on one line and on several, as items are made, entered and left. None that catches the error was refused.
 A call in the first of two items is let through, although nothing catches it.
+That stays, as [one of the doubts](bug-own-call-in-a-loop-kills-survivors.md): items on one line can be told apart only by their bytecode, and a mistake there would refuse a right script.

@@ -20,3 +20,5 @@ or if a handler in the loop assigns the result of a call or an attribute, which 
 
 **Cost.** The loops that no longer wait [may make one iteration too many](bug-late-update-reads-what-no-snapshot-covers.md), as before. An error of `update` in the extra wait is raised after the `try`, so that handler can't catch it.
 [Some harm remains](bug-extra-wait-delays-a-loop.md).
+
+**Attempts to break it.** An independent check found [three loops that the rules missed](bug-extra-wait-comes-between-a-copy-and-its-count.md). It read the handling of errors and of Ctrl-C, and found nothing beyond the cost above.

@@ -14,3 +14,4 @@ Status: fixed
 **Cost.** None known. If the loop has used a generator, it is left as the loop left it, so the update's numbers may be drawn again.
 
 **Attempts to break it.** An independent check read the fix and ran its tests, and found nothing beyond the cost above.
+A second one ran seven ways to draw, late and on time. A pending Gaussian of Python or NumPy, Philox, dropout and a bound method of `random.Random` were right. [One of NumPy's crashed](bug-late-update-fails-on-a-cython-function.md), and [`spawn` was wrong](bug-late-update-spawns-other-seeds.md).

@@ -20,6 +20,9 @@ Status: open
   exists was sound, but then a single idle thread brought the false alarm back. For the log none is possible: `file.write(f(file.read()))` makes the same calls whether the file holds a log or the weights.
 
 An `update` that the test of `comm.committed` applies runs outside any `with` that was around its block, such as a lock or a CUDA stream. Only [PyTorch's modes](bug-late-update-loses-pytorch-s-modes.md) are set again. Enter the rest inside `update`.
+Two fixes for locks were built and run, and not kept. Each noted which locks in the callers' variables were held at the timeout, and each mended that lock but broke a right loop.
+To leave the `update` to the next block, which holds the lock again, made one iteration too many. To take the locks around the `update` blocked one that takes a lock by itself, which another thread had held
+at the timeout: a `threading.Lock` doesn't say who holds it. After the last iteration there is no next block, so the only other choice is to run `update` without the lock, as now.
 
 Two lesser cases have no test. If both `update` and the loop change one variable, the loop's value wins. And if `update` writes to an element
 that the loop has meanwhile set to the value that it already had, the update's value wins.

@@ -15,3 +15,4 @@ after the update. If they now reach a part of the state that they did not reach 
 **Cost.** Four calls of `save` for such an update. If all replicas do this, they get `StateLost`. There is no check without `share_state`, or under `Replica`.
 
 **Attempts to break it.** An independent check read the fix and ran its tests, and found nothing beyond the cost above.
+A second one had `update` keep the cleared buffer in a list, swap views of it, and wrap it in a tensor. None gave a wrong state.

@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** None known.
 
 **Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.
+A second one closed or aborted with such a call in flight, and then waited. Neither gave a success without the sum, or a changed input.

@@ -14,3 +14,4 @@ Status: fixed
 **Cost.** A pipe for each rank.
 
 **Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.
+A second one waited for `all_gather`, `broadcast` and `reduce_scatter` after `close()` and after `abort()`, once others had made more calls. All six were right.

@@ -4,6 +4,7 @@ The loops are at the top level, since a nested function reaches its rank without
 """
 
 import contextlib
+import fileinput
 import sys
 import threading
 
@@ -168,3 +169,133 @@ def test_update_does_not_run_as_part_of_a_trace_function(run):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call in a test may have effects")
 def test_a_loop_that_gives_up_by_an_event_does_not_wait_again(run):
     assert run(lambda comm: stop_by_an_event(comm, driftsum.Timeout)) == 1
+
+
+def step(comm, model):
+    with comm.iteration(model.update) as it:
+        if it.number == 1:
+            it._attempt = LateVote(it._attempt)
+
+
+def copy_in_a_handler(comm, model):
+    try:
+        step(comm, model)
+    except driftsum.Timeout:
+        return dict(vars(model))
+    return None
+
+
+def copy_after_each_block(comm, model):
+    with contextlib.suppress(driftsum.Timeout):
+        step(comm, model)
+    return dict(vars(model))
+
+
+def copy_by_a_function(comm, model):
+    copy = {}
+    try:
+        step(comm, model)
+    except driftsum.Timeout:
+        copy.update(vars(model))
+    return copy
+
+
+def save_what_a_function_returns(comm, function):
+    """Gives by how much each copy is older than the count that is saved with it."""
+    model, ages = Model(), set()
+    while model.steps < 3:
+        copy = function(comm, model)
+        if copy:
+            ages.add(model.steps - copy["steps"])
+    return ages
+
+
+@pytest.mark.parametrize("function", [copy_in_a_handler, copy_after_each_block])
+def test_a_copy_that_a_called_function_returns_is_saved_with_its_own_count(run, function):
+    assert run(lambda comm: save_what_a_function_returns(comm, function)) == {0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any call may keep a copy")
+def test_a_copy_that_only_a_call_keeps_is_saved_with_its_own_count(run):
+    assert run(lambda comm: save_what_a_function_returns(comm, copy_by_a_function)) == {0}
+
+
+def save_a_variable_that_the_handler_has_copied(comm):
+    weight, saved = 0, []
+
+    def update():
+        nonlocal weight
+        weight += 1
+
+    while weight < 3:
+        copy = None
+        try:
+            with comm.iteration(update) as it:
+                if it.number == 1:
+                    it._attempt = LateVote(it._attempt)
+        except driftsum.Timeout:
+            copy = weight
+        if copy:
+            saved.append((copy, comm.committed))
+    return saved
+
+
+def test_a_variable_that_the_handler_has_copied_is_saved_with_its_own_count(run):
+    assert run(save_a_variable_that_the_handler_has_copied) == [(1, 1)]
+
+
+def return_the_loss(comm, model):
+    loss = np.ones(1)
+    with contextlib.suppress(driftsum.Timeout):
+        step(comm, model)
+    return loss.item()
+
+
+def break_by_the_count(comm):
+    model = Model()
+    for _ in range(9):
+        return_the_loss(comm, model)
+        if model.steps >= 2:
+            break
+    return model.steps
+
+
+def test_a_function_that_returns_something_else_still_lets_its_loop_catch_up(run):
+    assert run(break_by_the_count) == 2
+
+
+def read_plainly(path):
+    return int(path.read_text())
+
+
+def read_through_a_library(path):
+    return int(next(iter(fileinput.FileInput(path))))
+
+
+def clear_a_file_in_the_handler(comm, path, gradient_in):
+    weights = []
+    comm.share_state(lambda: weights, weights.extend)
+    try:
+        while len(weights) < 2:
+            try:
+                with comm.iteration(lambda: weights.append(gradient_in(path))) as it:
+                    path.write_text("1")
+                    if it.number == 1:
+                        it._attempt = VoteThatStands(it._attempt)
+            except driftsum.Timeout:
+                path.write_text("0")
+    except driftsum.StateLost:
+        return "lost"
+    return weights
+
+
+def test_a_loop_does_not_end_on_an_update_that_has_read_a_changed_file(run, tmp_path):
+    outcome = run(lambda comm: clear_a_file_in_the_handler(comm, tmp_path / "g", read_plainly))
+    assert outcome in ("lost", [1, 1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only running it shows the read")
+def test_a_loop_does_not_end_on_an_update_whose_library_has_read_a_changed_file(run, tmp_path):
+    path = tmp_path / "g"
+    outcome = run(lambda comm: clear_a_file_in_the_handler(comm, path, read_through_a_library))
+    assert outcome in ("lost", [1, 1])

@@ -210,3 +210,14 @@ def test_an_iterator_that_had_no_item_left_at_the_vote_may_be_asked_for_more():
     assert run_late(lambda: next(batches, 0), lambda: None) == 0
     next(batches := iter([1]))
     assert run_late(lambda: next(batches, 0), lambda: next(batches, None)) == 0
+
+
+def test_an_update_may_reach_a_function_that_cython_has_compiled():
+    draw = np.random.default_rng(1).normal
+    assert run_late(lambda: draw(), draw) == np.random.default_rng(1).normal()
+
+
+def test_a_seed_that_both_the_loop_and_the_update_spawn_from_is_noticed():
+    seed = np.random.SeedSequence(1)
+    assert run_late(lambda: seed.spawn(1)[0].spawn_key, lambda: seed.spawn(1)) in ((0,), "refused")
+    assert run_late(lambda: seed.entropy, lambda: seed.spawn(1)) == 1

@@ -7,6 +7,7 @@ leaves the statement that holds the block. In any doubt it does nothing, and the
 
 import ast
 import sys
+from collections.abc import Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
@@ -21,6 +22,9 @@ if TYPE_CHECKING:
 # A frame is traced only while its thread has a trace function, which is called for each new frame.
 # This one gives None, for "don't trace it", and runs no Python: `getattr(frame, "call", None)`.
 _TRACE_NO_OTHERS: Any = getattr
+# Code that may read a file has one of these as a word in a name.
+_READS_A_FILE = {"open", "read", "load", "file", "loadtxt", "genfromtxt", "fromfile", "memmap"}
+_KEEPERS = ast.Assign, ast.AnnAssign, ast.NamedExpr, ast.Return
 
 
 def catch_up_after_the_statement(late: "Iteration", test: LoopTest, inputs: Inputs) -> None:
@@ -30,9 +34,14 @@ def catch_up_after_the_statement(late: "Iteration", test: LoopTest, inputs: Inpu
     # Ctrl-C, or another signal's exception, asks for an end to waiting.
     if not isinstance(sys.exc_info()[1], Error):
         return
+    # A changed file shows only once `update` has run. Then only a block can fetch a right state.
+    if inputs.has_a_name_with(_READS_A_FILE):
+        return
     frame, loop = test.place
-    own = [it for it in loop.body if _holds(it, frame) and not _may_keep_a_copy(it)]
-    if own and is_as_in_its_file(frame.f_code) and not _is_in_a_context(frame, own[-1]):
+    own = [it for it in loop.body if _holds(it, frame)]
+    if not own or not is_as_in_its_file(frame.f_code) or _is_in_a_context(frame, own[-1]):
+        return
+    if not any(_may_keep_a_copy(*it, inputs) for it in _callers(frame, own[-1])):
         frame.f_trace = _Tracer(late, test, loop, own[-1])
         sys.settrace(_TRACE_NO_OTHERS)
 
@@ -91,11 +100,41 @@ class _Tracer:
             raise failure
 
 
-def _may_keep_a_copy(statement: ast.stmt) -> bool:
-    """Of the state, in a handler. The next line may save it, with what it takes for its count."""
-    handlers = (it for it in ast.walk(statement) if isinstance(it, ast.ExceptHandler))
-    values = (it.value for each in handlers for it in ast.walk(each) if isinstance(it, ast.Assign))
-    return any(isinstance(it, ast.Call | ast.Attribute) for each in values for it in ast.walk(each))
+def _callers(loop_frame: FrameType, statement: ast.stmt) -> Iterator[tuple[FrameType, ast.AST]]:
+    """The program's frames from the block out to the loop, each with what it runs before the wait.
+
+    They have their source, or `_is_in_a_context` would have said so.
+    """
+    frame = sys._getframe()
+    while (frame := frame.f_back or loop_frame) is not loop_frame:
+        if frame.f_globals.get("__package__") != "driftsum":
+            nodes = ast.walk(parse(frame.f_code) or statement)
+            around = [it for it in nodes if isinstance(it, ast.FunctionDef) and _holds(it, frame)]
+            yield from ((frame, it) for it in around[-1:])
+    yield loop_frame, statement
+
+
+def _may_keep_a_copy(frame: FrameType, code: ast.AST, inputs: Inputs) -> bool:
+    """Of the state, after the block. The loop's next line may save it, with a count one too high.
+
+    That is a value that names an input of `update`. In a handler it is also any call or attribute.
+    """
+    handlers = (it for it in ast.walk(code) if isinstance(it, ast.ExceptHandler))
+    kept = (it for each in handlers for it in _kept_after(frame.f_lineno, each))
+    if any(isinstance(it, ast.Call | ast.Attribute) for it in kept):
+        return True
+    scope = {**frame.f_globals, **frame.f_locals}
+    names = {it.id for it in _kept_after(frame.f_lineno, code) if isinstance(it, ast.Name)}
+    return any(inputs.includes(name, scope[name]) for name in names & scope.keys())
+
+
+def _kept_after(line: int, code: ast.AST) -> Iterator[ast.AST]:
+    """All parts of the values that `code` assigns or returns below the statement on `line`."""
+    withs = (it for it in ast.walk(code) if isinstance(it, ast.With))
+    end = min((it.end_lineno or 0 for it in withs if it.lineno == line), default=line)
+    for it in ast.walk(code):
+        if isinstance(it, _KEEPERS) and it.value and it.lineno > end:
+            yield from ast.walk(it.value)
 
 
 def _is_in_a_context(loop_frame: FrameType, statement: ast.stmt) -> bool:

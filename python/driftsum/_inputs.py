@@ -84,6 +84,10 @@ class Inputs:
             return name in self._names or any(name in it.__code__.co_freevars for it in functions)
         return id(value) in self._found and not issubclass(type(value), ModuleType)
 
+    def has_a_name_with(self, words: set[str]) -> bool:
+        """Whether the program's code among them uses a name that has one of these words."""
+        return any(words.intersection(name.split("_")) for name in self._names)
+
     def moved_iterators(self) -> list[Any]:
         """Those that have moved, and whose places would show it if they were asked for more."""
         return [
@@ -193,7 +197,9 @@ def _is_ignored(item: Any) -> bool:
     # A call's report and handle lead to its result.
     if _package(kind.__module__) == "driftsum" and kind.__name__ in ("Report", "Handle"):
         return False
-    return _package(kind.__module__) in _IGNORED_PACKAGES or ".tensorboard." in kind.__module__
+    # That of Cython's metaclass is no string.
+    module = str(kind.__module__)
+    return _package(module) in _IGNORED_PACKAGES or ".tensorboard." in module
 
 
 def _is_operator(name: str, value: object) -> bool:
@@ -286,6 +292,9 @@ def _contents(item: Any) -> object:
 
 
 def _is_native_iterator(item: Any) -> bool:
+    """A seed of NumPy's counts as one, of the seeds that it spawns."""
+    if type(item) is np.random.SeedSequence:
+        return True
     return type(item).__module__ in _NATIVE_MODULES and hasattr(type(item), "__next__")
 
 
@@ -293,7 +302,7 @@ def place(iterator: Any) -> object:
     """As much as one of Python's own iterators shows of how far it has come."""
     if type(iterator) is GeneratorType:
         return iterator.gi_frame and iterator.gi_frame.f_lasti
-    if type(iterator) is itertools.count:
+    if type(iterator) in (itertools.count, np.random.SeedSequence):
         return repr(iterator)
     # After its last item it has none left, but its pickle changes once it has been asked for more.
     if type(iterator) is _LIST_ITERATOR and not operator.length_hint(iterator):
