@@ -68,8 +68,7 @@ def run_the_model_after_the_step(comm, late):
     return seen
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch has dropped its cache")
-def test_a_late_update_uses_the_weights_that_autocast_had_cached(launch):
+def test_a_late_update_under_autocast_uses_the_same_weights_as_one_on_time(launch):
     on_time, late = (launch([[0]], replica_size=1)[0] for _ in range(2))
     expected = on_time.run(lambda comm: run_the_model_after_the_step(comm, None))
     assert late.run(lambda comm: run_the_model_after_the_step(comm, 1)) == expected
