@@ -290,6 +290,58 @@ def test_the_watch_between_searches_leaves_right_scripts_alone(launch):
     assert refusals(launch, scripts) == [""] * 3
 
 
+def with_a_mean_teacher(model, iterations, follow):
+    """The teacher gets gradients in these iterations, and `update` clears them unread."""
+
+    def body(iteration):
+        with torch.set_grad_enabled(iteration in iterations):
+            target = teacher(batch(iteration, 1))
+        (model(batch(iteration, 0)) - target).square().mean().backward()
+
+    @torch.no_grad()
+    def update():
+        follow(optimizer.step, list(zip(teacher.parameters(), model.parameters(), strict=True)))
+        teacher.zero_grad()
+
+    teacher, optimizer = copy.deepcopy(model), optim.SGD(model.parameters(), lr=0.1)
+    Replica(model, optimizer, update=update).run(8, body)
+
+
+def averaged_after(step, pairs):
+    step()
+    for old, new in pairs:
+        old.mul_(0.999).add_(new, alpha=0.001)
+
+
+def averaged_before(step, pairs):
+    for old, new in pairs:
+        old.data.lerp_(new, 0.1)
+    step()
+
+
+def averaged_and_trained(step, pairs):
+    averaged_after(step, pairs)
+    for old, _ in pairs:
+        old.sub_(0 if old.grad is None else old.grad, alpha=0.01)
+
+
+@pytest.mark.parametrize("iterations", [(3, 7), range(8)], ids=["seldom", "always"])
+def test_an_average_whose_gradients_are_cleared_unread_is_not_refused(launch, iterations):
+    scripts = [
+        lambda it, follow=follow: with_a_mean_teacher(it, iterations, follow)
+        for follow in (averaged_after, averaged_before, averaged_and_trained)
+    ]
+    after, before, trained = refusals(launch, scripts)
+    assert after == before == ""
+    assert PARAMETER in trained
+
+
+def test_an_average_that_a_replacement_would_lack_is_told_to_go_in_state(launch, monkeypatch):
+    monkeypatch.setenv("TORCHELASTIC_MAX_RESTARTS", "1")
+    [text] = refusals(launch, [lambda it: with_a_mean_teacher(it, [3], averaged_after)])
+    assert "moving average of the model in state=" in text
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a search would find it")
 def test_a_new_parameter_that_is_stepped_once_by_hand_is_refused(launch):
     assert refusals(launch, [lambda it: once(it, is_by_hand=True, is_made_later=True)]) != [""]

@@ -15,6 +15,7 @@ from torch.optim import Optimizer
 from driftsum import ConfigError
 from driftsum._inputs import Inputs
 from driftsum.torch import _outside
+from driftsum.torch._averages import Averages
 from driftsum.torch._digest import digest
 from driftsum.torch._refusals import has_gradient
 from driftsum.torch._state import Stateful, groups_of, has_values, local
@@ -31,7 +32,8 @@ _UPDATES_AFTER_GRADIENT = 16
 _KINDS = Tensor, nn.Parameter, DTensor
 _TRAINS = (
     "`update` trains a parameter that isn't in the model, so Replica would neither average its "
-    "gradient nor heal it. Register it in the model, or pass an nn.ModuleList that holds both"
+    "gradient nor heal it. Register it in the model, or pass an nn.ModuleList that holds both. "
+    "Pass a moving average of the model in state="
 )
 
 
@@ -108,13 +110,24 @@ class Strays:
         before = [self._marks(it) for it in watched]
         stepped: list[Tensor] = []
         with self._heard.update(self._settled, watched, stepped), _outside.noting_steps(stepped):
+            # With heals an average belongs in `state` too, since a replacement would lack it.
+            outside = [] if self._may_heal else [*self._parameters, *self._heard.watched()]
+            averages = Averages(self._model, outside)
             yield
         # The script may have made them since the last search.
         self._hook(stepped)
         self._changed += [
             it for it, old in zip(watched, before, strict=True) if self._marks(it) != old
         ]
+        self._pass_over(averages, set(map(id, stepped)))
         self._updates += 1
+
+    def _pass_over(self, averages: Averages, stepped: set[int]) -> None:
+        """They stay watched: a copy of the model whose rate starts at 0 looks like one at first."""
+        searched = (it for it in self._changed if isinstance(it, Tensor) and id(it) not in stepped)
+        found = averages.among([*searched, *self._heard.by_hand])
+        self._changed = [it for it in self._changed if id(it) not in found]
+        self._heard.by_hand = [it for it in self._heard.by_hand if id(it) not in found]
 
     def _is_trained(self, parameter: Tensor) -> bool:
         """A master weight that gets its gradient only from `update` may be a mere copy."""
@@ -204,6 +217,9 @@ class _Heard:
             optimized = set(map(id, stepped))
             for it in changed:
                 (self._stepped if id(it) in optimized else self.by_hand).append(it)
+
+    def watched(self) -> list[Tensor]:
+        return [it for it, _ in self._recent.values()]
 
     def take_changed(self) -> list[Tensor]:
         changed, self._stepped, self.by_hand = [*self._stepped, *self.by_hand], [], []
