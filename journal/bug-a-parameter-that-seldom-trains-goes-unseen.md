@@ -19,4 +19,12 @@ A `DataLoader`, `Batches`, and `enumerate` or a progress bar over data now count
 **Test.** `test_a_parameter_that_trains_in_one_iteration_is_refused`, `test_a_loader_beside_a_loop_of_one_iteration_is_refused` and `test_the_watch_between_searches_leaves_right_scripts_alone` in `tests/test_replica_outside_the_model.py`.
 
 **Cost.** Only with an `update` of the script's own: one Python call in backward for each outside parameter that gets a gradient, and one in each optimizer's step. Such a parameter stays in memory for 16 updates, or until the loop ends.
-A moving average outside `state` whose unused gradients the script clears is now refused even if it gets them seldom. Compute it under `no_grad`, or put it in `state`.
+If a heal is possible, a moving average outside `state` is now refused even if it gets gradients seldom. A replacement would lack it.
+
+**Attempts to break it.** An independent check ran 27 scripts with a copy of the model, with and without heals, and with the code before and after the fix. The copy was an EMA, an `AveragedModel` or a target network.
+It got gradients never, seldom or always, and the body, `update` or nothing cleared those. [Four right ones were newly refused, and three had been before](bug-a-moving-average-is-taken-for-a-stray.md).
+These all ran: a probe that the body or `on_commit` steps, two optimizers for one `nn.ModuleList`, a wrapper around the optimizer, a compiled step, body and backward, `deepcopy` and `pickle` of a hooked module, a hook that the script adds later, lazy, meta and inference modules, and a frozen sharded teacher that is converted and thawed.
+
+Of 17 kinds of partner in a `zip`, beside loops of one and of four iterations, only a progress bar over a list was newly refused. It was already refused beside the longer loop.
+
+Nothing ran on PyTorch 2.11. Published sources of older versions set `_post_accumulate_grad_hooks`, and call it from FSDP2, as 2.16 does.

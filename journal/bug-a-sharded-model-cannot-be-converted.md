@@ -14,3 +14,6 @@ So a body that finds a parameter swapped first makes new buckets, and binds the 
 **Test.** `test_a_sharded_model_may_be_converted_after_training`, `test_backward_returns_averages_after_the_model_is_converted` and `test_a_conversion_before_a_bodys_backward_is_refused` in `tests/test_replica_outside_the_model.py`.
 
 **Cost.** Two comparisons for each parameter in each iteration. This has not run on a GPU.
+
+**Attempts to break it.** An independent check trained two replicas of one rank each under FSDP2, HSDP and tensor parallelism, with Adam and clipping. It called `to("cpu")` between loops, in `on_commit`, and before saving and loading a checkpoint, and killed and healed one replica on the way.
+The weights were bit for bit those of a run with no conversion and no kill. `tests/test_checkpoints.py`, `tests/test_torch_faults.py` and the tests with TorchTitan passed too, as far as they run without a GPU.

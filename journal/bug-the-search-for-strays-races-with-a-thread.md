@@ -4,11 +4,15 @@ Status: open
 
 **How it showed.** One thread trained a model of 50 layers without pause, while the main thread made 15 `Replica`s with an `update` of its own, and ran each for 5 iterations. The process died of SIGSEGV.
 
-**Cause.** [The search](bug-two-mistakes-go-unseen.md) reads the `grad` of every parameter of the process, before and after 10 of the first 256 bodies, and of one in 256 from then on. PyTorch has no lock around `grad`, and writes it without the GIL.
+**Cause.** [The search](bug-two-mistakes-go-unseen.md) read the `grad` of every parameter of the process, before and after 10 of the first 256 bodies, and of one in 256 from then on. PyTorch has no lock around `grad`, and writes it without the GIL. In both crashes that were traced, the other thread was in `zero_grad`.
 
-**Fix.** None. [Hooks](bug-a-parameter-that-seldom-trains-goes-unseen.md) need no such reading, but don't hear of a gradient that the body assigns itself. To rely on them alone would turn a refusal into silently wrong training.
-To read only what `update` can reach would take a walk through all of that at each search, which may include a whole dataset. Neither was built.
+**Fix.** In part. A search now first walks through what `update` leads to, without reading any tensor, and reads only the gradients of the parameters that it meets. No other parameter was ever refused.
+The script above crashed in two runs of three before, and in none of nine since.
 
-**Test.** `test_the_gradients_of_another_threads_model_are_left_alone` in `tests/test_replica_outside_the_model.py`, which is expected to fail. It looks for the reading, since the crash is a matter of chance.
+It is still open in two cases. One is an `update` that leads to the other thread's model, since it might be what trains that. The other is a walk that fails, or is given up after 200,000 references: the search then reads all gradients, so as to miss no mistake.
+[Hooks](bug-a-parameter-that-seldom-trains-goes-unseen.md) need no such reading, but don't hear of a gradient that the body assigns itself. To rely on them alone would turn a refusal into silently wrong training.
 
-**Cost.** None.
+**Test.** `test_the_gradients_of_another_threads_model_are_left_alone` in `tests/test_replica_outside_the_model.py`, which looks for the reading, since the crash is a matter of chance, and `test_an_assigned_gradient_is_found_however_much_an_update_leads_to`.
+`test_the_gradients_of_a_model_that_update_only_leads_to_are_left_alone` is expected to fail.
+
+**Cost.** The walk, in each search that finds a parameter outside the model: about 0.1 s for a model of 1,000 modules with Adam.

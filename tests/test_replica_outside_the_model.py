@@ -439,3 +439,45 @@ def test_a_conversion_before_a_bodys_backward_is_refused(launch):
         return replica.iteration
 
     assert started(launch, [[0]]).run(script) == [0]
+
+
+def with_a_gradient_that_the_body_assigns(model, log):
+    """No hook hears of it, and only a layer's attribute holds it. `update` also leads to `log`."""
+
+    def body(iteration):
+        loss = (model(batch(iteration, 0)) * model.scale).sum()
+        [model.scale.grad] = torch.autograd.grad(loss, model.scale)
+
+    def update():
+        model.scale.data.sub_(model.scale.grad)
+        log.append(0)
+
+    model.scale = torch.ones(1, requires_grad=True)
+    Replica(model, optim.SGD(model.parameters()), update=update).run(1, body)
+
+
+def test_an_assigned_gradient_is_found_however_much_an_update_leads_to(launch):
+    scripts = [
+        lambda it, size=size: with_a_gradient_that_the_body_assigns(it, [0] * size)
+        for size in (0, 1_000_000)
+    ]
+    assert [PARAMETER in it for it in refusals(launch, scripts)] == [True] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`update` might be what trains it")
+def test_the_gradients_of_a_model_that_update_only_leads_to_are_left_alone(launch):
+    """Another thread might be training it."""
+
+    def script(_):
+        def read(parameter):
+            seen.add(id(parameter))
+            return torch.Tensor.grad.__get__(parameter)
+
+        seen, probe = set(), nn.Linear(8, 1)
+        nn.Parameter.grad = property(read, torch.Tensor.grad.__set__)
+        optimizer = optim.SGD((model := nn.Linear(8, 1)).parameters())
+        replica = Replica(model, optimizer, update=lambda: (optimizer.step(), probe.training))
+        replica.run(1, lambda _: None)
+        return id(probe.weight) not in seen
+
+    assert started(launch, [[0]]).run(script) == [True]

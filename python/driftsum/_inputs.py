@@ -13,7 +13,7 @@ import operator
 import sys
 import threading
 import weakref
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 from pathlib import PurePath
@@ -69,7 +69,10 @@ class Inputs:
         while known < len(self._names):
             known = len(self._names)
             self._found = self._walk()
-        self._contents = [_contents(item) for item, _ in self._found.values()]
+        self._contents = self._read_contents()
+
+    def _read_contents(self) -> list[object]:
+        return [_contents(item) for item, _ in self._found.values()]
 
     def tensors(self) -> list[Any]:
         return [item for item, _ in self._found.values() if _is_tensor(item)]
@@ -166,6 +169,30 @@ class Inputs:
         if package == "driftsum" or package in sys.stdlib_module_names:
             return False
         return package in self._own or "-packages/" not in file
+
+
+class Reach(Inputs):
+    """Only finds objects. It reads no contents and no `grad`, so another thread may be training.
+
+    Once it has followed `limit` references, it raises `OverflowError`.
+    """
+
+    def __init__(self, root: object, limit: int) -> None:
+        self._steps_left = limit
+        super().__init__(root)
+
+    def _read_contents(self) -> list[object]:
+        return []
+
+    def _children(self, item: Any) -> list[Any]:
+        found = _attributes(item).values() if _is_tensor(item) else self._all_children(item)
+        children = list(itertools.islice(found, self._steps_left))
+        self._steps_left -= len(children)
+        if not self._steps_left:
+            raise OverflowError("the root leads to too many objects")
+        # Most objects of a model are empty tables of hooks.
+        children = [it for it in children if type(it) not in (dict, OrderedDict, set) or it]
+        return [it for it in children if type(it) not in LEAVES and not _is_ignored(it)]
 
 
 def fingerprints(state: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple[object, object]]:

@@ -13,7 +13,7 @@ from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
 from driftsum import ConfigError
-from driftsum._inputs import Inputs
+from driftsum._inputs import Inputs, Reach
 from driftsum.torch import _outside
 from driftsum.torch._averages import Averages
 from driftsum.torch._digest import digest
@@ -29,6 +29,8 @@ _HEAD = 8
 # For how many updates a parameter is watched, and so kept in memory, after a hook has heard of its
 # gradient. An `update` may step it only now and then.
 _UPDATES_AFTER_GRADIENT = 16
+# How many references a search follows from `update`, which may lead to a whole dataset.
+_MOST_REFERENCES = 200_000
 _KINDS = Tensor, nn.Parameter, DTensor
 _TRAINS = (
     "`update` trains a parameter that isn't in the model, so Replica would neither average its "
@@ -70,22 +72,21 @@ class Strays:
                 self._optimizers.append(weakref.ref(it))
 
     @contextlib.contextmanager
-    def body(self) -> Iterator[None]:
-        self._search()
+    def body(self, update: Callable[[], object]) -> Iterator[None]:
+        self._search(update)
         with _outside.noting_gradients(self._heard.fed if self._is_started else {}):
             yield
 
-    def _search(self) -> None:
+    def _search(self, update: Callable[[], object]) -> None:
         """It is too slow for every body, so it leaves a hook on each parameter for the others."""
         is_due = self._updates.bit_count() < 2 or self._updates % _SEARCH_EVERY == 0
         if self._is_started and is_due:
             watched = set(map(id, self._parameters))
             self._hook(found := _instances(*_KINDS))
-            for it in found:
-                is_new = id(it) not in self._settled and id(it) not in watched
-                if is_new and it.requires_grad and it.is_leaf:
-                    self._parameters.append(it)
-                    self._gradients_before[id(it)] = _gradient_mark(it)
+            new = (it for it in found if id(it) not in self._settled and id(it) not in watched)
+            for it in _reached_by(update, [it for it in new if it.requires_grad and it.is_leaf]):
+                self._parameters.append(it)
+                self._gradients_before[id(it)] = _gradient_mark(it)
             self._updates_at_search = self._updates
 
     def _hook(self, tensors: Sequence[Tensor]) -> None:
@@ -233,6 +234,18 @@ class _Heard:
     def has_spent_gradient(self) -> bool:
         """Whether a gradient that `spare` has noted has been cleared or replaced."""
         return any(it.grad is not old or not has_gradient(it) for it, old in self._gradients)
+
+
+def _reached_by(update: Callable[[], object], parameters: list[Tensor]) -> list[Tensor]:
+    """Another thread may be training the rest, and to read a `grad` as that clears it can crash."""
+    if not parameters:
+        return []
+    try:
+        reached = set(map(id, Reach(update, _MOST_REFERENCES).tensors()))
+    except Exception:
+        # It leads too far, or to a container that another thread has changed during the walk.
+        return parameters
+    return [it for it in parameters if id(it) in reached]
 
 
 def _value_marks(watched: Tensor | Optimizer, by_value: bool) -> object:
