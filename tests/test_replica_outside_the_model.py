@@ -347,7 +347,6 @@ def test_a_new_parameter_that_is_stepped_once_by_hand_is_refused(launch):
     assert refusals(launch, [lambda it: once(it, is_by_hand=True, is_made_later=True)]) != [""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a search reads every gradient")
 def test_the_gradients_of_another_threads_model_are_left_alone(launch):
     """To read one while that thread writes it crashes the process, but only now and then."""
 
