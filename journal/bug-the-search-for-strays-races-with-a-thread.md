@@ -7,7 +7,7 @@ Status: open
 **Cause.** [The search](bug-two-mistakes-go-unseen.md) read the `grad` of every parameter of the process, before and after 10 of the first 256 bodies, and of one in 256 from then on. PyTorch has no lock around `grad`, and writes it without the GIL. In both crashes that were traced, the other thread was in `zero_grad`.
 
 **Fix.** In part. A search now first walks through what `update` leads to, without reading any tensor, and reads only the gradients of the parameters that it meets. No other parameter was ever refused.
-The script above crashed in two runs of three before, and in none of nine since.
+The script above crashed in two runs of three before, and in none of nine since. On PyTorch 2.11 it did not crash either, but it did not finish within about 100 s, on a loaded machine. Whether it hangs there or is only slow was not found out.
 
 It is still open in two cases. One is an `update` that leads to the other thread's model, since it might be what trains that. The other is a walk that fails, or is given up after 200,000 references: the search then reads all gradients, so as to miss no mistake.
 [Hooks](bug-a-parameter-that-seldom-trains-goes-unseen.md) need no such reading, but don't hear of a gradient that the body assigns itself. To rely on them alone would turn a refusal into silently wrong training.
