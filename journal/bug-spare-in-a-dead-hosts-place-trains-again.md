@@ -16,3 +16,5 @@ A close is known only once the rank's process has exited and its launcher has sa
 `spares_do_not_start_a_run_again_whose_hosts_died_after_closing`, and the one after it for a job that goes on.
 
 **Cost.** A higher wire version. To make room in the datagram, a launcher's id has 28 bits, and no longer 32. That keeps datagrams at their size. (Beyond the documented 4,096 hosts they may not fit, as before.)
+
+**Attempts to break it.** The check that found this ran its 24 cases again. None began a second run, and all launchers ended. A job that was lost after an early finish still started again.

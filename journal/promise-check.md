@@ -43,6 +43,7 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 8eb8c6f | `everything`, 8 | 61 | 669 | not counted | 0 |
 | 64d2354 | `everything`, 9, at a load of 30 to 50 | 61 | 686 | not counted | 0 |
 | 64d2354, and for the launcher dd1c78e too | [throw-away scripts for the gaps](#the-gaps-tried-once) | 146 | 1,262, without the launcher's stories | not counted | see there |
+| 3ae244d, with the fixes for spares | those scripts for the launcher, and harder splits | 58 | not counted | not counted | 4, by [a finish during a split](bug-a-job-that-finishes-during-a-split-runs-again.md) |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one.
 

@@ -781,3 +781,20 @@ fn still_open_a_side_with_most_hosts_that_takes_the_job_for_lost_starts_it_again
         });
     }
 }
+
+#[test]
+fn still_open_a_job_that_finishes_during_a_split_is_started_again_by_the_side_with_the_spares() {
+    for_each_job(3, 2, |job| {
+        (0..2).for_each(|host| job.host(host).side = 1);
+        (3..5).for_each(|spare| job.host(spare).kept_out = Some(0));
+        job.pass(60);
+        (0..2).for_each(|host| job.report(host, Health::Finished));
+        job.pass(5);
+        // Their farewells don't cross the split. Once it heals, the last rank gets `NoQuorum`.
+        job.kill(&[0, 1]);
+        job.in_flight.clear();
+        job.report(2, Health::Lost);
+        job.pass(5);
+        assert_eq!(job.host(2).gossip.roster.run, 1, "the fault no longer shows");
+    });
+}
