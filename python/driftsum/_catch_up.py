@@ -3,6 +3,9 @@
 A loop that counts by its own state would otherwise test a stale count, and begin a pass too many.
 No code of ours runs between its handler and its test, so this traces the loop's frame until it
 leaves the statement that holds the block. In any doubt it does nothing, and the next block waits.
+
+A checkpoint after every block needs the same. Its read of `comm.committed` passes for the loop's
+test, and would apply the update just after the state has been copied. So that wait comes first.
 """
 
 import ast
@@ -27,9 +30,14 @@ _READS_A_FILE = {"open", "read", "load", "file", "loadtxt", "genfromtxt", "fromf
 _KEEPERS = ast.Assign, ast.AnnAssign, ast.NamedExpr, ast.Return
 
 
-def catch_up_after_the_statement(late: "Iteration", test: LoopTest, inputs: Inputs) -> None:
-    """Called as leaving `late` fails. A debugger or a coverage tool keeps its trace function."""
-    if not test.place or sys.gettrace() not in (None, _TRACE_NO_OTHERS) or not test.reads(inputs):
+def catch_up_after_the_statement(
+    late: "Iteration", test: LoopTest, inputs: Inputs, *, is_again: bool = False
+) -> None:
+    """Called as leaving `late` fails, and again as a block raises the error of a later wait.
+
+    A debugger or a coverage tool keeps its trace function.
+    """
+    if not test.place or sys.gettrace() not in (None, _TRACE_NO_OTHERS):
         return
     # Ctrl-C, or another signal's exception, asks for an end to waiting.
     if not isinstance(sys.exc_info()[1], Error):
@@ -39,15 +47,25 @@ def catch_up_after_the_statement(late: "Iteration", test: LoopTest, inputs: Inpu
         return
     frame, loop = test.place
     own = [it for it in loop.body if _holds(it, frame)]
-    if not own or not is_as_in_its_file(frame.f_code) or _is_in_a_context(frame, own[-1]):
+    if not own:
+        return
+    comm, later = late._comm, test.lines_after(own[-1])
+    is_asked_for = any(later & comm._callers.get(line, set()) for line in comm._loop_test)
+    if not (is_asked_for or (not is_again and test.reads(inputs))):
+        return
+    if not is_as_in_its_file(frame.f_code) or _is_in_a_context(frame, own[-1]):
         return
     if not any(_may_keep_a_copy(*it, inputs) for it in _callers(frame, own[-1])):
-        frame.f_trace = _Tracer(late, test, loop, own[-1])
+        frame.f_trace = _Tracer(late, test, loop, own[-1], is_asked_for)
         sys.settrace(_TRACE_NO_OTHERS)
 
 
 class _Tracer:
-    def __init__(self, late: "Iteration", test: LoopTest, loop: Loop, statement: ast.stmt) -> None:
+    def __init__(
+        self, late: "Iteration", test: LoopTest, loop: Loop, statement: ast.stmt, is_asked_for: bool
+    ) -> None:
+        """`is_asked_for` says that a later line would make this wait, by reading `committed`."""
+        self._is_asked_for = is_asked_for
         self._late, self._test, self._statement = late, test, statement
         self._lines = range(loop.lineno, (loop.body[-1].end_lineno or 0) + 1)
         self._has_waited = False
@@ -90,7 +108,11 @@ class _Tracer:
                 late._settle()
         except KeyboardInterrupt as error:
             comm._postponed = error
-        if comm._undecided is late and isinstance(comm._postponed, Error):
+        if (
+            comm._undecided is late
+            and isinstance(comm._postponed, Error)
+            and not self._is_asked_for
+        ):
             # The program has not asked for this wait, so its next block still gets one of its own.
             comm._postponed = None
         failure = comm._postponed

@@ -91,6 +91,14 @@ class LoopTest:
                         return True
         return False
 
+    def lines_after(self, statement: ast.stmt) -> set[tuple[str, int]]:
+        """Those of the loop that follow `statement`, but for the tests that end the loop."""
+        assert self.place
+        frame, loop = self.place
+        lines = set(range((statement.end_lineno or 0) + 1, (loop.body[-1].end_lineno or 0) + 1))
+        lines -= {it.lineno for it in self._all_exits() if hasattr(it, "lineno")}
+        return {(frame.f_code.co_filename, line) for line in lines}
+
     def ends_anyway(self) -> bool:
         """As by a flag that the loop's handler has set, to give up."""
         return any(self._plain_operands(it) and self._is_met(it) for it in self._all_exits())
