@@ -16,4 +16,4 @@ It also remains for a read in a helper that the loop's test shares, until a chec
 
 **Test.** In `tests/test_late_update_checkpoints.py`, `test_a_checkpoint_after_every_block_gets_the_count_of_its_state` has the three loops, with up to three waits that run out. Two tests there are expected to fail: one has a lock around the block, and one no source.
 
-**Cost.** Each read of the count walks the stack. Such a loop waits some lines earlier than it did, with [what that brings](bug-extra-wait-delays-a-loop.md). An error of its late `update` is raised at that line, and not by the next block.
+**Cost.** Each read of the count walks the stack. Such a loop waits some lines earlier than it did, with [what that brings](bug-extra-wait-delays-a-loop.md). An error of its late `update` is raised at that line, and not by the next block. If one of those lines is what ends the stall, the wait runs out, and the next block raises `Timeout`.

@@ -12,3 +12,6 @@ if the function could reach a `DTensor` on the CPU that is a view into a larger 
 **Test.** `test_a_shard_of_a_larger_buffer_does_not_stop_a_late_update` in `tests/test_late_update_inputs.py`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent check put 17 kinds of tensor within reach of a late `update`, most at an offset: other wrappers, meta, fake, nested, quantized and MKL-DNN ones, and one whose storage was freed.
+None gave an error or a false alarm. Thirteen were then written to, and each write was noticed.
