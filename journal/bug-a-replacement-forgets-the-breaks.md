@@ -12,3 +12,5 @@ Status: fixed
 Besides, 18 random jobs of real processes, each with breaks or exceptions in different iterations and two kills, ended with the bits of an undisturbed run. 20,000 modelled jobs drove `Loop` alone, with two to five ranks, random donors, and ranks that stayed out. None went wrong outside [the case that can't be decided](bug-one-ranks-break-is-taken-for-the-jobs.md), which the model avoided.
 
 **Cost.** The comparison after a `break` takes three more small steps for each different report, and one to end. Every comparison is 24 bytes shorter.
+
+**Attempts to break it.** An independent check killed a rank after one and after two loops that all had left by `break`, and in loops that one rank had left by an error of its own. It also dropped a rank in a script that comes back to one loop. It found no fault in the count. It didn't add cases with breaks in different iterations.

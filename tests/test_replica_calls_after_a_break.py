@@ -1,13 +1,15 @@
 """Every rank leaves a `Replica`'s loop with `break`, and then makes a collective call."""
 
+import time
+
 import pytest
-from harness import MEMORY
+from harness import MEMORY, until
 
 import driftsum
 
 torch = pytest.importorskip("torch")
 
-from test_replica import started  # noqa: E402
+from test_replica import die, replace, started, started_warm  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 
@@ -88,3 +90,120 @@ def test_a_collective_works_after_an_error_has_ended_the_loop_on_all_ranks(launc
         return average_of_ranks()
 
     assert started(launch, [[0, 1]]).run(stop_early) == [0.5] * 2
+
+
+def test_a_replacement_that_comes_just_after_a_break_takes_part_in_the_collective(launch):
+    def script(_):
+        model = torch.nn.Linear(1, 1)
+        replica = Replica(model, torch.optim.SGD(model.parameters()))
+        for i in replica.iterations(9):
+            if i == 2:
+                break
+            model(torch.ones(1)).sum().backward()
+        die(1)
+        return average_of_ranks(), replica.wait_for_all(60), replica.iteration
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    replace(job, 1)
+    job[1].start(script)
+    assert job.results() == [(0.5, [], 2)] * 2
+
+
+def test_a_rank_that_is_dropped_after_a_break_finds_the_job_in_the_same_loop(launch, tmp_path):
+    def script(_):
+        model = torch.nn.Linear(1, 1)
+        replica = Replica(model, torch.optim.SGD(model.parameters()))
+        has_stopped = False
+        while replica.iteration < 6:
+            for i in replica.iterations(6):
+                if i == 2 and not has_stopped:
+                    break
+                if i == 3 and not (tmp_path / "again").exists():
+                    (tmp_path / "again").touch()
+                    time.sleep(1)
+                model(torch.ones(1)).sum().backward()
+            if not has_stopped:
+                has_stopped = True
+                if replica.index == 2:
+                    until((tmp_path / "again").exists)
+                average_of_ranks()
+        return replica.wait_for_all(60), replica.iteration
+
+    job = started_warm(launch, [[0], [1], [2]], max_missing=1, patience=5)
+    assert job.run(script) == [([], 6)] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a donor reshards in the pass")
+def test_a_sharded_model_that_is_evaluated_after_a_break_heals_a_replacement(launch):
+    def script(_):
+        from torch.distributed.device_mesh import init_device_mesh
+        from torch.distributed.fsdp import fully_shard
+
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+        model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
+        fully_shard(model[0], mesh=mesh)
+        fully_shard(model, mesh=mesh)
+        replica = Replica(model, torch.optim.SGD(model.parameters()))
+        for i in replica.iterations(9):
+            loss = model(torch.ones(2)).sum()
+            if i == 3:
+                break
+            loss.backward()
+        die(3)
+        with torch.no_grad():
+            model(torch.ones(2))
+        return replica.wait_for_all(60)
+
+    job = started(launch, [[0, 1], [2, 3]], replica_size=2)
+    job.start(script)
+    replace(job, 3)
+    job[3].start(script)
+    # Rank 1 is the donor.
+    assert job.results([1, 0, 2, 3]) == [[]] * 4
+
+
+def test_a_replacement_whose_donor_is_just_after_a_break_stays_in_the_next_loop(launch, tmp_path):
+    """Once a checkpoint has taken the job back, a replacement passes all loops but the job's."""
+
+    def script(_):
+        def learn(_):
+            model(torch.ones(1)).sum().backward()
+
+        model = torch.nn.Linear(1, 1)
+        replica = Replica(model, torch.optim.SGD(model.parameters()))
+        replica.run(1, learn)
+        replica.save_checkpoint(tmp_path)
+        replica.load_checkpoint(tmp_path)
+        for i in replica.iterations(9):
+            if i == 2:
+                break
+            learn(i)
+        die(3)
+        if replica.index == 0:
+            torch.distributed.all_reduce(torch.ones(1), group=replica.group)
+        replica.run(4, learn)
+        return replica.iteration
+
+    job = started(launch, [[0, 1], [2, 3]], replica_size=2)
+    job.start(script)
+    replace(job, 3)
+    assert job[3].run(script) == 4
+
+
+def test_a_replacement_that_comes_just_after_a_break_in_a_later_replica_takes_part(launch):
+    def script(_):
+        model = torch.nn.Linear(1, 1)
+        for _ in range(2):
+            replica = Replica(model, torch.optim.SGD(model.parameters()))
+            replica.run(1, lambda _: model(torch.ones(1)).sum().backward())
+        for _ in replica.iterations(9):
+            break
+        die(1)
+        return average_of_ranks()
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    replace(job, 1)
+    job[1].start(script)
+    assert job.results() == [0.5] * 2

@@ -370,3 +370,79 @@ def test_a_replacement_passes_a_loop_though_each_rank_was_replaced_after_its_bre
         replace(job, rank)
         job[rank].start(script)
     assert job.results() == job.run(lambda _: script(_, []))
+
+
+@pytest.mark.parametrize("loop", ["run", "for"])
+def test_a_replacement_follows_the_job_out_of_a_loop_that_on_commit_has_ended(launch, loop):
+    def script(victim):
+        def stop_early(commit):
+            if commit.iteration == 1:
+                raise Plateau(target=2.0)
+
+        def second(iteration):
+            if iteration == 3:
+                die(victim)
+            learn(model, iteration, target)
+
+        model, target = linear(), 1.0
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1), on_commit=stop_early)
+        try:
+            if loop == "run":
+                replica.run(5, functools.partial(learn, model))
+            else:
+                for iteration in replica.iterations(5):
+                    learn(model, iteration)
+        except Plateau as error:
+            target = error.target
+        replica.run(7, second)
+        return state_of(model)
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+def after_an_error(victim, detail, handle):
+    """The job is past the first loop's count when `victim` dies."""
+
+    def first(iteration):
+        seen.append(iteration)
+        if iteration == 2:
+            raise Plateau(target=detail())
+        learn(model, iteration)
+
+    def second(iteration):
+        if iteration == 5:
+            die(victim)
+        learn(model, iteration)
+
+    model, seen = linear(), []
+    replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+    try:
+        replica.run(4, first)
+    except Plateau as error:
+        handle(error, seen)
+    replica.run(7, second)
+    return state_of(model)
+
+
+def test_a_donor_survives_an_error_with_a_tensor_that_no_heal_can_carry(launch):
+    def quantized():
+        return torch.quantize_per_tensor(torch.ones(1), 0.1, 0, torch.qint8)
+
+    script = functools.partial(after_an_error, detail=quantized, handle=lambda error, seen: None)
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+@pytest.mark.xfail(strict=True, raises=(IndexError, AttributeError), reason="it has run no body")
+@pytest.mark.parametrize(
+    "handle",
+    [lambda error, seen: seen[-1], lambda error, seen: error.target],
+    ids=["a variable of the body", "an object in the error"],
+)
+def test_a_replacement_gets_past_a_handler_that_needs_what_only_the_job_has(launch, handle):
+    def script(_):
+        return after_an_error(1, object, handle)
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    replace(job, 1)
+    assert job[1].run(script) == job[0].result()

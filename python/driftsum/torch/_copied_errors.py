@@ -60,7 +60,7 @@ def _is_plain(item: Any, depth: int = 4) -> bool:
         parts = [*item, *item.values()] if type(item) is dict else item
         return all(_is_plain(it, depth - 1) for it in parts)
     if type(item) is torch.Tensor:
-        is_dense = item.layout == torch.strided and not item.is_meta
+        is_dense = item.layout == torch.strided and not (item.is_meta or item.is_quantized)
         return is_dense and item.nbytes <= _MAX_TENSOR_BYTES
     return type(item) in _PLAIN
 

@@ -63,6 +63,8 @@ class Place:
         """Whether this process has had the job's state."""
         self.is_behind = False
         """Whether its last attempt found that the job had left its loop."""
+        self.commits = 0
+        """How many iterations the job had committed when that attempt began."""
         self.newest = 0
         """The number of its newest `Replica`, from 1."""
         self.kept: list[Any] | None = None
@@ -119,6 +121,8 @@ class Loop:
     def __init__(self) -> None:
         self.has_gone_back = False
         self.name = ""
+        # The loop that this process has last passed, or left by `break`.
+        self._last_left = ""
         # How often the job has left each loop by `break`, and how often this process has passed it
         # for that. A script that comes back to a loop more often must enter it, or it would spin.
         self._breaks, self._passes = Counter[str](), Counter[str]()
@@ -126,7 +130,7 @@ class Loop:
         self._own = Counter[str]()
         # The loops left since the last commit. Until the next, that is taken for the job's doing.
         self._recent: set[str] = set()
-        # The last loop, if an exception has ended it here, and that exception if `run` saw it.
+        # The last loop, if an exception has ended it here, and that exception if it was seen.
         self._failed: tuple[str, CodeType, int] | None = None
         self._error: Description | None = None
         # The loops whose last `break` was in fact an exception, which a replacement must raise too.
@@ -167,8 +171,13 @@ class Loop:
             self._errors[failed[0]] = error
 
     def note_error(self, error: Exception) -> None:
-        """Only `run` sees the exception that ends its loop."""
+        """Any loop sees an exception from `on_commit`, but only `run` sees one from the body."""
         self._error = describe(error)
+
+    def note_if_on_commit_failed(self, name: str, code: CodeType, line: int) -> None:
+        """The loop itself has raised. An error of the library's is no way through the script."""
+        if self._error:
+            self._failed = name, code, line
 
     def note_early_end(self, name: str, code: CodeType, line: int) -> bool:
         """Says whether it is a `break`."""
@@ -179,6 +188,7 @@ class Loop:
         return is_break
 
     def _note_break(self, name: str) -> None:
+        self._last_left = name
         self._own[name] += 1
         self._recent.add(name)
         self._errors.pop(name, None)
@@ -203,6 +213,7 @@ class Loop:
         """A rank that is behind passes this loop, because of a `break` or of its count."""
         if name != self.name and self._is_left(name):
             self._due = self._errors.get(name)
+        self._last_left = name
         self._passes[name] += 1
 
     def raise_as_the_job_did(self) -> None:
@@ -211,7 +222,9 @@ class Loop:
             raise rebuild(self._due)
 
     def is_other_than(self, name: str) -> bool:
-        return name != self.name and (self.has_gone_back or self._is_left(name))
+        # A donor that is just after the loop which this rank has left has yet to come to the next.
+        passes_any = self.has_gone_back and self.name != AFTER + self._last_left
+        return name != self.name and (passes_any or self._is_left(name))
 
     def _is_left(self, name: str) -> bool:
         return self._passes[name] < (self._own if name in self._recent else self._breaks)[name]
