@@ -23,4 +23,4 @@ launcher on its host, which belongs to another launch. That one also ignores the
 host dies on which only some ranks had finished, the spare starts all of them. A whole restart needs a spare for each host that has left.
 
 **Attempts to break it.** An independent check ran real launchers in network namespaces. The job went on rightly after cuts around the early finish, and after the death or draining of a host on which one of two ranks had finished.
-A second launch on the finished host stayed out of the first, also through a whole restart, and then ran by itself. But [the other ranks of such a host are never restarted](bug-early-finish-ends-its-hosts-restarts.md).
+A second launch on the finished host stayed out of the first, also through a whole restart, and then ran by itself. But [the other ranks of such a host were never restarted](bug-early-finish-ends-its-hosts-restarts.md), which is now fixed too.

@@ -83,3 +83,21 @@ def test_a_rank_is_restarted_though_another_of_its_host_has_finished_early(tmp_p
     """
     _, output = run(tmp_path, "-n3 --restart --host-timeout=4s", script, DRIFTSUM_PATIENCE="1h")
     assert "rank 1 died of SIGKILL; starting it again" in output, output
+
+
+def test_a_job_on_one_machine_starts_again_though_a_rank_had_finished_early(tmp_path):
+    script = """
+        is_first = os.environ["DRIFTSUM_RUN"] == "0"
+        with driftsum.init(replica_size=1, max_missing=1) as comm:
+            train(comm, 3)
+            if is_first and comm.rank == 0:
+                pathlib.Path("finished").write_text(str(os.getpid()))
+                sys.exit()
+            train(comm, 5)
+            if is_first:
+                wait_for_exit(pathlib.Path("finished").read_text())
+                train(comm, comm.committed + 40, lambda it: time.sleep(0.05))
+                die()
+    """
+    code, output = run(tmp_path, "-n2 --restart-job --host-timeout=4s", script)
+    assert (code, output.count("began at 0")) == (0, 2), output

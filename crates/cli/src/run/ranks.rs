@@ -53,6 +53,8 @@ struct Rank {
     is_excused: bool,
     /// The job finished before this rank could rejoin.
     was_dismissed: bool,
+    /// The rank has succeeded, but the job has gone on without it.
+    left_early: bool,
 }
 
 impl Rank {
@@ -172,6 +174,7 @@ impl Ranks {
                 budget,
                 is_excused: false,
                 was_dismissed: false,
+                left_early: false,
             }
         };
         let ranks = share.ranks.clone().map(due).collect();
@@ -196,6 +199,17 @@ impl Ranks {
         self.ranks[0].restart_dir.finished().filter(|_| self.health() == Health::Finished)
     }
 
+    /// The job has committed beyond [`Ranks::finished`], so the ranks that still run are looked after as before. If any has
+    /// been given up meanwhile, or none is left, the host's part stays finished.
+    pub fn go_on(&mut self) {
+        let has_ended = |rank: &Rank| matches!(rank.state, State::Ended);
+        let is_sound = |it: &Rank| !it.was_dismissed && has_ended(it) == it.has_succeeded();
+        if !self.have_ended() && self.ranks.iter().all(is_sound) {
+            self.ranks.iter_mut().for_each(|rank| rank.left_early = rank.has_succeeded());
+            self.ranks[0].restart_dir.unfinish();
+        }
+    }
+
     /// How far each rank has come.
     pub fn progress(&self) -> Vec<Progress> {
         self.ranks.iter().filter_map(|rank| rank.restart_dir.progress()).collect()
@@ -211,7 +225,9 @@ impl Ranks {
 
     /// Whether some rank has failed, and will not be started again.
     pub fn have_given_up(&self) -> bool {
-        let is_final = |rank: &Rank| matches!(rank.state, State::Ended) && !rank.was_dismissed;
+        let is_final = |rank: &Rank| {
+            matches!(rank.state, State::Ended) && !rank.was_dismissed && !rank.left_early
+        };
         !self.is_stopping && self.ranks.iter().any(is_final) && !self.is_over()
     }
 
@@ -223,7 +239,8 @@ impl Ranks {
 
     /// What the ranks know of the job.
     pub fn health(&self) -> Health {
-        let has_finished = |rank: &Rank| rank.has_succeeded() || rank.was_dismissed;
+        let has_finished =
+            |rank: &Rank| rank.has_succeeded() && !rank.left_early || rank.was_dismissed;
         // The exit of a rank that was asked to stop says nothing about the job.
         if !self.is_stopping && self.ranks.iter().any(has_finished) {
             Health::Finished
@@ -327,6 +344,13 @@ impl Ranks {
         // Print the ranks' remaining output before our own messages about their exits.
         self.relays.retain_mut(OutputPipe::pump);
         for (index, status) in ended {
+            // The gossip learns of commits only at its next tick.
+            let is_beyond = |end: Progress| {
+                self.progress().iter().any(|it| it.run == end.run && it.committed > end.committed)
+            };
+            if self.finished().is_some_and(is_beyond) {
+                self.go_on();
+            }
             self.settle(index, status, vacant);
         }
         Ok(())
@@ -375,10 +399,10 @@ impl Ranks {
     }
 
     /// No rank is restarted once any rank has succeeded or has learned that the job is over, since there is no job to
-    /// rejoin.
+    /// rejoin. But see [`Ranks::go_on`].
     fn is_over(&self) -> bool {
         self.ranks.iter().any(|rank| {
-            rank.exits.iter().any(ExitStatus::success)
+            rank.exits.iter().any(ExitStatus::success) && !rank.left_early
                 || matches!(rank.restart_dir.read(), Some(RankState::WasOut | RankState::Failed))
         })
     }
