@@ -66,7 +66,6 @@ def test_a_job_that_fails_after_its_end_is_not_trained_again_after_an_early_fini
     assert "run 1" not in job.logs()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a success ends its host's restarts")
 def test_a_rank_is_restarted_though_another_of_its_host_has_finished_early(tmp_path):
     script = """
         with driftsum.init(replica_size=1, max_missing=2) as comm:
