@@ -35,15 +35,6 @@ def version_of(folder: Folder) -> object:
         return None
 
 
-def has_later_save(folder: Folder, iteration: int) -> bool:
-    """If so, no replica may write there by itself: see `Save.may_begin`."""
-    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
-    try:
-        return any(int(it[2]) > iteration for it in _entries(files.ls(path, detail=False)))
-    except OSError:
-        return False
-
-
 def cancel_saves(folder: Folder) -> None:
     """Call it before deleting a folder, or a paused writer could publish the remains."""
     files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)

@@ -7,7 +7,6 @@ So each rank answers three questions: it says that it has come, then what it has
 then that it knows what the others have done. A writer that gets no answer writes alone, and leaves
 its calls behind. Ranks that were only late read the outcome from those, or take over if it is lost.
 Any other replica waits until the agent says that an absent rank is waiting for it in another call.
-No agent sees a wait in another library, so such a replica also acts after half of `timeout`.
 
 A writer may make a save alone, and then one with the others. So each rank also says what it is
 saving. A replica that has come for another save than the writer comes again for the writer's next.
@@ -18,7 +17,7 @@ import enum
 import threading
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 import numpy.typing as npt
@@ -34,8 +33,6 @@ _ALONE_AFTER_S = 3.0
 # The share of `timeout` for which a rank waits before it refuses a save. The rest is left so that
 # the calls in which the other ranks wait can still be answered.
 _REFUSES_AFTER = 0.5
-# The same for a replica that may save, if nothing shows whether the absent ranks wait for it.
-_GOES_ON_AFTER = 0.5
 # At the end of a body a desertion is certain, once it has outlasted the agent's earlier notices.
 _CERTAIN_AFTER_S = 2.0
 _POLL_S = 0.01
@@ -98,9 +95,9 @@ class _Question:
         """A rank that polls this counts as waiting."""
         return self._call is not None and not self._call.done()
 
-    def wait(self, share: float = 1) -> None:
-        """Returns once there is an answer, or a `fault`. It waits for this share of `timeout`."""
-        seconds = share * self._group._native.timeout_s()
+    def wait(self) -> None:
+        """Returns once there is an answer, or a `fault`."""
+        seconds = self._group._native.timeout_s()
         deadline = time.monotonic() + seconds
         try:
             if self._call and not self.fault:
@@ -112,24 +109,6 @@ class _Question:
             if time.monotonic() < deadline:
                 raise _Deserted(str(error), ranks=error.ranks) from None
             raise waited_in_vain(error) from error
-
-    def wait_or_suspect(self, needs_all: Callable[[], bool]) -> None:
-        """Like `wait`, but ranks that stay away for half of `timeout` count as deserters.
-
-        They may only be late. So if nothing could be written without them, they get all of it.
-        """
-        try:
-            self.wait(_GOES_ON_AFTER)
-        except driftsum.Timeout as error:
-            if error.ranks and not needs_all():
-                raise _Deserted(str(error), ranks=error.ranks) from None
-        else:
-            # These are reported when a wait runs out, and may yet pass.
-            may_pass = isinstance(self.fault, driftsum.NoQuorum | driftsum.TooManyMissing)
-            if not (self._call and may_pass):
-                return
-            self.fault = None
-        self.wait(1 - _GOES_ON_AFTER)
 
     def insist(self, rule: str, seconds: float | None = None) -> None:
         """Like `wait`, but a script that stays deserted is refused for having broken `rule`.
@@ -171,17 +150,9 @@ class RollCall:
         """The ranks that it has found to have gone on without calling."""
 
     def hold(
-        self,
-        present: Sequence[int],
-        phase: Phase,
-        target: str,
-        write_alone: Task,
-        needs_all: Callable[[], bool],
+        self, present: Sequence[int], phase: Phase, target: str, write_alone: Task
     ) -> bool | None:
-        """None if the ranks are to take turns. Otherwise whether a writer is known to be done.
-
-        `needs_all` says whether `write_alone` would give up, on any replica.
-        """
+        """None if the ranks are to take turns. Otherwise whether a writer is known to be done."""
         # Calls that were left behind may never be answered, and must not meet those of a later
         # save. So each save has new groups, which are named for its place in the run.
         self._name = f"{self._prefix}, {phase.name}, after {self._comm._native.committed()} commits"
@@ -199,7 +170,7 @@ class RollCall:
         is_repeated = self._parted_in == self._name and self._comm.replica != present[0]
         while len(self._replicas) > 1 and self._comm.replica in self._replicas:
             self.writer = self._replicas[0]
-            answer = self._ask(write_alone, needs_all, is_repeated)
+            answer = self._ask(write_alone, is_repeated)
             if answer is _Answer.WAITS:
                 break
             if answer in (_Answer.HAS_WRITTEN, _Answer.HAS_FAILED):
@@ -227,6 +198,8 @@ class RollCall:
         (arrival := _Question(RecordedGroup(self._groups_for_bodies[ranks]))).ask()
         has_left = np.zeros(1, np.int64)
         try:
+            # If an earlier save is still deserted, this one must not use up the rest of `timeout`.
+            self.end_body()
             arrival.insist(_IN_A_BODY)
         except driftsum.ConfigError:
             # Part of a replica can't write, and the absent ranks may be of this one.
@@ -239,13 +212,13 @@ class RollCall:
             return bool(withdrawal.fault) or not has_left[0]
         return True
 
-    def _ask(self, write_alone: Task, needs_all: Callable[[], bool], is_repeated: bool) -> _Answer:
+    def _ask(self, write_alone: Task, is_repeated: bool) -> _Answer:
         """One round. If this replica leaves, it gets `HAS_WRITTEN` or `HAS_FAILED`."""
         arrival, outcome, ending = (self._question(self._replicas) for _ in range(3))
         mates, is_writer = self._question([self._comm.replica]), self.writer == self._comm.replica
         arrival.ask()
         try:
-            choice = self._choose(arrival, needs_all, is_repeated)
+            choice = self._choose(arrival, is_repeated)
         finally:
             arrival.withdraw()
         if choice := self._agreed(choice, mates):
@@ -279,9 +252,7 @@ class RollCall:
             self._parted_in = self._name if is_other_save else None
         return answer
 
-    def _choose(
-        self, arrival: _Question, needs_all: Callable[[], bool], is_repeated: bool
-    ) -> _Choice:
+    def _choose(self, arrival: _Question, is_repeated: bool) -> _Choice:
         is_writer = self.writer == self._comm.replica
         if is_writer or is_repeated:
             deadline = time.monotonic() + _ALONE_AFTER_S
@@ -291,7 +262,7 @@ class RollCall:
                 time.sleep(_POLL_S)
             return _Choice.STAY
         try:
-            arrival.wait_or_suspect(needs_all)
+            arrival.wait()
         except _Deserted as error:
             self.absent, replicas = error.ranks, {rank // self._size for rank in error.ranks}
             is_first = all(it in replicas for it in self._replicas if it < self._comm.replica)
