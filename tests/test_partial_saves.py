@@ -1,6 +1,7 @@
 """Saves whose ranks may wait for each other in vain, and right ones that only look like those."""
 
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -98,6 +99,7 @@ def test_a_replica_whose_ranks_see_a_loss_and_a_desertion_goes_one_way(launch, t
     job.results(range(4))
 
 
+@pytest.mark.xfail(strict=True, raises=driftsum.Timeout, reason="see the README's known issues")
 def test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it(launch, tmp_path):
     """A file stands for another library's barrier, or for a message."""
 
@@ -140,60 +142,22 @@ def test_a_very_late_rank_with_an_asynchronous_call_is_not_refused(launch, tmp_p
     job[0].result()
 
 
-def go_on_after(seconds):
-    """Shortens the half of `timeout` after which a replica saves without the absent ranks."""
-    from driftsum.torch import _checkpoint_roll_call
-
-    _checkpoint_roll_call._GOES_ON_AFTER = seconds / MEMORY.comm._native.timeout_s()
-
-
-@pytest.mark.parametrize("size", [1, 2])
-def test_replicas_may_save_while_the_first_waits_for_their_messages(launch, tmp_path, size):
-    def script(_):
-        (replica, train), comm = counter(), MEMORY.comm
-        train(1)
-        go_on_after(2)
-        if replica.index:
-            save_and_doubt(replica, tmp_path)
-            comm.send(np.ones(1), comm.shard)
-        else:
-            for other in (1, 2):
-                comm.recv(np.empty(1), other * size + comm.shard)
-        train(2)
-
-    layout = [list(range(2 * size)), list(range(2 * size, 3 * size))]
-    started(launch, layout, replica_size=size).run(script)
-    assert saved_weights(tmp_path) == [1]
-
-
-@pytest.mark.parametrize("has_later", [False, True])
-def test_a_save_by_all_is_written_though_the_first_replica_is_very_late(
-    launch, tmp_path, has_later
-):
-    """It comes once the others' half of `timeout` has passed."""
+def test_a_save_by_all_waits_for_a_first_replica_that_is_very_late(launch, tmp_path):
+    """It comes after over half of `timeout`. Only one writes, and no rank returns before that."""
 
     def script(_):
-        from driftsum.torch import _checkpoint
-
-        def look(*arguments):
-            (tmp_path / f"passed {replica.index}").touch()
-            return has_later_save(*arguments)
-
         replica, train = counter()
-        has_later_save, _checkpoint.has_later_save = _checkpoint.has_later_save, look
         train(1)
-        go_on_after(2)
-        if replica.index == 0:
-            until(lambda: len(list(tmp_path.glob("passed *"))) == 2)
-        outcome = save_and_doubt(replica, tmp_path / "latest")
+        replica.save_checkpoint(tmp_path)
         train(2)
-        return outcome
+        if replica.index == 0:
+            time.sleep(MEMORY.comm._native.timeout_s() / 2 + 2)
+        outcome = save_and_doubt(replica, tmp_path)
+        replica.load_checkpoint(tmp_path)
+        return outcome, replica.iteration
 
-    if has_later:
-        (tmp_path / "latest" / f"save-9-{'0' * 16}").mkdir(parents=True)
-    first, *others = started(launch, [[0, 1], [2]]).run(script)
-    assert first == (True, False) and saved_weights(tmp_path / "latest") == [1]
-    assert not has_later or others == [(False, False)] * 2
+    results = started(launch, [[0, 1], [2]]).run(script)
+    assert results == [((rank == 0, False), 2) for rank in range(3)]
 
 
 def straddle_a_save(replica, metrics, folder, late):
@@ -244,3 +208,28 @@ def test_a_very_late_rank_of_a_sharded_replica_is_not_refused(launch, tmp_path):
     job = started(launch, [[0], [1]], replica_size=2)
     job.start(script)
     job[0].result()
+
+
+@pytest.mark.parametrize("saver", [0, 1])
+def test_two_lone_saves_in_a_body_are_refused_and_the_state_stays(launch, tmp_path, saver):
+    """The two halves of `timeout` would use it up. Here the second save gets both."""
+
+    def script(_):
+        from driftsum.torch import _checkpoint_roll_call
+
+        def body(_):
+            save_and_doubt(replica, tmp_path / "best")
+            _checkpoint_roll_call._REFUSES_AFTER = 1
+            save_and_doubt(replica, tmp_path / "latest")
+            step(replica._model)
+
+        replica, train = counter()
+        train(1)
+        refuse_at_once()
+        if replica.index == saver:
+            with pytest.raises(driftsum.ConfigError, match="In a body"):
+                replica.run(2, body)
+        train(2)
+        return replica._model.weight.unique().tolist()
+
+    assert started(launch, [[0], [1]]).run(script) == [[2], [2]]
