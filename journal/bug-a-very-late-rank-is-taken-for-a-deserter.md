@@ -17,3 +17,6 @@ The agents would have to tell each other which ranks are blocked, which changes 
 
 **Cost.** One more small call for a save in a body. With so late a rank, the other replicas warn that they can't confirm the save, and it can't replace a later iteration's checkpoint.
 A first replica that saves alone in a body now writes its checkpoint before it is refused.
+
+**Attempts to break it.** An independent check killed the late rank, the first replica or a third one after a rank had gone on, and started the collective across two saves. Each checkpoint was written, and the weights were right.
+But [two lone saves in one body timed out](bug-two-lone-saves-in-a-body-time-out.md), which is fixed.

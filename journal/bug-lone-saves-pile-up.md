@@ -14,3 +14,7 @@ Making the agent's scan linear in the number of groups had only moved the steep 
 **Test.** `test_the_calls_of_earlier_lone_saves_are_freed` and `test_no_call_of_any_partial_save_stays` in `tests/test_lone_saves_pile_up.py`.
 
 **Cost.** Every job under `Replica` makes one more call of 8 bytes in every 16th iteration, and a few more if it finds something. The calls of a `Replica`'s last 16 iterations or fewer still stay until one of their ranks leaves.
+
+**Attempts to break it.** An independent check ran 18 jobs of three replicas with lone, partial and full saves around iterations 16, 32 and 48. They had replicas of one rank, FSDP2, Gloo inside, or two `Replica`s.
+Ranks were killed and restarted, or paused for more or less than `patience`, before, in and after the search, and between the calls that end the steps. All had the right weights, and each checkpoint that was reported loaded with its own.
+Nor did a fault with a `break` at iteration 16 do harm, or a vote that timed out at 15, 16 or 17 with a load after it. Both tests fail without the search. The faults were on one host, and no partition was tried.

@@ -13,3 +13,6 @@ A writer whose save fails warns and goes on, if its ticket is gone and a later c
 That has replaced a test which asked for the folder to be kept.
 
 **Cost.** Each folder is listed once more before it is deleted. If an outdated save fails for another reason, only the replica's first rank is sure to raise.
+
+**Attempts to break it.** An independent check read the fix beside TorchTitan's purge, and found no way to lose the newest checkpoint. The test in `tests/test_checkpoints.py` fails if the writer's error is always raised.
+It added `test_a_frameworks_save_begins_again_if_its_new_folder_is_deleted`, which fails without the second try at making the ticket.

@@ -684,3 +684,27 @@ def test_the_others_give_up_once_a_writer_has_used_up_timeout(launch, tmp_path):
     job = started(launch, [[0], [1]], timeout=10 * HANG_SECONDS)
     job.start(script)
     assert list(job[1].error(driftsum.Timeout, "while replica 0 was writing").ranks) == [0]
+
+
+def test_a_frameworks_save_begins_again_if_its_new_folder_is_deleted(launch, tmp_path):
+    """Another replica's purge comes between the making of the folder and that of the ticket."""
+
+    def script(_):
+        from driftsum.torch._checkpoint import write_aside
+
+        def purge(_, path):
+            if path.endswith(".ticket") and not purged:
+                purged.append(path)
+                shutil.rmtree(folder)
+
+        def write(subfolder):
+            return dcp.save({"model": {"weight": torch.ones(4, 4)}}, checkpoint_id=subfolder)
+
+        purged = []
+        before_each_file_operation(purge)
+        write_aside(write, str(folder), 5, None)
+        return len(purged)
+
+    folder = tmp_path / "step-5"
+    assert started(launch, [[0, 1]], replica_size=None).run(script) == [1, 0]
+    assert saved_weights(folder) == [1] and len(list(folder.iterdir())) == 2
