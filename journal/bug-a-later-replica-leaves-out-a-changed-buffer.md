@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** None known.
 
 **Attempts to break it.** An independent check read the fix and ran its tests, and found nothing. It wrote no script against it.
+A later check saved under a second `Replica` with the model inside DDP or a larger model, and under a third. It changed the buffer in place or replaced it. Each load gave the saved value.

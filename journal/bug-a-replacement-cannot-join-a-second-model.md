@@ -16,3 +16,4 @@ That covers plain and sharded parameters. A replacement that has missed one of a
 **Cost.** The state that a heal carries has one more part. A script that does use an earlier model is refused later than it was, and if that is in a body, it aborts the attempt. The earlier model's buffers are not guarded, nor a view of a parameter that was taken before its training.
 
 **Attempts to break it.** Read only, by an independent check, which found no fault beyond the limits above.
+A later check trained three models in a row, each with a batch norm, fused AdamW and a scheduler. It killed either rank, in the first or the last iteration of a later model or in between. Each run ended with an undisturbed run's weights.

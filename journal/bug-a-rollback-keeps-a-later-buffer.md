@@ -18,3 +18,4 @@ were registered later. The copies are part of the state that a heal carries, so 
 first value again at a save, would go back to the changed one. And what a script does to an unsaved buffer between a loop and a load is undone too, so it must do that after loading.
 Both were run later. The first was real, and [is fixed](bug-a-save-leaves-out-a-reset-buffer.md), as is [a save before the first loop](bug-a-rollback-to-the-start-keeps-a-buffer.md). The second is no bug: a load gives the checkpoint's state, as it does
 for a persistent buffer (`test_a_load_undoes_the_scripts_own_change_to_an_unsaved_buffer`).
+A later check went back, with two replicas, after bodies that changed the buffer in place, replaced it or lengthened it. Those were right. A load under a second `Replica` [is not](bug-a-later-replica-goes-back-without-a-buffer.md).

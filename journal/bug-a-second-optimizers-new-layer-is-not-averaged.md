@@ -14,3 +14,4 @@ The same in the first optimizer, but in a body or in `on_commit`, still gave a b
 **Cost.** Two passes over the optimizers' lists of parameters in each iteration.
 
 **Attempts to break it.** Read only, by an independent check, which found nothing.
+A later check ran two replicas. An appended layer and `weight_norm` were refused, and pruning trained alike. A layer with a new optimizer of its own trained apart, which [is fixed](bug-a-new-optimizers-new-layer-is-not-averaged.md).

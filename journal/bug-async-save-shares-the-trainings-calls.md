@@ -14,3 +14,4 @@ Status: fixed
 A save that begins between two loops must end before the second.
 
 **Attempts to break it.** Read only, by an independent check, which found nothing.
+A later check made ten saves beside FSDP2's training on three ranks, and each held its own step's weights. Saves that overlap each other share one order, and raised `Mismatch`. So wait for one before starting the next.

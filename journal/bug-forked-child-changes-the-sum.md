@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** A fork remaps each shared array. The child gets no snapshot: it may see the parent's later writes.
 
 **Attempts to break it.** An independent check ran the original case again, which is now right. It tried nothing new.
+A later check had `multiprocessing`, a loader's workers and a fork from another thread overwrite a shared array during its sum, and DDP's bucket views. The parent's sums and gradients were right in all 15 rounds.

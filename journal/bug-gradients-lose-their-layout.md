@@ -14,3 +14,4 @@ by side.
 **Cost.** None known.
 
 **Attempts to break it.** An independent check read the fix, and found nothing. It had no GPU.
+A later check converted a model to `channels_last` after making the `Replica`, and to it, from it or to float64 between loops. It also went back to a checkpoint with fused Adam. On the CPU, all six cases gave one process's bits.

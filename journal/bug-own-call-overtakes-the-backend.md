@@ -14,3 +14,4 @@ rounds gave [101, 101] for [2, 200].
 **Cost.** Such a call, even an asynchronous one, waits until the GPU has computed the inputs of the default group's earlier operations.
 
 **Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.
+A later check had three ranks make 1,500 random calls of both kinds, with random delays: sums, sparse sums, broadcasts and barriers, most of them asynchronous. It waited for them in another order on each rank, and every result that it checked was right.

@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** None known.
 
 **Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.
+A later check posted three receives for longer than the timeout: singly, by `batch_isend_irecv`, with a poll, with `get_future()`, and across barriers. It did the same with sends. Every message arrived, in order.

@@ -17,3 +17,4 @@ only for `all_reduce`, and has no indexing for those integers.
 **Cost.** `all_reduce` of integers by `PREMUL_SUM`, which rounded through floats, is refused too.
 
 **Attempts to break it.** An independent check read the fix and ran its test again, and found nothing. It tried no attack of its own.
+A later check ran 15 types and eight operations on three ranks, by `all_reduce`, `reduce` and even and uneven `reduce_scatter`, with transposed tensors. Each was right or refused. Averages of integers round down, as documented.

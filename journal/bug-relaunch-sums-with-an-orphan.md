@@ -14,3 +14,4 @@ weighed](which-job-a-rank-joins.md#after-torchrun-is-launched-again).
 **Cost.** An orphan that makes no call holds the new launch up until `timeout`.
 
 **Attempts to break it.** Read only, by an independent check, which found nothing.
+A later check left one orphan of three ranks, idle or paused during the relaunch, on a host of its own or a shared one. It imitated torchrun as the test does. The orphan's call failed, and the new workers began at step 0.

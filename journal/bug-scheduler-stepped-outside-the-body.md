@@ -14,3 +14,5 @@ in every iteration as well, and nothing said so.
 **Cost.** None known.
 
 **Attempts to break it.** Read only. An independent check looked for a right script that is now refused: with `ReduceLROnPlateau`, an `update` of its own, a checkpoint that is loaded between loops, or a loop that a replacement skips. It found none.
+A later check ran such scripts. With `ReduceLROnPlateau`, or an `update` of its own, a step between loops and a replacement gave an undisturbed run's weights. `SequentialLR`, `CyclicLR` and `CosineAnnealingWarmRestarts` ran, and were refused when stepped twice.
+`ChainedScheduler` crashed, which [is fixed](bug-a-chained-scheduler-crashes-the-loop.md).

@@ -14,3 +14,4 @@ first had been read. A replacement skips the first loop, so it would get other d
 **Cost.** Two numbers are kept for each epoch.
 
 **Attempts to break it.** Read only. A second check found only that a script's own seed is mistaken if it happens to be one of those of an epoch.
+A later check ran seven kinds of loader, with workers or with weighted, subset and distributed samplers. A second `Batches` was right in all, also after the script had read the loader itself. An evaluation in the middle of an epoch was not, which [is fixed](bug-an-evaluation-moves-the-samplers-generator.md).

@@ -17,3 +17,4 @@ One that leaves it out has made one call fewer than the other ranks.
 **Cost.** That `rejoin()`.
 
 **Attempts to break it.** Read only. An independent check found nothing.
+A later check let a dense, a sparse and another dense asynchronous sum time out on one rank, and made two more sums on both. Each call gave its own sum or raised.

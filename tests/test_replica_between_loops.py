@@ -220,3 +220,42 @@ def test_a_new_layer_never_trains_with_gradients_that_are_not_averaged(launch):
     job = started(launch, [[0]])
     for where in ("body", "on_commit", "second optimizer", "new group"):
         assert job.run(lambda _, where=where: script(where)) == [2], where
+
+
+def test_a_new_layer_that_update_steps_with_a_new_optimizer_is_refused(launch):
+    def script(_):
+        model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 1))
+        first, second = (optim.SGD(it.parameters(), lr=0.1) for it in model)
+        commits = []
+        replica = Replica(
+            model,
+            first,
+            state=[second],
+            update=lambda: (first.step(), second.step()),
+            on_commit=commits.append,
+        )
+
+        def body(_):
+            model(torch.ones(2) + replica.index).sum().backward()
+
+        replica.run(2, body)
+        model[1] = nn.Linear(2, 1)
+        second = optim.SGD(model[1].parameters(), lr=0.1)
+        with pytest.raises(driftsum.ConfigError, match="a new Replica"):
+            replica.run(5, body)
+        return len(commits)
+
+    assert started(launch, [[0], [1]]).run(script) == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each Replica takes its own copies")
+def test_a_later_replica_goes_back_to_an_unsaved_buffers_built_value(launch, tmp_path):
+    def script(_):
+        model, replica, train = scaled()
+        train(1)
+        replica.save_checkpoint(tmp_path)
+        replica.run(2, lambda _: model.scale.mul_(3))
+        Replica(model, optim.SGD(model.parameters())).load_checkpoint(tmp_path)
+        return model.scale.item()
+
+    assert started(launch, [[0]]).run(script) == [1]

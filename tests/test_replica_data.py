@@ -149,3 +149,22 @@ def test_a_loader_that_an_earlier_loop_has_read_is_shuffled_as_a_fresh_one_is(ow
 
     Batches(used := loader())[0]
     assert Batches(used)[3].tolist() == Batches(loader())[3].tolist()
+
+
+@pytest.mark.parametrize("options", [{"replacement": True}, {"num_samples": 400}])
+def test_an_evaluation_that_shares_the_samplers_generator_leaves_the_batches_alone(options):
+    """These samplers draw all through an epoch. A replacement has not run the evaluations."""
+
+    def read(iterations, evaluates):
+        generator = torch.Generator().manual_seed(3)
+        sampler = RandomSampler(range(100), generator=generator, **options)
+        batches, seen, draws = Batches(DataLoader(range(100), 10, sampler=sampler)), [], set()
+        for iteration in iterations:
+            seen.append(batches[iteration].tolist())
+            if evaluates:
+                list(DataLoader(range(4), generator=generator))
+                draws.add(torch.rand(1, generator=generator).item())
+        assert len(draws) == evaluates * len(seen)
+        return seen
+
+    assert read(range(25), True)[7:] == read(range(7, 25), False)

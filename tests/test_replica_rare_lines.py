@@ -187,3 +187,22 @@ def test_a_heal_brings_an_unsaved_buffer_that_was_set_to_none(launch, tmp_path):
 
     job = started(launch, [[0], [1]], max_missing=1)
     assert with_a_replacement(job, 1, script, tmp_path / "waits") == [None] * 2
+
+
+def test_a_chained_scheduler_is_stepped_and_healed_like_any_other(launch):
+    """It has no `last_epoch` of its own."""
+
+    def script(_):
+        model = nn.Linear(8, 1)
+        optimizer = optim.SGD(model.parameters(), lr=1)
+        links = [optim.lr_scheduler.ExponentialLR(optimizer, it) for it in (0.5, 0.25)]
+        scheduler = optim.lr_scheduler.ChainedScheduler(links)
+        replica = Replica(model, optimizer, state=[scheduler])
+        replica.run(4, lambda iteration: iteration == 2 and die(1))
+        seen = scheduler.get_last_lr(), links[1].last_epoch
+        scheduler.step()
+        with pytest.raises(driftsum.ConfigError, match="Take scheduler"):
+            replica.run(5, lambda _: None)
+        return seen
+
+    assert with_a_replacement(started(launch, [[0], [1]]), 1, script) == [([8**-4], 4)] * 2

@@ -5,7 +5,7 @@ import functools
 import hashlib
 import itertools
 import random
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -125,6 +125,22 @@ class Stream:
             if not items:
                 return
             yield items[0]
+
+
+def undisturbed(source: Iterator[Any], generators: Sequence[torch.Generator]) -> Iterator[Any]:
+    """Lets a sampler go on where it left its generators, even if others have drawn from them."""
+    left = [(it, it.get_state()) for it in generators]
+    while True:
+        moved = [(it, own, now) for it, own in left if not torch.equal(now := it.get_state(), own)]
+        for generator, own, _ in moved:
+            generator.set_state(own)
+        items = list(itertools.islice(source, 1))
+        left = [(it, it.get_state()) for it in generators]
+        for generator, _, theirs in moved:
+            generator.set_state(theirs)
+        if not items:
+            return
+        yield items[0]
 
 
 class SeedingIndices(NamedTuple):

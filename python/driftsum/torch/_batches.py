@@ -124,6 +124,7 @@ class Batches:
             with stream.drawing():
                 _set_epoch(loader, epoch)
                 rest = stream.each(itertools.islice(loader.batch_sampler, skipped, None))
+            rest = _batch_seeds.undisturbed(rest, [it for it, _ in self._generators])
             if loader.num_workers:
                 rest = map(_batch_seeds.SeedingIndices, rest, itertools.count(self._position))
             loader = copy.copy(loader)

@@ -149,9 +149,9 @@ class Habits:
     @contextlib.contextmanager
     def body(self) -> Iterator[None]:
         """Around every body, since a script may step its scheduler only at an epoch's end."""
-        epochs = [it.last_epoch for it in self._stepped]
+        epochs = list(map(_epoch_of, self._stepped))
         yield
-        if epochs != [it.last_epoch for it in self._stepped]:
+        if epochs != list(map(_epoch_of, self._stepped)):
             raise ConfigError(_STEPS_ITSELF.format("scheduler"))
 
     @contextlib.contextmanager
@@ -160,17 +160,17 @@ class Habits:
             self._check_unstepped(self._after_loop[1])
         self._after_loop = None
         yield
-        self._after_loop = updates(), [it.last_epoch for it in self._stepped]
+        self._after_loop = updates(), list(map(_epoch_of, self._stepped))
 
     @contextlib.contextmanager
     def on_commit(self) -> Iterator[None]:
-        epochs = [it.last_epoch for it in self._stepped]
+        epochs = list(map(_epoch_of, self._stepped))
         yield
         self._check_unstepped(epochs)
 
     def _check_unstepped(self, epochs: list[int]) -> None:
         """Outside a body a script may load or restart a schedule, so only one step is refused."""
-        if any(it.last_epoch == old + 1 for it, old in zip(self._stepped, epochs, strict=True)):
+        if any(_epoch_of(it) == old + 1 for it, old in zip(self._stepped, epochs, strict=True)):
             raise ConfigError(_STEPS_ITSELF.format("scheduler"))
 
     @contextlib.contextmanager
@@ -208,6 +208,12 @@ class Habits:
         phase = self._policy.phase
         if phase is Phase.BODY or (phase is Phase.ON_COMMIT and not is_idle(optimizer)):
             raise ConfigError(_STEPS_ITSELF.format("optimizer"))
+
+
+def _epoch_of(scheduler: LRScheduler) -> int:
+    """A `ChainedScheduler` has no count of its own, and a script's own class may have none."""
+    links = getattr(scheduler, "_schedulers", None)
+    return getattr(scheduler, "last_epoch", _epoch_of(links[0]) if links else 0)
 
 
 def is_idle(optimizer: Optimizer) -> bool:

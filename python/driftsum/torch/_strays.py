@@ -37,6 +37,10 @@ _TRAINS = (
     "gradient nor heal it. Register it in the model, or pass an nn.ModuleList that holds both. "
     "Pass a moving average of the model in state="
 )
+_NEW_LAYER = (
+    "`update` steps a parameter that is new in the model, and Replica would not average its "
+    "gradient. Make a new optimizer and a new Replica after replacing a layer"
+)
 
 
 class Strays:
@@ -57,7 +61,7 @@ class Strays:
         # The ids of the parameters that are known to be no strays.
         self._settled: set[int] = set()
         self._heard = _Heard()
-        self._is_started = self._may_heal = False
+        self._is_started = self._may_heal = self._has_stepped_new_layer = False
         self._updates = self._updates_at_search = 0
 
     def start(self, may_heal: bool) -> None:
@@ -117,6 +121,8 @@ class Strays:
             yield
         # The script may have made them since the last search.
         self._hook(stepped)
+        if unknown := {id(it) for it in stepped if it.requires_grad} - self._settled:
+            self._has_stepped_new_layer = not unknown.isdisjoint(map(id, self._model.parameters()))
         self._changed += [
             it for it, old in zip(watched, before, strict=True) if self._marks(it) != old
         ]
@@ -139,6 +145,8 @@ class Strays:
 
     def check(self, update: Callable[[], object], facts: Callable[[], object]) -> None:
         """`facts` describes all that a heal carries."""
+        if self._has_stepped_new_layer:
+            raise ConfigError(_NEW_LAYER)
         if self._heard.has_spent_gradient():
             raise ConfigError(_TRAINS)
         by_hand = {id(it) for it in self._heard.by_hand}
