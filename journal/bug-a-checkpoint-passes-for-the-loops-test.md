@@ -17,3 +17,7 @@ It also remains for a read in a helper that the loop's test shares, until a chec
 **Test.** In `tests/test_late_update_checkpoints.py`, `test_a_checkpoint_after_every_block_gets_the_count_of_its_state` has the three loops, with up to three waits that run out. Two tests there are expected to fail: one has a lock around the block, and one no source.
 
 **Cost.** Each read of the count walks the stack. Such a loop waits some lines earlier than it did, with [what that brings](bug-extra-wait-delays-a-loop.md). An error of its late `update` is raised at that line, and not by the next block. If one of those lines is what ends the stall, the wait runs out, and the next block raises `Timeout`.
+
+**Attempts to break it.** An independent check ran thirteen loops on two replicas, with an agent paused or a peer slow for one to three timeouts, here and at 64d2354. They include the loop of docs/api.md with a handler added, and others with `continue`, `suppress`, `break`, epochs or a helper.
+No sum or checkpoint was wrong, and a loop that counts by its state now saved the right count. Those with `while comm.committed < n` behaved as before. Two seeds of `testing.checks.voters` gave no violation.
+One loop broke: [it no longer catches an error of its late `update`](bug-a-late-updates-error-misses-the-loops-try.md).

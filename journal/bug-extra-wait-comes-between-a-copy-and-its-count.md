@@ -17,3 +17,5 @@ The other is that the code of `update` has a name with a word such as `open`, `r
 
 **Cost.** The loops that no longer wait [may make one iteration too many](bug-late-update-reads-what-no-snapshot-covers.md), as they did before there was an extra wait. That includes one whose `update` only opens a log.
 Both rules go by names, so [some cases remain](bug-extra-wait-delays-a-loop.md).
+
+**Attempts to break it.** An independent check read the two rules, which only leave out a wait. With them in place, [its loops under real pauses](bug-a-checkpoint-passes-for-the-loops-test.md) made the right number of iterations. It tried no `update` that reads a file.

@@ -14,3 +14,8 @@ A late `update` also cached its own casts in spite of `cache_enabled=False`, and
 
 **Cost.** Such a script's numbers change, even with no fault: its `update` now runs the model with the new weights. So do those of a script with one `autocast` around its whole loop, whose bodies used to see the first weights for ever.
 The weights are cast again after each block.
+
+**Attempts to break it.** An independent check compared blocks, also under `torch.compile`, with plain PyTorch on the CPU. With `autocast` inside the body or around each block the trained weights had the same sum, as they had for `Replica` with it inside.
+With one `autocast` around a whole loop or `replica.run`, that sum is now the same too. So it differs from that of plain PyTorch, which keeps the stale casts there. No region was left open, and a script without PyTorch didn't import it.
+Two things were only read. A CUDA graph that was captured with cached casts, inside an `autocast` that is still open, would read freed memory after an `update`: capture with `cache_enabled=False`.
+And `load` drops no casts, so under such an outer `autocast` the first body after a heal may still use old ones.

@@ -15,6 +15,7 @@ a call in the first body of its first `Replica`, and source that shows that noth
 
 What stays open is every script that leaves a doubt, as under a `try` for some other error, or in a notebook. To refuse those would refuse right scripts. So does a call that first comes in a later body, where
 a refusal would end a healthy job that has trained. And so does a job with `max_missing=0`, whose script may mean to end at a fault.
+Since [a later item's call is let through](bug-a-call-in-the-head-of-a-with-is-refused.md), so is a call in the first of two items of a `with`, although nothing catches it: items on one line can't be told apart by their source.
 
 Three other fixes were built and run, and not kept:
 

@@ -93,3 +93,32 @@ def take_the_batch_after_the_block(comm):
 
 def test_a_line_that_picks_the_next_batch_still_gets_the_new_count(launch):
     assert launch([[0]], replica_size=1)[0].run(take_the_batch_after_the_block) == [0, 1, 2, 3, 4]
+
+
+def catch_the_error_of_a_late_update(comm):
+    def update():
+        if it.number == 1:
+            raise MemoryError
+
+    for _ in range(3):
+        try:
+            with comm.iteration(update) as it:
+                if it.number == 1:
+                    it._attempt = SlowVote(it._attempt, driftsum.Timeout)
+        except driftsum.Timeout:
+            pass
+        except MemoryError:
+            return True
+        count(comm)
+    return False
+
+
+def is_caught_by_the_loop(comm):
+    with contextlib.suppress(MemoryError):
+        return catch_the_error_of_a_late_update(comm)
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is raised after the `try`")
+def test_a_loop_that_reads_the_count_after_every_block_can_catch_a_late_updates_error(launch):
+    assert launch([[0]], replica_size=1)[0].run(is_caught_by_the_loop)
