@@ -22,6 +22,7 @@ from torch.distributed.tensor import DTensor, parallel  # noqa: E402
 from torch.utils.data import DataLoader  # noqa: E402
 
 import driftsum  # noqa: E402
+from driftsum._inputs import Inputs  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
 
 
@@ -342,6 +343,88 @@ def test_an_average_that_a_replacement_would_lack_is_told_to_go_in_state(launch,
     assert "moving average of the model in state=" in text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding hides where it is going")
+def test_an_average_in_bfloat16_whose_gradients_are_cleared_unread_is_not_refused(launch):
+    def follow(step, pairs):
+        step()
+        for old, new in pairs:
+            old.mul_(0.99).add_(new, alpha=0.01)
+
+    def script(_):
+        torch.manual_seed(0)
+        model = nn.Linear(8, 8).bfloat16()
+        model.register_forward_pre_hook(lambda _, inputs: inputs[0].bfloat16())
+        with_a_mean_teacher(model, range(8), follow)
+
+    assert refusals(launch, [script]) == [""]
+
+
+def with_a_scale_beside_a_mean_teacher(model):
+    """`update` trains the scale by hand, and each step takes it towards the model's bias."""
+
+    def body(iteration):
+        error = model(batch(iteration, 0)) - teacher(batch(iteration, 1))
+        (error * scale).square().mean().mul(0.01).backward()
+
+    @torch.no_grad()
+    def update():
+        averaged_after(optimizer.step, zip(teacher.parameters(), model.parameters(), strict=True))
+        teacher.zero_grad()
+        scale.sub_(scale.grad).grad = None
+
+    teacher, scale = nn.Linear(8, 1), nn.Parameter(torch.tensor([5.0]))
+    Replica(model, optimizer := optim.SGD(model.parameters()), update=update).run(4, body)
+
+
+def test_a_trained_scale_does_not_pass_for_part_of_an_average(launch):
+    assert PARAMETER in refusals(launch, [with_a_scale_beside_a_mean_teacher])[0]
+
+
+def with_a_second_table(role, padding_idx=None):
+    """No batch has token 0, so the first row of a table gets no gradient."""
+
+    def body(_):
+        model(tokens := torch.tensor([1, 2])).sum().backward()
+        if role == "master":
+            table.weight.grad = model.weight.grad.float()
+        else:
+            table(tokens).square().sum().backward()
+
+    @torch.no_grad()
+    def update():
+        first.step()
+        if role in ("stepped", "copied and stepped", "master"):
+            second.step()
+        if role == "master":
+            model.weight.copy_(table.weight)
+        if role == "trained and averaged":
+            table.weight.sub_(table.weight.grad, alpha=0.1)
+        if "averaged" in role:
+            table.weight.lerp_(model.weight, 0.1)
+        table.zero_grad()
+
+    model, table = (nn.Embedding(4, 8, padding_idx) for _ in range(2))
+    if role in ("copied and stepped", "master"):
+        table.load_state_dict(model.state_dict())
+    model.to(torch.bfloat16 if role == "master" else torch.float32)
+    first, second = (optim.SGD(it.parameters(), lr=0.1) for it in (model, table))
+    Replica(model, first, update=update).run(4, body)
+
+
+def test_a_row_of_padding_does_not_make_a_table_a_master_weight(launch):
+    roles = "stepped", "master", "averaged"
+    scripts = [lambda _, role=role: with_a_second_table(role, padding_idx=0) for role in roles]
+    stepped, master, averaged = refusals(launch, scripts)
+    assert PARAMETER in stepped
+    assert master == averaged == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its first values are compared")
+@pytest.mark.parametrize("role", ["copied and stepped", "trained and averaged"])
+def test_a_trained_table_whose_first_row_follows_the_models_is_refused(launch, role):
+    assert refusals(launch, [lambda _: with_a_second_table(role)]) != [""]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a search would find it")
 def test_a_new_parameter_that_is_stepped_once_by_hand_is_refused(launch):
     assert refusals(launch, [lambda it: once(it, is_by_hand=True, is_made_later=True)]) != [""]
@@ -480,3 +563,31 @@ def test_the_gradients_of_a_model_that_update_only_leads_to_are_left_alone(launc
         return id(probe.weight) not in seen
 
     assert started(launch, [[0]]).run(script) == [True]
+
+
+@pytest.mark.parametrize("package", ["torch", "numpy", "program"])
+def test_a_library_that_runs_from_its_sources_is_not_searched_like_the_program(package):
+    """All of PyTorch is a long way, and its global variables change by themselves."""
+    scope = {"__name__": f"{package}.part", "__file__": f"/src/{package}/part.py", "calls": []}
+    exec("def step(): calls.append(0)", scope)
+    step = scope["step"]
+    inputs = Inputs(lambda: step())
+    step()
+    assert inputs.first_change() == ("list" if package == "program" else None)
+
+
+def beside_data_that_shuffles_itself(model):
+    class Shuffled(list):
+        def __iter__(self):
+            passes.append(0)
+            return iter(random.sample(self[:], len(self)))
+
+    passes, samples, teacher = [], Shuffled(range(9)), nn.Linear(8, 1)
+    optimizer = optim.SGD(model.parameters())
+    replica = Replica(model, optimizer, update=lambda: (optimizer.step(), len(samples)))
+    replica.run(1, lambda it: (model(batch(it, 0)) - teacher(batch(it, 0))).sum().backward())
+    assert not passes
+
+
+def test_the_search_makes_no_pass_over_the_scripts_data(launch):
+    assert refusals(launch, [beside_data_that_shuffles_itself]) == [""]

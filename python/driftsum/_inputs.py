@@ -31,6 +31,8 @@ _IGNORED_PACKAGES = {
     *("driftsum", "io", "_io", "logging", "socket", "threading", "_thread"),
     *("tqdm", "tensorboard", "tensorboardX", "wandb"),
 }
+# Never the program's own code, even if they run from a checkout of their sources.
+_LIBRARIES = {"torch", "numpy", "driftsum"}
 _UNSET = object()
 # Of those packages, but they hold data.
 _HOLDERS = threading.local, io.BytesIO, io.StringIO
@@ -63,7 +65,7 @@ class Inputs:
         self._roots, self._names = roots, set[str]()
         # A program may be installed like a library. Its `update` says which package it is.
         modules = (getattr(getattr(it, "func", it), "__module__", None) for it in roots)
-        self._own = {_package(name) for name in modules} - {"torch", "numpy", "driftsum"}
+        self._own = {_package(name) for name in modules} - _LIBRARIES
         # A function that is found late may name attributes of an object that was passed early.
         known = -1
         while known < len(self._names):
@@ -166,7 +168,7 @@ class Inputs:
 
     def _is_own(self, scope: dict[str, Any]) -> bool:
         package, file = _package(scope.get("__name__")), scope.get("__file__") or ""
-        if package == "driftsum" or package in sys.stdlib_module_names:
+        if package in _LIBRARIES or package in sys.stdlib_module_names:
             return False
         return package in self._own or "-packages/" not in file
 
@@ -270,8 +272,10 @@ def _items(item: Any) -> list[Any]:
         return [it for pair in list(dict.items(item)) for it in pair]
     if issubclass(kind, set):
         return sorted(set.__iter__(item), key=id)
-    if issubclass(kind, list | tuple | deque):
-        return list(item)
+    for base in list, tuple, deque:
+        # A subclass's own `__iter__` may shuffle, or never end.
+        if issubclass(kind, base):
+            return list(base.__iter__(item))
     if issubclass(kind, np.ndarray):
         return list(np.asarray(item).flat) if item.dtype == object else []
     if _is_tensor(item):

@@ -37,26 +37,46 @@ class Averages:
         ):
             by_shape.setdefault(shape, []).append(head.cpu())
         goals = {shape: torch.stack(heads) for shape, heads in by_shape.items()}
-        evidence = {}
+        fits = {}
         for it in changed:
             (old_shape, old), (shape, new) = self._before[id(it)], _head(it)
             if shape == old_shape and shape in goals:
-                evidence[id(it)] = _values_that_follow(goals[shape], old.cpu(), new.cpu())
+                fits[id(it)] = len(old), *_fit(goals[shape], old.cpu(), new.cpu())
+        # Any step of a single value is straight. So its rate must be one that a longer tensor has.
+        longer = [rates[counts > 1] for _, counts, rates in fits.values()]
+        known = torch.cat(longer) if longer else torch.empty(0, 2)
+        evidence = {
+            key: int((counts if size > 1 else counts * _overlap(rates, known)).max())
+            for key, (size, counts, rates) in fits.items()
+        }
         is_enough = sum(evidence.values()) >= _HEAD
         return {key for key, count in evidence.items() if count and is_enough}
 
 
-def _values_that_follow(goals: Tensor, old: Tensor, new: Tensor) -> int:
-    """How many have moved or arrived, if `new = old + rate * (goal - old)` for a row of `goals`."""
+def _fit(goals: Tensor, old: Tensor, new: Tensor) -> tuple[Tensor, Tensor]:
+    """Tries `new = old + rate * (goal - old)` for each row of `goals`.
+
+    For each it gives how many values have moved or arrived, or 0 if that doesn't hold, and the
+    lowest and highest rate that rounding allows.
+    """
     eps = max(torch.finfo(it.dtype).eps for it in (goals, new))
     goals, old, new = goals.double(), old.double(), new.double()
     way, step, size = goals - old, new - old, goals.abs() + old.abs()
     rate = ((way * step).sum(1) / way.square().sum(1)).nan_to_num(0)[:, None]
-    is_straight = (step - rate * way).norm(dim=1) <= _ROUNDING * eps * size.norm(dim=1)
+    is_straight = (step - rate * way).norm(dim=1) <= (
+        rounding := _ROUNDING * eps * size.norm(dim=1)
+    )
     # In a narrow type, any small step would pass for rounding. So this allows only float32's.
     beyond = step.abs() + (goals - new).abs() - way.abs()
     is_between = (beyond <= _ROUNDING * torch.finfo(torch.float32).eps * size).all(1)
-    return int((((step != 0) | (goals == new)).sum(1) * (is_straight & is_between)).max())
+    counts = ((step != 0) | (goals == new)).sum(1) * (is_straight & is_between)
+    doubt = (rounding / way.norm(dim=1)).nan_to_num(torch.inf)[:, None]
+    return counts, torch.cat([rate - doubt, rate + doubt], dim=1)
+
+
+def _overlap(ranges: Tensor, others: Tensor) -> Tensor:
+    """For each row of a lowest and a highest value, whether it meets a row of `others`."""
+    return ((ranges[:, :1] <= others[:, 1]) & (others[:, 0] <= ranges[:, 1:])).any(1)
 
 
 def _is_readable(tensor: Tensor) -> bool:

@@ -265,16 +265,29 @@ def _without_masters(parameters: Sequence[Tensor], model: nn.Module) -> list[Ten
 
     That is a copy, perhaps of several in a row, whose gradient comes from the averaged ones.
     """
-    heads: dict[tuple[torch.dtype, int], set[tuple[object, ...]]] = {}
-    for head in (_head(it) for weight in model.parameters() for it in _tensors_of(weight)):
-        heads.setdefault((head.dtype, len(head)), set()).add(tuple(head.tolist()))
+    weights = [it for weight in model.parameters() for it in _tensors_of(weight)]
+    heads: dict[tuple[torch.dtype, int], dict[tuple[object, ...], list[Tensor]]] = {}
+    for weight, head in zip(weights, map(_head, weights), strict=True):
+        table = heads.setdefault((head.dtype, len(head)), {})
+        table.setdefault(tuple(head.tolist()), []).append(weight)
 
-    def is_master(head: Tensor) -> bool:
+    def is_master(tensor: Tensor) -> bool:
+        head = _head(tensor)
         return any(
-            tuple(head[:size].to(kind).tolist()) in heads[kind, size] for kind, size in heads
+            # Zeros tell nothing: any two embeddings may begin with a row of padding.
+            any(values) or _agree(tensor, weight)
+            for (kind, size), table in heads.items()
+            for values in [tuple(head[:size].to(kind).tolist())]
+            for weight in table.get(values, ())
         )
 
-    return [it for it in parameters if not any(is_master(_head(its)) for its in _tensors_of(it))]
+    return [it for it in parameters if not any(is_master(its) for its in _tensors_of(it))]
+
+
+def _agree(copy: Tensor, weight: Tensor) -> bool:
+    """Whether all values that both have are the same, but for rounding."""
+    ours, theirs = local(copy).flatten(), local(weight).flatten()
+    return torch.equal(ours[: len(theirs)].cpu().to(theirs.dtype), theirs[: len(ours)].cpu())
 
 
 def _head(tensor: Tensor) -> Tensor:
