@@ -27,4 +27,4 @@ These all ran: a probe that the body or `on_commit` steps, two optimizers for on
 
 Of 17 kinds of partner in a `zip`, beside loops of one and of four iterations, only a progress bar over a list was newly refused. It was already refused beside the longer loop.
 
-On PyTorch 2.11, the scripts without heals ran too, and so did the conversions with a heal and a checkpoint. The run of all tests of `tests/test_replica_outside_the_model.py` there was cut short.
+On PyTorch 2.11, the scripts without heals ran too, and so did the conversions with a heal and a checkpoint. The first run of all tests of `tests/test_replica_outside_the_model.py` there was [cut short](bug-pytorch-outside-site-packages-is-searched-whole.md), and a later one passed.
