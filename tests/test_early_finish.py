@@ -100,3 +100,27 @@ def test_a_job_on_one_machine_starts_again_though_a_rank_had_finished_early(tmp_
     """
     code, output = run(tmp_path, "-n2 --restart-job --host-timeout=4s", script)
     assert (code, output.count("began at 0")) == (0, 2), output
+
+
+def test_a_job_that_fails_after_closing_is_not_trained_again_if_an_early_rank_never_closed(
+    tmp_path,
+):
+    script = """
+        if life:
+            wait_for_exit(pathlib.Path("agent").read_text())
+        comm = driftsum.init(replica_size=1, max_missing=1)
+        train(comm, 3)
+        if comm.rank == 0:
+            pathlib.Path("finished").write_text(str(os.getpid()))
+            sys.stdout.flush()
+            os._exit(0)
+        pathlib.Path("agent").write_text(str(agent := comm.agent_pid))
+        train(comm, 5)
+        wait_for_exit(pathlib.Path("finished").read_text())
+        train(comm, 40, lambda it: time.sleep(0.05))
+        os.kill(agent, signal.SIGKILL)
+        comm.close()
+        sys.exit(3)
+    """
+    code, output = run(tmp_path, "-n2 --restart-job --max-restarts=1 --host-timeout=4s", script)
+    assert code and output.count("began at 0") == 1, output

@@ -219,8 +219,9 @@ impl Ranks {
         self.ranks.iter().all(|rank| matches!(rank.state, State::Ended))
     }
 
+    /// A rank that has finished early may have exited without closing.
     pub fn have_closed(&self) -> bool {
-        self.ranks.iter().all(Rank::has_closed)
+        self.ranks.iter().all(|rank| rank.has_closed() || rank.left_early)
     }
 
     /// Whether some rank has failed, and will not be started again.
