@@ -25,8 +25,9 @@ Refusing such a spare its votes would be simpler. But a launcher can be killed w
 **Test.** `a_side_without_the_agents_quorum_gives_back_the_places_that_its_spares_took` in `crates/cli/src/run/gossip/tests.rs`. The four after it check when a spare keeps its place.
 
 **Cost.** If most working hosts lose power at once, and with them every copy of a shard, the job starts again after the ranks' `timeout`, 10 minutes by default, and no longer after 30 s. Hosts that refuse
-connections are noticed as soon as before. In a plain job no trial is ever passed, so a host that returns gets its place back even from a spare that works. The wire's version rose.
+connections are noticed as soon as before. The wire's version rose.
 
 **Attempts to break it.** The check that found this reran its five failed runs, and all passed. So did 160 more splits of the harmful shape, on real launchers: with `max_missing` 0, in three parts, flapping, healed in stages, with one side paused,
 and with a launcher killed meanwhile. So did 88 pairs of other faults. A job that lost two of its three working hosts still started again on spares. Plain jobs and Gloo inside replicas were not tried.
 [A job that finishes during the split](bug-a-job-that-finishes-during-a-split-runs-again.md) is trained again, as it was before.
+A later check tried a plain job. There [no trial was ever passed](bug-a-plain-jobs-spare-stays-on-trial.md), which is now fixed.

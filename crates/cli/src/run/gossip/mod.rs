@@ -133,6 +133,8 @@ pub struct Gossip {
     inherited_close: Option<u32>,
     /// Whether the last call of [`Gossip::swap_finished`] had a rank that has seen a commit. One that finds its job gone hasn't.
     has_taken_part: bool,
+    /// Whether it had a rank that the agents have ever admitted. A plain job's ranks tell their launcher no more than that.
+    was_admitted: bool,
     /// Whether the last call of [`Gossip::swap_finished`] had a count.
     is_finish_counted: bool,
     has_started: bool,
@@ -164,6 +166,7 @@ impl Gossip {
             has_closed: false,
             inherited_close: None,
             has_taken_part: false,
+            was_admitted: false,
             is_finish_counted: false,
             // Without spares the places are known, so there is nothing to wait for.
             has_started: hosts == config.places as usize,
@@ -256,6 +259,7 @@ impl Gossip {
     ) -> Option<Progress> {
         self.is_finish_counted = here.is_some();
         self.has_taken_part = ranks.iter().any(|it| it.committed > 0);
+        self.was_admitted = !ranks.is_empty();
         self.inherited_close.take_if(|_| self.has_taken_part);
         if let Some(Progress { committed, run }) = here {
             let finish = self.roster.finishes.entry(run).or_default();
@@ -420,10 +424,11 @@ impl Gossip {
 
     /// Ends this host's trial once the agents have admitted one of its ranks, or the previous host's run is over.
     fn confirm_own_title(&mut self) {
+        let is_in = self.joined != 0 || self.replica_size.is_none() && self.was_admitted;
         if let Some(place) = self.place_of(self.me)
             && let Some(&Trial { title, run }) = self.roster.trials.get(&place)
             && title == self.roster.title(place)
-            && (self.joined != 0 || run != self.roster.run)
+            && (is_in || run != self.roster.run)
         {
             self.roster.moved.insert(place, Title { term: title.term.saturating_add(2), ..title });
         }

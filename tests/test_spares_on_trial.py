@@ -1,0 +1,31 @@
+"""A spare of a plain job passes its trial too, once the agents have admitted its ranks."""
+
+import signal
+
+from harness import until
+from test_lasting import hosts, send  # noqa: F401
+
+PLAIN = """
+import os, time, driftsum
+del os.environ["DRIFTSUM_REPLICA_SIZE"]
+comm = driftsum.init()
+while True:
+    print("members", list(comm.barrier().members), flush=True)
+    time.sleep(0.05)
+"""
+
+
+def test_a_host_that_wakes_does_not_unseat_a_working_spare_of_a_plain_job(hosts):  # noqa: F811
+    """Half of the launchers fall silent, but only one agent of four, so a spare is admitted."""
+    job = hosts(6, "--restart", "--spares=2", program=PLAIN, max_missing=1, patience="4s")
+    whole = "members [0, 1, 2, 3]"
+    job.until(2, whole)
+    paused = job.processes(0)
+    send([job.launchers[1].pid, *paused], signal.SIGSTOP)
+    until(lambda: f"[0] {whole}" in job.log(4) + job.log(5))
+    spare = 4 if f"[0] {whole}" in job.log(4) else 5
+    job.until(spare, whole, times=60)
+    send(paused, signal.SIGCONT)
+    until(lambda: "it is now a spare" in job.log(0) + job.log(spare))
+    assert "it is now a spare" in job.log(0), job.logs()
+    job.until_again(spare, whole)
