@@ -13,7 +13,16 @@ When the split heals, the other side follows, and the state is lost. No sum is w
 
 **Cause.** That side sees exactly what it would see if the other side had lost power. For that, P99 promises a new run or an end within these times.
 
-**Fix.** None is possible while the split lasts, since any rule acts alike in both cases. Waiting for ever would fail `spares_start_a_run_again_that_has_lost_all_of_its_hosts` and
-`a_run_is_lost_once_spares_have_the_places_of_all_copies_of_a_shard`. Choosing between the two runs after the split was not tried: by then both may have written checkpoints.
+**Fix.** None can keep all the promises. Call that side B, and the other A. Take two histories that are the same until some moment:
+
+1. A's hosts lose power for good.
+2. A is cut off, trains on, and stays cut off for longer than any of the documented times.
+
+No packet from A reaches B in either, so B acts alike in both. In the first, P99 requires B's launchers to exit with an error, or with `--restart-job` to start a new run, within a documented time.
+So they do that in the second too. If they exit, B doesn't rejoin when the split heals, which breaks P36. If they start a new run, a job with no checkpoint begins again at iteration 0 while A's ranks live, which breaks P60.
+Asking A for its consent only moves the failure to the first history. A longer wait only takes a longer split.
+
+The argument doesn't fix how long B waits, or which run survives the healing. Waiting for ever would fail `spares_start_a_run_again_that_has_lost_all_of_its_hosts` and
+`a_run_is_lost_once_spares_have_the_places_of_all_copies_of_a_shard`. Choosing between the two runs after the split was not tried: by then both may have written checkpoints, and the promises are already broken.
 
 **Test.** `still_open_a_side_with_most_hosts_that_takes_the_job_for_lost_starts_it_again` in `crates/cli/src/run/gossip/tests.rs` passes for as long as the last two cases show.
