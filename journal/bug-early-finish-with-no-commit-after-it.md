@@ -11,6 +11,14 @@ the first success. In a transactional one they stay, but replace no host that di
 group of their own to save the results. In a transactional job, a host that dies before the next commit looks to the launchers like one that dies in the final
 save, after which nothing may run again. To take a host out, send its launcher SIGTERM.
 
+*For `--restart-job`, no fix can keep all the promises.* Take two programs that differ only in that the other ranks stop after iteration k, or go on. In both, rank 0 closes and exits with 0 after commit k, and all
+other ranks are killed between that commit and their next call. Driftsum has seen the same calls in both. In the first, P123 forbids a new run. In the second, P99 requires one. This doesn't cover ranks that have already entered
+the next iteration. They could tell their launcher so, which was not built.
+
+*For spares, an attempt failed.* It let a spare of a transactional job claim a dead host's place after a finish, while any other place's host was heard. On real launchers, that mended a job that could not commit without the dead host.
+But it harmed one that had really ended. A host died during the final save, in replicas of two that restart together. When the spare took its place, its healthy mate was killed in the middle of its own save, and never saved.
+The spare also ran the program again, to wait for a job that was gone. The code was dropped. Leaving the mate alone was not tried: if the job does go on, it must be restarted to meet the spare.
+
 **Test.** `crates/cli/src/run/gossip/tests.rs`: `still_open_one_rank_that_finishes_early_sends_the_spares_away`, whose rank has no count of commits.
 
 **Cost.** None.
