@@ -1,6 +1,6 @@
 # A rank that comes back around the first collective after a `break` stalls the job
 
-Status: fixed
+Status: open
 
 **How it showed.** An independent check found three cases, the first two with a `max_missing` that allowed for the rank.
 
@@ -14,12 +14,14 @@ Status: fixed
 2. The rank knew the job's place only by the loop's name, and took the others for ranks that had yet to reach their `break`. It voted, while they waited for its calls.
 3. After such a load, a replacement passes each loop that its donor isn't in, and this donor was between two.
 
-**Fix.**
+**Fix.** The first case is open, and the other two are fixed.
 
-1. A rank that finds the job just after the loop which it is passing joins the empty iteration at its own first collective, and takes part from there. Until then it still saves and loads nothing.
+1. Such a rank was made to take part in the job's collectives. That [gave wrong sums](bug-a-replacement-joins-the-wrong-sum-after-a-break.md), which is worse than a `Timeout`, so it was undone. The job also stalls if a rank dies before the call and `max_missing` doesn't let it go on without that rank. FSDP2's gathers count too, so a sharded model that every replica evaluates after the `break` still stalls the replacement's replica. Call `replica.wait_for_all` after the `break`.
 2. A rank that finds that the job has committed since its `break` is behind, and leaves the collective out.
 3. Once a rank has left the loop that its donor is just after, it no longer passes a loop because of the load.
 
-**Test.** In `tests/test_replica_calls_after_a_break.py`, `test_a_replacement_that_comes_just_after_a_break_takes_part_in_the_collective`, `test_a_replacement_that_comes_just_after_a_break_in_a_later_replica_takes_part`, `test_a_rank_that_is_dropped_after_a_break_finds_the_job_in_the_same_loop` and `test_a_replacement_whose_donor_is_just_after_a_break_stays_in_the_next_loop`. All failed without the fix.
+**Test.** In `tests/test_replica_calls_after_a_break.py`, `test_a_rank_that_is_dropped_after_a_break_finds_the_job_in_the_same_loop` and `test_a_replacement_whose_donor_is_just_after_a_break_stays_in_the_next_loop` failed without the fix. `test_a_replacement_that_comes_just_after_a_break_takes_part_in_the_collective` and `test_a_replacement_that_comes_just_after_a_break_in_a_later_replica_takes_part` are expected to fail.
 
-**Cost.** The replacement brings to that collective what it has computed from the job's state, without having run the body. So a total that the body keeps lacks its part, as it does after any replacement in the loop. If a flag that the body sets decides which collectives are made, it makes other calls than the job.
+**Cost.** None.
+
+**Attempts to break it.** An independent check broke the fix of the first case, as above. It added no scripts for the other two.

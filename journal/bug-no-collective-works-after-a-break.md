@@ -15,4 +15,4 @@ It stays open after an exception. That may be one rank's own, and a `barrier` in
 **Cost.** That first call waits for all ranks, even if it is asynchronous, and compares the replicas. If one rank alone breaks and makes a call, the job gets `Timeout`, where that rank got `Aborted`.
 
 **Attempts to break it.** An independent check broke out in iterations 3, 15, 16 and 17: at the top of the body, with one rank late, and after an `all_reduce`. It did so with a plain model, with DDP, and with Gloo inside replicas. With AdamW and a scheduler, the weights, the rate, `replica.iteration` and the calls of `on_commit` were those of a loop that ends by its count. Checkpoints from before and after the collective resumed with the bits of one process. Four hosts left 119 loops in a row, each by an agreed `break`.
-Faults did break it: [a rank that came back around the collective stalled the job](bug-a-rank-that-returns-after-a-break-stalls-the-job.md), which is fixed, and [a donor can fail in an FSDP2 pass](bug-a-heal-after-a-break-reshards-in-a-pass.md).
+Faults did break it: [a rank that came back around the collective stalled the job](bug-a-rank-that-returns-after-a-break-stalls-the-job.md), which is still so for a replacement, and [a donor failed in an FSDP2 pass](bug-a-heal-after-a-break-reshards-in-a-pass.md), which is fixed. The empty iteration stays, since without it these scripts fail even with no fault.
