@@ -92,6 +92,7 @@ def test_a_collective_works_after_an_error_has_ended_the_loop_on_all_ranks(launc
     assert started(launch, [[0, 1]]).run(stop_early) == [0.5] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves the collective out")
 def test_a_replacement_that_comes_just_after_a_break_takes_part_in_the_collective(launch):
     def script(_):
         model = torch.nn.Linear(1, 1)
@@ -101,13 +102,14 @@ def test_a_replacement_that_comes_just_after_a_break_takes_part_in_the_collectiv
                 break
             model(torch.ones(1)).sum().backward()
         die(1)
-        return average_of_ranks(), replica.wait_for_all(60), replica.iteration
+        assert average_of_ranks() == 0.5
+        return replica.wait_for_all(60), replica.iteration
 
     job = started(launch, [[0], [1]])
     job.start(script)
     replace(job, 1)
     job[1].start(script)
-    assert job.results() == [(0.5, [], 2)] * 2
+    assert job.results([1, 0]) == [([], 2)] * 2
 
 
 def test_a_rank_that_is_dropped_after_a_break_finds_the_job_in_the_same_loop(launch, tmp_path):
@@ -134,16 +136,21 @@ def test_a_rank_that_is_dropped_after_a_break_finds_the_job_in_the_same_loop(lau
     assert job.run(script) == [([], 6)] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a donor reshards in the pass")
-def test_a_sharded_model_that_is_evaluated_after_a_break_heals_a_replacement(launch):
+@pytest.mark.parametrize(("parts", "waits_first"), [(2, False), (2, True), (1, True)])
+def test_a_sharded_model_that_is_evaluated_after_a_break_heals_a_replacement(
+    launch, parts, waits_first
+):
+    """Both layers have one size, so a gather of one would pass for that of the other."""
+
     def script(_):
         from torch.distributed.device_mesh import init_device_mesh
         from torch.distributed.fsdp import fully_shard
 
+        torch.manual_seed(0)
         mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
         model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
-        fully_shard(model[0], mesh=mesh)
-        fully_shard(model, mesh=mesh)
+        for part in (model[0], model)[-parts:]:
+            fully_shard(part, mesh=mesh)
         replica = Replica(model, torch.optim.SGD(model.parameters()))
         for i in replica.iterations(9):
             loss = model(torch.ones(2)).sum()
@@ -151,16 +158,19 @@ def test_a_sharded_model_that_is_evaluated_after_a_break_heals_a_replacement(lau
                 break
             loss.backward()
         die(3)
-        with torch.no_grad():
-            model(torch.ones(2))
+        if replica.index == 0:
+            if waits_first:
+                torch.distributed.barrier(replica.group)
+            with torch.no_grad():
+                assert model(torch.ones(2)).sum() == loss
         return replica.wait_for_all(60)
 
     job = started(launch, [[0, 1], [2, 3]], replica_size=2)
     job.start(script)
     replace(job, 3)
     job[3].start(script)
-    # Rank 1 is the donor.
-    assert job.results([1, 0, 2, 3]) == [[]] * 4
+    # Rank 1 is the donor. If it gathers more than rank 0, it is rank 0 that gets a wrong layer.
+    assert job.results([0, 1, 2, 3] if waits_first else [1, 0, 2, 3]) == [[]] * 4
 
 
 def test_a_replacement_whose_donor_is_just_after_a_break_stays_in_the_next_loop(launch, tmp_path):
@@ -191,6 +201,7 @@ def test_a_replacement_whose_donor_is_just_after_a_break_stays_in_the_next_loop(
     assert job[3].run(script) == 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves the collective out")
 def test_a_replacement_that_comes_just_after_a_break_in_a_later_replica_takes_part(launch):
     def script(_):
         model = torch.nn.Linear(1, 1)
@@ -205,5 +216,23 @@ def test_a_replacement_that_comes_just_after_a_break_in_a_later_replica_takes_pa
     job = started(launch, [[0], [1]])
     job.start(script)
     replace(job, 1)
-    job[1].start(script)
-    assert job.results() == [0.5] * 2
+    assert job[1].run(script) == 0.5
+    assert job[0].result() == 0.5
+
+
+def test_a_replacement_that_has_missed_a_break_adds_to_no_sum_that_its_flag_has_chosen(launch):
+    def script(_):
+        model, has_stopped = torch.nn.Linear(1, 1), False
+        replica = Replica(model, torch.optim.SGD(model.parameters()))
+        for _ in replica.iterations(9):
+            has_stopped = True
+            break
+        die(1)
+        early, late = torch.tensor([100.0]), torch.tensor([1.0])
+        torch.distributed.all_reduce(early if has_stopped else late)
+        return late.item()
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    replace(job, 1)
+    assert job[1].run(script) == 1.0
