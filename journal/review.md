@@ -406,3 +406,29 @@ Each was by reading only.
 | Each mutation's build gets its share of the cores | Agreed | None: no mutation, judge or seed changes. |
 | The marks are off the tests of a loop that an error has ended, and of one rank's `break` | Agreed | Not for the first form of the fix, which missed a loop inside an `if`. The reader ran the second. Two new tests that are expected to fail show what is left. |
 | The marks are off the tests of ranks that break one after another, and of a deleted buffer that an abort brings back | Agreed | Read only. The page now says that of three loops at a time one can be missed. |
+
+## Second readings after 64d2354
+
+The reader wrote no library code, and ran the changed tests unless a row says otherwise. A mark is that of an expected failure.
+
+| what changed | verdict | concern that remains |
+|---|---|---|
+| The marks are off five loops with a late `update` | Agreed | The fix reads the loop's source and sets a trace function. The same loops run under a lock too, so that the older path is still tested. |
+| The marks are off a generator and a used-up iterator that `update` leaves alone | Refused for the generator | Its test passed, but the reader's script, which advanced a generator on another thread, then got a wrong update in silence. That code was dropped, and the mark stays. |
+| `test_it_names_a_slow_path` runs at a tenth of its rate, so as to pass on a starved machine | Refused | The test isn't wrong: it fails there through [an open bug](bug-a-busy-host-misses-a-slow-path.md). It is unchanged. |
+| The test of an idle rank's memory loses its mark, and waits for the unmapping instead of sleeping for 2 s | Agreed | The condition is the same. No test times how soon it holds. |
+| The marks are off a parameter that seldom trains, a progress bar beside one iteration, and a sharded model's conversion | Agreed | The first two now check the error's text too. |
+| The marks are off a close whose error C code absorbs, a call in the head of a `with`, and a shell under another name | Agreed | A program that handles the same signals as bash now counts as a shell. |
+| The marks are off forgotten breaks, and a loop that only an error leads to | Agreed | The first depended on the donor, so it was run four times. A replacement's handler gets only a copy of the error, which [can fail](bug-a-replacement-fails-in-a-handler.md). |
+| The mark is off the flight recorder's file on the oldest PyTorch | Agreed | The test only imitates 2.11. |
+| The marks are off the exit after a failed call of Gloo's, and a very late rank in a body | Refused, then agreed | At the first reading neither fix was written, and both tests failed. |
+| The marks are off saves that pile up, and a save beside an unseen wait | Agreed | The second fix [broke right scripts](bug-a-save-by-all-did-not-wait-for-a-very-late-replica.md), which this reading missed. |
+| That fix is undone: its mark is back, and its two tests give way to a stricter one | Agreed | Read only. A silent load of an old checkpoint is worse than the stall. |
+| The test of TorchTitan's purge is replaced by one that pauses a real writer | Agreed | Read only. The old one demanded one remedy, which would have kept folders for ever, and didn't show the failure. |
+| P98 and P99 note conflicts with P36 and P60, and two tests of spares expect the right outcome | Agreed | Both notes are costs. A spare may have to give its place back, and the loss of most hosts, if they are silent, is noticed only after `timeout`. |
+| The mark is off a restart after another rank of the host has finished | Agreed | The reader had only a build from before the fix, and so never saw it pass. The test leaves the launcher about a second to see a commit. |
+| The mark is off the gradients of another thread's model | Agreed | The search for parameters outside the model now sees only what `update` leads to. |
+| The test of autocast's cache loses its mark, and is renamed | Agreed | The assertion is the same, but the fix changes the result of an update that is on time too. |
+| The mark is off a collective after `break` | Agreed | A later addition to that fix let a replacement [join the wrong sum](bug-a-replacement-joins-the-wrong-sum-after-a-break.md), and was undone. |
+| So two tests of that addition are now expected to fail, and that of a sharded donor loses its mark | Agreed | The last checks the value too, but evaluates only in the donor's replica. With every replica evaluating, the job [still stalls](bug-a-rank-that-returns-after-a-break-stalls-the-job.md). |
+| Two commits changed an import of a test, and the description of `hoarders`, along with their fixes | Agreed, after the fact | None. |
