@@ -14,3 +14,6 @@ By reading, the fix misses a pass that begins elsewhere than in the root's `forw
 **Test.** `test_a_sharded_model_that_is_evaluated_after_a_break_heals_a_replacement` in `tests/test_replica_calls_after_a_break.py`. All three cases failed without the fix.
 
 **Cost.** One more gather of the root. After a `break` and a collective, a forward pass needs all ranks of the replica, as it does after any loop.
+
+**Attempts to break it.** An independent check ran seven scripts on a model of three parts, with and without a kill, and compared their values with one process's. After the `break` they evaluated twice, called an inner module first, gathered
+the `state_dict` or trained on; one broke after backward, and one had `reshard_after_forward=False`. All were right, but for [a registered method beside a heal](bug-a-heal-after-a-break-spoils-a-registered-method.md), which is open.

@@ -236,3 +236,39 @@ def test_a_replacement_that_has_missed_a_break_adds_to_no_sum_that_its_flag_has_
     job.start(script)
     replace(job, 1)
     assert job[1].run(script) == 1.0
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="no hook sees that pass begin")
+def test_a_donor_may_heal_after_a_break_in_a_pass_of_a_registered_method(launch):
+    def script(_):
+        from torch.distributed.device_mesh import init_device_mesh
+        from torch.distributed.fsdp import fully_shard, register_fsdp_forward_method
+
+        class Model(torch.nn.Sequential):
+            def generate(self, inputs):
+                return self[1](self[0](inputs))
+
+        torch.manual_seed(0)
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+        model = Model(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
+        for part in model[0], model:
+            fully_shard(part, mesh=mesh)
+        register_fsdp_forward_method(model, "generate")
+        replica = Replica(model, torch.optim.SGD(model.parameters()))
+        for _ in replica.iterations(9):
+            loss = model(torch.ones(2)).sum()
+            if replica.iteration == 3:
+                break
+            loss.backward()
+        die(3)
+        if replica.index == 0:
+            with torch.no_grad():
+                assert model.generate(torch.ones(2)).sum() == loss
+        return replica.wait_for_all(60)
+
+    job = started(launch, [[0, 1], [2, 3]], replica_size=2)
+    job.start(script)
+    replace(job, 3)
+    job[3].start(script)
+    # Rank 1 is the donor.
+    assert job.results([1, 0, 2, 3]) == [[]] * 4
