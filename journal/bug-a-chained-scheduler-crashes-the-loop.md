@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_chained_scheduler_is_stepped_and_healed_like_any_other` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran a chain that holds a `SequentialLR` through a replacement, a save and a load, and got plain PyTorch's rate. A script's own class with an attribute `_schedulers` crashed, which [is fixed](bug-a-schedulers-own-table-is-taken-for-a-chain.md).

@@ -12,3 +12,7 @@ Status: fixed
 
 **Cost.** The error comes after that one update, though before its `on_commit`. A script that averages such a layer's gradients itself is refused too, as it is with an optimizer in `state`.
 It doesn't see a step that is compiled or written by hand, nor a layer that is replaced between making the `Replica` and its first loop.
+
+**Attempts to break it.** An independent check ran two replicas, with no faults. Two optimizers, one for each parameter, master weights, `AveragedModel`, and a thawed or reset layer with a new optimizer all trained alike.
+A job of one replica was refused, which [is fixed](bug-one-replica-is-refused-a-new-layer.md). Two other right scripts [still are](bug-a-new-layer-that-needs-no-averaging-is-refused.md).
+TorchTitan was not run, and a bare `ZeroRedundancyOptimizer` raised PyTorch's error about unconsolidated state, so it tested nothing.

@@ -12,3 +12,6 @@ a process that began at a later iteration got other batches than one that had re
 **Test.** `test_an_evaluation_that_shares_the_samplers_generator_leaves_the_batches_alone` in `tests/test_replica_data.py`.
 
 **Cost.** Two copies of the generator's state, of 5 kB, for each batch. Within an epoch the two users may get some of the same random bits. It covers only a plain `DataLoader` over an indexed dataset.
+
+**Attempts to break it.** An independent check read seven samplers (random, with replacement, weighted, subset, distributed, and two on the global generator), with and without workers.
+Each gave the same batches as without the fix, from a later start, and with draws in between. Two `Batches` on one generator were right from a later start too. It took some 12 µs for each batch.

@@ -12,3 +12,6 @@ After [the fix for a very late rank](bug-a-very-late-rank-is-taken-for-a-deserte
 **Test.** `test_two_lone_saves_in_a_body_are_refused_and_the_state_stays` in `tests/test_partial_saves.py`.
 
 **Cost.** Each further lone save in that body still takes some 2 s of the other half.
+
+**Attempts to break it.** An independent check made three lone saves in a body on the first or last of three replicas. Each case was refused, and the job went on to make all three together.
+It also made each rank in turn very late for one save, and 4 s late for the next of three. All three checkpoints were right. It killed no rank.

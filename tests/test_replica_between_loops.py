@@ -259,3 +259,32 @@ def test_a_later_replica_goes_back_to_an_unsaved_buffers_built_value(launch, tmp
         return model.scale.item()
 
     assert started(launch, [[0]]).run(script) == [1]
+
+
+def train_a_new_layer(averages):
+    model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 1))
+    first, second = (optim.SGD(it.parameters(), lr=0.1) for it in model)
+    replica = Replica(model, first, state=[second], update=lambda: (first.step(), second.step()))
+
+    def body(iteration):
+        model(torch.ones(2) + replica.index).sum().backward()
+        if averages and iteration >= 2:
+            torch.distributed.all_reduce(model[1].weight.grad, torch.distributed.ReduceOp.AVG)
+
+    replica.run(2, body)
+    model[1] = nn.Linear(2, 1, bias=False)
+    nn.init.ones_(model[1].weight)
+    second = optim.SGD(model[1].parameters(), lr=0.1)
+    replica.run(5, body)
+    return model[1].weight.tolist()
+
+
+def test_a_job_of_one_replica_may_give_a_new_layer_a_new_optimizer(launch):
+    assert started(launch, [[0]]).run(lambda _: train_a_new_layer(False)) != [[[1, 1]]]
+
+
+@pytest.mark.xfail(strict=True, raises=driftsum.ConfigError, reason="it looks like the mistake")
+def test_a_script_may_average_a_new_layers_gradients_itself(launch):
+    job = started(launch, [[0], [1]], max_missing=0)
+    first, second = job.run(lambda _: train_a_new_layer(True))
+    assert first == second != [[1, 1]]

@@ -206,3 +206,21 @@ def test_a_chained_scheduler_is_stepped_and_healed_like_any_other(launch):
         return seen
 
     assert with_a_replacement(started(launch, [[0], [1]]), 1, script) == [([8**-4], 4)] * 2
+
+
+def test_a_scheduler_may_keep_a_table_under_the_name_that_a_chain_uses(launch):
+    class Halving(optim.lr_scheduler.LRScheduler):
+        def __init__(self, optimizer):
+            self._schedulers = {"decay": 0.5}
+            super().__init__(optimizer)
+
+        def get_lr(self):
+            return [self._schedulers["decay"] ** self.last_epoch]
+
+    def script(_):
+        model = nn.Linear(8, 1)
+        scheduler = Halving(optimizer := optim.SGD(model.parameters(), lr=1))
+        Replica(model, optimizer, state=[scheduler]).run(2, lambda _: None)
+        return scheduler.get_last_lr()
+
+    assert started(launch, [[0]]).run(script) == [[0.25]]

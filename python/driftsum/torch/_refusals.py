@@ -12,7 +12,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import LBFGS, Optimizer
-from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler
 from torch.utils.data import DataLoader
 from torch.utils.hooks import RemovableHandle
 
@@ -212,7 +212,7 @@ class Habits:
 
 def _epoch_of(scheduler: LRScheduler) -> int:
     """A `ChainedScheduler` has no count of its own, and a script's own class may have none."""
-    links = getattr(scheduler, "_schedulers", None)
+    links = scheduler._schedulers if isinstance(scheduler, ChainedScheduler) else ()
     return getattr(scheduler, "last_epoch", _epoch_of(links[0]) if links else 0)
 
 

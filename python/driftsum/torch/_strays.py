@@ -50,9 +50,9 @@ class Strays:
     once `update` has changed it, and only if no `state_dict` holds it.
     """
 
-    def __init__(self, model: nn.Module, shared: Sequence[Stateful]) -> None:
+    def __init__(self, model: nn.Module, shared: Sequence[Stateful], replicas: int) -> None:
         """`shared` is the optimizer and the parts of `state`."""
-        self._model, self._shared = model, shared
+        self._model, self._shared, self._replicas = model, shared, replicas
         # Not by weak references, with which `Module.to` fails for a sharded module.
         self._parameters: list[Tensor] = []
         self._optimizers: list[weakref.ref[Optimizer]] = []
@@ -145,7 +145,7 @@ class Strays:
 
     def check(self, update: Callable[[], object], facts: Callable[[], object]) -> None:
         """`facts` describes all that a heal carries."""
-        if self._has_stepped_new_layer:
+        if self._has_stepped_new_layer and self._replicas > 1:
             raise ConfigError(_NEW_LAYER)
         if self._heard.has_spent_gradient():
             raise ConfigError(_TRAINS)
