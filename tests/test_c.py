@@ -74,6 +74,13 @@ def test_a_program_ends_with_its_last_thread_though_its_communicator_is_open(edg
     run_together([edges, "thread"])
 
 
+def test_a_program_ends_with_its_last_thread_where_proc_is_not_mounted(edges):
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"], capture_output=True).returncode:
+        pytest.skip("namespaces are not allowed")
+    run_together([*unshare, "sh", "-c", 'mount -t tmpfs none /proc && exec "$0" thread', edges])
+
+
 def test_a_call_with_a_bad_argument_aborts_its_attempt(edges):
     run_together([edges, "fail"], replica_size=1)
 
