@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_row_of_padding_does_not_make_a_table_a_master_weight` in `tests/test_replica_outside_the_model.py`.
 
 **Cost.** Such a master weight and the weights that begin with zeros are copied to the CPU for the comparison, once for each master. This has not run on a GPU.
+
+**Attempts to break it.** An independent check ran float32 masters of a bfloat16 model whose first weight had a row of padding or was all zeros: one for each weight or one flat, and with or without FSDP2 on a mesh of one. None was refused. A padded copy that SGD, Adam, AdamW or RMSprop trained was refused. But so was [a right script that changes what it copies](bug-a-padded-master-weight-that-is-clamped-is-refused.md).

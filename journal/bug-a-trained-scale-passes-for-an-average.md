@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_trained_scale_does_not_pass_for_part_of_an_average` in `tests/test_replica_outside_the_model.py`.
 
 **Cost.** An average of single values alone, or at a rate of their own, is judged as it was before that fix. In 2,304 updates of true averages, in four types and at four rates, as many single values passed as without this rule.
+
+**Attempts to break it.** An independent check ran 20 mean teachers with two parameters of a single value, in float32 and float64, with decays from 0 to 0.9999. The fix refused none that had run without it. [Four were refused either way](bug-an-average-in-a-narrow-type-is-refused.md).

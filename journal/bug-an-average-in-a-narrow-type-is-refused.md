@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** An independent check of [the fix for moving averages](bug-a-moving-average-is-taken-for-a-stray.md) kept a mean teacher in bfloat16, in a job without heals, and cleared its gradients unread. The script was right, and was refused. In a check of the rule alone, it missed some true averages in float16 too.
+**How it showed.** An independent check of [the fix for moving averages](bug-a-moving-average-is-taken-for-a-stray.md) kept a mean teacher in bfloat16, in a job without heals, and cleared its gradients unread. The script was right, and was refused. In a check of the rule alone, it missed some true averages in float16 too. A later check found 4 of 20 mean teachers in float32 or float64 refused. All four were in float32, with a decay of 0.999 or more. They had been refused before that fix too, and their cause was not traced.
 
 **Cause.** Rounding leaves such values where they were, or takes them away from the model's. The rule allows neither.
 

@@ -419,6 +419,33 @@ def test_a_row_of_padding_does_not_make_a_table_a_master_weight(launch):
     assert master == averaged == ""
 
 
+def with_a_padded_master(change, is_fed_by_backward=False):
+    """The model gets what `change` makes of the master weight."""
+
+    def body(_):
+        model(torch.tensor([1, 2])).sum().backward()
+        if is_fed_by_backward:
+            master.backward(model.weight.grad)
+        else:
+            master.grad = model.weight.grad.clone()
+
+    @torch.no_grad()
+    def update():
+        second.step()
+        second.zero_grad()
+        model.weight.copy_(change(master))
+
+    torch.manual_seed(0)
+    model = nn.Embedding(4, 8, padding_idx=0)
+    second = optim.Adam([master := copy.deepcopy(model.weight)])
+    Replica(model, optim.SGD(model.parameters()), update=update).run(4, body)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a trained table")
+def test_a_padded_master_weight_that_a_backward_feeds_may_be_clamped(launch):
+    assert refusals(launch, [lambda _: with_a_padded_master(nn.functional.hardtanh, True)]) == [""]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its first values are compared")
 @pytest.mark.parametrize("role", ["copied and stepped", "trained and averaged"])
 def test_a_trained_table_whose_first_row_follows_the_models_is_refused(launch, role):
