@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_scheduler_may_keep_a_table_under_the_name_that_a_chain_uses` in `tests/test_replica_rare_lines.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check only read it. The count serves only to refuse a scheduler's step in the wrong place, so the fix can't refuse a right script. That mistake goes unseen in a script's own chain that has no `last_epoch`.

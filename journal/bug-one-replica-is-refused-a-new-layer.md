@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_job_of_one_replica_may_give_a_new_layer_a_new_optimizer` in `tests/test_replica_between_loops.py`.
 
 **Cost.** A trial on one replica doesn't show that the script will be refused on two.
+
+**Attempts to break it.** An independent check trained such a layer on a replica of one rank and of two, with the old layer's optimizer in `state` and without. Each ended with plain PyTorch's weights. It tried no sharded layer.
