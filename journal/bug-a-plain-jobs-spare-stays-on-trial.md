@@ -11,4 +11,7 @@ When that host woke, it got its place back, and the spare's rank was killed. No 
 
 **Test.** `tests/test_spares_on_trial.py`.
 
-**Cost.** If a side of a split has a spare for every place, those can begin a plain job of their own, and so pass their trials. They then keep the places, as at 64d2354. That is [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md).
+**Cost.** Spares that began a plain job of their own [passed their trials too](bug-a-plain-jobs-spares-pass-their-trial-in-a-new-job.md), which is now fixed.
+
+**Attempts to break it.** An independent check split ten plain jobs of three to five hosts and two to four spares, in network namespaces, with `max_missing` from 0 to 2. No sum was wrong.
+Seven went on as one job. The other three showed the bug above.

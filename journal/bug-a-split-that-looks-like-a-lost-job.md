@@ -26,3 +26,5 @@ The argument doesn't fix how long B waits, or which run survives the healing. Wa
 `a_run_is_lost_once_spares_have_the_places_of_all_copies_of_a_shard`. Choosing between the two runs after the split was not tried: by then both may have written checkpoints, and the promises are already broken.
 
 **Test.** `still_open_a_side_with_most_hosts_that_takes_the_job_for_lost_starts_it_again` in `crates/cli/src/run/gossip/tests.rs` passes for as long as the last two cases show.
+
+A plain job shows it too, on real launchers: once B holds every place and its ranks have timed out, they begin a second job at step 0. [A's job survives the healing](bug-a-plain-jobs-spares-pass-their-trial-in-a-new-job.md), but both run until then.

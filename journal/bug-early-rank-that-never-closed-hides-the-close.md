@@ -12,3 +12,6 @@ The job was trained again from 0. This breaks P123. That fix brought the bug, si
 **Test.** `test_a_job_that_fails_after_closing_is_not_trained_again_if_an_early_rank_never_closed` in `tests/test_early_finish.py`.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent check ran 16 jobs with `--restart-job` on three hosts of two ranks, with and without a spare. One to three ranks left early by `os._exit(0)`, on one host or on several.
+One or all of the rest failed after closing. No job was trained again, and each host with a failed rank exited with an error. An unused spare exited with 0.

@@ -29,3 +29,18 @@ def test_a_host_that_wakes_does_not_unseat_a_working_spare_of_a_plain_job(hosts)
     until(lambda: "it is now a spare" in job.log(0) + job.log(spare))
     assert "it is now a spare" in job.log(0), job.logs()
     job.until_again(spare, whole)
+
+
+def test_spares_that_begin_a_plain_job_of_their_own_stay_on_trial(hosts):  # noqa: F811
+    """The two silent hosts are a quorum, so behind a split they would have gone on with the job."""
+    options = {"program": PLAIN, "max_missing": 1, "patience": "2s", "timeout": "6s"}
+    job = hosts(5, "--restart", "--spares=2", "--max-restarts=100", **options)
+    whole = "members [0, 1, 2]"
+    job.until(2, whole)
+    paused = job.processes(0) + job.processes(1)
+    send(paused, signal.SIGSTOP)
+    for spare in (3, 4):
+        job.until(spare, whole, times=60)
+    send(paused, signal.SIGCONT)
+    until(lambda: sum("it is now a spare" in job.log(host) for host in range(5)) >= 2)
+    assert all("it is now a spare" in job.log(spare) for spare in (3, 4)), job.logs()

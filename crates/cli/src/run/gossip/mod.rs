@@ -424,7 +424,11 @@ impl Gossip {
 
     /// Ends this host's trial once the agents have admitted one of its ranks, or the previous host's run is over.
     fn confirm_own_title(&mut self) {
-        let is_in = self.joined != 0 || self.replica_size.is_none() && self.was_admitted;
+        // If the previous hosts are a quorum, they may have gone on, and a plain job here may be a new one.
+        let is_in_plain_job = self.replica_size.is_none()
+            && self.was_admitted
+            && !self.is_quorum(|place| self.roster.is_on_trial(place));
+        let is_in = self.joined != 0 || is_in_plain_job;
         if let Some(place) = self.place_of(self.me)
             && let Some(&Trial { title, run }) = self.roster.trials.get(&place)
             && title == self.roster.title(place)
