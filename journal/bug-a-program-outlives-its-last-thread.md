@@ -15,3 +15,6 @@ while its communicator was open, as one does that closes it in an exit handler. 
 
 **Attempts to break it.** An independent check ran 20 C programs. These exited with 0: `init` or `close` on another thread, also after `main` had ended, a fork from either thread, a process that is not dumpable, a deleted program file,
 and process 1 of a new pid namespace, with its own `/proc` or the outer one. The thread stayed for as long as `main` ran. One case still hung, where `/proc` was not mounted, and is the second test.
+
+A second check attacked that mend, with 13 runs without `/proc`: a close at once, later, on another thread or just as the thread ends, a fork after it has ended, `init` after `main` has ended, no close at all, `chroot`, and `/proc` coming back.
+One more called `chroot` with `/proc` mounted. All exited with 0, and the first case hung again without the mend. But [an idle rank without `/proc` keeps old results](bug-an-idle-rank-without-proc-keeps-freed-results.md).
