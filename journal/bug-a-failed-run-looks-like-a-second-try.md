@@ -26,3 +26,4 @@ Nor can bodies of different loops simply be refused. The two cases of `test_all_
 Another killed and replaced a rank in two more scripts. In one, a single rank had errors of its own and went on to a second loop, twice. In the other, all left two loops in a row by exceptions. Both ended with the bits of an undisturbed run.
 A third attacked the copy. One rank's own `OutOfMemoryError`, followed by the same loop or by one in the handler, did no harm, with a kill in that loop or the next. By reading, a peer can make a rank import nothing: it chooses only among the exception classes that are loaded, and `__new__` alone is called.
 It found that [an exception from `on_commit` was missed](bug-a-replacement-misses-an-error-from-on-commit.md) and that [a quantized tensor ended the donor](bug-a-quantized-tensor-in-an-error-kills-the-donor.md), which are fixed. It also confirmed that [a replacement can fail in a handler](bug-a-replacement-fails-in-a-handler.md) of a script that had been right.
+A fourth found that no copy is made of an exception that holds a nested tensor, so the replacement stays in the first loop. `test_a_replacement_follows_an_error_that_holds_a_nested_tensor` is expected to fail.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_an_update_may_reach_a_function_that_cython_has_compiled` in `tests/test_late_update_inputs.py`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent check had both the loop and `update` draw through bound methods of a `Generator`, a `RandomState` and a `PCG64`, through a `partial`, and through an unbound method. Each late `update` drew what one on time does. It used the snapshot directly, with no job.

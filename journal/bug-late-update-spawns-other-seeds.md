@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `test_a_seed_that_both_the_loop_and_the_update_spawn_from_is_noticed` in `tests/test_late_update_inputs.py`.
 
 **Cost.** As with an iterator, a rank whose loop spawns after the timeout, from a seed that `update` can reach, asks that its first attempt be aborted. If both spawn on all replicas and the iteration commits, they get `StateLost`.
+
+**Attempts to break it.** An independent check had both spawn from a `Generator`, its bound `spawn`, its `seed_seq`, a `PCG64` and a `SeedSequence`. All five were noticed. It used the snapshot directly, with no job.

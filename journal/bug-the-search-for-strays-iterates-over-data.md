@@ -12,3 +12,5 @@ It came from [the walk in each search](bug-the-search-for-strays-races-with-a-th
 **Test.** `test_the_search_makes_no_pass_over_the_scripts_data` in `tests/test_replica_outside_the_model.py`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent check ran the walk over subclasses of `tuple`, `dict`, `set`, `frozenset`, `deque`, `OrderedDict`, `UserList` and `UserDict`, each with its own `__iter__`, `__len__`, `__getitem__` and, where it applies, `items`, `keys` and `values`. None of these was called.

@@ -446,3 +446,30 @@ def test_a_replacement_gets_past_a_handler_that_needs_what_only_the_job_has(laun
     job.start(script)
     replace(job, 1)
     assert job[1].run(script) == job[0].result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy is made of that error")
+def test_a_replacement_follows_an_error_that_holds_a_nested_tensor(launch):
+    def script(_):
+        def first(iteration):
+            if iteration == 2:
+                raise Plateau(target=torch.nested.nested_tensor([torch.ones(2), torch.ones(1)]))
+            learn(model, iteration)
+
+        def second(iteration):
+            if iteration == 3:
+                die(1)
+            learn(model, iteration)
+
+        model = linear()
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+        try:
+            replica.run(5, first)
+        except Plateau:
+            replica.run(6, second)
+        return replica.iteration
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    replace(job, 1)
+    assert job[1].run(script) == 6
