@@ -432,4 +432,4 @@ The reader wrote no library code, and ran the changed tests unless a row says ot
 | The mark is off a collective after `break` | Agreed | A later addition to that fix let a replacement [join the wrong sum](bug-a-replacement-joins-the-wrong-sum-after-a-break.md), and was undone. |
 | So two tests of that addition are now expected to fail, and that of a sharded donor loses its mark | Agreed | The last checks the value too, but evaluates only in the donor's replica. With every replica evaluating, the job [still stalls](bug-a-rank-that-returns-after-a-break-stalls-the-job.md). |
 | The mark is off a trained table that passes for a copy | Refused | Its test passed, but the fix refused some of the reader's 96 right scripts. [It was dropped](bug-only-a-tables-first-values-are-compared.md), and the mark stays. |
-| Two commits changed an import of a test, and the description of `hoarders`, along with their fixes | Agreed, after the fact | None. |
+| Three commits changed imports of tests, or the description of `hoarders`, along with their fixes | Agreed, after the fact | None. |
