@@ -1,9 +1,13 @@
 # Every promise, checked against records
 
 Someone who wrote none of the library checked [the list of promises](../docs/promises.md) against records of real processes under faults.
-With the fixes in, **one record had a wrong sum**, whose cause is [since fixed](bug-queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code.
-Records show [a stall](#a-stall-that-is-left), [memory that isn't freed](bug-idle-ranks-keep-freed-results.md) and [a seed with too many peers](bug-most-hosts-turn-to-one-after-faults.md), which are open. Other promises are broken by the README's
-[known issues](../README.md#known-issues), which no record provokes. [Each promise has a verdict](#verdicts).
+In the kept workloads, with the first fixes in, **one record had a wrong sum**, whose cause is [since fixed](bug-queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code.
+Records show [a stall](#a-stall-that-is-left), [a seed with too many peers](bug-most-hosts-turn-to-one-after-faults.md), [a needless abort](bug-an-outsiders-wait-aborts-an-attempt.md)
+and [an agent that keeps freed memory](bug-idle-agent-keeps-its-freed-heap.md), which are open. The last check found the last two.
+[Scripts for the gaps](#the-gaps-tried-once) also lost a job's state in a split, and trained a finished job again. Both are fixed only in part.
+
+The kept workloads provoke none of the README's other [known issues](../README.md#known-issues), and **some of those are wrong answers or lost state**. So a run that passes
+says nothing of them. [Each promise has a verdict](#verdicts), and 52 of the 129 are broken.
 
 ## How
 
@@ -44,6 +48,9 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 64d2354 | `everything`, 9, at a load of 30 to 50 | 61 | 686 | not counted | 0 |
 | 64d2354, and for the launcher dd1c78e too | [throw-away scripts for the gaps](#the-gaps-tried-once) | 146 | 1,262, without the launcher's stories | not counted | see there |
 | 3ae244d, with the fixes for spares | those scripts for the launcher, and harder splits | 58 | not counted | not counted | 4, by [a finish during a split](bug-a-job-that-finishes-during-a-split-runs-again.md) |
+| 69668d0 | `paced` 3, with 1,000 ranks, at a load of up to 33. No agent had over 42 sockets | 1 | 21 | 33,109 | 0 |
+| eed07b2 | `everything`, 10, at a load of about 30 to 60 | 61 | 660 | not counted | 1 |
+| eed07b2 | `hoarders` 102. A second run, with a probe in its agents, only measured and doesn't count | 1 | 2 | 4,778 | 1 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one.
 
@@ -52,7 +59,7 @@ and the run fails unless each is noticed. And before the fixes, four of them fou
 
 ## Verdicts
 
-**74 held, 39 are broken, and 0 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
+**71 held, 52 are broken, and 6 were not checked.** A promise is *broken* if a [known issue](../README.md#known-issues) breaks it, even though most of those
 need something that no workload does. An issue for CUDA counts until its fix has run on a GPU. A promise *held* if no known issue and no record broke it, and some record could
 have. That says nothing of the parts in the last column. One that was *not checked* has only direct tests.
 
@@ -83,20 +90,20 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P20 | held | | `flood`, `mesh`, `callers`, `compiled` | |
 | P21 | held | | `callers` | a child that outlives its parent |
 | P22 | held | | the families, `callers`, `compiled`, `hoarders` | |
-| P23 | held | | the families, `partings`; every workload looks for panics | |
+| P23 | **broken** | [a thread that trains](bug-the-search-for-strays-races-with-a-thread.md) | the families, `partings`; every workload looks for panics | |
 | P24 | held | | the families, `compiled` (`Incomplete`), `hoarders` (`OutOfMemory`) | `Mismatch` in a plain job |
 | P25 | held | | the families from 3000, `compiled` | differing types, roots and splits |
 | P26 | held | | `partings`; `compiled`, that none comes early | transactional jobs' choice of kind |
 | P27 | **broken** | [a close that seems to fail](bug-close-that-seems-to-fail-is-heard-late.md) | `partings`, within 3 s more | a new process that takes the rank |
 | P28 | held | | the families, `callers`, `compiled` | |
 | P29 | held | | `compiled` | any bad argument but a null pointer |
-| P30 | held | | the families from 1500, `voters` | how soon a wait ends |
+| P30 | **broken** | [the extra wait](bug-extra-wait-delays-a-loop.md) | the families from 1500, `voters` | how soon a wait ends |
 | P31 | held | | the families, `firewalls` | |
 | P32 | held | | the families, `callers` | |
 | P33 | **broken** | [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
 | P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `firewalls`, `intruders` | everyone late together |
 | P35 | held | | the families, `detour`, `firewalls` | over 32 hosts |
-| P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `watchers` | |
+| P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md), [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md) | the families, `watchers` | |
 | P37 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `rolling` | |
 | P38 | held | | a frozen host that wakes beside its replacement | other strays |
 | P39 | held | | the plain families, `callers`, `compiled` | |
@@ -112,15 +119,15 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P49 | held | | `few`, `leaving`, `callers` | |
 | P50 | **broken** | [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md) | `encore`, `callers` | |
 | P51 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | `launches`, within 10 s; `firewalls` | SIGTERM to an agent |
-| P52 | **broken** | [a script within a script](bug-shells-are-told-by-their-names.md) | `launches`, the soak | which code a failure has |
+| P52 | **broken** | [a script within a script](bug-inner-script-doubles-a-signal.md) | `launches`, the soak | which code a failure has |
 | P53 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
 | P54 | held | | the transactional families, `callers`, `compiled` | |
-| P55 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | the transactional families, `voters`, `compiled` | |
+| P55 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [the extra wait](bug-extra-wait-delays-a-loop.md) | the transactional families, `voters`, `compiled` | |
 | P56 | held | | the transactional families | |
-| P57 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md) | `ambush`, `sharded`, `habits` | |
+| P57 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [a heal in a registered method](bug-a-heal-after-a-break-spoils-a-registered-method.md), [a late update's error](bug-a-late-updates-error-misses-the-loops-try.md), [a return after a break](bug-a-rank-that-returns-after-a-break-stalls-the-job.md), [a replacement in a handler](bug-a-replacement-fails-in-a-handler.md), [an outsider's wait](bug-an-outsiders-wait-aborts-an-attempt.md) | `ambush`, `sharded`, `habits` | |
 | P58 | held | | `sharded`, `endings` | |
 | P59 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | the transactional families, `voters`, `compiled` | |
-| P60 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [a long firewall](bug-long-firewall-loses-the-state.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `endings`, `firewalls`, `launches` | |
+| P60 | **broken** | [a late update](bug-late-update-reads-what-no-snapshot-covers.md), [a long firewall](bug-long-firewall-loses-the-state.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md), [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md), [a finish during a split](bug-a-job-that-finishes-during-a-split-runs-again.md) | `endings`, `firewalls`, `launches` | |
 | P61 | **broken** | [a missed end](bug-launcher-that-missed-the-end-restarts-its-ranks.md) | `endings` | |
 | P62 | held | | the families from 3000 | |
 | P63 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside |
@@ -128,12 +135,12 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P65 | **broken** | [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md) | `backend`: ten kinds of operation | other types and operations; frameworks |
 | P66 | **broken** | [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md) | `backend` | Ctrl-C |
 | P67 | held | | `backend` | `average_hook`; a sharded rank that is restarted alone |
-| P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [a loop left by an exception](bug-a-failed-run-looks-like-a-second-try.md), [one rank's break](bug-one-ranks-break-is-taken-for-the-jobs.md), [forgotten breaks](bug-a-replacement-forgets-the-breaks.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
-| P69 | held | | `checkpoints` | a writer that is always slower than `patience` |
+| P68 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [a loop left by an exception](bug-a-failed-run-looks-like-a-second-try.md), [one rank's break](bug-one-ranks-break-is-taken-for-the-jobs.md), [a table outside the model](bug-only-a-tables-first-values-are-compared.md), [mistakes that look right](bug-some-mistakes-look-like-right-scripts.md) | `habits`, `checkpoints`, `pytorch` | tensor parallelism |
+| P69 | **broken** | [a later `Replica`'s buffer](bug-a-later-replica-goes-back-without-a-buffer.md) | `checkpoints` | a writer that is always slower than `patience` |
 | P70 | held | | `quorums`, within 3 s more | torchft's asynchronous quorums; a fault during `configure`, except by chance |
 | P71 | **broken** | [CUDA: early gradients](bug-gradients-are-read-too-early.md), [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](bug-dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](bug-replayed-backward-trains-nothing.md), [CUDA: late arguments](bug-arguments-are-read-late.md), [CUDA: descriptors](bug-staging-runs-out-of-descriptors.md), [CUDA: a capture](bug-capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](bug-stuck-stream-outlasts-the-timeout.md), [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a freed vote](bug-freed-vote-commits-all-the-same.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
 | P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
-| P73 | **broken** | [idle ranks](bug-idle-ranks-keep-freed-results.md) | `intruders`, that strangers don't make an agent grow | the 512 MiB, the 4 GiB, and a heal's memory |
+| P73 | **broken** | [no `/proc`](bug-an-idle-rank-without-proc-keeps-freed-results.md), [an agent's heap](bug-idle-agent-keeps-its-freed-heap.md) | `hoarders` 102, that idle hosts free their results; `intruders`, that strangers don't make an agent grow | the 512 MiB, the 4 GiB, and a heal's memory |
 | P74 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md) | | No workload reaches these limits |
 | P75 | held | | `buckets`; `firewalls` and `hoarders` idle for 130 s | |
 | P76 | held | | `intruders` | guessing the token offline |
@@ -154,28 +161,49 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P91 | held | | the transactional families, within 5 s more | |
 | P92 | held | | `partings`, within 3 s more | that a rank keeps its state |
 | P93 | held | | the families, `callers`, `partnered` | |
-| P94 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md), [lone saves](bug-lone-saves-pile-up.md) | `callers` | 65,000 groups |
+| P94 | **broken** | [too many groups](bug-too-many-groups-stop-a-view-change.md) | `callers` | 65,000 groups |
 | P95 | held | | `callers`, for forks | 7,000 arrays; that a kept result costs no more memory |
 | P96 | held | | `forgetful` | transactional jobs; calls but `all_reduce` |
 | P97 | held | | `duties`, with hundreds of moves of each kind | that a slice is completed once shows only in its bits |
-| P98 | **broken** | [an early finish](bug-early-finish-sends-the-spares-away.md) | the soak | a spare in a minority |
-| P99 | **broken** | [an early finish](bug-early-finish-sends-the-spares-away.md), [a cut-off launcher](bug-cut-off-launcher-gives-up-in-a-whole-restart.md) | `launches`, the soak | a cut-off majority |
+| P98 | **broken** | [an early finish](bug-early-finish-with-no-commit-after-it.md) | the soak | a spare in a minority |
+| P99 | **broken** | [a cut-off launcher](bug-cut-off-launcher-gives-up-in-a-whole-restart.md), [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md), [an early finish](bug-early-finish-with-no-commit-after-it.md) | `launches`, the soak | a cut-off majority |
 | P100 | held | | `relapses` | the exact rate of the decay |
 | P101 | held | | `starts` | torchrun on several nodes |
 | P102 | held | | `starts`, within 3 s more | the other causes that the notice can name |
 | P103 | held | | `habits` | optimizers but SGD and AdamW; other types |
 | P104 | **broken** | [CUDA: a heal](bug-heal-replaces-the-optimizers-tensors.md) | `habits`, `checkpoints` | |
-| P105 | held | | `habits` | |
+| P105 | **broken** | [a return after a break](bug-a-rank-that-returns-after-a-break-stalls-the-job.md), [a collective after a loop's early end](bug-no-collective-works-after-a-break.md), [a gather by hand](bug-a-gather-by-hand-after-a-break-is-undone.md) | `habits` | |
 | P106 | held | | `habits`, `checkpoints` | |
-| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [mistakes that look right](bug-some-mistakes-look-like-right-scripts.md) | | No workload makes these mistakes |
+| P107 | **broken** | [an uncaught abort](bug-own-call-in-a-loop-kills-survivors.md), [CUDA: `SyncBatchNorm`](bug-sync-batch-norm-kills-survivors.md), [mistakes that look right](bug-some-mistakes-look-like-right-scripts.md), [a table outside the model](bug-only-a-tables-first-values-are-compared.md) | | No workload makes these mistakes |
 | P108 | held | | `divergers` | sharded models; the comparisons after a rank has come; which difference is the first, once it has spread to the weights |
 | P109 | **broken** | [a parted replica](bug-an-abort-parts-a-replicas-ranks.md) | `partnered` | Gloo or NCCL inside; the launcher's restarts |
 | P110 | held | | `titans`, with FSDP inside three replicas | the refusals; pipelines |
-| P111 | **broken** | [PyTorch 2.11](bug-no-flight-recorder-on-the-oldest-pytorch.md) | | No workload has the profiler |
+| P111 | not checked | | | No workload has the profiler |
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | held | | `neighbours`, `relapses` | the Slurm recipe's token; datagrams with a right tag under another token |
+| P114 | **broken** | [a heal in a registered method](bug-a-heal-after-a-break-spoils-a-registered-method.md), [a later `Replica`'s buffer](bug-a-later-replica-goes-back-without-a-buffer.md), [a return after a break](bug-a-rank-that-returns-after-a-break-stalls-the-job.md), [a replacement in a handler](bug-a-replacement-fails-in-a-handler.md), [a collective after a loop's early end](bug-no-collective-works-after-a-break.md), [a loop left by an exception](bug-a-failed-run-looks-like-a-second-try.md), [one rank's break](bug-one-ranks-break-is-taken-for-the-jobs.md), [a gather by hand](bug-a-gather-by-hand-after-a-break-is-undone.md) | `habits`, for loops in a row; [the gaps](#the-gaps-tried-once) | `break`, loads and several `Replica`s, since the fixes that followed 64d2354 |
+| P115 | **broken** | [a very late rank](bug-a-very-late-rank-is-taken-for-a-deserter.md), [a partial save](bug-a-partial-save-beside-an-unseen-wait.md) | `checkpoints`, `titans` | saves by only some replicas, after `break` or after an error |
+| P116 | not checked | | | No workload builds its replicas with different weights |
+| P117 | not checked | | | No workload compares the generators across ranks |
+| P118 | **broken** | [a refused callback](bug-callback-counts-differ-while-a-twin-is-pending.md) | `backend` | callbacks; a dropped `Work` |
+| P119 | **broken** | [a checkpoint's count](bug-a-checkpoint-passes-for-the-loops-test.md), [the extra wait](bug-extra-wait-delays-a-loop.md), [a late update](bug-late-update-reads-what-no-snapshot-covers.md) | `voters` | a loop that ends by its count, or counts by its own state |
+| P120 | not checked | | | No workload has such a state |
+| P121 | **broken** | [two launches at once](bug-one-command-launched-twice-at-once.md), [a launch that looks like a repair](bug-second-launch-looks-like-a-repair.md) | `launches`, the gaps | |
+| P122 | **broken** | [a script within a script](bug-inner-script-doubles-a-signal.md) | | No workload starts its ranks from a script |
+| P123 | **broken** | [a finish during a split](bug-a-job-that-finishes-during-a-split-runs-again.md) | `launches`, the gaps | |
+| P124 | **broken** | [failing long after a close](bug-failing-long-after-a-close-ends-the-job.md), [a close that seems to fail](bug-close-that-seems-to-fail-is-heard-late.md) | `launches` | Rust and C |
+| P125 | **broken** | [an unannounced finish](bug-unannounced-finish-stops-the-rest.md) | `launches` | |
+| P126 | **broken** | [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [a proxy](bug-lost-large-packets-behind-a-proxy.md) | `firewalls` | |
+| P127 | not checked | | | No workload spoils a log or a terminal |
+| P128 | held | | `relapses`, for datagrams | another user's executable; a job without a token |
+| P129 | not checked | | | No workload has MPICH, which `starts` only imitates |
 
-[A refused callback](bug-callback-counts-differ-while-a-twin-is-pending.md) breaks no row. Nor does [a partial save beside an unseen wait](bug-a-partial-save-beside-an-unseen-wait.md), which the documents never allowed, [converting a sharded model](bug-a-sharded-model-cannot-be-converted.md), or [a very late writer under TorchTitan](bug-torchtitan-purges-a-very-late-writers-folder.md).
+Four open bugs break no row as it is worded. Three refuse a right script: [a new layer](bug-a-new-layer-that-needs-no-averaging-is-refused.md), [a padded master weight](bug-a-padded-master-weight-that-is-clamped-is-refused.md)
+and [an average in a narrow type](bug-an-average-in-a-narrow-type-is-refused.md). The fourth [costs a copy on PyTorch 2.11](bug-ddp-copies-its-buckets-on-the-oldest-pytorch.md).
+
+P98 and P99 each have a new note of a conflict, which came with [the fix for splits](bug-spares-replace-the-side-that-trains.md). Both are costs, and both rows would be broken by them as they were first worded.
+Under P98, a spare that won without the agents' quorum gives its place back to a host that returns, where that host used to become a spare.
+Under P99, the loss of most working hosts at once is noticed only when the ranks' `timeout` runs out.
 
 ## The gaps, tried once
 
@@ -185,13 +213,14 @@ Scripts that were not kept tried some of the last column, on real processes. No 
 |---|---|---|---|---|
 | a plain job whose ranks differ in type, size, root, splits or kind of call; bad arguments; borrowed results after `close`; children that outlive their parents; faults during the first start; everyone paused; SIGTERM to an agent | P19, P21, P24, P25, P29, P46, P51 | 10 | 231 | `init` may raise `AgentLost`, which errors.md now says |
 | `Replica` with Gloo inside, under the launcher, with tensor parallelism or FSDP2, and RAdam or Adadelta, against one process | P63, P68, P103, P109 | 4 | 105 | nothing |
-| random scripts of several loops and `Replica`s, with `break`, loads, frozen layers and a `GradScaler`, against an undisturbed run | P105, P114 | 40 | 620 | [no collective after `break`](bug-no-collective-works-after-a-break.md), in one run before any fault. The others left that out |
+| random scripts of several loops and `Replica`s, with `break`, loads, frozen layers and a `GradScaler`, against an undisturbed run | P105, P114 | 40 | 620 | [no collective after `break`](bug-no-collective-works-after-a-break.md), in one run before any fault, since fixed in part. The others left that out |
 | DDP with `average_hook`, and sums of seven types, while two of five ranks are lost | P65, P67 | 20 | 40 | nothing |
-| random splits of working hosts and spares | P36, P60, P98, P99 | 10 | 116 | [a split loses the state](bug-spares-replace-the-side-that-trains.md), in five runs. Three that avoided such splits passed |
+| random splits of working hosts and spares | P36, P60, P98, P99 | 10 | 116 | [a split loses the state](bug-spares-replace-the-side-that-trains.md), in five runs. It is fixed, but for [a side that takes the job for lost](bug-a-split-that-looks-like-a-lost-job.md). Three that avoided such splits passed |
 | two hosts at a time that are cut off, lose only UDP or TCP, are paused, drained or killed | P98, P99 | 6 | 150 | one run failed, and the check was wrong: a spare that was cut off just after a peer's farewell gave up, as launchers.md says |
-| stories of early finishes, second launches and failed final saves | P121, P123 | 56 | not counted | [a job is trained again](bug-spare-in-a-dead-hosts-place-trains-again.md), and [ranks aren't restarted](bug-early-finish-ends-its-hosts-restarts.md) |
+| stories of early finishes, second launches and failed final saves | P121, P123 | 56 | not counted | [a job is trained again](bug-spare-in-a-dead-hosts-place-trains-again.md), and [ranks aren't restarted](bug-early-finish-ends-its-hosts-restarts.md). Both are since fixed |
 
 The reviews of f7d8a68 came with 141 scripts that show their bugs. On 64d2354, 126 found the behaviour right, and 14 need a GPU. The last [is itself at fault](bug-token-is-dropped-in-silence.md).
+On eed07b2 the outcome was the same, and the 16 tests in `tests/frameworks/titan_replicas.py` and `under_torchft.py` passed.
 
 ## Where the load of a thousand ranks comes from
 
@@ -225,7 +254,7 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `thousand` 1, in a draft | before the fixes | the verifier missed a forged digest | It trusted the digests. It now computes them, and that record passes |
 | `backend` 12 | 9b8249b | a wrong sum passed for a success | [a queued operation was left out](bug-queued-operation-is-left-out.md), since fixed |
 | `flood` 2214 | 9b8249b | a rank died of "can't start new thread" | The check was wrong. As its namespace ended, the kernel refused a thread of the workload's. It now kills the ranks first |
-| `hoarders` 100 (a draft), 101, 102 | 00ecaa5 | idle hosts kept 63 to 348 MiB | **open**: [idle ranks keep freed results](bug-idle-ranks-keep-freed-results.md). Only 102 says whose memory it was, and the draft also counted the ranks' copies of their inputs |
+| `hoarders` 100 (a draft), 101, 102 | 00ecaa5 | idle hosts kept 63 to 348 MiB | [idle ranks kept freed results](bug-idle-ranks-keep-freed-results.md), since fixed, but for [ranks without `/proc`](bug-an-idle-rank-without-proc-keeps-freed-results.md). Only 102 says whose memory it was, and the draft also counted the ranks' copies of their inputs |
 | `watchers` 1, in a draft | 00ecaa5 | a repaired NIC was still named | The check was wrong. It froze the job 0.4 s after the repair, and a verdict changes only while data moves. It now waits for the verdict to go, and bounds that wait |
 | `watchers` 0, in a draft | 00ecaa5 | the status of a stalled transactional job named no step | The check was wrong. No step is under way then, and the status said that too few replicas were present |
 | `compiled` 5, in a draft | 00ecaa5 | the job never became whole | The check was wrong. A frozen host woke in time, its replacement was rightly refused, and the check then killed the one and didn't restart the other. It now does, as for ranks in Python |
@@ -234,5 +263,7 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `starts` 0, in a draft | 5b274b7 | a malformed `DRIFTSUM_TIMEOUT` was accepted; a second torchrun's workers didn't wait | The check was wrong twice. It also gave `timeout=`, which rightly won. And without a fixed port the second torchrun was another job, which rightly began at step 0 |
 | `neighbours` 0, in two drafts | 5b274b7 | no rank started; the run never ended | The check was wrong. Its user could not run Python, and then it tried to kill itself along with a host |
 | `quorums` 0, in a draft | 5b274b7 | the verifier missed a forged time | It had no bound for the paused rank itself. It now has, and that record passes |
-| `paced` 2 | 729d001 | an agent had 82 sockets, where the bound is 49.5. All sums were right | **open**: [most hosts probe the seeds](bug-most-hosts-turn-to-one-after-faults.md) |
+| `paced` 2 | 729d001 | an agent had 82 sockets, where the bound is 49.5. All sums were right | **open**: [most hosts probe the seeds](bug-most-hosts-turn-to-one-after-faults.md). Seed 3 passed later, with other faults and no fix, which doesn't undo this |
 | `titans` 28 | 502b15b | no rank trained, even in plain TorchTitan | The installation was wrong. TorchTitan can't start with `tokenizers` 1.0.1, which it gets unless the rest of `packaging/requirements-frameworks.txt` is installed too. With 0.23.3, that seed passed |
+| `hoarders` 102 | eed07b2 | an idle agent kept 40 MiB of heap, where the bound is 32. All results were freed | **open**: [glibc keeps what the agent frees](bug-idle-agent-keeps-its-freed-heap.md) |
+| seed 1341 of the families | eed07b2 | one attempt was aborted, though none of its ranks was lost. All sums and states were right | **open**: [an outsider's wait](bug-an-outsiders-wait-aborts-an-attempt.md) |

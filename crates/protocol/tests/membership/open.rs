@@ -77,3 +77,31 @@ fn still_open_most_hosts_probe_a_seed_when_a_few_die() {
     let probers = world.agents[0].probed_by.len();
     assert!(probers > HOSTS / 2, "the fault no longer shows: {probers} hosts probed the seed");
 }
+
+/// Hosts 0 to 2 are in an iteration, which needs neither of the others.
+#[test]
+fn still_open_a_rank_that_waits_outside_aborts_an_attempt_for_a_silent_host_without_members() {
+    let is_aborted = |host_3_waits: bool, host_4_is_silent: bool| {
+        let mut world = World::new(5, 5, 2, vec![0]);
+        world.settings.replica_size = Some(1);
+        (0..5).for_each(|host| _ = world.launch(host as usize, [host]));
+        world.run_until(ms(2000), World::is_whole);
+        let outsider = world.agents[3].ranks.clone();
+        (3..5).for_each(|rank| world.end_rank(rank as usize, rank, false));
+        world.run_until(ms(2000), |world| world.lacks([3, 4]));
+        for at in 0..3 {
+            world.tell(at, |membership, now| membership.set_iterating(now, true));
+            // In this world, only a host that lists a rank is ever held up.
+            world.agents[at].ranks.clear();
+        }
+        (world.agents[3].ranks, world.held_up) = (outsider, host_3_waits);
+        if host_4_is_silent {
+            world.agents[4].state = State::Off;
+        }
+        let before = world.agents[0].wedges;
+        world.run(ms(5000));
+        world.agents[0].wedges > before
+    };
+    assert!(!is_aborted(true, false) && !is_aborted(false, true));
+    assert!(is_aborted(true, true), "the fault no longer shows");
+}
