@@ -12,3 +12,6 @@ So it did if all ranks evaluated the model, and rank 0 then ran a teacher that h
 **Test.** `test_with_gloo_inside_one_rank_may_run_what_is_gathered_after_a_break` in `tests/test_replica_gathered_after_a_break.py`. Both cases failed without the fix.
 
 **Cost.** None known. With Driftsum inside, such scripts [still fail](bug-a-gather-by-hand-after-a-break-is-undone.md), as they did at 64d2354.
+
+**Attempts to break it.** After the `break`, an independent check killed one of two replicas with Gloo inside, or one rank under HSDP. The other replica evaluated its model, with and without a collective of its own in the pass.
+All four jobs healed, and their ranks gave the same values. On PyTorch 2.11 so did the two without that collective, and the test above passed. NCCL was not tried.

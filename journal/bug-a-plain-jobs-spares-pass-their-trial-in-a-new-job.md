@@ -14,3 +14,6 @@ Four spares did the same alone, before any `timeout`. That fix brought back what
 
 **Cost.** If spares on trial hold most of a plain job's places, a previous host that wakes may get its place back from one that works. And the second job still runs until the split heals,
 which is [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md).
+
+**Attempts to break it.** An independent check split three more plain jobs. No sum was wrong. With a `--host-timeout` of 4 s, the first job survived two splits in a row with unequal numbers of ranks, and a split of five places whose spares could fill only two.
+With the default of 20 s, [it was displaced as before](bug-a-spare-passes-its-trial-before-it-hears-of-others.md). And the cost above [can be the whole job](bug-a-host-that-wakes-alone-ends-a-plain-job.md). Both are open.

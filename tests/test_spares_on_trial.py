@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from harness import until
 from test_lasting import hosts, send  # noqa: F401
 
@@ -44,3 +45,22 @@ def test_spares_that_begin_a_plain_job_of_their_own_stay_on_trial(hosts):  # noq
     send(paused, signal.SIGCONT)
     until(lambda: sum("it is now a spare" in job.log(host) for host in range(5)) >= 2)
     assert all("it is now a spare" in job.log(spare) for spare in (3, 4)), job.logs()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the trials never end")
+def test_a_host_that_wakes_alone_does_not_end_a_plain_job_that_spares_have_begun(hosts):  # noqa: F811
+    """The other silent host is dead, so the job on the spares is the only one that can go on."""
+    options = {"program": PLAIN, "max_missing": 1, "patience": "2s", "timeout": "6s"}
+    job = hosts(5, "--restart", "--spares=2", "--max-restarts=100", **options)
+    whole = "members [0, 1, 2]"
+    job.until(2, whole)
+    paused = job.processes(0)
+    send(paused, signal.SIGSTOP)
+    send(job.processes(1), signal.SIGKILL)
+    for spare in (3, 4):
+        job.until(spare, whole, times=60)
+    send(paused, signal.SIGCONT)
+    until(lambda: sum("it is now a spare" in job.log(host) for host in range(5)) >= 1)
+    if "it is now a spare" not in job.log(0):
+        pytest.fail(job.logs())
+    job.until_again(2, whole)

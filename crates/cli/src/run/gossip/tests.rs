@@ -798,3 +798,35 @@ fn still_open_a_job_that_finishes_during_a_split_is_started_again_by_the_side_wi
         assert_eq!(job.host(2).gossip.roster.run, 1, "the fault no longer shows");
     });
 }
+
+#[test]
+fn still_open_a_spare_that_is_admitted_before_it_hears_of_another_trial_passes_its_own() {
+    // With time to hear of each other, the spares give the places back.
+    for (seconds, holders) in [(0, [3, 4, 2]), (5, [0, 1, 2])] {
+        let mut job = Job::new(3, 2, 0);
+        for host in 2..5 {
+            (job.host(host).side, job.host(host).kept_out) = (1, Some(0));
+        }
+        let end = job.now + 3 * TIMEOUT;
+        while job.now < end && job.duties().contains(&Duty::Wait) {
+            job.now += STEP;
+            job.step();
+        }
+        job.pass(seconds);
+        // The spares' ranks begin a plain job. The second round lets the news of the first spread.
+        for _ in 0..2 {
+            for spare in [3, 4] {
+                let gossip = &mut job.host(spare).gossip;
+                gossip.set_ranks(0, None);
+                gossip.swap_finished(None, &[Progress { committed: 0, run: 0 }]);
+                gossip.confirm_own_title();
+            }
+            job.pass(3);
+        }
+        (2..5).for_each(|host| job.host(host).side = 0);
+        job.pass(10);
+        let mut found = job.host(0).gossip.holders();
+        found[..2].sort_unstable();
+        assert_eq!(found, holders);
+    }
+}
