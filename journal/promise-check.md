@@ -49,8 +49,9 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 64d2354, and for the launcher dd1c78e too | [throw-away scripts for the gaps](#the-gaps-tried-once) | 146 | 1,262, without the launcher's stories | not counted | see there |
 | 3ae244d, with the fixes for spares | those scripts for the launcher, and harder splits | 58 | not counted | not counted | 4, by [a finish during a split](bug-a-job-that-finishes-during-a-split-runs-again.md) |
 | 69668d0 | `paced` 3, with 1,000 ranks, at a load of up to 33. No agent had over 42 sockets | 1 | 21 | 33,109 | 0 |
-| eed07b2 | `everything`, 10, at a load of about 30 to 60 | 61 | 660 | not counted | 1 |
+| eed07b2 | `everything`, 10, at a load of 20 to 64 | 61 | 660 | not counted | 1 |
 | eed07b2 | `hoarders` 102. A second run, with a probe in its agents, only measured and doesn't count | 1 | 2 | 4,778 | 1 |
+| 6a4e581, the final library | `everything`, 11, at a load of 24 to 61 | 61 | 748 | not counted | 0 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one.
 
@@ -103,7 +104,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P33 | **broken** | [a proxy](bug-lost-large-packets-behind-a-proxy.md) | the families, `firewalls` | |
 | P34 | **broken** | [a very slow NIC](bug-very-slow-nic-is-taken-for-silent.md) | the families, `firewalls`, `intruders` | everyone late together |
 | P35 | held | | the families, `detour`, `firewalls` | over 32 hosts |
-| P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md), [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md) | the families, `watchers` | |
+| P36 | **broken** | [a long firewall](bug-long-firewall-loses-the-state.md), [a firewall without replacements](bug-firewall-ends-a-job-without-replacements.md), [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md), [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md), [a trial that is passed too soon](bug-a-spare-passes-its-trial-before-it-hears-of-others.md) | the families, `watchers` | |
 | P37 | **broken** | [replacements that look like a relaunch](bug-replacements-look-like-a-relaunch.md) | the families, `rolling` | |
 | P38 | held | | a frozen host that wakes beside its replacement | other strays |
 | P39 | held | | the plain families, `callers`, `compiled` | |
@@ -165,7 +166,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P95 | held | | `callers`, for forks | 7,000 arrays; that a kept result costs no more memory |
 | P96 | held | | `forgetful` | transactional jobs; calls but `all_reduce` |
 | P97 | held | | `duties`, with hundreds of moves of each kind | that a slice is completed once shows only in its bits |
-| P98 | **broken** | [an early finish](bug-early-finish-with-no-commit-after-it.md) | the soak | a spare in a minority |
+| P98 | **broken** | [an early finish](bug-early-finish-with-no-commit-after-it.md), [a host that wakes alone](bug-a-host-that-wakes-alone-ends-a-plain-job.md), [a trial that is passed too soon](bug-a-spare-passes-its-trial-before-it-hears-of-others.md) | the soak | a spare in a minority |
 | P99 | **broken** | [a cut-off launcher](bug-cut-off-launcher-gives-up-in-a-whole-restart.md), [a split that looks like a lost job](bug-a-split-that-looks-like-a-lost-job.md), [an early finish](bug-early-finish-with-no-commit-after-it.md) | `launches`, the soak | a cut-off majority |
 | P100 | held | | `relapses` | the exact rate of the decay |
 | P101 | held | | `starts` | torchrun on several nodes |
