@@ -12,3 +12,5 @@ Its `load_checkpoint` then gave it iteration 1, while the others got iteration 2
 **Test.** `test_a_save_by_all_waits_for_a_first_replica_that_is_very_late` in `tests/test_partial_saves.py`.
 
 **Cost.** The old bug is open again.
+
+**Attempts to break it.** None. The fix only puts the earlier code back.

@@ -51,6 +51,7 @@ call nothing in the library. Bounds on waits have an allowance of 3 s, and that 
 | 69668d0 | `paced` 3, with 1,000 ranks, at a load of up to 33. No agent had over 42 sockets | 1 | 21 | 33,109 | 0 |
 | eed07b2 | `everything`, 10, at a load of 20 to 64 | 61 | 660 | not counted | 1 |
 | eed07b2 | `hoarders` 102. A second run, with a probe in its agents, only measured and doesn't count | 1 | 2 | 4,778 | 1 |
+| eed07b2 | the soak, seed 3, with one whole restart | 1, of 30 minutes | 60 | 68,336 | 0 |
 | 6a4e581, the final library | `everything`, 11, at a load of 24 to 61 | 61 | 748 | not counted | 0 |
 
 A launch counts as one fault. A result is one rank's, and a commit counts as one.
