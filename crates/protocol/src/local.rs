@@ -8,7 +8,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::status::Trouble;
-use crate::{Fault, Group, GroupId, Incarnation, Rank, Ranks, Signature, Splits, Step, iteration};
+use crate::{
+    Fault, Group, GroupId, Incarnation, Rank, Ranks, Signature, Splits, StateName, Step, iteration,
+};
 
 /// The most calls that a rank may have unanswered in one group. A client holds back any more.
 pub const MAX_CALLS_IN_FLIGHT: usize = 4096;
@@ -40,6 +42,9 @@ pub enum Request<I> {
     Iteration(iteration::Request),
     /// The rank is done, and leaves on purpose.
     Close,
+    /// The rank's calls have ended, but only its exit code will say whether it has finished. `Close` follows, or else the
+    /// connection ends. Then [`crate::Node::handle_rank_exited`] decides, and without a launcher it counts as `Close`.
+    Closing,
     /// Nobody will restart a rank of this job, so one that dies has left for good.
     NoReplacements,
     /// A call to this group has waited a while. Answered by [`Notice::Stuck`] only with a [`Fault::Departed`],
@@ -58,11 +63,16 @@ pub enum Request<I> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Notice<B> {
-    /// The job runs. A `founder` was in its first view.
+    /// The job runs. A `founder` was in the first view of a run that began from nothing, and so holds `state`: see
+    /// [`crate::Holding::found`]. Any other rank holds what it did before.
     ///
     /// In a plain job the rank is a member, and `step` is the world's next. In a transactional job `step` iterations
     /// are known to be committed, and a rank that is no founder becomes a member by asking to enter one.
-    Ready { run: u64, layout: Vec<Vec<Rank>>, founder: bool, step: Step },
+    Ready { run: u64, layout: Vec<Vec<Rank>>, founder: bool, step: Step, state: StateName },
+    /// The agent has moved to a new run of a transactional job, after `step` commits, which may be fewer than before.
+    /// To the rank that is a view change: it keeps its incarnation and its groups, and epochs go on growing. This comes
+    /// after the outcome of its attempt.
+    NewRun { run: u64, step: Step },
     /// The rank cannot be in this job. Nothing follows.
     Refused(Fault),
     /// These bytes of a result that all ranks share have arrived, and may be copied early. The step may yet fail, or be

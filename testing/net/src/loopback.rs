@@ -51,7 +51,7 @@ impl<M: Memory + Default> Loopback<M> {
         let addresses = Vec::from_iter(addresses);
         let node = |me: &PeerAddress| {
             let (me, seeds) = (me.clone(), vec![addresses[0].rails[0]]);
-            let config = Config { me, seeds, settings: settings.clone(), timeout };
+            let config = Config { launch: None, me, seeds, settings: settings.clone(), timeout };
             Some(Node::new(Time::ZERO, config, M::default()))
         };
         Loopback {

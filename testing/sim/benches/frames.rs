@@ -83,7 +83,14 @@ impl Job {
         let mut nodes = Loopback::new(shape.hosts as usize, RAILS, &settings, patience);
         for rank in 0..world_size {
             nodes.with_node((rank / shape.groups) as usize, |node, now| {
-                node.handle_rank_joined(now, rank, Incarnation(rank.into()), &settings).unwrap();
+                node.handle_rank_joined(
+                    now,
+                    rank,
+                    Incarnation(rank.into()),
+                    &settings,
+                    Default::default(),
+                )
+                .unwrap();
             });
         }
         let group = |first| Group {

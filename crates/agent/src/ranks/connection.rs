@@ -145,10 +145,11 @@ impl RankConnection {
                 );
                 Notice::Done { group, step, outcome }
             }
-            Notice::Ready { run, layout, founder, step } => {
-                Notice::Ready { run, layout, founder, step }
+            Notice::Ready { run, layout, founder, step, state } => {
+                Notice::Ready { run, layout, founder, step, state }
             }
             Notice::Rejoined { step } => Notice::Rejoined { step },
+            Notice::NewRun { run, step } => Notice::NewRun { run, step },
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
             Notice::Iteration(notice) => Notice::Iteration(notice),
@@ -213,6 +214,7 @@ pub fn resolve(
         Request::Rejoin { incarnation } => Request::Rejoin { incarnation },
         Request::Iteration(request) => Request::Iteration(request),
         Request::Close => Request::Close,
+        Request::Closing => Request::Closing,
         Request::NoReplacements => Request::NoReplacements,
         Request::Probe { group } => Request::Probe { group },
         Request::Waiting => Request::Waiting,

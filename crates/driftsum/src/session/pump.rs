@@ -133,12 +133,13 @@ impl Session {
                     *reason = Some(fault);
                 }
             }
-            Notice::Ready { run, layout, founder, step } => {
+            Notice::Ready { run, layout, founder, step, .. } => {
                 let host = layout.iter().find(|host| host.contains(&self.options.rank));
                 state.local_ranks = host.map_or(1, Vec::len);
                 state.ready(run, layout, founder, step);
             }
             Notice::Rejoined { step } => state.rejoined(step),
+            Notice::NewRun { run, .. } => state.run = Some(run),
             // Until the new incarnation has begun, these are about the old one.
             Notice::Iteration(_) if matches!(state.join_state, JoinState::Rejoining) => {}
             Notice::Iteration(notice) => state.participant.handle_notice(notice),

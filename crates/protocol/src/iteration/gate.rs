@@ -106,6 +106,7 @@ impl Gate {
         self.position = Position::Inside(attempt);
         // The view says who lacks the state only until its first commit, after which every present rank has it.
         let heal = replicas.heal(attempt, rank).filter(|_| number == view.commits());
-        Some(Notice::Entered(Entry { attempt, missing: replicas.missing(), heal }))
+        let (from, to) = (view.state_after(number), view.state_after(number + 1));
+        Some(Notice::Entered(Entry { attempt, from, to, missing: replicas.missing(), heal }))
     }
 }

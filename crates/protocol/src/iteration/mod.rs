@@ -17,13 +17,17 @@ use serde::{Deserialize, Serialize};
 pub use self::gate::{Duty, Gate};
 pub use self::participant::{Participant, Stage};
 pub use crate::view::{Abort, Attempt, Ending, Heal, MAX_ATTEMPTS, MAX_CAUSE_BYTES, Replicas};
-use crate::{Fault, Ranks};
+use crate::{Fault, Ranks, StateName};
 
 /// What a rank needs to know about the attempt that it has entered.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// Which attempt.
     pub attempt: Attempt,
+    /// The state that it begins from, and the one that it leads to if it commits: see [`crate::Holding`].
+    pub from: StateName,
+    /// See `from`.
+    pub to: StateName,
     /// The ranks outside present replicas, which take no part.
     pub missing: Ranks,
     /// The state that this rank has to send or receive before the body runs.
@@ -49,7 +53,8 @@ pub enum Notice {
     Entered(Entry),
     /// No rank will enter another iteration in this run, unless ranks that have left for good are replaced after all.
     Denied(Fault),
-    /// The attempt has committed.
+    /// The attempt has committed. A rank that connects with a vote gets this or `Aborted` unasked, after `Ready`, as soon
+    /// as the outcome is final. Either may come from a later run than the vote's.
     Committed,
     /// The attempt's view has ended, and the rank must forget the attempt. This comes unasked, and after the
     /// answers to all calls that the agent had taken.

@@ -3,7 +3,9 @@
 mod bits;
 mod fault;
 pub mod grid;
+mod holding;
 mod ids;
+mod launch;
 mod memory;
 mod rails;
 mod set;
@@ -12,7 +14,9 @@ mod signature;
 
 pub use self::bits::Bits;
 pub use self::fault::{Fault, Ranks};
+pub use self::holding::{Generation, Head, Holding, Past, StateName};
 pub use self::ids::*;
+pub use self::launch::*;
 pub use self::memory::{Memory, Reduction, pairwise};
 pub use self::rails::RailOrder;
 pub(crate) use self::set::Set;

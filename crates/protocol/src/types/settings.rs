@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, PeerAddress};
+use crate::{Fault, Launch, PeerAddress};
 
 /// The settings on which all ranks of a job must agree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,8 +46,10 @@ pub struct Config {
     pub me: PeerAddress,
     /// Addresses of some or all hosts, in the user's order. This host may be among them.
     pub seeds: Vec<SocketAddr>,
-    /// The job-wide settings.
+    /// The job-wide settings. With a `launch` they are only a guess, until the first rank or the job has said.
     pub settings: Settings,
+    /// Set if a launcher restarts this host's ranks. The agent then stays until the job is over or the launcher leaves.
+    pub launch: Option<Launch>,
     /// The longest that any call waits. An agent whose ranks crashed keeps its vote for at most this long.
     pub timeout: Duration,
 }

@@ -153,7 +153,7 @@ impl World {
         };
         let seeds = self.seeds.iter().copied().map(address).collect();
         let (settings, timeout) = (self.settings.clone(), self.timeout);
-        let config = Config { me: me.clone(), seeds, settings, timeout };
+        let config = Config { launch: None, me: me.clone(), seeds, settings, timeout };
         let at = self.agents.len();
         self.by_id.insert(me.id, at);
         if let Some(old) = self.by_machine.insert(machine, at) {

@@ -89,7 +89,7 @@ impl Job {
         let incarnation = Incarnation(self.serial);
         let has_joined = self.nodes.with_node(self.home(rank), |node, now| {
             node.welcomes(now, rank, Time::ZERO)
-                && node.handle_rank_joined(now, rank, incarnation, &self.settings).is_ok()
+                && node.handle_rank_joined(now, rank, incarnation, &self.settings, Default::default()).is_ok()
         });
         if has_joined == Some(true) {
             self.steps.insert(rank, BTreeMap::new());

@@ -27,6 +27,7 @@ impl<M: Simulated> Process<M> {
                 self.begin_at(self.run.expect("only a running job is rejoined"), step, program);
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
+            Notice::NewRun { run, .. } => self.run = Some(run),
             Notice::Refused(fault) => self.observe(Observation::Refused { rank, fault }),
             Notice::Stuck { fault, .. } => {
                 if let Fault::QuorumLost { .. } = fault {

@@ -35,7 +35,14 @@ fn run(packet_us: [u32; HOSTS as usize]) -> (u64, Vec<(u64, u64)>) {
     let mut nodes = Loopback::<Symbolic>::new(HOSTS as usize, RAILS, &settings, patience);
     for rank in 0..HOSTS {
         nodes.with_node(rank as usize, |node, now| {
-            node.handle_rank_joined(now, rank, Incarnation(rank.into()), &settings).unwrap();
+            node.handle_rank_joined(
+                now,
+                rank,
+                Incarnation(rank.into()),
+                &settings,
+                Default::default(),
+            )
+            .unwrap();
         });
     }
     let (mut packets, mut clocks) = (VecDeque::new(), [Duration::ZERO; HOSTS as usize]);

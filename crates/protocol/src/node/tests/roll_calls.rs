@@ -21,7 +21,14 @@ impl Host {
         let config = Config { settings, timeout: Duration::from_secs(60), ..running_node().config };
         let mut node = Node::new(Time::ZERO, config.clone(), Tally::default());
         for rank in 0..3 {
-            node.handle_rank_joined(Time::ZERO, rank, Incarnation(1), &config.settings).unwrap();
+            node.handle_rank_joined(
+                Time::ZERO,
+                rank,
+                Incarnation(1),
+                &config.settings,
+                Default::default(),
+            )
+            .unwrap();
         }
         notices(&mut node);
         Host { node, now: NOW }

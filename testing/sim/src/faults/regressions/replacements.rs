@@ -221,17 +221,18 @@ fn a_restarted_rank_gets_no_notice_that_was_for_its_last_process() {
     };
     let rails = [([127, 0, 0, 1], 1).into()].into();
     let me = PeerAddress { id: AgentId(1), rack: None, order: Default::default(), rails };
-    let config = Config { me, seeds: Vec::new(), settings: settings.clone(), timeout: now };
+    let config =
+        Config { launch: None, me, seeds: Vec::new(), settings: settings.clone(), timeout: now };
     let mut node = Node::new(now, config, Lengths::default());
     let is_stuck = |output| matches!(output, Output::Notify(0, Notice::Stuck { .. }));
     let explain = || Request::Explain { group: GroupId::WORLD };
 
-    node.handle_rank_joined(now, 0, Incarnation(1), &settings).unwrap();
+    node.handle_rank_joined(now, 0, Incarnation(1), &settings, Default::default()).unwrap();
     node.handle_request(now, 0, explain());
     assert!(node.poll(now).is_some_and(is_stuck), "the request is answered");
     node.handle_request(now, 0, explain());
     node.handle_rank_lost(now, 0);
-    node.handle_rank_joined(now, 0, Incarnation(2), &settings).unwrap();
+    node.handle_rank_joined(now, 0, Incarnation(2), &settings, Default::default()).unwrap();
     let is_misdelivered = std::iter::from_fn(|| node.poll(now)).any(is_stuck);
     assert!(!is_misdelivered, "\nbroken: Interfaces in a regression case\n");
 }

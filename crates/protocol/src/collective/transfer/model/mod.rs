@@ -77,6 +77,9 @@ impl Model {
         let layout = Layout::new((0..PLACES).map(|rank| vec![rank]).collect()).unwrap().into();
         let (unbroken, cuts) = Default::default();
         let view = View {
+            origin: Default::default(),
+            state: Default::default(),
+            seating: Default::default(),
             run: 0,
             epoch: 0,
             layout,

@@ -1,0 +1,109 @@
+//! Names for the states of a transactional job, and what one rank holds of them. They outlive the run that made them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Step};
+
+/// Orders the runs of one job: a run's generation is greater than that of any run before it. The first is 1 or more.
+pub type Generation = u32;
+
+/// One state of the model, named by the commit that made it. A run that begins from nothing names what its ranks have
+/// loaded by its first view, with a count of 0.
+///
+/// The count alone is not enough, since an iteration may be tried again with other members, and so with other sums.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StateName {
+    /// The run that committed it.
+    pub generation: Generation,
+    /// The view that committed it.
+    pub epoch: Epoch,
+    /// How many iterations went into it.
+    pub count: Step,
+}
+
+/// The newest state that some run is known to have had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Head {
+    /// That run, which may have taken the state over from an earlier one. 0 if no run is known.
+    pub generation: Generation,
+    /// Nothing if the job is new, or has gone back to its start.
+    pub state: Option<StateName>,
+}
+
+impl Head {
+    /// The newer of the two. A later run wins even with a lower count, since the job may have gone back.
+    pub fn newer(self, other: Head) -> Head {
+        let age = |head: &Head| (head.generation, head.state.map(|state| state.count));
+        if age(&other) > age(&self) { other } else { self }
+    }
+}
+
+/// What a rank offers to a run that forms. The rank and its agent each keep one up to date with these methods, and the
+/// rank hands its own to each new agent. The default is a new process that knows of no job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holding {
+    /// The state that the rank has, or will have once an `update` that is due has run.
+    pub state: Option<StateName>,
+    /// What that state becomes if the rank's vote commits, for as long as it doesn't know the outcome.
+    pub vote: Option<StateName>,
+    /// The newest state that it knows of, whether it has that or not.
+    pub known: Head,
+    /// The newest view that it has entered. A new run counts its epochs on from there.
+    pub epoch: Epoch,
+}
+
+impl Holding {
+    /// A new process in the place of one that may have been in the job. It holds nothing, but it keeps the job from
+    /// beginning again at iteration 0 unnoticed.
+    pub fn of_replacement() -> Holding {
+        let known = Head { generation: 0, state: Some(StateName::default()) };
+        Holding { known, ..Holding::default() }
+    }
+
+    /// The rank is a founder of a run that begins from nothing, so what it has loaded is this state.
+    pub fn found(&mut self, state: StateName) {
+        (self.state, self.vote, self.epoch) = (Some(state), None, state.epoch);
+        self.known = Head { generation: state.generation, state: Some(state) };
+    }
+
+    /// The rank has entered an attempt that would lead `from` one state `to` the next. Any other state that it has is
+    /// about to be overwritten.
+    pub fn enter(&mut self, from: StateName, to: StateName) {
+        (self.state, self.vote) = (self.state.filter(|&state| state == from), None);
+        (self.known, self.epoch) =
+            (Head { generation: to.generation, state: Some(from) }, to.epoch);
+    }
+
+    /// The rank has voted for that attempt, so it has the state that the attempt began from.
+    pub fn vote(&mut self, from: StateName, to: StateName) {
+        (self.state, self.vote) = (Some(from), Some(to));
+    }
+
+    /// The rank has the outcome of its vote, if it had cast one.
+    pub fn settle(&mut self, committed: bool) {
+        if let Some(state) = self.vote.take().filter(|_| committed) {
+            self.state = Some(state);
+            self.known =
+                self.known.newer(Head { generation: state.generation, state: Some(state) });
+        }
+    }
+
+    /// The rank's state is of no more use, since `load` or `update` has failed.
+    pub fn resign(&mut self) {
+        (self.state, self.vote) = (None, None);
+    }
+
+    /// Whether the rank has this state, or would have if its vote were applied.
+    pub fn has(&self, state: StateName) -> bool {
+        self.state == Some(state) || self.vote == Some(state)
+    }
+}
+
+/// What a process that connects to an agent says of its past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// What it holds. A rank of a plain job leaves this at the default.
+    pub holding: Holding,
+    /// Its `DRIFTSUM_RUN`. An agent with a launcher refuses a process that is left over from before the job went back.
+    pub restarts: u32,
+}

@@ -1,0 +1,185 @@
+//! What an agent and the launcher of its host tell each other. Launchers don't talk among themselves: all that one
+//! knows of other hosts comes from its agent, as [`Orders`].
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Fault, Head, Host, Rank, Ranks, Step, Time};
+
+/// A line of the hostfile, counted from 0. A seat is a machine, and a *place* ([`Host`]) is the ranks that it runs.
+/// In a job without launchers each place is its own seat.
+pub type Seat = u32;
+
+/// What a launcher that restarts ranks tells its agent at the start. All but `seat` and the last two fields are the
+/// same on every host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    /// This host's line. The agent that had it before is dead: the launcher is the witness.
+    pub seat: Seat,
+    /// How many ranks each line can run.
+    pub slots: Vec<u32>,
+    /// How many places the job has. Place p has `slots[p]` consecutive ranks, and begins on seat p.
+    pub places: u32,
+    /// `--host-timeout`: how long a place is empty before a spare gets it.
+    pub host_timeout: Duration,
+    /// `--give-up-after`: how long a stalled job waits for absent hosts that may hold its state.
+    pub give_up_after: Duration,
+    /// `--restart-job`: a transactional job whose state is lost goes back. A plain job always does.
+    pub restarts_job: bool,
+    /// The last [`Orders::record`] that an earlier agent gave this launcher, or else the default.
+    pub record: Record,
+    /// The local ranks whose processes are older than this agent and still run. They may hold state, so the job gives
+    /// nothing up until each has connected or exited.
+    pub survivors: Ranks,
+}
+
+impl Launch {
+    /// The ranks of a place.
+    pub fn ranks(&self, place: Host) -> std::ops::Range<Rank> {
+        let first = self.slots[..place as usize].iter().sum();
+        first..first + self.slots[place as usize]
+    }
+}
+
+/// Which seat has which place, and how often the job has gone back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seating {
+    /// `DRIFTSUM_RUN`: how often all ranks have been started again.
+    pub restarts: u32,
+    /// The seat that has each place, or had it last.
+    pub seats: Vec<Seat>,
+}
+
+/// What an agent leaves with its launcher, for the next agent of the same job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub(crate) assignment: Option<Assignment>,
+    pub(crate) known: Head,
+    /// The local ranks that have left for good.
+    pub(crate) finished: Ranks,
+}
+
+impl Record {
+    /// The record for the first agent of the next job, where a program runs several in turn.
+    pub fn for_next_job(&self) -> Record {
+        Record { assignment: self.assignment.clone(), ..Record::default() }
+    }
+}
+
+/// The ranks that a launcher should be running.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// This host's place. Nothing for a spare.
+    pub place: Option<Host>,
+    /// Where the other places are, and `DRIFTSUM_RUN`.
+    pub seating: Seating,
+}
+
+/// What a launcher should be doing now. The driver reads it after each turn, and passes it on if it has changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// Nothing for up to half a second at first, while the agent looks for a job that runs already.
+    ///
+    /// Whenever `place` or `seating.restarts` changes, the launcher kills all of its ranks, and starts those of the
+    /// place, if there is one. It doesn't report those exits. A place is taken away only once its ranks hold nothing that
+    /// the job may need.
+    pub assignment: Option<Assignment>,
+    /// Once this is set, the launcher starts no more ranks, and exits when they have.
+    pub verdict: Option<Verdict>,
+    /// The local ranks that have been mute for `patience` or more, and that hold the job up or were dropped from it.
+    pub hung: Vec<Hung>,
+    /// For [`Launch::record`].
+    pub record: Record,
+}
+
+/// How a job has ended, as far as one host is concerned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The ranks that took part have all left for good, or in a plain job this host is a spare and some place has.
+    Finished {
+        /// How many iterations were committed, as far as this host knows.
+        committed: Step,
+        /// The local ranks that the job has committed without. Their failures are none of the job's, and any that still
+        /// runs and is [`Hung`] may be killed.
+        out: Ranks,
+    },
+    /// A formation has found that the job can't go on, and may not go back. The ranks get this fault too.
+    Lost(Fault),
+    /// This host holds no state, and for `timeout` has heard of no run that could go on. The text says what it lacked.
+    NoJob(String),
+}
+
+/// A local rank that seems to hang. The launcher decides how long to wait before it kills one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hung {
+    /// Which.
+    pub rank: Rank,
+    /// Since when, on the agent's clock.
+    pub since: Time,
+    /// No other rank that answers is known to hold its shard, so it must not be killed.
+    pub is_last_copy: bool,
+}
+
+/// What the launcher does about a rank that has exited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// Start it again, and count that against `--max-restarts`.
+    Restart,
+    /// Start it again, and don't count that: its wait for other ranks had run out.
+    RestartFreely,
+    /// Don't start it. It has succeeded, or else the next [`Orders`] start all ranks again or end the job.
+    Leave,
+}
+
+/// What a job that can't go on is waiting for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// What has to happen.
+    pub need: Need,
+    /// The seats that take no part in forming the next run, and are not known to be dead.
+    pub absent: Vec<Seat>,
+}
+
+/// See [`Stall`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// Too many hosts are absent: they may be cut off, and go on by themselves. They must return, or be evicted.
+    #[default]
+    AbsentHosts,
+    /// Too few hosts are left for the job's ranks.
+    MoreHosts,
+    /// The absent hosts have `patience` to return, or `--host-timeout` if spares have to take their places.
+    Time,
+    /// An absent host or a busy rank may hold the newest state. It has `--give-up-after` to offer that.
+    State,
+    /// Ranks have yet to start.
+    Ranks,
+}
+
+impl fmt::Display for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let absent = Ranks(self.absent.clone()).to_string().replace("rank", "host");
+        let evict = "If a host is dead for sure, say so with `driftsum evict`";
+        match self.need {
+            Need::AbsentHosts => write!(
+                f,
+                "the job waits for {absent}, which may be cut off and go on alone. Repair the \
+                 network, or start the job there again. {evict}"
+            ),
+            Need::MoreHosts if self.absent.is_empty() => {
+                write!(f, "the job has too few hosts left. Start it on one that it has lost")
+            }
+            Need::MoreHosts => write!(f, "the job waits for {absent}, and has no spare to use"),
+            Need::Time => write!(f, "the job waits for {absent}, and will soon go on without"),
+            Need::State if self.absent.is_empty() => {
+                write!(f, "the job waits for ranks that may hold its state to reach their agents")
+            }
+            Need::State => {
+                write!(f, "the job waits for its state, which may be on {absent}. {evict}")
+            }
+            Need::Ranks => write!(f, "the job waits for ranks to start"),
+        }
+    }
+}
