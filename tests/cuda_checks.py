@@ -14,8 +14,8 @@ import torch.distributed as dist
 from torch_checks import DEVICE, RANK, WORLD, data, main, same, stacked
 
 import driftsum
-from driftsum.torch._backend import group_or_default
-from driftsum.torch._staging import _side_stream
+from driftsum.torch._backend.registration import group_or_default
+from driftsum.torch._backend.staging import _side_stream
 
 COUNT = 1 << 22
 

@@ -124,7 +124,7 @@ class Writer(threading.Thread):
             self.may_go_on.wait()
 
     def run(self):
-        from driftsum.torch._checkpoint_folder import Save
+        from driftsum.torch._checkpoint.folder import Save
 
         save, place = Save(self.folder, self.iteration), SimpleNamespace(relative_path="data")
         try:
@@ -442,7 +442,7 @@ def test_a_frameworks_own_save_leaves_its_folder_whole(launch, tmp_path, save):
     """`driftsum.torch.titan` wraps TorchTitan's saves in this way."""
 
     def script(_):
-        from driftsum.torch._checkpoint import write_aside
+        from driftsum.torch._checkpoint.save import write_aside
 
         def write(value, subfolder):
             saving = save({"model": {"weight": torch.full((4, 4), value)}}, checkpoint_id=subfolder)
@@ -469,8 +469,8 @@ def test_a_frameworks_save_fails_unless_a_later_one_has_deleted_its_folder(launc
     """Its files are lost once they are written. Only the last time is that for a later one."""
 
     def script(_):
-        from driftsum.torch._checkpoint import write_aside
-        from driftsum.torch._checkpoint_folder import cancel_saves
+        from driftsum.torch._checkpoint.folder import cancel_saves
+        from driftsum.torch._checkpoint.save import write_aside
 
         def has_failed(is_cancelled, is_outdated):
             class Writer(dcp.FileSystemWriter):
@@ -503,7 +503,7 @@ def test_a_frameworks_save_may_return_whatever_pytorchs_does(launch, tmp_path):
     """TorchTitan passes on the metadata that a plain `save` returns."""
 
     def script(_):
-        from driftsum.torch._checkpoint import write_aside
+        from driftsum.torch._checkpoint.save import write_aside
 
         state = {"model": {"weight": torch.ones(4, 4)}}
         write_aside(lambda it: dcp.save(state, checkpoint_id=it), str(tmp_path), 5, None)
@@ -666,7 +666,8 @@ def test_the_others_give_up_once_a_writer_has_used_up_timeout(launch, tmp_path):
     """They must not wait for another `timeout` then. The writer's clock jumps as its disk hangs."""
 
     def script(_):
-        from driftsum.torch import _checkpoint_roll_call, _checkpoint_turns
+        from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
+        from driftsum.torch._checkpoint import turns as _checkpoint_turns
 
         _checkpoint_roll_call._ALONE_AFTER_S = HANG_SECONDS
 
@@ -690,7 +691,7 @@ def test_a_frameworks_save_begins_again_if_its_new_folder_is_deleted(launch, tmp
     """Another replica's purge comes between the making of the folder and that of the ticket."""
 
     def script(_):
-        from driftsum.torch._checkpoint import write_aside
+        from driftsum.torch._checkpoint.save import write_aside
 
         def purge(_, path):
             if path.endswith(".ticket") and not purged:

@@ -11,7 +11,7 @@ PROGRAM = """if True:
     held = []
     atexit.register(lambda: held and os._exit(7))
     import torch, torch.distributed as dist, driftsum.torch
-    driftsum.torch._inside._AT_EXIT_S = 3600
+    driftsum.torch._backend.inside._AT_EXIT_S = 3600
     driftsum.torch.init_process_group(replica_size=2)
     dist.new_subgroups(2, backend="gloo")
     model = torch.nn.Linear(4, 4)
@@ -36,7 +36,7 @@ def test_the_exit_waits_until_gloo_has_let_go_of_our_tensors():
 def test_the_exit_does_not_wait_for_the_tensor_of_a_call_that_failed():
     program = """if True:
         import numpy as np
-        from driftsum.torch import _inside
+        from driftsum.torch._backend import inside as _inside
         _inside._AT_EXIT_S = 3600
         try:
             _inside.minimum(None, np.zeros(1, np.int64))  # There is no process group.
@@ -53,7 +53,7 @@ def test_the_exit_waits_until_gloo_has_let_go_after_a_call_that_failed():
         held = []
         atexit.register(lambda: held and os._exit(7))
         import numpy as np, torch.distributed as dist
-        from driftsum.torch import _inside
+        from driftsum.torch._backend import inside as _inside
         _inside._AT_EXIT_S = 3600
 
         def all_reduce(tensor, op, group):

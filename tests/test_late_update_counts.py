@@ -8,9 +8,8 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from test_late_updates import CertainStall, run  # noqa: F401
-
 from driftsum._loop_test import LoopTest
+from test_late_updates import CertainStall, run  # noqa: F401
 
 
 def count_by_an_attribute(attempt):

@@ -9,7 +9,6 @@ from collections import deque
 
 import numpy as np
 import pytest
-
 from driftsum._snapshot import Snapshot
 
 

@@ -20,7 +20,7 @@ import driftsum  # noqa: E402
 
 def with_no_wait(**options):
     """A `counter` whose writer doesn't wait for the other replicas to come."""
-    from driftsum.torch import _checkpoint_roll_call
+    from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
 
     _checkpoint_roll_call._ALONE_AFTER_S = 0
     return counter(**options)
@@ -120,7 +120,7 @@ def save_and_doubt(replica, folder):
 
 
 def set_wait(seconds):
-    from driftsum.torch import _checkpoint_roll_call
+    from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
 
     _checkpoint_roll_call._ALONE_AFTER_S = seconds
 
@@ -280,7 +280,7 @@ def test_a_lone_save_gives_up_on_a_folder_that_holds_a_later_iteration(launch, t
 
 
 def refuse_at_once():
-    from driftsum.torch import _checkpoint_roll_call
+    from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
 
     _checkpoint_roll_call._REFUSES_AFTER = 0
 

@@ -19,7 +19,7 @@ import driftsum  # noqa: E402
 
 def touch_when_deserted(path):
     """That is once the agent has told this rank that its roll call waits in vain."""
-    from driftsum.torch._checkpoint_roll_call import _Deserted
+    from driftsum.torch._checkpoint.roll_call import _Deserted
 
     def note(error, *arguments, **options):
         driftsum.Error.__init__(error, *arguments, **options)
@@ -215,7 +215,7 @@ def test_two_lone_saves_in_a_body_are_refused_and_the_state_stays(launch, tmp_pa
     """The two halves of `timeout` would use it up. Here the second save gets both."""
 
     def script(_):
-        from driftsum.torch import _checkpoint_roll_call
+        from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
 
         def body(_):
             save_and_doubt(replica, tmp_path / "best")

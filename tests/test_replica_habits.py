@@ -319,7 +319,7 @@ def test_a_batch_depends_only_on_the_iteration(kind, per_iteration):
 
 
 def test_a_digest_shows_flipped_swapped_and_negated_values():
-    digest = driftsum.torch._digest.digest
+    digest = driftsum.torch._state.digest.digest
     whole = torch.randn(4 * 2 * 1021 + 6)[1:]
     changed = [whole.clone() for _ in range(4)]
     changed[0][-1] += 1

@@ -10,7 +10,7 @@ PROGRAM = """if True:
     import torch, torch.distributed as dist, driftsum.torch
     who, then, folder = sys.argv[1:]
     if then == "waits":
-        driftsum.torch._inside._AFTER_ERROR_S = 2
+        driftsum.torch._backend.inside._AFTER_ERROR_S = 2
     restarts = int(os.environ["DRIFTSUM_RESTARTS"])
     comm = driftsum.torch.init_process_group(replica_size=2, max_missing=2)
     soon = datetime.timedelta(seconds=30)

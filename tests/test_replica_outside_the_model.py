@@ -13,6 +13,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
+from driftsum._inputs import Inputs  # noqa: E402
 from test_replica import batch, started  # noqa: E402
 from test_replica_beside_the_loop import PARAMETER, ZIPPED, bar, beside, data  # noqa: E402
 from torch import nn, optim  # noqa: E402
@@ -22,7 +23,6 @@ from torch.distributed.tensor import DTensor, parallel  # noqa: E402
 from torch.utils.data import DataLoader  # noqa: E402
 
 import driftsum  # noqa: E402
-from driftsum._inputs import Inputs  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
 
 

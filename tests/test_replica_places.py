@@ -21,7 +21,7 @@ from torch.distributed.tensor import parallel  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
-from driftsum.torch._inside import ReplicaStore  # noqa: E402
+from driftsum.torch._backend.inside import ReplicaStore  # noqa: E402
 
 PRETRAINED = 7.0
 

@@ -247,7 +247,7 @@ def test_a_destroyed_group_of_pytorch_is_freed_and_the_rest_go_on(launch):
     import torch.distributed as dist
 
     import driftsum.torch
-    from driftsum.torch._backend import group_or_default
+    from driftsum.torch._backend.registration import group_or_default
 
     def program(settings):
         driftsum.torch.init_process_group(**settings)

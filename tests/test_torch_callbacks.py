@@ -27,7 +27,8 @@ from torch.distributed.algorithms.ddp_comm_hooks import (  # noqa: E402
 from torch.distributed.optim import ZeroRedundancyOptimizer  # noqa: E402
 
 import driftsum.torch  # noqa: E402
-from driftsum.torch import _collectives, _work  # noqa: E402
+from driftsum.torch._backend import collectives as _collectives  # noqa: E402
+from driftsum.torch._backend import work as _work  # noqa: E402
 
 
 @pytest.fixture
@@ -194,7 +195,7 @@ def test_a_replacement_names_its_callbacks_as_the_survivors_do(launch):
         return totals
 
     def add(_):
-        if driftsum.torch._backend.group_or_default(None)._context.policy.is_in_loop:
+        if driftsum.torch._backend.registration.group_or_default(None)._context.policy.is_in_loop:
             dist.all_reduce(tensor := torch.ones(1))
             return tensor.item()
 

@@ -13,7 +13,7 @@ import torch.distributed as dist  # noqa: E402
 
 import driftsum  # noqa: E402
 import driftsum.torch  # noqa: E402
-from driftsum.torch._backend import group_or_default  # noqa: E402
+from driftsum.torch._backend.registration import group_or_default  # noqa: E402
 
 LAYOUT = [[0, 1], [2], [3]]
 COUNT = 1 << 20

@@ -19,7 +19,7 @@ def test_buffers_are_shared(replica_size):
 def test_ddps_buckets_are_shared_though_pytorch_has_no_backends_in_python():
     program = f"""if True:
         import runpy, sys, unittest.mock
-        from driftsum.torch._device_backend import DeviceBackend
+        from driftsum.torch._backend.device_backend import DeviceBackend
         DeviceBackend.__init__ = unittest.mock.Mock(side_effect=TypeError)
         sys.path.insert(0, "tests")
         runpy.run_path({__file__!r}, run_name="__main__")
@@ -35,7 +35,7 @@ def is_shared(tensor):
 
 def backward(model):
     """Every weight's gradient is the mean of the ranks' inputs."""
-    from driftsum.torch._channel import Channel
+    from driftsum.torch._backend.channel import Channel
 
     model.zero_grad()
     with mock.patch.object(Channel, "_call", autospec=True, side_effect=Channel._call) as call:
@@ -74,7 +74,7 @@ def plain():
 
 def borrowing():
     """A result for separate tensors goes straight to them, and they stay the caller's own."""
-    from driftsum.torch._channel import Channel
+    from driftsum.torch._backend.channel import Channel
 
     mine = torch.full((4, 6), dist.get_rank() + 1.0)
     parts = [torch.empty_like(mine) for _ in range(2)]

@@ -22,8 +22,10 @@ from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook  # noqa: E
 
 import driftsum  # noqa: E402
 import driftsum.torch  # noqa: E402
-from driftsum.torch import _collectives, _staging, _task  # noqa: E402
-from driftsum.torch._backend import group_or_default  # noqa: E402
+from driftsum.torch._backend import collectives as _collectives  # noqa: E402
+from driftsum.torch._backend import staging as _staging  # noqa: E402
+from driftsum.torch._backend import task as _task  # noqa: E402
+from driftsum.torch._backend.registration import group_or_default  # noqa: E402
 
 
 @pytest.fixture
@@ -705,7 +707,9 @@ def test_the_flight_recorder_writes_its_file_though_pytorch_has_no_backends_in_p
     launch, tmp_path
 ):
     def imitate_2_11(_):
-        driftsum.torch._device_backend.DeviceBackend.__init__ = mock.Mock(side_effect=TypeError)
+        driftsum.torch._backend.device_backend.DeviceBackend.__init__ = mock.Mock(
+            side_effect=TypeError
+        )
 
     def run(_):
         os.environ["TORCH_FR_DUMP_TEMP_FILE"] = str(tmp_path / "trace")
@@ -728,7 +732,7 @@ def test_pytorchs_tool_finds_the_absent_rank_in_the_flight_recorders_files(
     def prepare(_):
         os.environ["TORCH_FR_DUMP_TEMP_FILE"] = str(tmp_path / "traces" / "rank_")
         if is_old:
-            backend = driftsum.torch._device_backend.DeviceBackend
+            backend = driftsum.torch._backend.device_backend.DeviceBackend
             backend.__init__ = mock.Mock(side_effect=TypeError)
 
     def run(_):

@@ -30,7 +30,7 @@ from torchtitan.components.validator import Validator  # noqa: E402
 from torchtitan.observability.metrics import MetricsProcessor  # noqa: E402
 from torchtitan.training_engine import TrainingEngine  # noqa: E402
 
-from driftsum.torch._state import local  # noqa: E402
+from driftsum.torch._state.carried import local  # noqa: E402
 from driftsum.torch.titan import with_replicas  # noqa: E402
 
 DEFAULTS = {"pp": 1, "replicate": 1, "tp": 1, "torchft": None, "resume_from": -1}

@@ -4,10 +4,10 @@
 the backend by itself; with an older one, import this module first.
 """
 
-from driftsum.torch._backend import communicator, init_process_group, register
-from driftsum.torch._batches import Batches
-from driftsum.torch._hook import average_hook
-from driftsum.torch._replica import Commit, Replica
+from driftsum.torch._backend.hook import average_hook
+from driftsum.torch._backend.registration import communicator, init_process_group, register
+from driftsum.torch._replica.batches import Batches
+from driftsum.torch._replica.replica import Commit, Replica
 
 __all__ = [
     "Batches",

@@ -10,7 +10,7 @@ import torch
 from torchtitan.components.data.loader import BaseDataLoader
 
 from driftsum import ConfigError
-from driftsum.torch._state import unpickle
+from driftsum.torch._state.carried import unpickle
 
 
 def pickle(value: object) -> bytes:

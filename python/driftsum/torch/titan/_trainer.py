@@ -25,11 +25,11 @@ from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
 import driftsum
-from driftsum.torch._checkpoint import write_aside
-from driftsum.torch._checkpoint_folder import cancel_saves, version_of
-from driftsum.torch._inside import ReplicaStore
-from driftsum.torch._replica import Commit, Replica
-from driftsum.torch._state import unpickle
+from driftsum.torch._backend.inside import ReplicaStore
+from driftsum.torch._checkpoint.folder import cancel_saves, version_of
+from driftsum.torch._checkpoint.save import write_aside
+from driftsum.torch._replica.replica import Commit, Replica
+from driftsum.torch._state.carried import unpickle
 from driftsum.torch.titan import _refusals
 from driftsum.torch.titan._loader import ReplicaLoader, pickle
 

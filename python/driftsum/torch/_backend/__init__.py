@@ -1,0 +1,1 @@
+"""The `torch.distributed` backend. It imports nothing from the packages beside it."""

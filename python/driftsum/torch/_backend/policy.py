@@ -1,0 +1,142 @@
+"""What becomes of PyTorch's collectives while a replica is out, or a rank is catching up.
+
+`torch.distributed` can't report who took part in a call. So each call either works with the
+replicas that are present, or is refused while all still are, so that no fault is the first to tell.
+"""
+
+import enum
+import warnings
+from collections.abc import Callable, Iterable, Sequence
+
+from torch import Tensor
+
+import driftsum
+from driftsum.torch._backend import setup
+
+
+class Phase(enum.Enum):
+    """Where the script is."""
+
+    BARE = enum.auto()
+    """No `Replica` drives the job, so a call gets the library's own outcome."""
+    SET_UP = enum.auto()
+    """Before this process's first iteration."""
+    BODY = enum.auto()
+    ON_COMMIT = enum.auto()
+    BETWEEN = enum.auto()
+    """After a loop, and before the next if there is one."""
+    BEHIND = enum.auto()
+    """After a loop that the job had left before this rank was back."""
+
+
+class Need(enum.Enum):
+    """Which of its group's replicas a collective needs."""
+
+    ANY = enum.auto()
+    """It means the same among fewer: an average, a minimum, a maximum or a barrier."""
+    COUNTED = enum.auto()
+    """It works among fewer, but its caller may count on all: a sum, or an `all_gather`."""
+    ALL = enum.auto()
+
+
+class WouldBeIncomplete(driftsum.ConfigError, driftsum.Incomplete):
+    """A collective is refused now, since it would be incomplete whenever a replica is out."""
+
+
+class Policy:
+    """The rules for one process. `Replica` moves `phase` along, and the groups ask `admit`."""
+
+    def __init__(self, comm: driftsum.Communicator) -> None:
+        self._comm, self._size = comm, comm.replica_size or comm.world_size
+        self.transactional = comm.replica_size is not None
+        """All steps of an iteration lack the same replicas, so an average of the rest is right."""
+        self.may_lose_replicas = self.transactional and comm.max_missing >= self._size
+        self.phase = Phase.SET_UP if self.transactional else Phase.BARE
+        self.is_in_loop = False
+        """Whether a `Replica`'s loop is running. Unlike `phase`, another thread can rely on it."""
+        self.partial_sums = False
+        """The user has said that a sum over the rest is right too, whatever it is used for."""
+        self.absent: frozenset[int] = frozenset()
+        """The ranks that take no part in the open attempt, or took none in the last."""
+        self.disturbed = False
+        """Whether a fault has met a call since the body, or `on_commit`, began."""
+        self.needed_all: str | None = None
+        """A call after the last loop that needed all replicas. That is fine at the script's end."""
+        self.on_counted: Callable[[str, Sequence[Tensor]], None] = lambda name, tensors: None
+        """Hears of each `COUNTED` call across replicas in the body, and may refuse it."""
+        self.seed_broadcast = setup.SeedBroadcast()
+
+    @property
+    def unguarded(self) -> str | None:
+        """A collective of the set-up that a replacement would make too, and fail in."""
+        return self._comm._unguarded_call
+
+    def spans_replicas(self, ranks: Sequence[int]) -> bool:
+        return len({rank // self._size for rank in ranks}) > 1
+
+    def whole_replicas(self, ranks: Iterable[int]) -> frozenset[int]:
+        """All ranks of the replicas that these are in."""
+        firsts = {rank - rank % self._size for rank in ranks}
+        return frozenset(first + shard for first in firsts for shard in range(self._size))
+
+    def substitute(self, rank: int, present: Sequence[int]) -> int:
+        """Which of `present` speaks for `rank`: itself, or else the first with the same shard."""
+        return min(present, key=lambda it: (it != rank, (it - rank) % self._size != 0, it))
+
+    def admit(self, name: str, need: Need, spans: bool, tensors: Sequence[Tensor]) -> bool:
+        """Says whether to make a call or leave it out, or raises. `spans`: it crosses replicas."""
+        if self.phase is Phase.SET_UP:
+            if name == "barrier" or setup.is_under_way():
+                return not self._comm._joined_late
+            self._comm._note_call(name)
+        elif self.phase is Phase.BEHIND:
+            warnings.warn(
+                "this rank is catching up with the job, and leaves out the collectives between "
+                "its loops. What it computes there means nothing: evaluate and save in on_commit",
+                stacklevel=1,
+            )
+            return False
+        elif (
+            name == "broadcast"
+            and self.phase is not Phase.BARE
+            and self.seed_broadcast.is_under_way()
+        ):
+            return not (self.seed_broadcast.is_past or self.absent)
+        elif spans and name in ("send", "recv") and self.phase is Phase.BODY:
+            # Even if no replica can be out, these are likely a pipeline's stages, and no replicas.
+            raise _needs_all(name)
+        elif spans and self.may_lose_replicas:
+            if need is Need.ALL and self.phase in (Phase.BODY, Phase.ON_COMMIT):
+                raise _needs_all(name)
+            if need is Need.ALL and self.phase is Phase.BETWEEN:
+                self.needed_all = name
+            is_counted = need is Need.COUNTED and self.phase is Phase.BODY
+            if is_counted and not (self.partial_sums or is_batch_norm()):
+                self.on_counted(name, tensors)
+        return True
+
+    def abort_attempt(self, cause: BaseException) -> None:
+        """If all ranks caught a failed operation's error, they would commit without its result."""
+        self._comm._native.note_failed_call(f"{type(cause).__name__}: {cause}")
+
+    def check_between_loops(self) -> None:
+        if self.needed_all:
+            raise _needs_all(self.needed_all)
+
+    def note_partial(self, text: str) -> None:
+        """Tells the user of a `COUNTED` call that lacked a replica. Python shows each text once."""
+        if not self.partial_sums:
+            warnings.warn(f"a replica is out, so {text}", stacklevel=1)
+
+
+def is_batch_norm() -> bool:
+    """Whether the caller is `SyncBatchNorm`. It counts its rows, so it is right among fewer."""
+    return setup.is_called_from(("torch.nn.modules._functions",))
+
+
+def _needs_all(name: str) -> Exception:
+    return WouldBeIncomplete(
+        f"this {name} needs certain ranks of other replicas, so it would fail whenever one is out. "
+        "Use all_reduce or all_gather, a group within the replica such as replica.group, or "
+        "replica.save_checkpoint(). The stages of a pipeline belong within a replica"
+    )

@@ -1,0 +1,1 @@
+"""`Replica`: a training loop that a replica can drop out of, and come back to."""

@@ -1,0 +1,91 @@
+"""Until the first replica has spread its initial weights, no other replica's can stand for them.
+
+A script may read pretrained weights on that replica alone. So the job waits for it, and a heal
+leaves its weights alone.
+"""
+
+import contextlib
+import time
+from collections.abc import Callable, Sequence
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.distributed.tensor import DTensor
+from torch.nn.parallel import DistributedDataParallel
+
+import driftsum
+from driftsum._iteration import Agree
+from driftsum.torch._state.carried import local
+
+
+class InitialWeights:
+    def __init__(self, comm: driftsum.Communicator, model: nn.Module, agree: Agree | None) -> None:
+        self._comm, self._model, self._agree = comm, model, agree
+        self.are_spread = isinstance(model, DistributedDataParallel)
+        """Whether this rank has the weights that the job starts from. DDP spreads them itself."""
+        self._deadline: float | None = None
+        self._are_in_doubt = self._are_lost = self._are_overdue = False
+
+    def heal(self, load: Callable[[], None], are_spread: bool) -> None:
+        """`load` takes the state of a donor, of which `are_spread` speaks."""
+        self.are_spread = are_spread
+        if are_spread or self._comm.replica:
+            return load()
+        # A replacement has left out the collectives that make shards, which all replicas share.
+        is_replacement = self._comm._joined_late
+        own = {
+            name: local(it).to("cpu", copy=True)
+            for name, it in self._tensors().items()
+            if not (is_replacement and isinstance(it, DTensor))
+        }
+        load()
+        for name, tensor in self._tensors().items():
+            if name not in own or own[name].shape != local(tensor).shape:
+                continue
+            if not (is_replacement and self._comm._was_asked_if_late):
+                local(tensor).copy_(own[name])
+            elif isinstance(tensor, nn.Parameter):
+                # The script may have skipped the lines that read them, on this replica or on all.
+                self._are_in_doubt |= not torch.equal(local(tensor).cpu(), own[name])
+
+    def are_awaited(self, present: Sequence[int]) -> bool:
+        """All ranks of an attempt at iteration 0 ask. If so, the attempt runs no body."""
+        self._deadline = self._deadline or time.monotonic() + self._comm._native.timeout_s()
+        is_late, self._are_overdue = time.monotonic() > self._deadline, False
+        flags = np.array([not self.are_spread, is_late, self._are_in_doubt], np.uint8)
+        has_heard = np.zeros(1, np.int64)
+        with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost):
+            self._comm.all_reduce(flags, op="max")
+            has_heard[0] = True
+        if self._agree:
+            self._agree(has_heard)
+        if not has_heard[0]:
+            return present[0] != 0
+        are_needed, is_late, self._are_lost = map(bool, flags)
+        if self._are_lost:
+            return True
+        if not are_needed or present[0] == 0:
+            return False
+        self._are_overdue = is_late
+        return True
+
+    def raise_if_lost(self) -> None:
+        """Only once an attempt has committed is it sure that all ranks know."""
+        if self._are_overdue:
+            self._deadline, self._are_overdue = None, False
+            raise driftsum.Timeout(
+                "iteration 0 has timed out waiting for the first replica, whose initial weights "
+                "the job starts from. Start it, or raise DRIFTSUM_TIMEOUT. To start without it, "
+                "have every rank call load_checkpoint",
+                ranks=range(self._comm.replica_size or 1),
+            )
+        if self._are_lost:
+            raise driftsum.StateLost(
+                "the first replica was restarted before it had spread its initial weights. It has "
+                "built others than the rest have, in a script that reads comm.joined_late, so "
+                "neither are known to be right. Start the job again"
+            )
+
+    def _tensors(self) -> dict[str, Tensor]:
+        return dict([*self._model.named_parameters(), *self._model.named_buffers()])

@@ -1,0 +1,1 @@
+"""A rank's registered state, as heals, digests and checkpoints see it."""

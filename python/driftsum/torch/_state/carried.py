@@ -1,0 +1,482 @@
+"""The state of a model, its optimizer and the like, as Driftsum carries it to a newcomer."""
+
+import copy
+import io
+import warnings
+import weakref
+from collections.abc import Container, Iterator, Mapping, Sequence
+from typing import Any, Protocol
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.distributed import tensor as dtensor
+from torch.distributed.tensor import DTensor, Placement, Replicate, Shard
+from torch.distributed.tensor import _random as dtensor_random
+from torch.optim import Optimizer
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_map_only
+
+import driftsum
+from driftsum.torch._backend.channel import as_bytes
+
+_MAX_DIMENSIONS = 8
+# What NumPy's numbers and arrays are pickled with. A schedule that calls `np.cos` leaves those in
+# the optimizer. None of these runs code that a state could choose.
+_NUMPY: list[Any] = [
+    np.float64(0).__reduce__()[0],
+    np.empty(0).__reduce__()[0],
+    np.ndarray,
+    np.dtype,
+]
+_NUMPY += {type(np.dtype(code)) for code in "?bhilBHILefdFDU"}
+_PLAIN = (type(None), bool, int, float, str, torch.Size, torch.dtype)
+_OF_ANY_MODULE = frozenset(vars(nn.Module()))
+# Each module's `_attributes` when the process's first `Replica` of it was made.
+_BUILT = weakref.WeakKeyDictionary[nn.Module, dict[str, Any]]()
+# The modules that had buffers then which aren't persistent.
+_OWNERS = weakref.WeakSet[nn.Module]()
+
+
+class Stateful(Protocol):
+    """A model, an optimizer, a learning-rate scheduler, or the like."""
+
+    def state_dict(self) -> Any: ...
+    def load_state_dict(self, state: Any, /) -> Any: ...
+
+
+def local(tensor: Tensor) -> Tensor:
+    """This rank's part of a tensor, in the same memory."""
+    return (tensor._local_tensor if isinstance(tensor, DTensor) else tensor).data
+
+
+def has_values(part: Tensor) -> bool:
+    """FSDP2 and offloading free a tensor's memory, and keep its shape."""
+    is_plain = type(part) is Tensor and part.layout == torch.strided and not part.is_meta
+    return is_plain and part.untyped_storage().nbytes() > 0
+
+
+def gpus_of(model: nn.Module) -> list[torch.device]:
+    """Those with its parameters, and then the current one. None if the process has used none."""
+    if not torch.cuda.is_initialized():  # type: ignore[no-untyped-call]
+        return []
+    found = [it.device for it in model.parameters() if it.is_cuda]
+    return list(dict.fromkeys([*found, torch.device("cuda", torch.cuda.current_device())]))
+
+
+def unpickle(data: bytes) -> Any:
+    """Reads what `torch.save` wrote, if that holds only tensors, numbers and plain containers."""
+    with torch.serialization.safe_globals(_NUMPY):
+        return torch.load(io.BytesIO(data), weights_only=True)
+
+
+class _WholeModel:
+    """A model with what its `state_dict` leaves out, and a newcomer may have otherwise.
+
+    That is its `Modes`, and buffers that aren't persistent, such as rotary tables, with the
+    attributes that go with those.
+    """
+
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        note_built(model)
+
+    def state_dict(self) -> list[Any]:
+        saved, modules = self._model.state_dict(), dict(self._model.named_modules())
+        versions = getattr(saved, "_metadata", None)
+        return [saved, versions, *unsaved(modules), Modes(self._model).flags]
+
+    def load_state_dict(self, state: list[Any]) -> None:
+        saved, versions, buffers, attributes, flags = state
+        if versions is not None:
+            saved._metadata = versions
+        self._model.load_state_dict(saved)
+        load_unsaved(dict(self._model.named_modules()), buffers, attributes, buffers)
+        Modes(self._model).set(flags)
+
+
+class SharedState:
+    """Gives the parts' `state_dict`s as arrays over the tensors' own memory, and takes them back.
+
+    A sharded tensor travels as its local part. Its mesh and placements travel as indices into
+    lists that every rank makes alike, since the newcomer's mesh is another object.
+    """
+
+    def __init__(self, model: nn.Module, others: Sequence[Stateful]) -> None:
+        self._model = model
+        self._parts: list[Stateful] = [
+            _WholeModel(it) if isinstance(it, nn.Module) else it for it in (model, *others)
+        ]
+        sharded = [it for it in (*model.parameters(), *model.buffers()) if isinstance(it, DTensor)]
+        self._meshes = list(dict.fromkeys(tensor.device_mesh for tensor in sharded))
+        self._placements: list[Placement] = [Replicate(), *map(Shard, range(_MAX_DIMENSIONS))]
+        self._placements += dict.fromkeys(it for tensor in sharded for it in tensor.placements)
+
+    def save(self) -> list[Any]:
+        """The tree with every tensor emptied, and each tensor's device, layout and bytes."""
+        places, arrays = [], []
+        self._finish_kernels()
+
+        def take_out(tensor: Tensor) -> Tensor:
+            # A sparse tensor travels in the tree.
+            if tensor.layout != torch.strided:
+                return tensor
+            places.append((tensor.device.type, self.layout(tensor)))
+            arrays.append(as_bytes(local(tensor).cpu().contiguous()))
+            return torch.empty_like(local(tensor), device="meta")
+
+        states = [part.state_dict() for part in self._parts]
+        torch.save(tree_map_only(Tensor, take_out, states), tree := io.BytesIO())
+        return [tree.getvalue(), places, arrays]
+
+    def load(self, saved: list[Any]) -> None:
+        tree, places, arrays = saved
+        contents = zip(places, arrays, strict=True)
+        self._finish_kernels()
+        gpu = next(iter(gpus_of(self._model)), "cuda")
+
+        def put_back(empty: Tensor) -> Tensor:
+            if empty.layout != torch.strided:
+                return empty
+            (device, layout), array = next(contents)
+            # PyTorch can't view an empty tensor as another type.
+            flat = torch.from_numpy(array).view(empty.dtype) if array.size else None
+            part = torch.empty_like(empty, device="cpu") if flat is None else flat.view(empty.shape)
+            if device != "cpu" or not empty.is_contiguous():
+                part = torch.empty_like(empty, device=gpu if device == "cuda" else device).copy_(
+                    part
+                )
+            return self._distribute(part, *layout) if layout else part
+
+        try:
+            for part, state in zip(self._parts, unpickle(tree), strict=True):
+                load_exactly(part, tree_map_only(Tensor, put_back, state))
+        except (RuntimeError, ValueError, LookupError) as error:
+            raise driftsum.Mismatch(
+                "the job's state does not fit this rank. Give every replica the same model, mesh, "
+                f"optimizer and `state`. The cause: {error}"
+            ) from error
+
+    def _finish_kernels(self) -> None:
+        """The last update may still be running, on a stream of the script's own."""
+        for gpu in gpus_of(self._model):
+            torch.cuda.synchronize(gpu)
+
+    def allocate(self, like: Tensor, layout: list[Any]) -> Tensor:
+        """Room for a sharded tensor, whose whole has the shape and the type of `like`."""
+        mesh, placed = self._meshes[layout[0]], [self._placements[index] for index in layout[1]]
+        return dtensor.empty(like.shape, dtype=like.dtype, device_mesh=mesh, placements=placed)
+
+    def layout(self, tensor: Tensor) -> list[Any] | None:
+        if not isinstance(tensor, DTensor):
+            return None
+        try:
+            mesh = self._meshes.index(tensor.device_mesh)
+            placements = [self._placements.index(it) for it in tensor.placements]
+        except ValueError:
+            raise NotImplementedError(
+                f"Replica can't carry state that is placed {tensor.placements} on "
+                f"{tensor.device_mesh}, unlike any of the model's tensors"
+            ) from None
+        return [mesh, placements, tuple(tensor.shape), tensor.stride()]
+
+    def _distribute(
+        self,
+        part: Tensor,
+        mesh: int,
+        placements: list[int],
+        shape: tuple[int, ...],
+        stride: tuple[int, ...],
+    ) -> DTensor:
+        placed = [self._placements[index] for index in placements]
+        return DTensor.from_local(
+            part, self._meshes[mesh], placed, shape=torch.Size(shape), stride=stride
+        )
+
+
+def load_exactly(part: Stateful, state: Any) -> None:
+    """`part.load_state_dict(state)`, without three liberties that an optimizer's takes.
+
+    It casts the state to the parameters' types, which would round float32 master weights. It
+    replaces the dicts in `param_groups`, through which a script may be setting the learning rate.
+    And it replaces every tensor, while a CUDA graph of its step would go on using the old ones.
+    """
+    if not (isinstance(part, Optimizer) and {"state", "param_groups"} <= set(state)):
+        part.load_state_dict(state)
+        return
+    groups = part.param_groups
+    parameters = [parameter for group in groups for parameter in group["params"]]
+    before = [dict(table) for table in _tables(part, parameters)]
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Optimizer.load_state_dict currently casts")
+        part.load_state_dict(state)
+    for group, loaded in zip(groups, [dict(it) for it in part.param_groups], strict=True):
+        group.clear()
+        group.update(loaded)
+    part.param_groups = groups
+    for index, values in state["state"].items():
+        if isinstance(index, int):
+            part.state[parameters[index]].update(values)
+    _move_into(before, _tables(part, parameters), parameters)
+
+
+def _tables(optimizer: Optimizer, parameters: list[Tensor]) -> list[dict[str, Any]]:
+    return [*optimizer.param_groups, *(optimizer.state.get(it, {}) for it in parameters)]
+
+
+def _move_into(
+    before: list[dict[str, Any]], after: list[dict[str, Any]], parameters: list[Tensor]
+) -> None:
+    """Puts the values of `after` into the tensors that its tables had `before`, where they fit."""
+    # One tensor may have had several places, which need not all get the same value.
+    settled = {local(it).data_ptr() for it in parameters}
+    for old_table, table in zip(before, after, strict=True):
+        for name, old in old_table.items():
+            if (form := _form(old)) is None or form != _form(table.get(name)):
+                continue
+            # An expanded tensor can't be written to.
+            if local(old).data_ptr() not in settled and 0 not in local(old).stride():
+                settled.add(local(old).data_ptr())
+                local(old).copy_(local(table[name]))
+            elif not torch.equal(local(old), local(table[name])):
+                continue
+            table[name] = old
+
+
+def _form(value: object) -> object:
+    if not isinstance(value, Tensor) or value.layout != torch.strided:
+        return None
+    placements = getattr(value, "placements", None)
+    # A view of a larger tensor travels without its gaps.
+    strides = torch.empty_like(local(value), device="meta").stride()
+    return type(value), value.device, value.dtype, value.shape, strides, placements
+
+
+class Undo:
+    """What a body may change besides gradients, so that an aborted one leaves no trace.
+
+    That is the model's buffers and modes, the optimizer's settings, and
+    `parts`, which are the user's state. One that most bodies leave alone may be changed by any.
+    """
+
+    def __init__(self, model: nn.Module, optimizer: Optimizer, parts: Sequence[Stateful]) -> None:
+        models = [model, *(it for it in parts if isinstance(it, nn.Module))]
+        self._modules = [module for it in models for module in it.modules()]
+        self.keep_buffers()
+        self._modes = [Modes(it) for it in models]
+        self._settings = [(group, dict(group)) for group in groups_of(optimizer)]
+        rates = (it for group in groups_of(optimizer) for it in group.values())
+        self._rates = [(it, local(it).clone()) for it in rates if isinstance(it, Tensor)]
+        self._parts = [(part, _copy_of(part.state_dict())) for part in parts]
+        # Making it broadcasts a seed, which all ranks must do again if some may not have.
+        self._dtensor_tracker = dtensor_random._rng_tracker
+
+    def keep_buffers(self) -> None:
+        """`restore` puts them back to what they are now."""
+        self._buffers = [_Snapshot(module) for module in self._modules]
+
+    def restore(self) -> None:
+        for snapshot in self._buffers:
+            snapshot.restore()
+        for modes in self._modes:
+            modes.restore()
+        for group, settings in self._settings:
+            group.update(settings)
+        for rate, before in self._rates:
+            local(rate).copy_(before)
+        for part, state in self._parts:
+            load_exactly(part, state)
+        dtensor_random._rng_tracker = self._dtensor_tracker
+
+
+def _copy_of(state: Any) -> Any:
+    with _CopyWithoutGraphs():
+        return copy.deepcopy(state)
+
+
+class _CopyWithoutGraphs(TorchFunctionMode):
+    """`deepcopy` alone refuses a tensor that autograd has computed, such as a loss."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func is Tensor.__deepcopy__ and not args[0].is_leaf:
+            return args[0].detach().clone()
+        return func(*args, **(kwargs or {}))
+
+
+class Modes:
+    """Which modules train and which parameters are frozen. A `state_dict` has neither."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._modules, self._parameters = list(model.modules()), list(model.parameters())
+        self.flags = [
+            [it.training for it in self._modules],
+            [it.requires_grad for it in self._parameters],
+        ]
+
+    def restore(self) -> None:
+        self.set(self.flags)
+
+    def set(self, flags: list[list[bool]]) -> None:
+        """Takes the `flags` of a model like this one."""
+        for module, is_training in zip(self._modules, flags[0], strict=True):
+            module.training = is_training
+        for parameter, is_trained in zip(self._parameters, flags[1], strict=True):
+            parameter.requires_grad_(is_trained)
+
+
+def groups_of(optimizer: Optimizer) -> list[dict[str, Any]]:
+    """A framework's wrapper of several optimizers may have no groups of its own."""
+    return getattr(optimizer, "param_groups", [])
+
+
+class _Snapshot:
+    """A module as it was before a body, which may also give it its first buffer.
+
+    A module that caches a table in a buffer often keeps the table's length in an attribute. So if
+    its buffers are put back, its attributes must be too.
+    """
+
+    def __init__(self, module: nn.Module) -> None:
+        self._module = module
+        self._buffers = dict(module._buffers)
+        self._values = [(it, local(it).clone()) for it in self._buffers.values() if it is not None]
+        self._unsaved = set(module._non_persistent_buffers_set)
+        self._attributes = dict(vars(module))
+        # These include its hooks, since an attribute may say whether one has been registered.
+        # Most are empty, and a copy of each would cost a large model much time in every attempt.
+        self._entries = {name: dict(table) for name, table in self._tables() if table}
+        self._parameters = [it for it in module._parameters.values() if it is not None]
+        self._hooks = {id(it): set(keys) for it in self._parameters if (keys := it._backward_hooks)}
+
+    def _tables(self) -> Iterator[tuple[str, dict[Any, Any]]]:
+        for name, it in self._attributes.items():
+            # FSDP2 swaps its parameters, and keeps track of that itself.
+            if isinstance(it, dict) and name not in ("_parameters", "_modules"):
+                yield name, it
+
+    def restore(self) -> None:
+        """If the buffers are as they were, the module's attributes are its own business."""
+        is_same = _are_identical(self._buffers, self._module._buffers)
+        if is_same and all(_are_equal(local(it), before) for it, before in self._values):
+            return
+        for buffer, before in self._values:
+            if local(buffer).shape == before.shape:
+                write(buffer, before)
+            else:
+                buffer.data = before
+        tables = [(table, self._entries.get(name, {})) for name, table in self._tables()]
+        for table, entries in [(vars(self._module), self._attributes), *tables]:
+            if not _are_identical(table, entries):
+                table.clear()
+                for key, entry in entries.items():
+                    table[key] = entry
+        # `del` also makes a module forget that the buffer isn't persistent.
+        self._module._non_persistent_buffers_set.update(self._unsaved)
+        for parameter in self._parameters:
+            hooks = parameter._backward_hooks or {}
+            for key in hooks.keys() - self._hooks.get(id(parameter), set()):
+                del hooks[key]
+
+
+Buffers = dict[tuple[str, str], Tensor | None]
+"""Those that aren't persistent, by their module's path and their name."""
+
+
+def note_built(model: nn.Module) -> None:
+    for module in model.modules():
+        _BUILT.setdefault(module, _attributes(module))
+        if module._non_persistent_buffers_set:
+            _OWNERS.add(module)
+
+
+def unsaved(modules: Mapping[str, nn.Module]) -> tuple[Buffers, dict[str, dict[str, Any]]]:
+    """The buffers that aren't persistent, and those attributes of their modules that have changed.
+
+    A module that replaces such a buffer often keeps its length, or a second table, in an attribute.
+    """
+    owners = {
+        path: it for path, it in modules.items() if it._non_persistent_buffers_set or it in _OWNERS
+    }
+    buffers = {
+        (path, name): it._buffers[name]
+        for path, it in owners.items()
+        for name in sorted(it._non_persistent_buffers_set & it._buffers.keys())
+    }
+    return buffers, {path: _changed(it) for path, it in owners.items()}
+
+
+def load_unsaved(
+    modules: Mapping[str, nn.Module],
+    buffers: Buffers,
+    attributes: dict[str, dict[str, Any]],
+    existing: Container[tuple[str, str]],
+) -> None:
+    """Takes another process's `unsaved`. Buffers that are not among its `existing` are deleted."""
+    for path, module in modules.items():
+        if path not in attributes and not module._non_persistent_buffers_set:
+            continue
+        built = _BUILT.get(module, {})
+        for name in _changed(module):
+            del vars(module)[name]
+        vars(module).update(built | attributes.get(path, {}))
+        for name in module._non_persistent_buffers_set & module._buffers.keys():
+            if (path, name) not in existing:
+                delattr(module, name)
+    for (path, name), value in buffers.items():
+        if (module := modules.get(path)) is None:
+            continue
+        buffer = module._buffers.get(name)
+        fits = buffer is not None and value is not None and buffer.shape == value.shape
+        if fits and buffer.dtype == value.dtype:
+            write(buffer, local(value))
+        else:
+            vars(module).pop(name, None)
+            module.register_buffer(name, value, persistent=False)
+
+
+def _changed(module: nn.Module) -> dict[str, Any]:
+    built = _BUILT.get(module, {})
+
+    def is_same(now: object, before: object) -> bool:
+        return now is before or (_is_plain(now) and repr(now) == repr(before))
+
+    now = _attributes(module)
+    return {name: it for name, it in now.items() if not is_same(it, built.get(name, now))}
+
+
+def _attributes(module: nn.Module) -> dict[str, Any]:
+    """Its numbers, strings and tensors, without results of a pass, such as an auxiliary loss."""
+    return {
+        name: it
+        for name, it in vars(module).items()
+        if name not in _OF_ANY_MODULE
+        and (_is_plain(it) or (isinstance(it, Tensor) and not it.requires_grad))
+    }
+
+
+def _is_plain(value: object) -> bool:
+    if type(value) is tuple:
+        return all(map(_is_plain, value))
+    return type(value) in _PLAIN or isinstance(value, np.number)
+
+
+def _are_identical(first: dict[Any, Any], second: dict[Any, Any]) -> bool:
+    return first.keys() == second.keys() and all(first[key] is second[key] for key in first)
+
+
+def _are_equal(first: Tensor, second: Tensor) -> bool:
+    return first.layout == torch.strided and not first.is_meta and torch.equal(first, second)
+
+
+def write(tensor: Tensor, value: Tensor) -> None:
+    """Sets this rank's part of the tensor, even if that is expanded, which `copy_` refuses."""
+    part = local(tensor)
+    if part.layout != torch.strided or 0 not in part.stride():
+        part.copy_(value)
+    elif not part.is_meta and not torch.equal(part, value := value.to(part)):
+        distinct = tuple(slice(None if stride else 1) for stride in part.stride())
+        if torch.equal(value, value[distinct].expand_as(value)):
+            part[distinct].copy_(value[distinct])
+        else:
+            # Its memory is too small for a value that doesn't repeat.
+            (tensor._local_tensor if isinstance(tensor, DTensor) else tensor).data = value.clone()
