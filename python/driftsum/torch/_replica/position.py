@@ -55,8 +55,8 @@ class Position:
         self.models: list[weakref.ref[nn.Module]] = []
         """Of each `Replica` so far."""
         self.has_state = not comm._joined_late
-        self.here: Loop | None = None
-        """The loop that this process has opened last."""
+        self.here = Loop(0, "", 0, 0)
+        """The loop that this process has opened last. Before the first, one of no `Replica`."""
         self.job: Loop | None = None
         """The job's loop, while this process is behind that."""
         self.refusal: Exception | None = None
@@ -80,7 +80,8 @@ class Position:
     ) -> Loop:
         if self.refusal:
             raise self.refusal
-        if (last := self.here) and self._retry:
+        last = self.here
+        if self._retry:
             if last[:3] == (replica, name, until) and self._retry[0] in (None, body):
                 self._retry = None
                 return last
@@ -100,7 +101,6 @@ class Position:
         return self._has_failed
 
     def end(self, iteration: int, *, is_early: bool = False) -> None:
-        assert self.here
         self._early_exits += is_early and self.here not in self.ended
         self.has_left_early |= is_early
         self.ended[self.here], self.wants_stop = iteration, False
@@ -111,7 +111,7 @@ class Position:
 
     def passed_at(self) -> int | None:
         """If this process is behind, and the job has been through `here`: its iteration then."""
-        if not (self.here and self.job) or self.here == self.job:
+        if not self.job or self.here == self.job:
             return None
         if self.here in self.ended:
             return self.ended[self.here]

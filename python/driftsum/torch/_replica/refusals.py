@@ -350,7 +350,8 @@ class Outsiders:
         backward = torch.autograd.backward
 
         def noted(roots: Any, *arguments: Any, **options: Any) -> None:
-            waiting, seen = [getattr(it, "grad_fn", None) for it in tree_leaves(roots)], {None}
+            waiting: list[Any] = [getattr(it, "grad_fn", None) for it in tree_leaves(roots)]
+            seen: set[Any] = {None}
             while waiting:
                 if (node := waiting.pop()) not in seen:
                     seen.add(node)
@@ -358,7 +359,7 @@ class Outsiders:
             leaves.update(it.variable for it in seen if hasattr(it, "variable"))
             backward(roots, *arguments, **options)
 
-        torch.autograd.backward = noted
+        torch.autograd.backward = noted  # type: ignore[assignment]
         try:
             yield
         finally:

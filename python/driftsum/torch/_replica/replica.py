@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import inspect
 import logging
 import sys
 import time
@@ -392,7 +393,7 @@ class Replica:
 
     def _end_open_loop(self) -> None:
         """After a `break`, Python leaves an iterator open if the script has it in a variable."""
-        if (loop := self._position.running()) and not loop.gi_running:
+        if (loop := self._position.running()) and inspect.getgeneratorstate(loop) != "GEN_RUNNING":
             loop.close()
 
     @contextlib.contextmanager

@@ -423,11 +423,15 @@ def load_unsaved(
             if (path, name) not in existing:
                 delattr(module, name)
     for (path, name), value in buffers.items():
-        if (module := modules.get(path)) is None:
+        if path not in modules:
             continue
+        module = modules[path]
         buffer = module._buffers.get(name)
-        fits = buffer is not None and value is not None and buffer.shape == value.shape
-        if fits and buffer.dtype == value.dtype:
+        if (
+            buffer is not None
+            and value is not None
+            and (buffer.shape, buffer.dtype) == (value.shape, value.dtype)
+        ):
             write(buffer, local(value))
         else:
             vars(module).pop(name, None)
