@@ -59,6 +59,7 @@ nav:
   - Using it:
       - The API: docs/api.md
       - PyTorch: docs/pytorch.md
+      - Replica: docs/replica.md
       - Training frameworks: docs/frameworks.md
       - C: docs/c.md
       - Launchers: docs/launchers.md

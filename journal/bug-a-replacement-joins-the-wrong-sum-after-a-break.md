@@ -14,4 +14,4 @@ Status: fixed
 
 **Attempts to break it.** An independent check set a plain variable in iteration 1, replaced a rank in iteration 3, and let the variable choose the tensor of an `all_reduce` after the loop. The sum was 101 where 200 was right, with no error.
 That needs no `break`: it is the same after a loop that runs to its end, or after `break` and `wait_for_all`, and both were so at 64d2354. Straight after a `break`, 64d2354 raised `Aborted`, as it did for any collective.
-The documents rule that script out. The table under [Porting a loop](../docs/pytorch.md#porting-a-loop) sends "whatever else all replicas share" to `state=`, and with the flag there the sum was 200. Nothing detects the mistake.
+The documents rule that script out. The table under [Porting a loop](../docs/replica.md#porting-a-loop) sends "whatever else all replicas share" to `state=`, and with the flag there the sum was 200. Nothing detects the mistake.
