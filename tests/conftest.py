@@ -55,12 +55,17 @@ def ports() -> Iterator[None]:
 
 
 @pytest.fixture
-def launch() -> Iterator[Callable[..., Job]]:
-    """`launch(layout, **settings)` starts a job of real processes, which ends with the test."""
+def launch(request) -> Iterator[Callable[..., Job]]:
+    """`launch(layout, **settings)` starts a job of real processes, which ends with the test.
+
+    If the test's module imports `torch`, the ranks are forked from a process that has done so too.
+    A test of imports, or one that needs a GPU, which doesn't survive a fork, gets new processes.
+    """
     jobs: list[Job] = []
 
     def launch(layout: list[list[int]], init: bool = True, **settings: Any) -> Job:
-        jobs.append(job := Job(layout, settings))
+        is_cold = "gpu" in request.fixturenames or request.node.get_closest_marker("cold")
+        jobs.append(job := Job(layout, settings, "torch" in vars(request.module) and not is_cold))
         if init:
             job.init()
         return job

@@ -24,12 +24,19 @@ from typing import Any
 
 import cloudpickle
 import numpy as np
+import warm
 from ports import free_port
 
 import driftsum
 
 # Only a hang takes this long. No test's verdict depends on speed.
 HANG_SECONDS = 120
+
+_TESTS = Path(__file__).parent
+# A function that is sent to a rank may name any module of the tests.
+_PATH = os.pathsep.join(
+    sorted({str(it.parent) for it in _TESTS.rglob("test_*.py")} | {str(_TESTS)})
+)
 
 Function = Callable[[driftsum.Communicator], Any]
 
@@ -39,16 +46,21 @@ class MEMORY:
 
 
 class Rank:
-    """One process."""
+    """One process. If it `is_warm`, it has imported PyTorch already."""
 
-    def __init__(self, settings: dict[str, Any]) -> None:
+    def __init__(self, settings: dict[str, Any], is_warm: bool = False) -> None:
         self.settings = settings
         ours, theirs = socket.socketpair()
-        environment = {k: v for k, v in os.environ.items() if not k.startswith("DRIFTSUM_")}
-        environment |= {"OPENBLAS_NUM_THREADS": "1", "PYTHONPATH": str(Path(__file__).parent)}
+        hidden = ("DRIFTSUM_", "PYTEST_CURRENT_TEST")
+        environment = {k: v for k, v in os.environ.items() if not k.startswith(hidden)}
+        environment |= {"OPENBLAS_NUM_THREADS": "1", "PYTHONPATH": _PATH}
         command = [sys.executable, "-c", f"import harness; harness.serve({theirs.fileno()})"]
         with theirs:
-            self.process = subprocess.Popen(command, env=environment, pass_fds=[theirs.fileno()])
+            self.process = (
+                warm.fork(environment, theirs)
+                if is_warm
+                else subprocess.Popen(command, env=environment, pass_fds=[theirs.fileno()])
+            )
         self._line = Connection(ours.detach())
 
     def start_init(self, **changes: Any) -> None:
@@ -99,8 +111,10 @@ class Rank:
 class Job:
     """The processes of a job. `layout` lists the ranks of each host."""
 
-    def __init__(self, layout: list[list[int]], settings: dict[str, Any]) -> None:
-        self.layout = layout
+    def __init__(
+        self, layout: list[list[int]], settings: dict[str, Any], is_warm: bool = False
+    ) -> None:
+        self.layout, self._is_warm = layout, is_warm
         self.ports = [free_port() for _ in layout]
         self._name = secrets.token_hex(8)
         common = {
@@ -124,7 +138,7 @@ class Job:
 
     def spawn(self, settings: dict[str, Any]) -> Rank:
         """A process that has not called `init` yet."""
-        self._started.append(rank := Rank(settings))
+        self._started.append(rank := Rank(settings, self._is_warm))
         # Its agent inherits this, which is how `agents` finds it.
         rank.run(lambda _, name=self._name: os.environ.update(HARNESS_JOB=name))
         return rank
