@@ -26,12 +26,18 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 import torch.distributed.checkpoint as dcp  # noqa: E402
-from test_replica import batch, die, started, started_warm, state_of  # noqa: E402
-from test_replica_habits import with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.checkpoint.state_dict import get_state_dict  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
+from torch_jobs import (  # noqa: E402
+    batch,
+    die,
+    started,
+    started_warm,
+    state_of,
+    with_a_replacement,
+)
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402

@@ -13,7 +13,7 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from test_checkpoints import PAIRS, before_each_file_operation, counter, saved_weights, step  # noqa: E402
-from test_replica import die, started, started_warm  # noqa: E402
+from torch_jobs import die, started, started_warm  # noqa: E402
 
 import driftsum  # noqa: E402
 

@@ -7,8 +7,8 @@ torch = pytest.importorskip("torch")
 
 from test_checkpoints import saved_weights  # noqa: E402
 from test_lone_saves import save_and_doubt, set_wait, with_no_wait  # noqa: E402
-from test_replica import started  # noqa: E402
 from test_status import status  # noqa: E402
+from torch_jobs import started  # noqa: E402
 
 
 def test_the_calls_of_earlier_lone_saves_are_freed(launch, tmp_path):

@@ -8,9 +8,9 @@ import pytest
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica import batch, die, started  # noqa: E402
 from test_replica_refusals import Box  # noqa: E402
 from torch import nn, optim  # noqa: E402
+from torch_jobs import batch, die, started  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Batches, Replica  # noqa: E402

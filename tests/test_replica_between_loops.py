@@ -4,8 +4,8 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from test_replica import started  # noqa: E402
 from torch import nn, optim  # noqa: E402
+from torch_jobs import started  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402

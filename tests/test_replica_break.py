@@ -5,8 +5,8 @@ from harness import MEMORY, until
 
 torch = pytest.importorskip("torch")
 
-from test_replica import started  # noqa: E402
 from test_status import status  # noqa: E402
+from torch_jobs import started  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 

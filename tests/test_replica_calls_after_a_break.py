@@ -9,7 +9,7 @@ import driftsum
 
 torch = pytest.importorskip("torch")
 
-from test_replica import die, replace, started, started_warm  # noqa: E402
+from torch_jobs import die, replace, started, started_warm  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 

@@ -9,10 +9,14 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from test_replica import die, started, state_of  # noqa: E402
-from test_replica_habits import with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.utils.data import DataLoader, RandomSampler, get_worker_info  # noqa: E402
+from torch_jobs import (  # noqa: E402
+    die,
+    started,
+    state_of,
+    with_a_replacement,
+)
 
 from driftsum.torch import Batches, Replica  # noqa: E402
 

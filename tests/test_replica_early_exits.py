@@ -9,8 +9,8 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from driftsum.torch._successors import always_leads_to  # noqa: E402
-from test_replica import die, replace, started, state_of  # noqa: E402
 from test_replica_places import assert_as_undisturbed, learn, linear  # noqa: E402
+from torch_jobs import die, replace, started, state_of  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 

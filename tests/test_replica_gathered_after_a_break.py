@@ -6,7 +6,7 @@ from ports import free_port
 
 torch = pytest.importorskip("torch")
 
-from test_replica import start, started  # noqa: E402
+from torch_jobs import start, started  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 

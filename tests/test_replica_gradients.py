@@ -8,12 +8,16 @@ import pytest
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica import batch, die, started  # noqa: E402
-from test_replica_habits import PAIRS  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import CPUOffloadPolicy, fully_shard  # noqa: E402
 from torch.utils.checkpoint import checkpoint  # noqa: E402
+from torch_jobs import (  # noqa: E402
+    PAIRS,
+    batch,
+    die,
+    started,
+)
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica, _gradients  # noqa: E402

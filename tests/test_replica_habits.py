@@ -11,33 +11,24 @@ from harness import HANG_SECONDS, MEMORY, until
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica import batch, die, replace, started, state_of  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.utils.data import DataLoader, DistributedSampler  # noqa: E402
+from torch_jobs import (  # noqa: E402  # noqa: E402
+    PAIRS,
+    batch,
+    die,
+    replace,
+    started,
+    state_of,
+    wait_for_all,
+    with_a_replacement,
+)
 
 import driftsum  # noqa: E402
 import driftsum.torch  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
-
-PAIRS = [[0, 1], [2, 3]]
-
-
-def with_a_replacement(job, victim, script, after=None):
-    """The replacement starts once the file `after` exists."""
-    job.start(script)
-    # If one of the others has ended, that is with an error, which `results` raises.
-    others = [rank for rank in job if rank is not job[victim]]
-    until(lambda: after is None or after.exists() or any(it.is_done() for it in others))
-    replace(job, victim)
-    job[victim].start(script)
-    return job.results()
-
-
-def wait_for_all(replica, marker):
-    marker.touch()
-    assert replica.wait_for_all(HANG_SECONDS) == []
 
 
 class Rotary(nn.Module):

@@ -10,7 +10,7 @@ from harness import pause
 torch = pytest.importorskip("torch")
 
 from test_late_updates import assert_a_generator_is_put_back  # noqa: E402
-from test_replica import start  # noqa: E402
+from torch_jobs import start  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402

@@ -14,13 +14,13 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from driftsum._inputs import Inputs  # noqa: E402
-from test_replica import batch, started  # noqa: E402
 from test_replica_beside_the_loop import PARAMETER, ZIPPED, bar, beside, data  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.distributed.tensor import DTensor, parallel  # noqa: E402
 from torch.utils.data import DataLoader  # noqa: E402
+from torch_jobs import batch, started  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402

@@ -12,12 +12,21 @@ from ports import free_port
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica import batch, die, replace, start, started, started_warm, state_of  # noqa: E402
-from test_replica_habits import PAIRS, with_a_replacement  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.distributed.tensor import parallel  # noqa: E402
+from torch_jobs import (  # noqa: E402  # noqa: E402
+    PAIRS,
+    batch,
+    die,
+    replace,
+    start,
+    started,
+    started_warm,
+    state_of,
+    with_a_replacement,
+)
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
