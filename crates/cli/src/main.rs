@@ -1,6 +1,7 @@
 //! The `driftsum` command.
 
 mod bench;
+mod known_jobs;
 mod run;
 mod status;
 mod testing;

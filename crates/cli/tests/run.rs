@@ -70,7 +70,10 @@ fn a_hostfile_gives_this_host_its_share() {
     command.current_dir(env!("CARGO_TARGET_TMPDIR"));
     assert_says(&command.output().unwrap(), "Set DRIFTSUM_TOKEN");
 
-    let output = command.env("DRIFTSUM_TOKEN", "secret").output().unwrap();
+    command.env("DRIFTSUM_TOKEN", "secret");
+    assert_says(&command.output().unwrap(), "needs a name");
+
+    let output = command.env("DRIFTSUM_JOB", "share").output().unwrap();
     let seeds = "192.0.2.1,127.0.0.1";
     assert_eq!(sorted_lines(&output), [format!("[3] 0 5 {seeds}"), format!("[4] 1 5 {seeds}")]);
 }

@@ -32,8 +32,7 @@ pub use options::{
     Token, Transport, fingerprint, job_in_run, job_without_run,
 };
 pub use restart_dir::{
-    EarlierRun, ExitRecord, Progress, RESTART_DIR_VARIABLE, RESTARTS_VARIABLE, RankState,
-    RestartDir,
+    ExitRecord, Progress, RESTART_DIR_VARIABLE, RESTARTS_VARIABLE, RankState, RestartDir,
 };
 pub use segment::{Attachment, Segment};
 pub use version::{WIRE_VERSION, version};

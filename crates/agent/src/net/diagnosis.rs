@@ -146,14 +146,6 @@ pub fn versions_differ(address: SocketAddr, theirs: u8) -> String {
 fn clue(address: SocketAddr, found: &Found) -> (u8, String) {
     match found {
         Found::OtherVersion(theirs) => (1, versions_differ(address, *theirs)),
-        Found::OtherJob(name) if name.starts_with("run-") => {
-            let text = format!(
-                "the agent at {address} belongs to the job {name:?} (`driftsum run` names a job \
-                 after its hostfile and its command. If those differ between the hosts of one \
-                 job, set DRIFTSUM_JOB)"
-            );
-            (2, text)
-        }
         Found::OtherJob(name) => {
             (2, format!("the agent at {address} belongs to the job {name:?} (see DRIFTSUM_JOB)"))
         }

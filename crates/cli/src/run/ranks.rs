@@ -9,7 +9,7 @@ use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use driftsum_ipc::{EarlierRun, Progress, RESTART_DIR_VARIABLE, RankState, RestartDir};
+use driftsum_ipc::{Progress, RESTART_DIR_VARIABLE, RankState, RestartDir};
 use driftsum_protocol::Step;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use signal_hook::low_level::signal_name;
@@ -67,8 +67,7 @@ impl Rank {
     /// How many iterations the rank's job had committed when it finished, if it has. An earlier job doesn't count.
     fn finished_at(&self) -> Option<Step> {
         let (record, end) = (&self.restart_dir, self.restart_dir.finished()?);
-        let is_earlier = record.earlier_run().is_some_and(|it| it.run == end.run);
-        let is_own = record.progress().map_or(!is_earlier, |it| it.run == end.run);
+        let is_own = record.progress().is_none_or(|it| it.run == end.run);
         is_own.then_some(end.committed)
     }
 
@@ -179,11 +178,6 @@ impl Ranks {
         };
         let ranks = share.ranks.clone().map(due).collect();
         Ranks { share, command, ranks, relays: Vec::new(), began, is_stopping: false }
-    }
-
-    /// Keeps the ranks out of a run that belongs to an earlier launch.
-    pub fn shun(&self, run: EarlierRun) {
-        self.ranks.iter().for_each(|rank| rank.restart_dir.set_earlier_run(run));
     }
 
     /// The ranks take the place of another host's. If they find no job, they must not begin one.

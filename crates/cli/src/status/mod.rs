@@ -1,6 +1,5 @@
 //! `driftsum status`: asks one host about its whole job.
 
-mod known_jobs;
 mod text;
 mod verdict;
 
@@ -11,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Context;
 use driftsum_ipc::{Token, job_without_run};
 
-use self::known_jobs::KnownJob;
+use crate::known_jobs::{self, KnownJob};
 use crate::warn;
 use driftsum_agent::status::{AskError, find};
 use driftsum_protocol::health::Status;

@@ -440,29 +440,6 @@ fn a_run_whose_ranks_had_all_closed_is_not_started_again() {
     }
 }
 
-#[test]
-fn a_launcher_of_another_launch_gets_no_place_in_this_one_or_in_its_next_run() {
-    for_each_job(4, 1, |job| {
-        let id = job.host(4).gossip.id();
-        job.boot(4);
-        job.host(4).gossip.shun_launch_of(id);
-        job.kill(&[0]);
-        job.pass(30);
-        job.report(1, Health::Lost);
-        job.pass(5);
-        let stranger = &job.host(4).gossip;
-        assert_eq!((stranger.duty(), stranger.roster.run), (Duty::Wait, 0));
-
-        // Its own launch reaches the other hosts.
-        job.kill(&[1, 2, 3]);
-        job.pass(1);
-        (0..4).for_each(|host| job.boot(host));
-        job.pass(30);
-        job.assert_whole(0);
-        assert!(job.host(4).gossip.has_majority());
-    });
-}
-
 impl Job {
     /// The host's ranks finish after so many commits, and its launcher exits.
     fn finish_at(&mut self, host: usize, committed: u64) {

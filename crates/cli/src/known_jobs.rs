@@ -1,11 +1,12 @@
-//! Finds the settings of this user's jobs, so that `driftsum status` needs none.
+//! Finds the settings of this user's jobs, so that `driftsum status` and a repair need none.
 //!
-//! `driftsum run` keeps those that it made up in its temporary folder, and deploy/slurm.sbatch keeps its own in
-//! `~/.driftsum`. Both write lines of `NAME=value`.
+//! `driftsum run` keeps those that it made up in its temporary folder, and `--via` and deploy/slurm.sbatch keep theirs
+//! in `~/.driftsum`. All write lines of `NAME=value`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
@@ -32,7 +33,7 @@ impl KnownJob {
 /// The jobs that the user may mean, the newest first. Some may have ended.
 pub fn find() -> Vec<KnownJob> {
     let launched = own_entries(PREFIX).map(|it| it.path().join(JOB_FILE));
-    let submitted = list(&env::home_dir().unwrap_or_default().join(".driftsum"));
+    let submitted = list(&records());
     let mut files = Vec::from_iter(launched.chain(submitted).filter_map(|path| {
         // Heed nothing that another user has made.
         let is_ours = |it: &fs::Metadata| it.uid() == rustix::process::geteuid().as_raw();
@@ -47,7 +48,35 @@ pub fn find() -> Vec<KnownJob> {
     jobs.filter(|job| !job.is_excluded()).collect()
 }
 
-fn given(name: &str) -> Option<String> {
+/// The token that was made up for the job of this name.
+pub fn token_of(name: &str) -> Option<String> {
+    let is_meant = |job: &KnownJob| job.0.get("DRIFTSUM_JOB").is_some_and(|it| it == name);
+    find().into_iter().filter(is_meant).find_map(|mut job| job.0.remove("DRIFTSUM_TOKEN"))
+}
+
+/// A file in `~/.driftsum` that only this user can read. It outlives its writer, as the job may.
+pub struct Record(PathBuf);
+
+impl Record {
+    pub fn write(stem: &str, variables: &[(&str, String)]) -> io::Result<Record> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(records())?;
+        let path = records().join(format!("{stem}.env"));
+        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        variables.iter().try_for_each(|(name, value)| writeln!(file, "{name}={value}"))?;
+        Ok(Record(path))
+    }
+
+    pub fn remove(self) {
+        let _ = fs::remove_file(self.0);
+    }
+}
+
+fn records() -> PathBuf {
+    env::home_dir().unwrap_or_default().join(".driftsum")
+}
+
+/// A variable's value. An empty one counts as unset.
+pub fn given(name: &str) -> Option<String> {
     env::var(name).ok().filter(|text| !text.is_empty())
 }
 
