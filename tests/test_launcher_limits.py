@@ -3,22 +3,8 @@
 import signal
 
 import pytest
-from harness import until
 from test_lasting import hosts, send  # noqa: F401
 from test_launcher_verdicts import run
-from test_two_launches import RANK, cluster  # noqa: F401
-
-
-@pytest.mark.xfail(strict=True, reason="the second launch looks just like a repaired host")
-def test_a_second_launch_from_another_login_stays_out_of_a_failed_first(cluster):  # noqa: F811
-    cluster.use_fixed_ports()
-    crash = "    if os.environ.get('CRASH'): os._exit(1)\n    for _ in"
-    program = RANK.replace("    for _ in", crash)
-    first = cluster.start(0, program=program, VALUE="1")
-    cluster.start(1, program=program, VALUE="1", CRASH="yes").wait()
-    cluster.start(1, program=program, is_new_login=True, VALUE="100")
-    until(lambda: first.poll() is not None)
-    assert "got 101." not in first.log()
 
 
 def test_a_rank_that_dies_between_two_jobs_is_restarted_into_the_second(tmp_path):

@@ -2,8 +2,9 @@
 
     python -m testing.checks.launches FOLDER SEED
 
-All have one hostfile and one token. The record has every rank's lives and sums, each launcher's
-exit code, and what was left running. `STORIES` says how each must end.
+All have one hostfile and one token, and each has a name. The record has every rank's lives and
+sums, each launcher's exit code, and what was left running.
+`STORIES` says how each must end.
 """
 
 from __future__ import annotations
@@ -155,7 +156,7 @@ class Launches(trial.Trial):
         command += ["rank", self.folder, argument]
 
         def start(host: int) -> subprocess.Popen:
-            env = self.env | {"STORY": story, "LAUNCH": launch}
+            env = self.env | {"STORY": story, "LAUNCH": launch, "DRIFTSUM_JOB": launch}
             process = subprocess.Popen([*self.machines[host]._enter, *command], env=env)
             process.place = {"launch": launch, "host": host}
             process.deadline = time.time() + LAUNCH_SECONDS

@@ -153,7 +153,7 @@ class Starts(stories.Stories):
         counts = self.rng.sample([2, 2, 3], 3)
         flags = [DRIFTSUM, "run", "--hostfile", self.hostfile(len(counts))]
         launchers = [
-            self.launch(host, [*flags, f"-n{count}", "--"], MUST_FAIL="1")
+            self.launch(host, [*flags, f"-n{count}", "--"], MUST_FAIL="1", DRIFTSUM_JOB="counts")
             for host, count in enumerate(counts)
         ]
         stories.exit_codes(launchers)
