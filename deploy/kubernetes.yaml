@@ -45,6 +45,11 @@ spec:
             - name: DRIFTSUM_TOKEN
               valueFrom:
                 secretKeyRef: {name: driftsum, key: token}
+            # Each Job has a new UID, which its pods share. So a new pod is a repair, and a new Job is a new launch.
+            - name: DRIFTSUM_JOB
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['batch.kubernetes.io/controller-uid']
             - name: DRIFTSUM_MAX_MISSING
               value: "8"
           resources:

@@ -1,6 +1,8 @@
 # Two launches of one command, each of which is first on some hosts, are summed with each other
 
-Status: open
+Status: fixed
+
+**Fixed** by [making a launch's name once](a-name-is-made-once.md). A launch with no name is refused. The tests are in `tests/launcher/test_launch_names.py`.
 
 **How it showed.** Launch A starts on host 0 and launch B on host 1, with the same hostfile, token and command. They differ only in a variable or in
 their directory. The two halves form a job. The other halves are refused if they come while it runs, but by then sums may have been made.

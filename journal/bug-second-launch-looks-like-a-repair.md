@@ -1,6 +1,8 @@
 # A second launch from another login is summed with the first if the first has failed on that host
 
-Status: open
+Status: fixed
+
+**Fixed** by [making a launch's name once](a-name-is-made-once.md). A launch with no name is refused. The tests are in `tests/launcher/test_launch_names.py`.
 
 **How it showed.** As in [the case that is fixed](bug-second-launch-replaces-a-failed-host.md), but the second launch comes from another login or
 service, or differs only in a file. It also happens if the first launch's ranks had yet to join on that host, since it then leaves no note.

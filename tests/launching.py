@@ -71,4 +71,4 @@ def run_on_hosts(ranks_by_host, *command, options=(), **settings):
         launcher = ["env", f"MASTER_PORT={store_port}", "driftsum", "run", *options]
         launcher += ["--hostfile", hostfile.name, "--host-index"]
         launchers = [[*launcher, index, "--", *command] for index in range(len(ports))]
-        return run_together(*launchers, **settings)
+        return run_together(*launchers, **{"job": "on hosts"} | settings)

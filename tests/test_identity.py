@@ -67,7 +67,8 @@ def test_hostfiles_that_overlap_on_one_host(tmp_path):
     launchers = []
     for job, hosts in enumerate([["127.0.0.1", "127.0.0.2"], ["127.0.0.3", "127.0.0.2"]]):
         (hostfile := tmp_path / f"hosts-{job}").write_text(" slots=1\n".join([*hosts, ""]))
-        run = ["driftsum", "run", "--hostfile", hostfile, "--host-index"]
+        run = ["env", f"DRIFTSUM_JOB={job}", "driftsum", "run", "--hostfile", hostfile]
+        run += ["--host-index"]
         launchers += [[*run, index, "--", *rank("library", job, tmp_path)] for index in range(2)]
     check(run_together(*launchers))
 

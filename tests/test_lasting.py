@@ -53,7 +53,8 @@ class Hosts:
         *ports, store_port = free_ports(count + 1)
         lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(ports)]
         (folder / "hosts").write_text("".join(lines))
-        self.env = environment(**settings) | {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
+        self.env = environment(**{"job": "lasting"} | settings)
+        self.env |= {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
         self.options = ["--hostfile=hosts", "--host-timeout=8s", *options]
         self.program = ["python", "-c", program]
         for host in range(count):

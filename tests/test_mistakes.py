@@ -34,7 +34,7 @@ def test_a_tolerance_that_can_never_be_used_is_warned_of_once(settings, warnings
 def test_hosts_with_unequal_n_say_so(tmp_path):
     hostfile = tmp_path / "hosts"
     hostfile.write_text("".join(f"127.0.0.1:{port}\n" for port in free_ports(2)))
-    options = {"env": environment(timeout="60s"), "stderr": subprocess.PIPE, "text": True}
+    options = {"env": environment(job="a", timeout="60s"), "stderr": subprocess.PIPE, "text": True}
     launcher = ["driftsum", "run", "--hostfile", hostfile, "--host-index"]
     launchers = [
         subprocess.Popen([*launcher, str(index), "-n", str(index + 1), "--", *JOIN], **options)
@@ -56,7 +56,7 @@ def test_hosts_with_unequal_n_say_so_under_pytorch(tmp_path, start, counts):
     pytest.importorskip("torch")
     hostfile, (store_port, *ports) = tmp_path / "hosts", free_ports(3)
     hostfile.write_text("".join(f"127.0.0.1:{port}\n" for port in ports))
-    variables = environment(timeout="120s") | {"MASTER_PORT": str(store_port)}
+    variables = environment(job="a", timeout="120s") | {"MASTER_PORT": str(store_port)}
     options = {"env": variables, "stderr": subprocess.PIPE, "text": True}
     launcher = ["driftsum", "run", "--hostfile", hostfile, "--host-index"]
     program = ["python", "-c", f"import torch, driftsum.torch; {start}"]

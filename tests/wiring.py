@@ -66,7 +66,8 @@ def main(hosts, command):
     with tempfile.TemporaryDirectory() as folder:
         hostfile = Path(folder, "hosts")
         hostfile.write_text("".join(nics[0][1].split("/")[0] + "\n" for nics, _ in hosts))
-        launcher = ["driftsum", "run", "--hostfile", hostfile, "--", *command]
+        launcher = ["env", "DRIFTSUM_JOB=wired", "driftsum", "run", "--hostfile", hostfile]
+        launcher += ["--", *command]
         launchers = [
             subprocess.Popen([*inside, "sh", "-ec", f'{script}\nexec "$@"', "-", *launcher])
             for inside, (_, script) in zip(insides, hosts, strict=True)

@@ -39,6 +39,7 @@ class Soak:
         (folder / "commits").touch()
         self._commits = (folder / "commits").open()
         os.environ.update(DRIFTSUM_TOKEN=secrets.token_hex(16), OMP_NUM_THREADS="1")
+        os.environ.update(DRIFTSUM_JOB="soak")
         os.environ.update(DRIFTSUM_PATIENCE=str(host_timeout / 2), TMPDIR=str(folder))
         command = ["driftsum", "run", f"-n{RANKS_A_HOST}", "--hostfile", folder / "hosts"]
         command += [f"--spares={SPARES}", "--restart-job", f"--host-timeout={host_timeout}s", "--"]
