@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use driftsum_ipc::{Progress, RESTART_DIR_VARIABLE, RankState, RestartDir};
 use driftsum_protocol::Step;
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, set_parent_process_death_signal};
 use signal_hook::low_level::signal_name;
 
 use super::budget::Budget;
@@ -326,18 +326,18 @@ impl Ranks {
     }
 
     /// Deals with the ranks that have exited. `vacant` has the ranks of each host that is gone.
-    pub fn reap(&mut self, vacant: &[Range<u32>]) -> io::Result<()> {
+    pub fn handle_exits(&mut self, exits: &[(Pid, ExitStatus)], vacant: &[Range<u32>]) {
         let mut ended = Vec::new();
         for (index, rank) in self.ranks.iter_mut().enumerate() {
             if let State::Running { child, lifeline } = &mut rank.state
-                && let Some(status) = child.try_wait()?
+                && let Some(&(_, status)) = exits.iter().find(|it| it.0 == Pid::from_child(child))
             {
                 lifeline.handle_exit(child, status);
                 ended.push((index, status));
             }
         }
         // Print the ranks' remaining output before our own messages about their exits.
-        self.relays.retain_mut(OutputPipe::pump);
+        self.relays.retain_mut(|relay| ended.is_empty() || relay.pump());
         for (index, status) in ended {
             // The gossip learns of commits only at its next tick.
             let is_beyond = |end: Progress| {
@@ -348,7 +348,6 @@ impl Ranks {
             }
             self.settle(index, status, vacant);
         }
-        Ok(())
     }
 
     /// Decides what becomes of a rank whose process has ended, and of the others.
