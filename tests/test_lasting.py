@@ -269,7 +269,8 @@ def test_ranks_that_are_asked_to_stop_may_take_their_time():
             time.sleep(3)
     """
     launcher = ["driftsum", "run", "--restart-job", "--host-timeout=1s", "--"]
-    assert "starts again" not in run_together([*launcher, "python", "-c", rank])
+    output = run_together(["sh", "-c", '"$@"; [ $? = 143 ]', "sh", *launcher, "python", "-c", rank])
+    assert "starts again" not in output and "rank 0: finished" in output
 
 
 def test_the_count_of_restarts_decays():

@@ -198,7 +198,7 @@ def test_one_clean_exit_does_not_hide_the_failure_of_the_rest(tmp_path):
 
 def test_one_clean_exit_does_not_hide_the_failure_of_other_hosts(hosts):  # noqa: F811
     job = hosts(3, "--restart", program=program(LEAVES_EARLY))
-    assert job.exit_codes() == [137, 137, 0], job.logs()
+    assert job.exit_codes() == [86, 86, 0], job.logs()
 
 
 def test_a_lost_state_is_a_failure_even_if_the_rank_exits_quietly(tmp_path):
@@ -359,7 +359,8 @@ def test_a_repeated_sigterm_does_not_kill_the_last_save(tmp_path):
     with pytest.raises(subprocess.TimeoutExpired):
         launcher.wait(1)
     (tmp_path / "stop").touch()
-    assert finish(tmp_path, launcher)[0] == 0
+    code, output = finish(tmp_path, launcher)
+    assert code == 143 and "rank 0: finished" in output, output
 
 
 def test_a_second_ctrl_c_kills(tmp_path):
