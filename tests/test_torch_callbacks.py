@@ -149,7 +149,7 @@ def test_all_ranks_skip_a_step_though_one_agrees_with_both_of_the_others(launch)
                 assert tensor.unique().tolist() == [dist.get_rank() + 1]
                 is_over.set()
                 future and future.wait()
-                MEMORY.comm._on_rejoin()  # The Mismatch has stopped one rank's group.
+                MEMORY.comm._hooks.on_rejoin()  # The Mismatch has stopped one rank's group.
 
     start(job := launch([[0], [1], [2]], init=False), range(3), "cpu")
     job.run(run)

@@ -92,15 +92,6 @@ impl Communicator {
         self.enter(Some(limit))
     }
 
-    /// Starts the `timeout` of the next entering now, for a binding that first waits for an earlier vote's outcome.
-    #[doc(hidden)]
-    pub fn begin_entering(&self) -> Result<()> {
-        let session = self.session();
-        session.check_process()?;
-        session.enter_by(Instant::now() + session.options.agent.timeout);
-        Ok(())
-    }
-
     /// For a binding whose own checks have failed a call: aborts the call's attempt, as any other failure would.
     #[doc(hidden)]
     pub fn note_failed_call(&self, cause: &str) {
@@ -184,11 +175,6 @@ impl Iteration {
         !self.session().is_live(self.block_id)
     }
 
-    /// Whether it has yet to end: after an error from [`commit`](Self::commit), whether that may be called again.
-    pub fn is_open(&self) -> bool {
-        self.session().is_open(self.block_id)
-    }
-
     /// A view of `group` whose calls belong to this attempt, whenever they are made. Give it to a thread that may
     /// outlast the attempt. Its late calls then fail, where they would otherwise enter a later one.
     pub fn bind(&self, group: &Communicator) -> Communicator {
@@ -226,7 +212,11 @@ impl Iteration {
     /// run `update`, and return true. Afterwards no call of the attempt touches its buffers.
     ///
     /// `update` must be deterministic, and make no call. If it fails, this rank counts as crashed, and loads the
-    /// job's state when it next enters. If the wait for the outcome fails, the vote stands: call this again.
+    /// job's state when it next enters.
+    ///
+    /// It returns only with the outcome. At `timeout` it asks for an abort, says so on standard error, and waits on,
+    /// for as long as the job has no quorum. An interrupt ends the wait, and then the rank counts as crashed, unless it
+    /// learns within a second that the attempt is aborted.
     pub fn commit(&self, update: impl FnOnce() -> Result<(), BoxError>) -> Result<bool> {
         let session = self.session();
         if !session.decide(self.block_id)? {
@@ -238,7 +228,7 @@ impl Iteration {
     }
 
     /// Ends the attempt on all ranks. If one iteration is aborted again and again, all of them get the last `cause`.
-    /// After a vote it may be too late. If the attempt commits all the same, this rank counts as crashed.
+    /// If another thread is in [`commit`](Self::commit) it may be too late, and that call gives the outcome.
     pub fn abort(&self, cause: &str) {
         self.session().abort(self.block_id, cause);
     }

@@ -57,6 +57,7 @@ pub use iteration::Iteration;
 pub use options::Options;
 pub use raw::{RawCall, Region};
 pub use report::Report;
+pub use session::expect_no_exit_code;
 pub use shared::SharedBuffer;
 
 /// Joins the job that the environment describes. It is short for `Options::new().init()`.

@@ -10,8 +10,6 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use driftsum_protocol::iteration::Stage;
-
 use super::Session;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -58,11 +56,8 @@ impl Session {
         drop(self.staging.try_lock().map(|mut staging| staging.take_idle(Instant::now())));
         let Some(mut state) = self.state.try_lock() else { return };
         let freed = state.from_agent.as_mut().map(|from_agent| from_agent.read_ahead());
-        // Nothing may come between a vote and its withdrawal, nor pile up in front of an agent that is stopped.
-        if state.check_connected().is_ok()
-            && state.participant.stage() != Stage::Deciding
-            && !state.to_agent.has_backlog()
-        {
+        // Nothing may pile up in front of an agent that is stopped.
+        if state.check_connected().is_ok() && !state.to_agent.has_backlog() {
             state.to_agent.give_back();
             state.to_agent.flush();
         }

@@ -261,7 +261,7 @@ class Channel:
                 "DRIFTSUM_MAX_MISSING=0"
             )
             # In a transactional job only a call inside an iteration can lack ranks.
-            step = self._group._job.committed if self._policy.transactional else report.step
+            step = self._group._native.committed() if self._policy.transactional else report.step
             place = f"a call in iteration {step}" if self._policy.transactional else f"step {step}"
             raise driftsum.Incomplete(
                 f"{place} lacks ranks {missing}, "

@@ -40,9 +40,9 @@ class Context:
         self.backends: set[object] = set()
         """Those that have not been destroyed. PyTorch may hold only a C++ pointer to them."""
         self.policy = Policy(comm)
-        comm._fence, comm._take_turn = self._at_block_boundary, self._take_turn
-        comm._await_calls, comm._on_rejoin = self._await_calls, self._start_afresh
-        comm._origin = lambda: running.task.origin if running.task else origins.origin()
+        comm._hooks.fence, comm._take_turn = self._at_block_boundary, self._take_turn
+        comm._hooks.await_calls, comm._hooks.on_rejoin = self._await_calls, self._start_afresh
+        comm._hooks.origin = lambda: running.task.origin if running.task else origins.origin()
         origins.watch_callbacks()
         atexit.register(self._at_exit)
 

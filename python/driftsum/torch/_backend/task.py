@@ -18,7 +18,7 @@ from collections.abc import Callable, Sequence
 import torch
 
 import driftsum
-from driftsum._group import NO_CALLBACK
+from driftsum._hooks import NO_CALLBACK
 from driftsum.torch._backend import origins
 from driftsum.torch._backend.interrupts import Outcome, settle
 from driftsum.torch._backend.observer import Ended

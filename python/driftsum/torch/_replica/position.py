@@ -183,5 +183,5 @@ def position_in(comm: driftsum.Communicator) -> Position:
     if (position := _positions.get(comm, lambda: None)()) is None:
         _positions[comm] = weakref.ref(position := Position(comm))
         # This also keeps it alive.
-        comm._why_unfinished = position.why_unfinished
+        comm._hooks.why_unfinished = position.why_unfinished
     return position

@@ -1,0 +1,108 @@
+//! How an attempt ends: the vote, and the wait for its outcome.
+//!
+//! A vote that has reached the agent may commit at any later time, and only this rank's `update` can then bring its
+//! state along. If the wait could end first, the program would go on to change what `update` reads. So it has no limit.
+
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use driftsum_protocol::GroupId;
+use driftsum_protocol::iteration::Stage;
+
+use super::{BlockId, Locked, Session, State};
+use crate::{Error, Result};
+
+/// How often the log repeats that an outcome is overdue.
+const REPORT_EVERY: Duration = Duration::from_secs(60);
+
+impl Session {
+    /// Ends the attempt's calls, votes, and waits for the outcome. If the attempt commits, the block stays open until
+    /// [`Session::updated`]. Otherwise it is closed, also after an error.
+    pub fn decide(&self, block_id: BlockId) -> Result<bool> {
+        self.check_process()?;
+        if self.in_block(block_id, |state| state.has_voted()) {
+            return Err(Error::argument("this iteration is being committed already"));
+        }
+        if let Err(error) = self.vote(block_id) {
+            self.abort(block_id, &error.to_string());
+            self.state.lock().check_open()?;
+            return if error.ends_attempt() { Ok(false) } else { Err(error) };
+        }
+        let mut state = self.state.lock();
+        if let Err(error) = self.await_outcome(&mut state, block_id) {
+            // An abort that comes promptly leaves the state valid. Otherwise the attempt may commit without `update`.
+            state.participant.withdraw(&error.to_string());
+            self.linger_in(&mut state, Stage::Deciding);
+            match state.has_voted() {
+                true => self.resign_locked(&mut state),
+                false => self.close_block(&mut state),
+            }
+            return Err(error);
+        }
+        let has_committed = state.is_in(block_id) && state.participant.stage() == Stage::Updating;
+        if has_committed {
+            self.note_progress(&mut state);
+        } else {
+            drop(state);
+            self.abort(block_id, "");
+            self.state.lock().check_open()?;
+        }
+        Ok(has_committed)
+    }
+
+    /// Waits until every call has its result in its buffer, and then leaves the body.
+    fn vote(&self, block_id: BlockId) -> Result<()> {
+        loop {
+            let mut state = self.state.lock();
+            let Some(block) = state.block.as_ref().filter(|_| state.is_in(block_id)) else {
+                return Ok(());
+            };
+            let Some(call) = block.calls.values().next_back().cloned() else {
+                state.participant.leave();
+                state.flush();
+                return Ok(());
+            };
+            drop(state);
+            // A call whose wait has failed has given its buffer back, so `update` would not find the result there.
+            let outcome = call.progress.lock().status.outcome();
+            match outcome {
+                Some(Err(error)) => return Err(error.into_abort()),
+                Some(Ok(_)) => {}
+                None => drop(self.wait_in_attempt(&call, None)?),
+            }
+        }
+    }
+
+    /// At `timeout` it asks for an abort, and waits on. It fails only if it is interrupted, or no outcome can ever come.
+    fn await_outcome(&self, state: &mut Locked<'_>, block_id: BlockId) -> Result<()> {
+        let is_decided = |state: &mut State| {
+            let is_pending = state.is_in(block_id) && state.participant.stage() == Stage::Deciding;
+            Ok((!is_pending).then_some(()))
+        };
+        let mut deadline = Instant::now() + self.options.agent.timeout;
+        loop {
+            match self.wait_until(state, GroupId::COMMITS, deadline, is_decided) {
+                Err(error) if error.is_timeout() && Instant::now() >= deadline => {
+                    state.participant.withdraw(&format!("its vote timed out: {error}"));
+                    state.flush();
+                    let (rank, number) = (self.options.rank, state.participant.committed());
+                    let line = format!(
+                        "driftsum: rank {rank} asks to abort iteration {number}, and waits for the \
+                         outcome of its vote, however long that takes: {error}\n"
+                    );
+                    // Standard error may block, and other threads need the state meanwhile.
+                    let _ = Locked::unlocked(state, || io::stderr().write_all(line.as_bytes()));
+                    deadline = Instant::now() + REPORT_EVERY;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+impl State {
+    /// Whether a thread is waiting for this rank's vote, or running `update`.
+    pub(super) fn has_voted(&self) -> bool {
+        matches!(self.participant.stage(), Stage::Deciding | Stage::Updating)
+    }
+}
