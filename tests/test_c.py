@@ -89,37 +89,18 @@ def test_a_forked_child_reads_the_true_count(edges):
     run_together([edges, "fork"], replica_size=1)
 
 
-def stall_the_last_vote(launch, *command, timeout="1.5s"):
-    """Stops and continues the program's agent when it asks. Returns the program's last line."""
+def test_a_vote_that_outlasts_the_timeout_leaves_nothing_to_free(launch, edges):
     job = launch([], init=False)
-    env = environment(replica_size=1, timeout=timeout) | {"HARNESS_JOB": job._name}
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen(command, env=env, **pipes) as program:
-        while (line := program.stdout.readline().strip()) in ("stop", "continue"):
-            for agent in set(job.agents()) - {program.pid}:
-                pause(agent) if line == "stop" else os.kill(agent, signal.SIGCONT)
-            print(file=program.stdin, flush=True)
-    return line
-
-
-def test_freeing_an_iteration_whose_commit_has_timed_out_keeps_the_state(launch, edges):
-    assert stall_the_last_vote(launch, edges, "free", timeout="4s") == "the weight is 3"
-
-
-def test_a_late_update_never_reads_a_sum_that_has_been_cleared(launch, edges):
-    assert stall_the_last_vote(launch, edges, "clear") in ("the weight is 3", "the state is lost")
-
-
-def test_a_loop_that_clears_its_sum_after_a_timeout_keeps_the_state(launch, edges):
-    assert stall_the_last_vote(launch, edges, "clear", timeout="4s") == "the weight is 3"
-
-
-def test_no_update_runs_late_on_inputs_that_the_program_has_changed(launch, edges):
-    assert stall_the_last_vote(launch, edges, "rate") in ("the weight is 3", "the state is lost")
-
-
-def test_committing_again_after_a_timeout_keeps_the_state(launch, edges):
-    assert stall_the_last_vote(launch, edges, "again") == "the weight is 3"
+    env = environment(replica_size=1, timeout="3s") | {"HARNESS_JOB": job._name}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([edges, "free"], env=env, text=True, **pipes) as program:
+        assert program.stdout.readline() == "stop\n"
+        (agent,) = set(job.agents()) - {program.pid}
+        pause(agent)
+        print(file=program.stdin, flush=True)
+        assert any("waits for the outcome of its vote" in line for line in program.stderr)
+        os.kill(agent, signal.SIGCONT)
+        assert program.stdout.readline() == "the weight is 3\n"
 
 
 def test_no_agent_is_run_that_another_user_has_planted(edges, tmp_path):
@@ -132,7 +113,7 @@ def test_no_agent_is_run_that_another_user_has_planted(edges, tmp_path):
 def run_cleanup(build, folder, option, case):
     program = build("crates/capi/tests/cleanup.c", "cc", "-std=c11")
     options = f"-n2 {option} --max-restarts=1"
-    variables = {"DRIFTSUM_REPLICA_SIZE": "1", "DRIFTSUM_TEST_EXIT_WITHIN": "1h"}
+    variables = {"DRIFTSUM_REPLICA_SIZE": "1"}
     return finish(folder, start(folder, options, program, case, **variables))
 
 
@@ -143,5 +124,5 @@ def test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for(build, tmp_
 
 
 def test_a_job_that_fails_after_closing_is_not_trained_again(build, tmp_path):
-    code, output = run_cleanup(build, tmp_path, "--restart-job", "after")
+    code, output = run_cleanup(build, tmp_path, "--restart", "after")
     assert code and output.count("[0] reached 6") == 1, output

@@ -75,10 +75,9 @@ def run(folder, options, *parts, **variables):
     return finish(folder, start(folder, options, "python", "-c", program(*parts), **variables))
 
 
-@pytest.mark.parametrize("option", ["--restart", "--restart-job"])
-def test_a_job_that_fails_after_closing_is_not_trained_again(tmp_path, option):
+def test_a_job_that_fails_after_closing_is_not_trained_again(tmp_path):
     script = "train(comm, 5); comm.close(); sys.exit(3)"
-    code, output = run(tmp_path, f"-n2 {option} --max-restarts=1", AFTER_THE_AGENT, script)
+    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", AFTER_THE_AGENT, script)
     assert code and output.count("began at 0") == 1, output
 
 

@@ -54,56 +54,28 @@ static void fork_after_a_commit(void) {
     assert(wait(&status) > 0 && status == 0);
 }
 
-// Asks the test to stop the agent or to continue it, and waits until it has.
-static void ask(const char *request) {
-    puts(request);
+// Asks the test to stop the agent, and waits until it has.
+static void have_the_agent_stopped(void) {
+    puts("stop");
     fflush(stdout);
     assert(getchar() == '\n');
 }
 
-// The last vote's outcome comes only after two waits for it have run out.
-static void free_after_a_timeout(bool clears_early) {
-    int timeouts_left = 2;
-    while (driftsum_committed(comm) < 3) {
-        driftsum_iteration *iteration;
-        if (clears_early) gradient = 0;
-        driftsum_status status = driftsum_iteration_begin(comm, &iteration);
-        gradient = status ? gradient : 1;
-        if (!status) status = sum(DRIFTSUM_FLOAT32);
-        if (!status && weight == 2 && timeouts_left > 0) ask("stop");
-        if (!status) status = driftsum_iteration_commit(iteration, update, NULL);
-        driftsum_iteration_free(iteration);
-        if (status == DRIFTSUM_TIMEOUT && weight == 2 && --timeouts_left == 0) ask("continue");
-        if (status == DRIFTSUM_STATE_LOST) {
-            puts("the state is lost");
-            return;
-        }
-        assert(status == DRIFTSUM_OK || status == DRIFTSUM_TIMEOUT);
-    }
-    printf("the weight is %g\n", weight);
-}
-
-// The loop clears an input of `update` that is no call's result before each attempt.
-static void change_the_rate_after_a_timeout(bool commits_again) {
+// The agent is stopped for longer than `timeout` at the last vote. The loop frees each iteration
+// whatever its commit returns, and clears the inputs of `update` before the next.
+static void free_after_a_slow_vote(void) {
     bool has_stalled = false;
     while (driftsum_committed(comm) < 3) {
         driftsum_iteration *iteration;
-        rate = 0;
-        driftsum_status status = driftsum_iteration_begin(comm, &iteration);
-        if (status == DRIFTSUM_TIMEOUT) continue;
-        if (status == DRIFTSUM_STATE_LOST) {
-            puts("the state is lost");
-            return;
-        }
+        rate = gradient = 0;
+        assert(driftsum_iteration_begin(comm, &iteration) == DRIFTSUM_OK);
         rate = gradient = 1;
-        bool stalls = weight == 2 && !has_stalled;
-        has_stalled |= stalls;
-        if (stalls) ask("stop");
-        status = driftsum_iteration_commit(iteration, update, NULL);
-        if (stalls) ask("continue");
-        while (commits_again && status == DRIFTSUM_TIMEOUT)
-            status = driftsum_iteration_commit(iteration, update, NULL);
+        assert(sum(DRIFTSUM_FLOAT32) == DRIFTSUM_OK);
+        if (weight == 2 && !has_stalled) has_stalled = true, have_the_agent_stopped();
+        driftsum_status status = driftsum_iteration_commit(iteration, update, NULL);
         driftsum_iteration_free(iteration);
+        assert(status == DRIFTSUM_OK || status == DRIFTSUM_ABORTED);
+        assert(weight == driftsum_committed(comm));
     }
     printf("the weight is %g\n", weight);
 }
@@ -118,9 +90,6 @@ int main(int count, char **words) {
     if (!strcmp(words[1], "thread")) report_and_fail(), atexit(call_at_exit), pthread_exit(NULL);
     if (!strcmp(words[1], "fail")) fail_a_call();
     if (!strcmp(words[1], "fork")) fork_after_a_commit();
-    if (!strcmp(words[1], "free")) free_after_a_timeout(false);
-    if (!strcmp(words[1], "clear")) free_after_a_timeout(true);
-    if (!strcmp(words[1], "rate")) change_the_rate_after_a_timeout(false);
-    if (!strcmp(words[1], "again")) change_the_rate_after_a_timeout(true);
+    if (!strcmp(words[1], "free")) free_after_a_slow_vote();
     driftsum_close(comm);
 }

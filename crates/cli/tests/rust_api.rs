@@ -217,7 +217,7 @@ fn a_rank_whose_main_returns_an_error_has_not_closed() {
         let status = Command::new(env::current_exe().unwrap())
             .args(["--exact", "a_rank_whose_main_returns_an_error_has_not_closed"])
             .env("RANKS_EXIT_CODE", code.to_string())
-            .env("DRIFTSUM_TEST_EXIT_WITHIN", "1h")
+            .env("DRIFTSUM_REPLACEMENTS", "on")
             .env(RESTART_DIR_VARIABLE, record.path().unwrap())
             .stdout(Stdio::null())
             .status();
@@ -225,41 +225,41 @@ fn a_rank_whose_main_returns_an_error_has_not_closed() {
     }
 }
 
-/// The job is one replica. Rank 0 drops an iteration whose commit has failed, before or after the others vote.
-/// Gives `check` the result of its next entering.
-fn drop_a_vote(others_vote_first: bool, check: impl Fn(driftsum::Result<u64>) + Sync) {
-    // An interrupt ends the wait as a timeout does, but needs no `timeout` so short that the start could exceed it.
-    thread_local!(static IS_INTERRUPTED: Cell<bool> = const { Cell::new(false) });
-    let check_interrupt = || if IS_INTERRUPTED.take() { Err("Ctrl-C".into()) } else { Ok(()) };
-    let turn = Barrier::new(RANKS as usize);
-    job(patient().interrupt_check(check_interrupt).replica_size(RANKS), |comm, _| {
-        let iteration = comm.iteration().unwrap();
-        IS_INTERRUPTED.set(comm.rank() == 0);
-        let has_failed = comm.rank() == 0 && iteration.commit(|| Ok(())).is_err();
-        turn.wait();
-        let committed =
-            others_vote_first && comm.rank() > 0 && iteration.commit(|| Ok(())).unwrap();
-        turn.wait();
-        while comm.rank() > 0 && !iteration.poll_aborted() {
-            thread::sleep(Duration::from_millis(10));
-        }
-        drop(iteration);
-        let next = comm.iteration();
-        turn.wait();
-        assert!(has_failed || comm.rank() > 0 && committed == others_vote_first);
+/// The job is one replica, so it would lose its state if rank 0 did not apply a vote that commits.
+#[test]
+fn a_commit_returns_only_with_its_outcome() {
+    let has_ended = Barrier::new(RANKS as usize);
+    job(Options::new().timeout(Duration::from_secs(5)).replica_size(RANKS), |comm, _| {
+        let (iteration, updates) = (comm.iteration().unwrap(), Cell::new(0));
+        let commit = |it: driftsum::Iteration| it.commit(|| Ok(updates.set(updates.get() + 1)));
+        // The others vote only after rank 0's wait has run out.
         if comm.rank() == 0 {
-            check(next.map(|it| it.number()));
+            assert!(!commit(iteration).unwrap());
+            has_ended.wait();
+        } else {
+            has_ended.wait();
+            assert!(!commit(iteration).unwrap());
         }
+        assert!(commit(comm.iteration().unwrap()).unwrap());
+        assert_eq!((comm.committed(), updates.get()), (1, 1));
     });
 }
 
 #[test]
-fn dropping_an_iteration_whose_commit_has_failed_aborts_it() {
-    drop_a_vote(false, |next| assert_eq!(next.unwrap(), 0));
-}
-
-/// It passes for as long as the fault shows. The README lists it as a known issue.
-#[test]
-fn still_open_dropping_an_iteration_that_has_committed_loses_the_state() {
-    drop_a_vote(true, |next| assert_eq!(next.unwrap_err().kind(), ErrorKind::StateLost));
+fn a_commit_that_is_interrupted_before_the_others_vote_aborts_the_attempt() {
+    thread_local!(static IS_INTERRUPTED: Cell<bool> = const { Cell::new(false) });
+    let check_interrupt = || if IS_INTERRUPTED.take() { Err("Ctrl-C".into()) } else { Ok(()) };
+    job(patient().interrupt_check(check_interrupt).replica_size(1), |comm, _| {
+        let iteration = comm.iteration().unwrap();
+        if comm.rank() == 0 {
+            IS_INTERRUPTED.set(true);
+            assert_eq!(iteration.commit(|| Ok(())).unwrap_err().kind(), ErrorKind::Interrupted);
+        }
+        while !iteration.poll_aborted() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        drop(iteration);
+        let next = comm.iteration().unwrap();
+        assert_eq!((next.number(), next.commit(|| Ok(())).unwrap()), (0, true));
+    });
 }
