@@ -231,7 +231,12 @@ fn a_commit_returns_only_with_its_outcome() {
     let has_ended = Barrier::new(RANKS as usize);
     job(Options::new().timeout(Duration::from_secs(5)).replica_size(RANKS), |comm, _| {
         let (iteration, updates) = (comm.iteration().unwrap(), Cell::new(0));
-        let commit = |it: driftsum::Iteration| it.commit(|| Ok(updates.set(updates.get() + 1)));
+        let commit = |it: driftsum::Iteration| {
+            it.commit(|| {
+                updates.update(|count| count + 1);
+                Ok(())
+            })
+        };
         // The others vote only after rank 0's wait has run out.
         if comm.rank() == 0 {
             assert!(!commit(iteration).unwrap());
