@@ -12,7 +12,7 @@ from torch.distributed import ReduceOp
 
 from driftsum import Op
 from driftsum.torch._backend.channel import Channel, result_of
-from driftsum.torch._backend.work import Operation
+from driftsum.torch._backend.task import Operation
 
 _NATIVE: dict[str, Op] = {"SUM": "sum", "AVG": "avg", "MIN": "min", "MAX": "max"}
 _FOLDED: dict[str, Callable[[Tensor, Tensor], Tensor]] = {

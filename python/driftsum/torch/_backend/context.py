@@ -12,12 +12,13 @@ import driftsum
 from driftsum._job import _leave_at_exit
 from driftsum.torch._backend import origins
 from driftsum.torch._backend.channel import Channel
+from driftsum.torch._backend.line import Line, Troubles
 from driftsum.torch._backend.memory import SharedPool, offer_to_ddp
 from driftsum.torch._backend.observer import Observer
 from driftsum.torch._backend.policy import Phase, Policy
 from driftsum.torch._backend.staging import PinnedPool
 from driftsum.torch._backend.task import running
-from driftsum.torch._backend.work import Line, Troubles, Workers
+from driftsum.torch._backend.workers import Workers
 
 
 class Context:

@@ -23,11 +23,13 @@ import driftsum
 from driftsum.torch._backend import collectives, setup, stand_ins
 from driftsum.torch._backend.channel import Channel
 from driftsum.torch._backend.context import Context
+from driftsum.torch._backend.line import Line
 from driftsum.torch._backend.observer import Observer
 from driftsum.torch._backend.policy import Need, Phase, is_batch_norm
 from driftsum.torch._backend.recorder import Recorder
 from driftsum.torch._backend.stand_ins import StandIn
-from driftsum.torch._backend.work import Line, Operation, Work, uncompiled
+from driftsum.torch._backend.task import Operation
+from driftsum.torch._backend.work import Work, uncompiled
 
 NAME = "driftsum"
 _TAGS = 1 << 64

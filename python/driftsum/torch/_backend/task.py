@@ -13,7 +13,7 @@ import functools
 import math
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 
 import torch
 
@@ -22,6 +22,12 @@ from driftsum._hooks import NO_CALLBACK
 from driftsum.torch._backend import origins
 from driftsum.torch._backend.interrupts import Outcome, settle
 from driftsum.torch._backend.observer import Ended
+
+Operation = Generator[None, None, None]
+"""Makes all its calls to the library, yields once, then waits for them and writes its outputs.
+
+The profiler shows it under the name of its function.
+"""
 
 Run = Callable[[Callable[[], None]], None]
 """Runs a function on a worker's thread."""

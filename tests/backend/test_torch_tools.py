@@ -7,7 +7,7 @@ pytest.importorskip("torch")
 
 
 def check(*checks, variables=()):
-    run_on_hosts([2, 1, 1], "env", *variables, "python", "tests/tool_checks.py", *checks)
+    run_on_hosts([2, 1, 1], "env", *variables, "python", "tests/backend/tool_checks.py", *checks)
 
 
 def test_groups_split_and_mix():

@@ -12,7 +12,9 @@ dist = torch.distributed
 
 @pytest.mark.parametrize("replica_size", ["none", "1", "2"])
 def test_buffers_are_shared(replica_size):
-    run_on_hosts([1, 1], "env", "CUDA_VISIBLE_DEVICES=", "python", __file__, replica_size)
+    run_on_hosts(
+        [1, 1], "env", "CUDA_VISIBLE_DEVICES=", "PYTHONPATH=tests", "python", __file__, replica_size
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP asks only a Backend for memory")

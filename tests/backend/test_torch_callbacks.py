@@ -28,7 +28,7 @@ from torch.distributed.optim import ZeroRedundancyOptimizer  # noqa: E402
 
 import driftsum.torch  # noqa: E402
 from driftsum.torch._backend import collectives as _collectives  # noqa: E402
-from driftsum.torch._backend import work as _work  # noqa: E402
+from driftsum.torch._backend import line as _line  # noqa: E402
 
 
 @pytest.fixture
@@ -57,7 +57,7 @@ def chained(callback):
 def test_a_callback_that_is_late_on_one_rank_is_never_summed_with_a_later_call(job, where):
     def run(_):
         group = dist.new_group() if where == "another group" else None
-        _work.CALLBACKS_S = 0 if where == "too slow" else HANG_SECONDS
+        _line.CALLBACKS_S = 0 if where == "too slow" else HANG_SECONDS
         early, late, may_call = torch.ones(1), torch.full((1,), 100.0), threading.Event()
 
         def call(_):
@@ -205,7 +205,7 @@ def test_a_replacement_names_its_callbacks_as_the_survivors_do(launch):
 
 def test_a_callback_may_wait_for_a_later_operation(job):
     def run(_):
-        _work.CALLBACKS_S, later = 1, queue.SimpleQueue()
+        _line.CALLBACKS_S, later = 1, queue.SimpleQueue()
         future = chained(lambda _: later.get().get_future().wait()[0].item())
         later.put(dist.all_reduce(torch.ones(1), async_op=True))
         return future.wait()

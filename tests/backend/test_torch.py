@@ -12,7 +12,7 @@ if not importlib.util.find_spec("torch"):
 
 
 def check(device, *checks, **settings):
-    run_on_hosts([2, 1, 1], "python", "tests/torch_checks.py", device, *checks, **settings)
+    run_on_hosts([2, 1, 1], "python", "tests/backend/torch_checks.py", device, *checks, **settings)
 
 
 def test_collectives(device):
@@ -63,7 +63,7 @@ def test_a_restarted_rank_must_rejoin_first():
     ],
 )
 def test_streams(gpu, checks):
-    run_on_hosts([2, 1, 1], "python", "tests/cuda_checks.py", "cuda", *checks.split())
+    run_on_hosts([2, 1, 1], "python", "tests/backend/cuda_checks.py", "cuda", *checks.split())
 
 
 def test_an_init_method_names_the_seed(tmp_path):
