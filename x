@@ -78,7 +78,7 @@ task_wire() {
     DRIFTSUM_WRITE_WIRE=1 cargo test --quiet --package driftsum-agent --lib golden::the_wire
 }
 
-## lint           rustfmt, clippy, rustdoc, cargo-deny, ruff and mypy; the fuzzers and mutations still fit
+## lint           rustfmt, clippy, rustdoc, cargo-deny, ruff, mypy and import-linter; the fuzzers and mutations still fit
 task_lint() {
     install_tools
     step cargo fmt --all --check
@@ -95,6 +95,7 @@ task_lint() {
     step ruff format --check
     step ruff check
     step python -m mypy
+    PYTHONPATH=python step lint-imports --no-cache --no-logo
 }
 
 ## rust [ARGS]    the Rust tests; ARGS go to cargo test
