@@ -21,6 +21,10 @@ pub type Fields = (Step, Vec<Rank>, bool, u32, Vec<String>, Vec<u32>, Option<Py<
 /// For a call that borrows its result: the function that makes an array of a [`Loan`].
 pub type Wrap = Option<Py<PyAny>>;
 
+pub fn duration(seconds: f64) -> Duration {
+    Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX)
+}
+
 pub fn fields(py: Python<'_>, report: Report, wrap: &Wrap) -> PyResult<Fields> {
     let Report { step, missing, included, world_size, slow_nics, slow_paths, result, .. } = report;
     let array = wrap.as_ref().zip(result).map(|(wrap, result)| wrap.call1(py, (Loan(result),)));
@@ -114,9 +118,8 @@ impl Handle {
     }
 
     fn wait(&self, py: Python<'_>, seconds: Option<f64>) -> PyResult<Fields> {
-        let limit = |it: f64| Duration::try_from_secs_f64(it.max(0.0)).unwrap_or(Duration::MAX);
         let wait = || match seconds {
-            Some(seconds) => self.0.wait_for(limit(seconds)),
+            Some(seconds) => self.0.wait_for(duration(seconds)),
             None => self.0.wait(),
         };
         waited(py, &self.1, wait)
