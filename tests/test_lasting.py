@@ -53,7 +53,8 @@ class Hosts:
         *ports, store_port = free_ports(count + 1)
         lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(ports)]
         (folder / "hosts").write_text("".join(lines))
-        self.env = environment(**settings) | {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
+        self.env = environment(**{"job": "lasting"} | settings)
+        self.env |= {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
         self.options = ["--hostfile=hosts", "--host-timeout=8s", *options]
         self.program = ["python", "-c", program]
         for host in range(count):
@@ -268,7 +269,8 @@ def test_ranks_that_are_asked_to_stop_may_take_their_time():
             time.sleep(3)
     """
     launcher = ["driftsum", "run", "--restart-job", "--host-timeout=1s", "--"]
-    assert "starts again" not in run_together([*launcher, "python", "-c", rank])
+    output = run_together(["sh", "-c", '"$@"; [ $? = 143 ]', "sh", *launcher, "python", "-c", rank])
+    assert "starts again" not in output and "rank 0: finished" in output
 
 
 def test_the_count_of_restarts_decays():

@@ -1,0 +1,26 @@
+"""How a layer above, such as the PyTorch backend, takes part in a job's calls and iterations."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from driftsum._native import Origin
+
+NO_CALLBACK = 0, False, 0, False
+"""The origin of a call that nothing is known of. A message's two ends are never compared."""
+
+
+@dataclass(slots=True)
+class Hooks:
+    """One for each job. A layer may accept calls, and make them later on other threads."""
+
+    await_calls: Callable[[], None] = lambda: None
+    """Waits until the calls that the layer has accepted are made."""
+    fence: Callable[[], BaseException | None] = lambda: None
+    """Waits until those calls have ended, and gives an error of theirs that nobody got."""
+    origin: Callable[[], "Origin"] = lambda: NO_CALLBACK
+    """Which callback is making a call. The ranks compare that."""
+    on_rejoin: Callable[[], object] = lambda: None
+    why_unfinished: Callable[[], Exception | None] = lambda: None
+    """Why this process must not tell the job that it has finished, if there is a reason."""
