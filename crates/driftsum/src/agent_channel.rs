@@ -145,13 +145,9 @@ impl AgentSender {
         self.sender.push(&ToAgent::Expect(bytes));
     }
 
-    /// Sends a [`ToAgent::IfSilent`]. Only [`Silence::AskLauncher`] has an `exit_record`.
-    pub fn if_silent(&mut self, silence: Silence, exit_record: Option<OwnedFd>) {
-        let message = ToAgent::IfSilent(silence);
-        match exit_record {
-            Some(record) => self.sender.push_descriptor(&message, Arc::new(record)),
-            None => self.sender.push(&message),
-        }
+    /// Sends a [`ToAgent::IfSilent`].
+    pub fn if_silent(&mut self, silence: Silence) {
+        self.sender.push(&ToAgent::IfSilent(silence));
         self.flush();
     }
 

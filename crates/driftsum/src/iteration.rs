@@ -102,7 +102,6 @@ impl Communicator {
     /// that if they also talk through another library, which can't take a new process in.
     pub fn restart_with_replica(&self) {
         self.session().tie_to_replica();
-        self.session().options.restart_dir.tie();
     }
 
     fn enter(&self, limit: Option<Duration>) -> Result<Option<Iteration>> {

@@ -112,7 +112,7 @@ fn knowing_the_local_sockets_name_is_not_enough() {
             settings,
             encrypts: false,
             closed_run: None,
-            former_run: None,
+            past: Default::default(),
             seeds: Vec::new(),
         })
         .unwrap();

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use driftsum_ipc::{RankState, Span};
+use driftsum_ipc::Span;
 use driftsum_protocol::health::Trouble;
 use driftsum_protocol::local::{Completed, Notice};
 use driftsum_protocol::{Fault, GroupId, Step};
@@ -91,9 +91,6 @@ impl Session {
                 }
             }
             Notice::Done { group, step, outcome } => {
-                if let Err(Fault::StateLost { .. }) = outcome {
-                    self.options.restart_dir.write(RankState::Failed);
-                }
                 let answer = state.answer(
                     group,
                     step,
@@ -112,10 +109,6 @@ impl Session {
             } => {
                 if let Fault::QuorumLost { .. } = fault {
                     state.hopeless = Some((group, fault.clone()));
-                    if state.is_transactional {
-                        // A restarted rank would find no job, and wait for one.
-                        self.options.restart_dir.write(RankState::Failed);
-                    }
                 }
                 let calls = state.queues.get(&group).map(|queue| queue.calls.clone());
                 let error = state.error(group, fault);
@@ -133,13 +126,13 @@ impl Session {
                     *reason = Some(fault);
                 }
             }
-            Notice::Ready { run, layout, founder, step, .. } => {
+            Notice::Ready { run, layout, founder, step, state: name } => {
                 let host = layout.iter().find(|host| host.contains(&self.options.rank));
                 state.local_ranks = host.map_or(1, Vec::len);
-                state.ready(run, layout, founder, step);
+                state.ready(run, layout, founder.then_some(name), step);
             }
             Notice::Rejoined { step } => state.rejoined(step),
-            Notice::NewRun { run, .. } => state.run = Some(run),
+            Notice::NewRun { run, .. } => self.follow_run(&mut state, run),
             // Until the new incarnation has begun, these are about the old one.
             Notice::Iteration(_) if matches!(state.join_state, JoinState::Rejoining) => {}
             Notice::Iteration(notice) => state.participant.handle_notice(notice),

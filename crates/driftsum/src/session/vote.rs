@@ -2,6 +2,7 @@
 //!
 //! A vote that has reached the agent may commit at any later time, and only this rank's `update` can then bring its
 //! state along. If the wait could end first, the program would go on to change what `update` reads. So it has no limit.
+//! Nor does it end with the agent: the rank offers its vote to the next one.
 
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use driftsum_protocol::GroupId;
 use driftsum_protocol::iteration::Stage;
 
 use super::{BlockId, Locked, Session, State};
-use crate::{Error, Result};
+use crate::{Error, ErrorKind, Result};
 
 /// How often the log repeats that an outcome is overdue.
 const REPORT_EVERY: Duration = Duration::from_secs(60);
@@ -41,7 +42,7 @@ impl Session {
         }
         let has_committed = state.is_in(block_id) && state.participant.stage() == Stage::Updating;
         if has_committed {
-            self.note_progress(&mut state);
+            state.reached = state.participant.committed();
         } else {
             drop(state);
             self.abort(block_id, "");
@@ -73,16 +74,22 @@ impl Session {
         }
     }
 
-    /// At `timeout` it asks for an abort, and waits on. It fails only if it is interrupted, or no outcome can ever come.
+    /// At `timeout` it asks for an abort, and waits on. It fails only if it is interrupted, or no agent will have the rank.
     fn await_outcome(&self, state: &mut Locked<'_>, block_id: BlockId) -> Result<()> {
-        let is_decided = |state: &mut State| {
-            let is_pending = state.is_in(block_id) && state.participant.stage() == Stage::Deciding;
-            Ok((!is_pending).then_some(()))
+        let is_pending =
+            |state: &State| state.is_in(block_id) && state.participant.stage() == Stage::Deciding;
+        let outcome = |state: &mut State| match is_pending(state) {
+            true => state.check_connected().map(|()| None),
+            false => Ok(Some(())),
         };
         let mut deadline = Instant::now() + self.options.agent.timeout;
-        loop {
-            match self.wait_until(state, GroupId::COMMITS, deadline, is_decided) {
-                Err(error) if error.is_timeout() && Instant::now() >= deadline => {
+        while is_pending(state) {
+            let waited = self
+                .resume_incarnation(state, deadline)
+                .and_then(|()| self.wait_until(state, GroupId::COMMITS, deadline, outcome));
+            match waited {
+                Err(error) if error.kind() == ErrorKind::AgentLost => {}
+                Err(error) if error.is_timeout() => {
                     state.participant.withdraw(&format!("its vote timed out: {error}"));
                     state.flush();
                     let (rank, number) = (self.options.rank, state.participant.committed());
@@ -94,9 +101,10 @@ impl Session {
                     let _ = Locked::unlocked(state, || io::stderr().write_all(line.as_bytes()));
                     deadline = Instant::now() + REPORT_EVERY;
                 }
-                outcome => return outcome,
+                other => return other,
             }
         }
+        Ok(())
     }
 }
 
