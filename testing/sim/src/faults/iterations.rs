@@ -101,8 +101,8 @@ impl Iterations {
         if cut > self.commits() {
             self.commit(cx, Attempt { epoch: view.epoch - 1, number: cut - 1 })?;
         }
-        for (rank, &member) in (0..).zip(&view.members).filter(|&(r, _)| replicas.is_current(r)) {
-            let process = cx.world.process(rank).filter(|it| Some(it.incarnation) == member);
+        for rank in (0..view.members.len() as Rank).filter(|&it| replicas.is_current(it)) {
+            let process = cx.world.member(view, rank);
             let Some(process) = process.filter(|it| !it.is_disconnected()) else { continue };
             let is_yet_to_update = process.has_voted() && process.round + 1 == cut;
             self.check_state(rank, cut - u64::from(is_yet_to_update), process.state)?;

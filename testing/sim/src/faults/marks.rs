@@ -19,17 +19,17 @@ pub fn new_view(world: &World<Symbolic>, old: &View, view: &View, is_closing: bo
             (Some(_), Some(_)) => "replaces a host's agent",
             (Some(_), None) if !ranks().any(|it| old.has(it)) => "evicts a host without members",
             (Some(_), None) if ranks().all(is_absent) => "evicts a host of an absent replica",
-            (Some(was), None) if world.agent(host) == Some(was.id) => "evicts a live host",
+            (Some(was), None) if world.is_running(was) => "evicts a live host",
             (Some(_), None) => "evicts a dead host",
         });
     }
     for (rank, (&was, &is)) in (0 as Rank..).zip(old.members.iter().zip(&view.members)) {
-        let (home, process) = (world.home(rank), world.process(rank).map(|it| it.incarnation));
+        let home = world.home(rank);
         changes.extend(match (was, is) {
             _ if was == is || old.agent(home) != view.agent(home) => None,
             (None, _) => Some("admits a rank"),
             (Some(_), Some(_)) => Some("replaces a rank"),
-            (Some(_), None) if was == process => Some("drops a live rank"),
+            (Some(_), None) if world.member(old, rank).is_some() => Some("drops a live rank"),
             (Some(_), None) => Some("drops a rank that has gone"),
         });
     }

@@ -163,7 +163,8 @@ impl Promises {
             }
             Fault::OutOfMemory { rank, .. } => {
                 let failed = *self.starved.entry((call.step, *rank)).or_insert(world.now());
-                log.lacked_memory(world.home(*rank), &(self.opened[&call.step]..failed))
+                let during = self.opened[&call.step]..failed;
+                world.hosts_of(*rank).any(|host| log.lacked_memory(host, &during))
             }
             _ => false,
         }

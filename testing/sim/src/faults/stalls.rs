@@ -16,7 +16,7 @@ use super::views::Views;
 use super::{Rule, Verdict};
 use crate::memory::StepName;
 use crate::memory::symbolic::Symbolic;
-use crate::world::{InjectedFault, World};
+use crate::world::{InjectedFault, Place, World, host_at};
 
 /// The time for noticing a wait and for a view change, in which a proposer may be passed over.
 const VIEW_CHANGE: Duration = Duration::from_secs(1);
@@ -66,11 +66,14 @@ impl Standstill<'_> {
         let world = self.world;
         let quorum = self.quorum(view).filter(|_| !self.has_slow_link())?;
         // If only hosts that are now away have installed the view, the rest need a quorum of the one before to learn it.
-        let knows_it = |&host: &Host| world.view_of(host).is_some_and(|it| it.epoch == view.epoch);
-        if !quorum.iter().any(knows_it) {
+        let hosts = Vec::from_iter(quorum.iter().filter_map(|&it| view.agent(it)).map(host_at));
+        let knows_it = |&host: &Host| {
+            world.view_of(host).is_some_and(|it| (it.run, it.epoch) == (view.run, view.epoch))
+        };
+        if !hosts.iter().any(knows_it) {
             self.quorum(self.views.since(view.epoch.saturating_sub(1)).first()?)?;
         }
-        if overdue < DETOUR && self.has_dead_path(&quorum) {
+        if overdue < DETOUR && self.has_dead_path(&hosts) {
             return None;
         }
         let takes_part = |&rank: &Rank| match &view.replicas {
@@ -80,15 +83,14 @@ impl Standstill<'_> {
         let member = |rank: Rank| view.members[rank as usize].expect("it takes part");
         let (reachable, lost): (BTreeSet<_>, BTreeSet<_>) =
             (0..view.members.len() as Rank).filter(takes_part).partition(|&rank| {
-                world.process(rank).is_some_and(|it| it.incarnation == member(rank))
-                    && quorum.contains(&world.home(rank))
+                world.member(view, rank).is_some() && quorum.contains(&world.home(rank))
             });
         let awaited = |rank: Rank| self.causes.awaited(member(rank), view);
         let idle =
             BTreeSet::from_iter(reachable.iter().filter(|&&it| awaited(it).next().is_none()));
         // A stopped rank may only seem to wait: it doesn't read its answer.
         let is_stopped = |rank| {
-            self.log.pauses(rank, world.home(rank)).iter().any(|during| during.end == Time::MAX)
+            self.log.pauses(rank, world.host_of(rank)).iter().any(|during| during.end == Time::MAX)
         };
         let waits = |&rank: &Rank| !idle.contains(&rank) && !is_stopped(rank);
         let waiting = BTreeSet::from_iter(reachable.iter().copied().filter(waits));
@@ -125,7 +127,7 @@ impl Standstill<'_> {
     }
 
     /// The voters that reach each other, if they are a majority and house most ranks.
-    fn quorum(&self, view: &View) -> Option<Vec<Host>> {
+    fn quorum(&self, view: &View) -> Option<Vec<Place>> {
         let connectivity = self.log.connectivity(self.world, view).pop()?;
         let ranks = |&host: &Host| view.layout.hosts()[host as usize].len();
         let is_quorum = |hosts: &&[Host]| {
