@@ -18,6 +18,7 @@ use tracing::{Event, Level, Metadata, Subscriber, span};
 pub enum Actor {
     Experiment,
     Agent(Host),
+    Launcher(Host),
     Rank(Rank),
 }
 
@@ -154,6 +155,7 @@ impl fmt::Display for Actor {
         f.pad(&match self {
             Actor::Experiment => "==".into(),
             Actor::Agent(host) => format!("host {host}"),
+            Actor::Launcher(host) => format!("run {host}"),
             Actor::Rank(rank) => format!("rank {rank}"),
         })
     }

@@ -3,10 +3,11 @@
 //! The fold is worked out here, from the program and from results that [`Promises`] has checked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use driftsum_protocol::iteration::{Attempt, Entry};
 use driftsum_protocol::view::View;
-use driftsum_protocol::{Epoch, Fault, Rank, Ranks, Step};
+use driftsum_protocol::{Epoch, Fault, Rank, Ranks, StateName, Step, Time};
 
 use super::promises::Promises;
 use super::views::Views;
@@ -23,6 +24,7 @@ struct Record {
     /// How many of each rank's calls in the body have succeeded.
     results: BTreeMap<Rank, usize>,
     votes: BTreeSet<Rank>,
+    last_vote: Time,
     /// Some rank has asked to abort it.
     given_up: bool,
 }
@@ -36,30 +38,97 @@ pub struct Context<'a> {
 }
 
 pub struct Iterations {
+    /// The first view of the run.
+    first: Arc<View>,
+    /// When the run formed, or was last seen to commit.
+    moved_at: Time,
     /// By iteration and epoch.
     attempts: BTreeMap<(Step, Epoch), Record>,
-    /// The epoch in which each iteration committed.
+    /// The epoch in which each of the run's own iterations committed.
     log: Vec<Epoch>,
-    /// Each shard's state on entering each iteration.
+    /// Each shard's state on entering each of them.
     folds: Vec<Vec<State>>,
     /// The calls outside iterations that failed for a rank which was a member throughout.
     failed: BTreeMap<StepName, Rank>,
 }
 
 impl Iterations {
-    pub fn new(replica_size: u32) -> Iterations {
-        let folds = vec![(0..replica_size).map(State::initial).collect()];
-        Iterations { attempts: BTreeMap::new(), log: Vec::new(), folds, failed: BTreeMap::new() }
+    /// `state` has each shard's part of what the run begins from.
+    pub fn new(now: Time, first: &Arc<View>, state: Vec<State>) -> Iterations {
+        let (attempts, log, failed) = Default::default();
+        Iterations {
+            first: first.clone(),
+            moved_at: now,
+            attempts,
+            log,
+            folds: vec![state],
+            failed,
+        }
+    }
+
+    /// How many iterations earlier runs had committed.
+    fn base(&self) -> Step {
+        self.first.origin.state.map_or(0, |it| it.count)
     }
 
     pub fn commits(&self) -> Step {
-        self.log.len() as Step
+        self.base() + self.log.len() as Step
+    }
+
+    pub fn moved_at(&self) -> Time {
+        self.moved_at
+    }
+
+    /// The states that the run has had, from the one that it began with.
+    pub fn states(&self) -> impl DoubleEndedIterator<Item = StateName> {
+        let (base, generation) = (self.base(), self.first.origin.generation);
+        let own = self.log.iter().enumerate().map(move |(at, &epoch)| StateName {
+            generation,
+            epoch,
+            count: base + at as Step + 1,
+        });
+        std::iter::once(self.first.origin.state.unwrap_or(self.first.state)).chain(own)
+    }
+
+    pub fn tip(&self) -> StateName {
+        self.states().next_back().expect("a run begins with a state")
+    }
+
+    pub fn has(&self, name: StateName) -> bool {
+        self.states().any(|it| it == name)
+    }
+
+    /// Each shard's part of the state after this many commits.
+    pub fn folds(&self, count: Step) -> &[State] {
+        &self.folds[(count - self.base()) as usize]
+    }
+
+    /// Whether some rank has voted for the attempt that would lead to this state.
+    pub fn was_voted(&self, name: StateName) -> bool {
+        let record = name.count.checked_sub(1).and_then(|it| self.attempts.get(&(it, name.epoch)));
+        name.generation == self.first.origin.generation
+            && record.is_some_and(|it| !it.votes.is_empty())
+    }
+
+    fn last_commit(&self) -> Option<&Record> {
+        let &epoch = self.log.last()?;
+        self.attempts.get(&(self.commits() - 1, epoch))
+    }
+
+    /// When the last vote of the run's last commit was cast.
+    pub fn last_vote(&self) -> Option<Time> {
+        self.last_commit().map(|it| it.last_vote)
+    }
+
+    pub fn last_voters(&self) -> impl Iterator<Item = Rank> {
+        self.last_commit().into_iter().flat_map(|it| it.votes.iter().copied())
     }
 
     /// How many attempts were entered, and followed by another at the same iteration, which came before `end`.
     pub fn aborts(&self, end: Step) -> u64 {
-        let end = end.min(self.commits());
-        self.attempts.keys().filter(|(number, _)| *number < end).count() as u64 - end
+        let end = end.clamp(self.base(), self.commits());
+        self.attempts.keys().filter(|(number, _)| *number < end).count() as u64
+            - (end - self.base())
     }
 
     /// How many attempts at this iteration some rank has asked to abort.
@@ -77,7 +146,11 @@ impl Iterations {
             Milestone::Running(attempt, state) => {
                 return self.check_state(rank, attempt.number, state);
             }
-            Milestone::Voted(attempt) => drop(self.record(attempt).votes.insert(rank)),
+            Milestone::Voted(attempt) => {
+                let record = self.record(attempt);
+                record.votes.insert(rank);
+                record.last_vote = cx.world.now();
+            }
             Milestone::GaveUp(attempt) => self.record(attempt).given_up = true,
             Milestone::Committed(attempt) => return self.commit(cx, attempt),
             Milestone::Updated(attempt, state) => {
@@ -105,6 +178,13 @@ impl Iterations {
             let process = cx.world.member(view, rank);
             let Some(process) = process.filter(|it| !it.is_disconnected()) else { continue };
             let is_yet_to_update = process.has_voted() && process.round + 1 == cut;
+            if is_yet_to_update && cut == self.base() {
+                // The state before its `update` is an earlier run's, and was checked there.
+                require(process.copy().vote == Some(view.state), Rule::State, || {
+                    format!("rank {rank} is marked current for its vote in another attempt")
+                })?;
+                continue;
+            }
             self.check_state(rank, cut - u64::from(is_yet_to_update), process.state)?;
         }
         Ok(())
@@ -128,12 +208,19 @@ impl Iterations {
     /// Checks a call outside an iteration: it includes its whole group, fails only if the group has lost a rank, and
     /// ends the same way on all survivors.
     fn outside(&mut self, cx: Context, call: Call, answer: Result<&Ranks, &Fault>) -> Verdict {
-        let commit = call.step.iteration.checked_sub(1).and_then(|it| self.log.get(it as usize));
+        let commit = call
+            .step
+            .iteration
+            .checked_sub(self.base() + 1)
+            .and_then(|it| self.log.get(it as usize));
         let since = commit.copied().unwrap_or(0);
+        // Ranks that come from an earlier run may each have made other calls since its last commit.
+        let is_inherited = commit.is_none() && self.first.origin.state.is_some();
         let has_stayed = cx.views.has_stayed(call.rank, call.incarnation, since);
         let ranks = &cx.world.program.groups[call.step.group].ranks;
         let is_justified = match answer {
             Ok(missing) => missing.0.is_empty(),
+            Err(Fault::FellBehind { .. } | Fault::GroupBroken { .. }) if is_inherited => true,
             Err(Fault::FellBehind { .. }) => !has_stayed,
             Err(Fault::GroupBroken { .. }) => {
                 self.failed.extend(has_stayed.then_some((call.step, call.rank)));
@@ -153,47 +240,56 @@ impl Iterations {
     }
 
     fn check_state(&self, rank: Rank, iterations: Step, state: State) -> Verdict {
-        let fold = self.folds.get(iterations as usize).map(|it| it[rank as usize % it.len()]);
+        let own = iterations.checked_sub(self.base());
+        let fold =
+            own.and_then(|it| self.folds.get(it as usize)).map(|it| it[rank as usize % it.len()]);
         require(fold == Some(state), Rule::State, || {
             format!("rank {rank}'s state is not the fold of {iterations} committed iterations")
         })
     }
 
+    /// A later run says that the attempt which leads to this state has committed.
+    pub fn commit_to(&mut self, cx: Context, name: StateName) -> Verdict {
+        self.commit(cx, Attempt { epoch: name.epoch, number: name.count - 1 })
+    }
+
     /// Some rank or view says that this attempt has committed.
     fn commit(&mut self, cx: Context, attempt: Attempt) -> Verdict {
         let (Attempt { epoch, number }, program) = (attempt, &cx.world.program);
-        if let Some(&known) = self.log.get(number as usize) {
+        if let Some(&known) = self.log.get(number.wrapping_sub(self.base()) as usize) {
             return require(known == epoch, Rule::Atomic, || {
                 format!("iteration {number} committed in epoch {known}, and in epoch {epoch}")
             });
         }
         require(number == self.commits(), Rule::InOrder, || format!("{attempt:?} commits early"))?;
+        let run = self.first.run;
         let (view, record) = (&cx.views.since(epoch)[0], &*self.record(attempt));
         for rank in (0..view.members.len() as Rank).filter(|&it| cx.views.is_present(view, it)) {
             let is_its_own = |step: &StepName| program.groups[step.group].index_of(rank).is_some();
-            let calls = steps_of(program, attempt).into_iter().filter(is_its_own).count();
+            let calls = steps_of(program, run, attempt).into_iter().filter(is_its_own).count();
             let has_results = record.results.get(&rank).copied().unwrap_or(0) == calls;
             require(has_results && record.votes.contains(&rank), Rule::Atomic, || {
                 format!("{attempt:?} commits without rank {rank}'s vote, or one of its results")
             })?;
         }
-        let (steps, size) = (steps_of(program, attempt), cx.views.replica_size);
+        let (steps, size) = (steps_of(program, run, attempt), cx.views.replica_size);
         let fold = |(shard, state): (Rank, &State)| {
             let shared = steps.iter().filter(|step| program.spans_shard(step.group, shard, size));
             state.update(&Vec::from_iter(shared.filter_map(|&step| cx.promises.digest(step))))
         };
-        self.folds.push((0..).zip(&self.folds[number as usize]).map(fold).collect());
+        self.folds.push((0..).zip(self.folds(number)).map(fold).collect());
         self.log.push(epoch);
+        self.moved_at = cx.world.now();
         Ok(())
     }
 }
 
 /// The steps of an attempt's body, in all groups.
-fn steps_of(program: &Program, attempt: Attempt) -> BTreeSet<StepName> {
+fn steps_of(program: &Program, run: u64, attempt: Attempt) -> BTreeSet<StepName> {
     let mut steps = BTreeSet::new();
     for call in &program.round(attempt.number).calls {
         let (iteration, epoch) = (attempt.number, Some(attempt.epoch));
-        let names = (0..).map(|index| StepName { iteration, epoch, group: call.group, index });
+        let names = (0..).map(|index| StepName { run, iteration, epoch, group: call.group, index });
         let next = { names }.find(|name| !steps.contains(name));
         steps.extend(next);
     }

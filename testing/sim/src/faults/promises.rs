@@ -54,6 +54,11 @@ impl Promises {
         }
     }
 
+    /// When a step was first called.
+    pub fn opened(&self, step: StepName) -> Time {
+        self.opened[&step]
+    }
+
     /// How many steps have completed or been skipped.
     pub fn steps(&self) -> u64 {
         self.outcomes.len() as u64

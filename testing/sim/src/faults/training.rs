@@ -13,9 +13,13 @@ use crate::world::Cluster;
 pub const FIRST_LOOP_SEED: u64 = 1_000_000_000;
 
 pub fn draw(rng: &mut Rng) -> Case {
-    let least_hosts = if rng.chance(5) { 1 } else { 3 };
-    let layout = || if rng.chance(50) { regular_layout(rng) } else { any_layout(rng) };
     // Fewer hosts seldom outlive a fault.
+    let least_hosts = if rng.chance(5) { 1 } else { 3 };
+    draw_on(rng, least_hosts)
+}
+
+pub fn draw_on(rng: &mut Rng, least_hosts: usize) -> Case {
+    let layout = || if rng.chance(50) { regular_layout(rng) } else { any_layout(rng) };
     let (hosts, size) = std::iter::repeat_with(layout)
         .find(|(hosts, _)| hosts.len() >= least_hosts)
         .expect("there is always another draw");

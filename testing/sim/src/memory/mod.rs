@@ -10,9 +10,11 @@ use driftsum_protocol::iteration::Attempt;
 use driftsum_protocol::{Epoch, Incarnation, Memory, Rank, Signature, Step};
 pub use lengths::Lengths;
 
-/// What the calls that make up one step have in common. No two steps of a run have the same name.
+/// What the calls that make up one step have in common. No two steps of a job have the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StepName {
+    /// The run that the caller was in.
+    pub run: u64,
     /// The iteration that the step is in, or that comes after it. Always 0 in a plain job.
     pub iteration: Step,
     /// The view of the attempt that the step is in, if it is in one.

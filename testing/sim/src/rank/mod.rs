@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use driftsum_protocol::iteration::{Attempt, Participant, Stage};
 use driftsum_protocol::local::{Notice, Request, WAITING_EVERY};
-use driftsum_protocol::{GroupId, Incarnation, Rank, Signature, Step, Time};
+use driftsum_protocol::{GroupId, Holding, Incarnation, Rank, Signature, StateName, Step, Time};
 use driftsum_simnet::Rng;
 
 use self::calls::Calls;
@@ -79,16 +79,30 @@ enum Part {
     Outside,
 }
 
+/// The copy of its shard that a process really has, whatever it tells its agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Copy {
+    pub state: State,
+    /// The name of the state, once the process has founded a run with it, voted from it or updated to it.
+    pub name: Option<StateName>,
+    /// The outcome of an attempt that it has voted for, and could still apply.
+    pub vote: Option<StateName>,
+}
+
 /// One process of a rank.
 pub struct Process<M: Simulated> {
     rank: Rank,
     pub incarnation: Incarnation,
     pub round: u64,
     pub state: State,
+    /// See [`Copy`].
+    name: Option<StateName>,
     activity: Activity,
     participant: Participant,
     /// The attempt that the program is in.
     attempt: Option<Attempt>,
+    /// The run of the latest attempt, and the state that it would lead to.
+    aim: (u64, StateName),
     calls: Calls<M>,
     /// The calls that the program has made, and that have yet to be submitted.
     to_call: VecDeque<(StepName, Signature)>,
@@ -106,13 +120,15 @@ pub struct Process<M: Simulated> {
     /// Whether a [`RankEvent::Tick`] is on its way.
     is_ticking: bool,
     run: Option<u64>,
+    /// Whether a launcher sees its exit code.
+    is_launched: bool,
     replica_size: u32,
     rng: Rng,
     effects: Vec<Effect<M>>,
 }
 
 impl<M: Simulated> Process<M> {
-    pub fn new(rank: Rank, replica_size: u32, mut rng: Rng) -> Self {
+    pub fn new(rank: Rank, replica_size: u32, is_launched: bool, mut rng: Rng) -> Self {
         Process {
             rank,
             incarnation: Incarnation::new(rng.next_u64(), false),
@@ -120,7 +136,10 @@ impl<M: Simulated> Process<M> {
             state: State::initial(rank % replica_size),
             activity: Activity::Starting,
             participant: Participant::default(),
+            name: None,
             attempt: None,
+            aim: Default::default(),
+            is_launched,
             calls: Calls::new(0),
             to_call: VecDeque::new(),
             delayed: Vec::new(),
@@ -140,6 +159,20 @@ impl<M: Simulated> Process<M> {
     /// Whether it has voted, and has yet to act on the outcome.
     pub fn has_voted(&self) -> bool {
         matches!(self.participant.stage(), Stage::Deciding | Stage::Updating)
+    }
+
+    pub fn copy(&self) -> Copy {
+        Copy { state: self.state, name: self.name, vote: self.has_voted().then_some(self.aim.1) }
+    }
+
+    /// What it tells a new agent.
+    pub fn holding(&self) -> Holding {
+        self.participant.holding()
+    }
+
+    /// How many commits it knows of.
+    pub fn committed(&self) -> Step {
+        self.participant.committed()
     }
 
     pub fn is_disconnected(&self) -> bool {
@@ -178,6 +211,9 @@ impl<M: Simulated> Process<M> {
             RankEvent::Rejoin if self.has_run() && !self.is_disconnected => self.rejoin(),
             RankEvent::Rejoin => {}
             RankEvent::Raise(exception) => self.exception = Some(exception),
+            RankEvent::AgentLost if program.training.is_none() && self.has_run() => {
+                return vec![Effect::Restart];
+            }
             RankEvent::AgentLost => self.lose_agent(),
             RankEvent::Tick => {
                 self.is_ticking = false;
@@ -228,7 +264,13 @@ impl<M: Simulated> Process<M> {
             Activity::Idle if self.is_disconnected => self.reconnect(),
             Activity::Idle | Activity::Denied if self.is_done(program) => {
                 tracing::debug!("closes");
-                self.request(Request::Close);
+                if self.is_launched {
+                    self.request(Request::Closing);
+                }
+                // A program may leave by `_exit`, which skips the client's last word.
+                if !self.is_launched || self.rng.chance(50) {
+                    self.request(Request::Close);
+                }
                 self.effects.push(Effect::Exit);
                 return false;
             }
@@ -284,12 +326,13 @@ impl<M: Simulated> Process<M> {
         }
         let iteration = attempt.map_or(self.participant.committed(), |attempt| attempt.number);
         let epoch = attempt.map(|attempt| attempt.epoch);
+        let run = attempt.map_or(self.run.expect("it has begun"), |_| self.aim.0);
         for &Planned { group, signature, mismatch } in calls {
             if program.groups[group].index_of(self.rank).is_some() {
                 let count = self.counts.entry(group).or_default();
                 let index = std::mem::replace(count, *count + 1);
                 let mistake = mismatch.filter(|&(rank, _)| rank == self.rank).map(|(_, it)| it);
-                let step = StepName { iteration, epoch, group, index };
+                let step = StepName { run, iteration, epoch, group, index };
                 self.to_call.push_back((step, mistake.unwrap_or(signature)));
             }
         }
@@ -366,15 +409,16 @@ impl<M: Simulated> Process<M> {
             return;
         }
         self.participant.resign();
-        self.begin_incarnation(Activity::Rejoining, false);
+        self.name = None;
+        self.begin_incarnation(Activity::Rejoining);
         self.request(Request::Rejoin { incarnation: self.incarnation });
     }
 
-    fn begin_incarnation(&mut self, activity: Activity, is_survivor: bool) {
+    fn begin_incarnation(&mut self, activity: Activity) {
         (self.activity, self.incarnation) =
-            (activity, Incarnation::new(self.rng.next_u64(), is_survivor));
+            (activity, Incarnation::new(self.rng.next_u64(), false));
         tracing::debug!("goes on as {:02x}", self.incarnation.0 as u8);
-        (self.attempt, self.calls) = (None, Calls::new(0));
+        (self.attempt, self.calls) = (self.attempt.filter(|_| self.has_voted()), Calls::new(0));
         self.delayed.clear();
         self.to_call.clear();
     }

@@ -1,10 +1,10 @@
 //! How a rank handles its agent's notices.
 
 use driftsum_protocol::local::{Completed, Notice, Request};
-use driftsum_protocol::{Fault, GroupId, Step, Time};
+use driftsum_protocol::{Fault, GroupId, StateName, Step, Time};
 
 use super::calls::Calls;
-use super::{Activity, Process};
+use super::{Activity, Effect, Process};
 use crate::faults::have_one_formula;
 use crate::memory::Simulated;
 use crate::program::Program;
@@ -14,27 +14,36 @@ impl<M: Simulated> Process<M> {
     pub(super) fn hear(&mut self, now: Time, notice: Notice<M::Buffer>, program: &Program) {
         let rank = self.rank;
         match notice {
-            Notice::Ready { run, step, .. } if self.activity == Activity::Starting => {
+            Notice::Ready { run, step, founder, state, .. }
+                if self.activity == Activity::Starting =>
+            {
                 let groups = program.own_groups().skip(1).map(|(_, group)| group);
                 let groups = groups.filter(|_| !program.leaves_groups);
                 for group in groups.filter(|group| group.index_of(rank).is_some()) {
                     self.request(Request::Join(group.clone()));
                 }
-                self.begin_at(run, step, program);
+                self.begin_at(run, founder.then_some(state), step, program);
+            }
+            Notice::NewRun { run, step } if self.has_run() && program.training.is_some() => {
+                tracing::debug!(step, "is in a new run");
+                self.run = Some(run);
+            }
+            Notice::NewRun { .. } => {
+                self.confused("moved to a new run, and had none to leave".into())
             }
             Notice::Ready { .. } => self.confused("told twice that the job runs".into()),
             Notice::Rejoined { step } if self.activity == Activity::Rejoining => {
-                self.begin_at(self.run.expect("only a running job is rejoined"), step, program);
+                self.begin_at(
+                    self.run.expect("only a running job is rejoined"),
+                    None,
+                    step,
+                    program,
+                );
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
-            Notice::NewRun { run, .. } => self.run = Some(run),
+
             Notice::Refused(fault) => self.observe(Observation::Refused { rank, fault }),
-            Notice::Stuck { fault, .. } => {
-                if let Fault::QuorumLost { .. } = fault {
-                    self.activity = Activity::Denied;
-                }
-                self.observe(Observation::Stuck { rank, fault })
-            }
+            Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.
             _ if self.activity == Activity::Rejoining => {}
             Notice::Iteration(notice) => {
@@ -54,13 +63,18 @@ impl<M: Simulated> Process<M> {
     }
 
     /// An incarnation begins: at this step of the world in a plain job, or else after so many iterations.
-    fn begin_at(&mut self, run: u64, step: Step, program: &Program) {
+    fn begin_at(&mut self, run: u64, founded: Option<StateName>, step: Step, program: &Program) {
         tracing::debug!(step, "begins");
         let is_first = self.run.replace(run).is_none();
         self.activity = Activity::Idle;
         match &program.training {
             Some(training) => {
-                self.participant.handle_ready(run, step);
+                self.name = founded.or(self.name);
+                self.participant.handle_ready(founded, step);
+                if self.has_voted() {
+                    self.activity = Activity::Following;
+                    return;
+                }
                 self.round = self.participant.committed();
                 if is_first {
                     self.plan(super::Part::Outside, None, &training.set_up, program);
@@ -96,6 +110,9 @@ impl<M: Simulated> Process<M> {
         if program.leaves_groups && is_last && !id.is_built_in() {
             self.request(Request::Leave(id.base()));
         }
+        let is_fatal = self.is_launched
+            && call.step.group == 0
+            && matches!(outcome, Err(Fault::GroupLost { .. }));
         let fell_behind = matches!(outcome, Err(Fault::FellBehind { .. }));
         if let Some(attempt) = call.step.attempt() {
             self.participant.handle_answer(attempt, outcome.as_ref().err());
@@ -104,7 +121,10 @@ impl<M: Simulated> Process<M> {
             self.results.extend(shared.map(|it| (call.step, it.result.clone())));
         }
         self.observe(Observation::Answered { call, is_in_order: number == oldest, outcome });
-        if fell_behind && program.training.is_none() {
+        if is_fatal {
+            self.activity = Activity::Denied;
+            self.effects.push(Effect::Restart);
+        } else if fell_behind && program.training.is_none() {
             self.rejoin();
         }
     }

@@ -16,6 +16,8 @@ pub enum Exception {
     InBody,
     /// In `load` or `update`, which leave the state half changed.
     InCallback,
+    /// The wait for a vote's outcome runs out, so the client asks for an abort and waits on.
+    VoteTimesOut,
 }
 
 /// How far a rank has come in its training loop.
@@ -42,7 +44,8 @@ pub enum Milestone {
 impl<M: Simulated> Process<M> {
     fn reach(&mut self, milestone: Milestone) {
         let Process { rank, incarnation, .. } = *self;
-        self.observe(Observation::Reached { rank, incarnation, milestone });
+        let run = self.attempt.map_or(self.run.expect("it has begun"), |_| self.aim.0);
+        self.observe(Observation::Reached { run, rank, incarnation, milestone });
     }
 
     /// Forwards the participant's requests to the agent. They must precede any later call.
@@ -50,7 +53,10 @@ impl<M: Simulated> Process<M> {
         while let Some(request) = self.participant.poll_request() {
             tracing::debug!("says {request:?}");
             match (&request, self.attempt) {
-                (iteration::Request::Vote, Some(it)) => self.reach(Milestone::Voted(it)),
+                (iteration::Request::Vote, Some(it)) => {
+                    self.name = self.participant.entry().map(|entry| entry.from);
+                    self.reach(Milestone::Voted(it))
+                }
                 (iteration::Request::Abort(_), Some(it)) => self.reach(Milestone::GaveUp(it)),
                 _ => self.reach(Milestone::Asked),
             }
@@ -68,6 +74,9 @@ impl<M: Simulated> Process<M> {
     pub(super) fn follow(&mut self, now: Time, program: &mut Program) -> bool {
         if let Some(entry) = self.participant.entry().filter(|_| self.attempt.is_none()).cloned() {
             (self.attempt, self.round) = (Some(entry.attempt), entry.attempt.number);
+            self.aim = (self.run.expect("it has begun"), entry.to);
+            // It is about to load, and may keep no other state.
+            self.name = self.name.filter(|&it| it == entry.from);
             self.results.clear();
             self.reach(Milestone::Entered(entry));
         }
@@ -78,6 +87,11 @@ impl<M: Simulated> Process<M> {
                     self.reach(Milestone::Running(attempt, self.state));
                 }
                 self.compute(now, program);
+            }
+            (Stage::Deciding, _) if self.is_disconnected => self.reconnect(),
+            (Stage::Deciding, _) if self.exception == Some(Exception::VoteTimesOut) => {
+                self.exception = None;
+                self.participant.withdraw("its vote timed out");
             }
             (Stage::Updating, Some(attempt)) => {
                 self.reach(Milestone::Committed(attempt));
@@ -97,7 +111,9 @@ impl<M: Simulated> Process<M> {
                 self.reach(Milestone::Denied(fault));
                 self.activity = Activity::Denied;
                 if ends {
-                    self.request(Request::Close);
+                    if !self.is_launched {
+                        self.request(Request::Close);
+                    }
                     self.effects.push(Effect::Restart);
                     return false;
                 }
@@ -137,6 +153,7 @@ impl<M: Simulated> Process<M> {
         pieces.dedup();
         self.state = if let [state] = pieces[..] { state } else { State::DAMAGED };
         if !self.callback_raises() {
+            self.participant.loaded();
             self.go_on_to_body();
         }
     }
@@ -178,6 +195,7 @@ impl<M: Simulated> Process<M> {
         if self.callback_raises() {
             return;
         }
+        self.name = Some(self.aim.1);
         self.reach(Milestone::Updated(self.attempt.expect("it committed"), self.state));
         self.observe(Observation::Left { rank: self.rank, round: self.round });
         self.participant.updated();
@@ -194,7 +212,7 @@ impl<M: Simulated> Process<M> {
     fn callback_raises(&mut self) -> bool {
         let raises = self.exception.take_if(|it| *it == Exception::InCallback).is_some();
         if raises {
-            self.state = State::DAMAGED;
+            (self.state, self.name) = (State::DAMAGED, None);
             self.participant.resign();
             match self.is_disconnected {
                 true => self.reconnect(),
@@ -219,7 +237,7 @@ impl<M: Simulated> Process<M> {
     }
 
     pub(super) fn reconnect(&mut self) {
-        self.begin_incarnation(Activity::Starting, self.has_run());
+        self.begin_incarnation(Activity::Starting);
         // The old connection's alarms are lost with it.
         (self.is_disconnected, self.is_ticking) = (false, false);
         self.effects.push(Effect::Reconnect);
