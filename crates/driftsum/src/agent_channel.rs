@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use driftsum_ipc::headroom::Reservations;
 use driftsum_ipc::{
-    BusyPoll, Connection, LastCall, MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Silence,
-    Span, ToAgent, ToRank,
+    BusyPoll, Connection, LastCall, MAX_SEGMENTS, Manifest, Receiver, Segment, SegmentId, Sender,
+    Silence, Span, ToAgent, ToRank,
 };
 use driftsum_protocol::local::{Notice, Request};
 use parking_lot::Mutex;
@@ -35,6 +35,9 @@ const SPARE_DESCRIPTORS: u64 = 16;
 
 /// How many messages an idle rank reads ahead. Later ones stay in the socket and the agent's queue, which is bounded.
 const MAX_READ_AHEAD: usize = 4096;
+
+/// How long a rank waits for its agent to end after a bad result, so that it doesn't rejoin that same agent.
+const BAD_RESULT_GRACE: Duration = Duration::from_secs(2);
 
 /// Held by each call that wants `Partial` notices. The agent sends them for all calls while any such handle exists.
 #[derive(Clone, Debug, Default)]
@@ -100,6 +103,7 @@ pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentRece
             ahead: VecDeque::new(),
             segments: HashMap::new(),
             reservations: None,
+            checksum: 0,
             lease,
             busy_poll,
         },
@@ -176,6 +180,18 @@ impl AgentSender {
         self.sender.push(&ToAgent::Request(request));
     }
 
+    /// Queues a `Call` or a `Filled`.
+    pub fn push_input(&mut self, manifest: Manifest, request: Request<Span>) {
+        self.sender.push(&ToAgent::Manifest(manifest));
+        self.push(request);
+    }
+
+    /// Has the agent end, since its memory is corrupt. The receiving half then reports it as lost, even if it is frozen.
+    pub fn report_bad_result(&mut self) {
+        self.sender.push(&ToAgent::BadResult);
+        self.hang_up(BAD_RESULT_GRACE);
+    }
+
     /// Queues the messages that release results and detach segments which are no longer in use.
     pub fn give_back(&mut self) {
         if let Some(lease) = self.lease.upgrade() {
@@ -225,6 +241,8 @@ pub(crate) struct AgentReceiver {
     ahead: VecDeque<io::Result<ToRank>>,
     segments: HashMap<SegmentId, Arc<Segment>>,
     reservations: Option<Arc<Reservations>>,
+    /// The last [`ToRank::Checksum`].
+    checksum: u32,
     lease: Arc<Lease>,
     busy_poll: BusyPoll,
 }
@@ -259,6 +277,7 @@ impl AgentReceiver {
         loop {
             match self.ahead.pop_front().map_or_else(|| self.decode(), |it| it.map(Some))? {
                 Some(ToRank::Attach(_) | ToRank::Reservations(_)) => {}
+                Some(ToRank::Checksum(checksum)) => self.checksum = checksum,
                 Some(ToRank::Detach(id)) => drop(self.segments.remove(&id)),
                 Some(ToRank::Notice(notice)) => {
                     if let Notice::Done { .. } = notice {
@@ -324,10 +343,11 @@ impl AgentReceiver {
         Ok(Region::new(start, span.len as usize))
     }
 
-    /// Wraps a span that the agent has lent, so that dropping the loan releases it.
+    /// Wraps the span that the last notice has lent, so that dropping the loan releases it.
     pub fn borrow(&self, span: Span) -> io::Result<Loan> {
         let (region, lease) = (self.locate(span)?, self.lease.clone());
-        Ok(Loan { region, span, lease, _segment: self.segments.get(&span.segment).cloned() })
+        let _segment = self.segments.get(&span.segment).cloned();
+        Ok(Loan { region, checksum: self.checksum, span, lease, _segment })
     }
 }
 
@@ -335,6 +355,8 @@ impl AgentReceiver {
 #[derive(Debug)]
 pub(crate) struct Loan {
     pub region: Region,
+    /// See [`ToRank::Checksum`].
+    pub checksum: u32,
     span: Span,
     lease: Arc<Lease>,
     _segment: Option<Arc<Segment>>,

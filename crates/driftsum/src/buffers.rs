@@ -1,10 +1,15 @@
 //! One call's bytes: the input as the agent sees it, and the caller's room for the result.
 //!
 //! The rule here is that the caller's buffer holds the whole result on success, and what it held before on any error.
+//! Corrupt memory is no exception: where it makes both impossible, the process ends.
 
 use std::any::Any;
+use std::io::Write;
 use std::ops::Range;
 use std::time::Instant;
+
+use driftsum_ipc::Manifest;
+use driftsum_ipc::checksum::{self, Prefixes};
 
 use crate::agent_channel::Interest;
 use crate::copier::Copier;
@@ -43,6 +48,10 @@ impl Input {
 struct Early {
     attempt: u64,
     ranges: Vec<Range<usize>>,
+    /// What `ranges` contributed to the result's CRC as they were copied.
+    checksum: u32,
+    /// The ranges that earlier attempts wrote to.
+    outdated: Vec<Range<usize>>,
 }
 
 #[derive(Debug)]
@@ -51,6 +60,9 @@ pub(crate) struct Buffers {
     source: Region,
     /// How much of the input the agent may read.
     pub filled: usize,
+    /// The checksums of that much, and how many of them the agent has been given.
+    prefixes: Prefixes,
+    declared: usize,
     /// The schedule for copying the input. `None` means that all of it is due at once.
     pub pace: Option<Pace>,
     /// How much of the result has come, whether or not it could be copied early.
@@ -75,13 +87,14 @@ impl Buffers {
     /// [`Buffers::redirect`]ed.
     pub unsafe fn new(call: RawCall, input: Input, claims: [Option<Claim>; 2]) -> Buffers {
         let streams = matches!(input, Input::Staged(_)) && Some(call.input) == call.output;
-        let filled = if let Input::Lent(bytes) = &input { bytes.len } else { 0 };
         let (source, output, _owner) = (call.input, call.output, call.owner);
         let (pace, heard, early, borrows) = (None, 0, None, output.is_none());
         Buffers {
             input,
             source,
-            filled,
+            filled: 0,
+            prefixes: Prefixes::default(),
+            declared: 0,
             pace,
             heard,
             output,
@@ -106,17 +119,43 @@ impl Buffers {
         Some(pace.due(self.filled, self.heard))
     }
 
-    /// Copies the next chunk of the input, if any is left.
+    /// Makes the checksums of the next chunk of the input, if any is left, and copies it unless it is shared already.
     pub fn fill(&mut self) -> bool {
-        let Input::Staged(copy) = &self.input else { return false };
+        let Some(exported) = self.input.exported() else { return false };
         let most = self.pace.map_or(usize::MAX, |pace| pace.chunk_bytes).min(MAX_CHUNK_BYTES);
-        let chunk = self.filled.max(FIRST_CHUNK_BYTES).min(most);
-        let bytes = self.filled..copy.len.min(self.filled + chunk);
-        copy.prepare(bytes.clone());
-        // SAFETY: `new`'s caller vouched for the source, and the agent reads none of the copy beyond `filled`.
-        unsafe { self.copier.copy(self.source, copy.region(), bytes.clone()) };
+        let chunk =
+            self.filled.max(FIRST_CHUNK_BYTES).min(most).next_multiple_of(Prefixes::BLOCK_BYTES);
+        let bytes = self.filled..exported.len.min(self.filled + chunk);
+        if let Input::Staged(copy) = &self.input {
+            copy.prepare(bytes.clone());
+            // SAFETY: `new`'s caller vouched for the source, and the agent reads none of the copy beyond `filled`.
+            unsafe {
+                self.copier.copy_in(self.source, copy.region(), bytes.clone(), &mut self.prefixes)
+            };
+        } else {
+            // SAFETY: the export keeps its bytes mapped.
+            self.prefixes.append(unsafe { exported.region().part(bytes.clone()).as_slice() });
+        }
         self.filled = bytes.end;
         !bytes.is_empty()
+    }
+
+    /// What the agent must be told along with `filled`.
+    pub fn manifest(&mut self, output_bytes: usize) -> Manifest {
+        let prefixes = self.prefixes.0[self.declared..].to_vec();
+        self.declared += prefixes.len();
+        let is_programs_array = matches!(self.input, Input::Lent(_));
+        Manifest { prefixes, is_programs_array, output_bytes: output_bytes as u64 }
+    }
+
+    /// Whether the agent reads the caller's own array, and that is no longer as it was handed over.
+    pub fn shared_input_has_changed(&self) -> bool {
+        let (Input::Lent(_), [Some(claim), _]) = (&self.input, &self.claims) else { return false };
+        claim.lend().is_some_and(|lent| {
+            // SAFETY: the export keeps its bytes mapped.
+            let input = unsafe { lent.region().part(0..self.filled).as_slice() };
+            !self.prefixes.confirm(input, 0..input.len(), checksum::crc(input))
+        })
     }
 
     /// Copies part of a result that isn't final, if that can be undone.
@@ -134,38 +173,67 @@ impl Buffers {
         }
         let early = self.early.get_or_insert_default();
         if std::mem::replace(&mut early.attempt, attempt) != attempt {
-            early.ranges.clear();
+            early.outdated.append(&mut early.ranges);
+            early.checksum = 0;
         }
         // SAFETY: `new`'s caller vouched for the output, and ours for the result.
-        unsafe { self.copier.copy(result, output, bytes.clone()) };
+        early.checksum ^= unsafe { self.copier.read_out(result, Some(output), bytes.clone()) };
         early.ranges.push(bytes);
     }
 
-    /// Copies whatever the caller doesn't have yet of its part of the final result.
-    pub fn deliver(&mut self, attempt: u64, part: &[u8]) {
-        let Some(output) = self.output else { return };
-        let early = self.early.take().filter(|early| early.attempt == attempt);
-        let mut have = early.map(|early| early.ranges).unwrap_or_default();
-        have.sort_unstable_by_key(|range| range.start);
-        let mut at = 0;
-        for range in have.into_iter().chain(std::iter::once(output.len()..output.len())) {
-            if at < range.start {
-                // SAFETY: `new`'s caller vouched for the output.
-                unsafe { self.copier.copy(Region::of(part), output, at..range.start) };
-            }
-            at = at.max(range.end);
+    /// Copies whatever the caller doesn't have yet of its `part` of the final result. If the part does not have this
+    /// [`checksum`](driftsum_ipc::ToRank::Checksum), it copies nothing more, and returns false.
+    ///
+    /// # Safety
+    /// `result` must be readable.
+    #[must_use]
+    pub unsafe fn deliver(
+        &mut self,
+        attempt: u64,
+        result: Region,
+        part: Range<usize>,
+        checksum: u32,
+    ) -> bool {
+        let (following, part) = ((result.len() - part.end) as u64, result.part(part));
+        let early = self.early.as_ref().filter(|early| early.attempt == attempt);
+        let lacking = gaps(early.map_or(Vec::new(), |early| early.ranges.clone()), part.len());
+        let read_out = |to| {
+            // SAFETY: `new`'s caller vouched for the output, and ours for the result.
+            let read = |gap: &Range<usize>| unsafe { self.copier.read_out(part, to, gap.clone()) };
+            lacking.iter().map(read).fold(0, |all, share| all ^ share)
+        };
+        // Check before the copy too, since there may be nothing to restore the caller's buffer from.
+        let found = read_out(None);
+        if checksum::shift(found ^ early.map_or(0, |early| early.checksum), following) != checksum {
+            return false;
         }
+        if self.output.is_some() && read_out(self.output) != found {
+            crash("a result changed while it was copied");
+        }
+        self.early = None;
+        true
     }
 
     /// Restores the caller's buffer from the staged input. Early copying stops for good, because the caller may now
     /// change the buffer.
     pub fn rewind(&mut self) {
         self.streams = false;
-        if let (Some(_), Some(output), Input::Staged(copy)) =
+        let (Some(early), Some(output), Input::Staged(copy)) =
             (self.early.take(), self.output, &self.input)
-        {
+        else {
+            return;
+        };
+        // The rest of the copy is left out. A bit that has flipped there may be the reason why the call has failed.
+        for range in early.ranges.into_iter().chain(early.outdated) {
+            let (copy, to) = (copy.region(), Some(output));
             // SAFETY: `new`'s caller vouched for the output, and the copy is ours.
-            unsafe { self.copier.copy(copy.region(), output, 0..self.filled) };
+            let is_intact = unsafe {
+                let crc = self.copier.read_out(copy.part(0..range.end), to, range.clone());
+                self.prefixes.confirm(copy.as_slice(), range, crc)
+            };
+            if !is_intact {
+                crash("the copy of a failed call's input no longer has its checksum");
+            }
         }
     }
 
@@ -199,6 +267,29 @@ impl Buffers {
     }
 }
 
+/// The ranges below `len` that none of `ranges` covers.
+fn gaps(mut ranges: Vec<Range<usize>>, len: usize) -> Vec<Range<usize>> {
+    ranges.sort_unstable_by_key(|range| range.start);
+    let (mut gaps, mut at) = (Vec::new(), 0);
+    for range in ranges.into_iter().chain(std::iter::once(len..len)) {
+        gaps.extend((at < range.start).then_some(at..range.start));
+        at = at.max(range.end);
+    }
+    gaps
+}
+
+/// Ends the process, whose buffer holds neither its input nor the result. After an error, the program would take those
+/// bytes for its input.
+fn crash(cause: &str) -> ! {
+    let text =
+        format!("driftsum: memory is corrupt: {cause}. This rank ends. Test this host's memory\n");
+    if cfg!(test) {
+        panic!("{text}");
+    }
+    let _ = std::io::stderr().write_all(text.as_bytes());
+    std::process::abort()
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
@@ -226,8 +317,15 @@ mod tests {
         unsafe { buffers.stream(attempt, Region::of(&[value; 6]), bytes) }
     }
 
-    fn deliver(buffers: &mut Buffers, attempt: u64, value: u8) {
-        buffers.deliver(attempt, &[value; 6]);
+    /// Delivers six times `value`, and claims that the caller will then have `whole`.
+    fn deliver(buffers: &mut Buffers, attempt: u64, value: u8, whole: [u8; 6]) -> bool {
+        // SAFETY: the array lives until the end of the statement.
+        unsafe { buffers.deliver(attempt, Region::of(&[value; 6]), 0..6, checksum::crc(&whole)) }
+    }
+
+    fn flip_in_copy(buffers: &Buffers, at: usize) {
+        // SAFETY: the copy has six bytes, and nothing else uses it.
+        unsafe { *buffers.input.exported().unwrap().export.segment.as_ptr().add(at) ^= 8 };
     }
 
     #[test]
@@ -236,14 +334,46 @@ mod tests {
             stream(buffers, 1, 2, 0..3);
             stream(buffers, 2, 3, 4..5);
             stream(buffers, 2, 3, 1..2);
-            deliver(buffers, 2, 4);
+            assert!(deliver(buffers, 2, 4, [4, 3, 4, 4, 3, 4]));
         });
         assert_eq!(bytes, [4, 3, 4, 4, 3, 4]);
         let bytes = after(|buffers| {
             stream(buffers, 1, 2, 0..3);
-            deliver(buffers, 2, 4);
+            assert!(deliver(buffers, 2, 4, [4; 6]));
         });
         assert_eq!(bytes, [4; 6]);
+    }
+
+    #[test]
+    fn a_result_that_is_damaged_in_an_early_part_or_in_the_rest_leaves_the_input() {
+        for (early, rest) in [(5, 4), (4, 5)] {
+            let bytes = after(|buffers| {
+                stream(buffers, 1, 2, 3..5);
+                stream(buffers, 2, early, 0..2);
+                assert!(!deliver(buffers, 2, rest, [4; 6]));
+                buffers.rewind();
+            });
+            assert_eq!(bytes, [1; 6]);
+        }
+    }
+
+    #[test]
+    fn a_damaged_copy_of_the_input_is_harmless_if_nothing_must_be_restored() {
+        let bytes = after(|buffers| {
+            flip_in_copy(buffers, 1);
+            buffers.rewind();
+        });
+        assert_eq!(bytes, [1; 6]);
+    }
+
+    #[test]
+    #[should_panic = "memory is corrupt"]
+    fn a_damaged_copy_of_the_input_is_never_passed_off_as_the_input() {
+        after(|buffers| {
+            stream(buffers, 1, 2, 0..3);
+            flip_in_copy(buffers, 1);
+            buffers.rewind();
+        });
     }
 
     #[test]

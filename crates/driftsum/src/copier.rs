@@ -1,9 +1,12 @@
-//! How a call's bytes are copied between the caller's memory and the agent's.
+//! How a call's bytes are copied between the caller's memory and the agent's, and their CRCs taken on the way.
 
+use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::thread;
+
+use driftsum_ipc::checksum::{self, Prefixes};
 
 use crate::Region;
 
@@ -11,8 +14,8 @@ use crate::Region;
 const BYTES_PER_THREAD: usize = 4 << 20;
 /// Beyond this many threads, memory bandwidth is the limit.
 const MAX_THREADS: usize = 8;
-/// Threads take pieces of this size from a shared queue, so one that starts late delays the copy little.
-const PIECE_BYTES: usize = 1 << 20;
+/// Threads take tasks of this size from a shared queue, so one that starts late delays the copy little.
+const TASK_BYTES: usize = 1 << 20;
 
 static PROCESSORS: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
@@ -26,24 +29,60 @@ pub(crate) struct Copier {
 }
 
 impl Copier {
-    /// Copies a range of `from` to the same place in `to`. A long one is shared out among threads: it is a result that
-    /// could not be copied before the commit, so the network is idle and the caller waits.
+    /// Copies the next blocks of an input to the same place in `to`, and appends them to `prefixes`.
+    ///
+    /// The program may be writing to `from`, as when one array is in two calls. That must not look like corruption, so each
+    /// piece is read only once.
     ///
     /// # Safety
     /// `from` must be readable and `to` writable, and they must not overlap.
-    pub unsafe fn copy(self, from: Region, to: Region, bytes: Range<usize>) {
-        let in_use = to.len().saturating_mul(self.calls_ahead + 1);
-        // SAFETY: our caller's promise is the same, and no two threads get the same piece.
-        let copy = |piece| unsafe { to.copy_from(from, piece, in_use) };
+    pub unsafe fn copy_in(
+        self,
+        from: Region,
+        to: Region,
+        bytes: Range<usize>,
+        prefixes: &mut Prefixes,
+    ) {
+        let mut room = [MaybeUninit::<u8>::uninit(); checksum::PIECE_BYTES];
+        for piece in cut(bytes, checksum::PIECE_BYTES) {
+            let held = Region::of_mut(&mut room[..piece.len()]);
+            // SAFETY: our caller vouches for both regions, and `held` is written before it is read.
+            unsafe {
+                held.copy_from(from.part(piece.clone()), 0);
+                prefixes.append(held.as_slice());
+                to.part(piece).copy_from(held, self.in_use(to));
+            }
+        }
+    }
+
+    /// Reads a range of `from`, and copies it to the same place in `to` if that is given. Returns what the range
+    /// contributes to the CRC of `from`, as taken after the copy.
+    ///
+    /// A long range is shared out among threads: it is a result that could not be copied before the commit, so the network
+    /// is idle and the caller waits.
+    ///
+    /// # Safety
+    /// `from` must be readable and `to` writable, and they must not overlap.
+    pub unsafe fn read_out(self, from: Region, to: Option<Region>, bytes: Range<usize>) -> u32 {
+        let read = |task: Range<usize>| {
+            let following = (from.len() - task.end) as u64;
+            // SAFETY: our caller's promise is the same, and no two threads get the same task.
+            let crc = cut(task, checksum::PIECE_BYTES).fold(0, |crc, piece| unsafe {
+                let source = from.part(piece.clone());
+                to.inspect(|&to| to.part(piece).copy_from(source, self.in_use(to)));
+                checksum::extend(crc, source.as_slice())
+            });
+            checksum::shift(crc, following)
+        };
         let wanted = (bytes.len() / BYTES_PER_THREAD).min(MAX_THREADS);
         if wanted < 2 {
-            return copy(bytes);
+            return read(bytes);
         }
-        let next = AtomicUsize::new(bytes.start);
+        let (next, all) = (AtomicUsize::new(bytes.start), AtomicU32::new(0));
         let work = || {
-            let starts = std::iter::repeat_with(|| next.fetch_add(PIECE_BYTES, Ordering::Relaxed));
+            let starts = std::iter::repeat_with(|| next.fetch_add(TASK_BYTES, Ordering::Relaxed));
             for start in starts.take_while(|&start| start < bytes.end) {
-                copy(start..bytes.end.min(start + PIECE_BYTES));
+                all.fetch_xor(read(start..bytes.end.min(start + TASK_BYTES)), Ordering::Relaxed);
             }
         };
         thread::scope(|scope| {
@@ -54,7 +93,17 @@ impl Copier {
             }
             work();
         });
+        all.into_inner()
     }
+
+    /// How many bytes compete for the cache while `to` is written.
+    fn in_use(self, to: Region) -> usize {
+        to.len().saturating_mul(self.calls_ahead + 1)
+    }
+}
+
+fn cut(bytes: Range<usize>, most: usize) -> impl Iterator<Item = Range<usize>> {
+    bytes.clone().step_by(most).map(move |start| start..bytes.end.min(start + most))
 }
 
 #[cfg(test)]
@@ -66,9 +115,14 @@ mod tests {
         let from = Vec::from_iter((0..5 * BYTES_PER_THREAD).map(|at| (at % 251 + 1) as u8));
         let (mut to, bytes) = (vec![0; from.len()], 3..from.len() - 70);
         // SAFETY: both vectors outlive the copy.
-        unsafe {
-            Copier::default().copy(Region::of(&from), Region::of_mut(&mut to), bytes.clone())
+        let share = unsafe {
+            Copier::default().read_out(
+                Region::of(&from),
+                Some(Region::of_mut(&mut to)),
+                bytes.clone(),
+            )
         };
+        assert_eq!(share, checksum::shift(checksum::crc(&from[bytes.clone()]), 70));
         assert!(to == [&[0; 3], &from[bytes], &[0; 70]].concat());
     }
 }

@@ -1,6 +1,6 @@
 //! Carries the application's state from a donor to newcomers, as provisional broadcasts.
 //!
-//! The first broadcast gives the number of parts and their total size. The rest are pieces of one stream: each part's
+//! The first broadcast gives the number of parts, their total size and their CRC. The rest are pieces of one stream: each part's
 //! length, and then the parts. Only a window of pieces is under way, so the donor never copies the whole state, and a
 //! newcomer holds one copy of it.
 
@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Instant;
 
+use driftsum_ipc::checksum;
 use driftsum_protocol::{Collective, DataType};
 use parking_lot::Mutex;
 
@@ -54,27 +55,33 @@ impl Transfer<'_> {
     pub fn send(&self, parts: Option<&[Part]>) -> Result<()> {
         let slices = Vec::from_iter(parts.unwrap_or_default().iter().map(|it| (**it).as_ref()));
         let lengths = Vec::from_iter(slices.iter().flat_map(|it| (it.len() as u64).to_le_bytes()));
+        let crc = crc_of(&slices);
         let mut stream = VecDeque::from_iter([&lengths[..]].into_iter().chain(slices));
         let total = stream.iter().map(|slice| slice.len()).sum::<usize>();
         let count = parts.map_or(NO_STATE, |parts| parts.len() as u64);
 
-        let header = [count, total as u64].map(u64::to_le_bytes);
+        let header = [count, total as u64, crc].map(u64::to_le_bytes);
         let fill = |piece: &mut [u8]| piece.copy_from_slice(header.as_flattened());
-        self.broadcast(2 * WORD, fill, |_| Ok(()))?;
+        self.broadcast(3 * WORD, fill, |_| Ok(()))?;
         self.stream(total, |piece| gather(&mut stream, piece), |_| Ok(()))
     }
 
     pub fn receive(&self) -> Result<Option<Vec<Vec<u8>>>> {
-        let mut header = [0; 2 * WORD];
-        self.broadcast(2 * WORD, |_| {}, |mut piece| piece.read_exact(&mut header))?;
-        let [count, total] = [0, 1].map(|at| u64::from_le_bytes(header.as_chunks().0[at]));
+        let mut header = [0; 3 * WORD];
+        self.broadcast(3 * WORD, |_| {}, |mut piece| piece.read_exact(&mut header))?;
+        let [count, total, crc] = [0, 1, 2].map(|at| u64::from_le_bytes(header.as_chunks().0[at]));
         if count == NO_STATE {
             return Ok(None);
         }
         let mut parts = Assembly::new(count as usize);
         self.stream(total as usize, |_| {}, |piece| parts.extend(piece))?;
         let broken = || Error::config("the donor's state is not as long as it had announced");
-        parts.finish().ok_or_else(broken).map(Some)
+        let parts = parts.finish().ok_or_else(broken)?;
+        let changed = "the state changed on its way from the donor: memory is corrupt on one of the two \
+                       hosts, or another thread of the donor wrote to what `save` had returned";
+        (crc_of(&parts) == crc)
+            .then_some(Some(parts))
+            .ok_or_else(|| Error::new(ErrorKind::Aborted, changed))
     }
 
     /// Broadcasts the state itself, which alone postpones the deadline.
@@ -128,6 +135,14 @@ impl Transfer<'_> {
         // SAFETY: the call keeps the piece alive, and nothing else touches it until the call has succeeded.
         unsafe { self.session.submit(&self.member, call, Caller::GoesOn) }
     }
+}
+
+/// Each call guards its own piece. This also guards the pieces while they wait, before and after their calls.
+fn crc_of(parts: &[impl AsRef<[u8]>]) -> u64 {
+    let with_length = |crc, part: &[u8]| {
+        checksum::extend(checksum::extend(crc, &(part.len() as u64).to_le_bytes()), part)
+    };
+    parts.iter().map(AsRef::as_ref).fold(0, with_length).into()
 }
 
 /// Fills `piece` from the front of `stream`, which has enough.

@@ -50,6 +50,11 @@ impl Region {
         fits.then(|| Region::new(self.start.wrapping_add(bytes.start), bytes.len()))
     }
 
+    /// Some of these bytes. The range must lie within them.
+    pub(crate) fn part(self, bytes: Range<usize>) -> Region {
+        self.get(bytes).expect("the range fits")
+    }
+
     /// # Safety
     /// The bytes must be readable, and not change, for `'a`.
     pub(crate) unsafe fn as_slice<'a>(self) -> &'a [u8] {
@@ -60,14 +65,14 @@ impl Region {
         unsafe { std::slice::from_raw_parts(self.start, self.len) }
     }
 
-    /// Copies a range from `source` to the same place here. `in_use` is as for [`driftsum_ipc::copy_part`].
+    /// Copies `source`, which is as long, to here. `in_use` is as for [`driftsum_ipc::copy_part`].
     ///
     /// # Safety
     /// `source` must be readable and `self` writable, and they must not overlap.
-    pub(crate) unsafe fn copy_from(self, source: Region, bytes: Range<usize>, in_use: usize) {
-        let (to, from) = self.get(bytes.clone()).zip(source.get(bytes)).expect("the range fits");
-        // SAFETY: both regions hold the range, and the caller vouches for them.
-        unsafe { driftsum_ipc::copy_part(from.start, to.start, to.len, in_use) }
+    pub(crate) unsafe fn copy_from(self, source: Region, in_use: usize) {
+        assert_eq!(self.len, source.len, "a copy is as long as its source");
+        // SAFETY: the caller vouches for both regions.
+        unsafe { driftsum_ipc::copy_part(source.start, self.start, self.len, in_use) }
     }
 }
 

@@ -7,6 +7,7 @@
 pub mod auth;
 mod busy_poll;
 mod channel;
+pub mod checksum;
 mod copy;
 mod daemon;
 pub mod headroom;
@@ -25,7 +26,7 @@ pub use copy::copy_part;
 pub use daemon::spawn as spawn_daemon;
 pub use launch::{Connection, LIFELINE_VARIABLE, PriorRuns, connect, inherit, socket_address};
 pub use mapping::HUGE_PAGE_BYTES;
-pub use message::{MAX_SEGMENTS, SegmentId, Silence, Span, ToAgent, ToRank};
+pub use message::{MAX_SEGMENTS, Manifest, SegmentId, Silence, Span, ToAgent, ToRank};
 pub use nearby::{find_program, is_trusted};
 pub use options::{
     DEFAULT_PORT, FALLBACK_PORTS, MAX_JOB_NAME_BYTES, Options, REPORT_START_AFTER, RUN_VARIABLE,

@@ -47,6 +47,21 @@ pub enum ToAgent {
     Expect(u64),
     /// What it means from now on if the connection ends with no `Close`, as it does when the process calls `_exit`.
     IfSilent(Silence),
+    /// Comes just before each `Call` and `Filled`, and is about that call.
+    Manifest(Manifest),
+    /// A result did not have its [`ToRank::Checksum`]. The agent ends.
+    BadResult,
+}
+
+/// What the agent needs to guard a call's bytes against corrupt memory.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The [`crate::checksum::Prefixes`] of the blocks that have been filled since the call's last manifest.
+    pub prefixes: Vec<u32>,
+    /// Whether the input is the program's own shared array, and no copy.
+    pub is_programs_array: bool,
+    /// How much of the host's result will be this rank's.
+    pub output_bytes: u64,
 }
 
 /// See [`ToAgent::IfSilent`]. A rank that has closed puts its `Close` off while its process may be failing.
@@ -72,4 +87,7 @@ pub enum ToRank {
     Notice(Notice<Span>),
     /// The first message. The segment of the agent's [`crate::headroom::Reservations`] comes along.
     Reservations(SegmentId),
+    /// Comes just before each `Done` with a result. It is what the rank's part contributes to the CRC of the host's whole
+    /// result: see [`crate::checksum::shift`].
+    Checksum(u32),
 }

@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 
+use driftsum_ipc::checksum::PIECE_BYTES;
 use driftsum_protocol::{Op, Reduction, pairwise};
 
 use super::kernels::Kernels;
@@ -17,7 +18,15 @@ thread_local! {
 
 /// Reduces `parts` in the fixed order. A partial sum is written in the widened type (float32 for 16-bit floats). If
 /// `members` is given, this is the root of the sum tree, and the same pass converts it to the callers' type.
-pub fn sum(how: Reduction, parts: &[(u32, &[u8])], members: Option<u32>, out: &mut [u8]) {
+///
+/// `written` gets each piece of `out` in turn, while that and its operands are still in the cache.
+pub fn sum(
+    how: Reduction,
+    parts: &[(u32, &[u8])],
+    members: Option<u32>,
+    out: &mut [u8],
+    mut written: impl FnMut(&[u8]),
+) {
     let wide_bytes = (how.elements * how.dtype.widened().bytes()) as usize;
     let forks = &mut Vec::with_capacity(parts.len());
     let leaf = &mut |part: &_| Term::leaf(part, wide_bytes);
@@ -29,15 +38,20 @@ pub fn sum(how: Reduction, parts: &[(u32, &[u8])], members: Option<u32>, out: &m
     let divisor = members.filter(|_| how.op == Op::Avg).map(|members| members.max(1));
     let growth = wide_bytes / out.len();
     SPARE.with_borrow_mut(|spare| {
-        for (at, out) in (0..).step_by(STRIP_BYTES).zip(out.chunks_mut(STRIP_BYTES / growth)) {
-            if members.is_none() {
-                tree.evaluate(root, at, out, spare);
-            } else {
-                let (wide, spare) = spare.split_at_mut(STRIP_BYTES);
-                let wide = &mut wide[..growth * out.len()];
-                tree.evaluate(root, at, wide, spare);
-                (tree.kernels.finish)(out, wide, divisor);
+        for (start, piece) in (0..).step_by(PIECE_BYTES).zip(out.chunks_mut(PIECE_BYTES / growth)) {
+            for (at, out) in
+                (start..).step_by(STRIP_BYTES).zip(piece.chunks_mut(STRIP_BYTES / growth))
+            {
+                if members.is_none() {
+                    tree.evaluate(root, at, out, spare);
+                } else {
+                    let (wide, spare) = spare.split_at_mut(STRIP_BYTES);
+                    let wide = &mut wide[..growth * out.len()];
+                    tree.evaluate(root, at, wide, spare);
+                    (tree.kernels.finish)(out, wide, divisor);
+                }
             }
+            written(piece);
         }
     });
 }

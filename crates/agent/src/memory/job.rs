@@ -7,19 +7,21 @@ use super::{Buffer, Value};
 /// A value to compute, and perhaps to copy into a result.
 pub struct Job {
     value: Value,
-    /// The result and offset to copy the value to. `None` if it is computed in place, or belongs in no result.
-    copy_to: Option<(Buffer, u64)>,
+    /// The result and offset where the value belongs, if any.
+    place: Option<(Buffer, u64)>,
+    /// False if it is computed in that place.
+    must_copy: bool,
 }
 
 impl Job {
     pub(super) fn sum(value: Value) -> Job {
-        Job { value, copy_to: None }
+        Job { value, place: None, must_copy: false }
     }
 
     pub(super) fn store(value: Value, buffer: &Buffer, offset: u64) -> Job {
         let buffer = buffer.placed();
-        let copy_to = (!value.aim_at(&buffer, offset)).then_some((buffer, offset));
-        Job { value, copy_to }
+        let must_copy = !value.aim_at(&buffer, offset);
+        Job { value, place: Some((buffer, offset)), must_copy }
     }
 
     /// The size of its output.
@@ -28,9 +30,11 @@ impl Job {
     }
 
     /// Does the work.
-    pub fn run(self) {
-        let bytes = self.value.bytes();
-        if let Some((buffer, offset)) = self.copy_to {
+    pub fn run(mut self) {
+        let (crc, bytes) = (self.value.checksum(), self.value.bytes());
+        let Some((buffer, offset)) = self.place else { return };
+        buffer.record(offset, bytes.len(), crc);
+        if self.must_copy {
             let to = buffer.prepare(offset, bytes.len());
             // SAFETY: `prepare` has checked the bounds, and `buffer` keeps our writable mapping alive. Each part is
             // stored once, and nobody reads it before this has run, so the source lies elsewhere too.

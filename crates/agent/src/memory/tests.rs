@@ -1,5 +1,7 @@
 //! Every type and operation, against a reference that works on one element at a time.
 
+use std::sync::Arc;
+
 use driftsum_protocol::DataType::{self, *};
 use driftsum_protocol::{Op, pairwise};
 use half::{bf16, f16};
@@ -150,7 +152,7 @@ fn the_deepest_tree_has_room() {
 #[test]
 fn a_value_that_stops_borrowing_survives_the_rank_writing_again() {
     let segment = Arc::new(Segment::create(100).unwrap());
-    let input = Input::new(Some(&segment), segment.span(10, 50)).unwrap();
+    let input = Input::new(Some(&segment), segment.span(10, 50)).unwrap().with_checksums();
     let mut value = HostMemory::default().read(&input, 0..50);
     value.stop_borrowing();
     // SAFETY: the segment has 100 bytes, and no slice of it is alive.

@@ -5,14 +5,17 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
+use driftsum_ipc::checksum::Prefixes;
 use driftsum_ipc::{
-    ExitRecord, MAX_SEGMENTS, Receiver, Segment, SegmentId, Sender, Silence, Span, ToAgent, ToRank,
-    headroom, split,
+    ExitRecord, MAX_SEGMENTS, Manifest, Receiver, Segment, SegmentId, Sender, Silence, Span,
+    ToAgent, ToRank, headroom, split,
 };
 use driftsum_protocol::local::{Completed, Notice, Request};
+use driftsum_protocol::{GroupId, Step};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::memory::{Buffer, Input, free_idle_blocks};
+use crate::memory::corruption::{self, Damage};
+use crate::memory::{Buffer, Input, InputChecks, free_idle_blocks};
 
 /// Translates between the spans that a rank names and the memory that the node uses.
 pub struct RankConnection {
@@ -27,6 +30,9 @@ pub struct RankConnection {
     /// The results lent to the rank: one buffer for each loan of the span that has not been released.
     loans: BTreeMap<Span, Vec<Buffer>>,
     lease: Option<OwnedFd>,
+    /// It is about the next request.
+    manifest: Manifest,
+    unanswered: BTreeMap<(GroupId, Step), Unanswered>,
     wants_partials: bool,
     /// Output: the largest [`ToAgent::Expect`] since the caller last took this.
     pub expected_bytes: Option<u64>,
@@ -34,6 +40,13 @@ pub struct RankConnection {
     pub silence: Silence,
     /// Output: what came with that message.
     pub exit_record: Option<ExitRecord>,
+}
+
+/// What is needed to guard a call's bytes.
+struct Unanswered {
+    checks: Arc<InputChecks>,
+    input_bytes: u64,
+    output_bytes: u64,
 }
 
 /// Keeps a closed connection's results alive while the rank may still read them: see [`ToAgent::Lease`].
@@ -64,6 +77,8 @@ impl RankConnection {
             ours,
             loans,
             lease,
+            manifest: Manifest::default(),
+            unanswered: BTreeMap::new(),
             wants_partials,
             expected_bytes: None,
             silence: Silence::Crash,
@@ -104,6 +119,8 @@ impl RankConnection {
                         Silence::Crash | Silence::Close => None,
                     };
                 }
+                ToAgent::Manifest(manifest) => self.manifest = manifest,
+                ToAgent::BadResult => corruption::stop(Damage::Result),
                 ToAgent::Request(request) => {
                     if let Request::Call { input, .. } = &request
                         && let Some(file) = self.unmapped.remove(&input.segment)
@@ -116,11 +133,37 @@ impl RankConnection {
                         false => Input::new(self.theirs.get(&span.segment), span),
                     };
                     let outside = || invalid("a buffer lies outside the shared memory");
-                    return resolve(request, find).ok_or_else(outside).map(Some);
+                    let request = resolve(request, find).ok_or_else(outside)?;
+                    return self.apply_manifest(&request).map(|()| Some(request));
                 }
             }
         }
         Ok(None)
+    }
+
+    /// Gives an input its checksums, before the node hears that it may read the bytes.
+    fn apply_manifest(&mut self, request: &Request<Input>) -> io::Result<()> {
+        let Manifest { prefixes, is_programs_array, output_bytes } =
+            std::mem::take(&mut self.manifest);
+        let (call, filled) = match *request {
+            Request::Call { group, step, ref input, filled, .. } => {
+                let (checks, input_bytes) = (input.checks.clone(), input.size());
+                self.unanswered
+                    .insert((group, step), Unanswered { checks, input_bytes, output_bytes });
+                ((group, step), filled)
+            }
+            Request::Filled { group, step, filled } => ((group, step), filled),
+            Request::Rejoin { .. } => {
+                self.unanswered.clear();
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        // A call may fail while the rank is still filling it.
+        let Some(call) = self.unanswered.get(&call) else { return Ok(()) };
+        let blocks = filled.min(call.input_bytes).div_ceil(Prefixes::BLOCK_BYTES as u64);
+        let fits = call.checks.append(&prefixes, is_programs_array) as u64 == blocks;
+        fits.then_some(()).ok_or_else(|| invalid("an input's checksums don't fit its bytes"))
     }
 
     /// Queues a notice.
@@ -131,6 +174,13 @@ impl RankConnection {
                 Notice::Partial { group, step, attempt, result: self.show(&result), bytes }
             }
             Notice::Done { group, step, outcome } => {
+                if let Some(call) = self.unanswered.remove(&(group, step)) {
+                    call.checks.end();
+                    if let Ok(Completed { result, offset, .. }) = &outcome {
+                        let part = *offset..offset.saturating_add(call.output_bytes);
+                        self.sender.push(&ToRank::Checksum(result.checksum(part)));
+                    }
+                }
                 let outcome = outcome.map(
                     |Completed { result, offset, attempt, missing, trouble, host_rate }| {
                         Completed {

@@ -129,7 +129,9 @@ impl Job {
     }
 
     pub fn request(&mut self, rank: Rank, request: Request<Span>) {
-        let find = |span: Span| Input::new(Some(&INPUTS), INPUTS.span(0, span.len));
+        let find = |span: Span| {
+            Input::new(Some(&INPUTS), INPUTS.span(0, span.len)).map(Input::with_checksums)
+        };
         let request = resolve(request, find).filter(|_| self.steps.contains_key(&rank));
         let Some(request) = request else { return };
         if matches!(request, Request::Close) {

@@ -257,7 +257,7 @@ fn a_burst_of_frames_of_all_sizes_arrives_whole_and_holds_a_bounded_number_of_bu
     // SAFETY: that is the whole segment, and nothing else uses it yet.
     let bytes = unsafe { std::slice::from_raw_parts_mut(segment.as_ptr(), 20 << 20) };
     blake3::Hasher::new().finalize_xof().fill(bytes);
-    let input = Input::new(Some(&segment), segment.span(0, 20 << 20)).unwrap();
+    let input = Input::new(Some(&segment), segment.span(0, 20 << 20)).unwrap().with_checksums();
     // The longest payloads start just before the end of a window of registered memory.
     let payload = |number: u32| {
         let (start, len) = match u64::from(number) {

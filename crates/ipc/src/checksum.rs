@@ -1,0 +1,146 @@
+//! The CRC-32C that goes with every payload, from a rank's input to another rank's result.
+//!
+//! Ranks and agents cut the same bytes at different places. A CRC is linear, so they can still compare what they have
+//! seen without reading anything twice: the CRC of `a` followed by `b` is `shift(crc(a), b.len()) ^ crc(b)`.
+
+use std::ops::Range;
+
+use crc_fast::{CrcAlgorithm, Digest};
+
+/// The exit code of an agent that has found its host's memory to be corrupt.
+pub const CORRUPT_EXIT_CODE: u8 = 86;
+
+/// The exit code of an agent that has found a shared array changed during its call, most likely by the program.
+pub const CHANGED_INPUT_EXIT_CODE: u8 = 87;
+
+/// Work on this many bytes at a time leaves them in the nearest caches for their CRC.
+pub const PIECE_BYTES: usize = 16 << 10;
+
+/// The CRC-32C of `bytes`.
+pub fn crc(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// The CRC of some bytes whose CRC is `so_far`, followed by `bytes`. The CRC of no bytes is 0.
+pub fn extend(so_far: u32, bytes: &[u8]) -> u32 {
+    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, (!so_far).into());
+    digest.update(bytes);
+    digest.finalize() as u32
+}
+
+/// What bytes with this CRC contribute to the CRC of a whole, in which `following` more bytes come after them. The XOR
+/// of all parts' contributions, in any order, is the whole's CRC.
+///
+/// `crc_fast::checksum_combine` would do, but it builds matrices at each call, which takes longer than reading a slice.
+pub fn shift(mut crc: u32, following: u64) -> u32 {
+    for (powers, digit) in POWERS.iter().zip(following.to_le_bytes()) {
+        if crc != 0 && digit != 0 {
+            crc = multiply(crc, powers[usize::from(digit)]);
+        }
+    }
+    crc
+}
+
+/// The product of two polynomials, modulo that of CRC-32C. The highest bit is the coefficient of x^0.
+const fn multiply(mut a: u32, mut b: u32) -> u32 {
+    const POLYNOMIAL: u32 = 0x82f6_3b78;
+    let mut product = 0;
+    while a != 0 {
+        product ^= b & (a >> 31).wrapping_neg();
+        (a, b) = (a << 1, (b >> 1) ^ (POLYNOMIAL & (b & 1).wrapping_neg()));
+    }
+    product
+}
+
+/// `POWERS[place][digit]` is the factor for `digit * 256^place` following bytes.
+static POWERS: [[u32; 256]; 8] = {
+    const ONE: u32 = 1 << 31;
+    let (mut powers, mut base, mut at) = ([[ONE; 256]; 8], ONE >> 8, 0);
+    while at < 8 * 256 {
+        let (place, digit) = (at / 256, at % 256);
+        let next = multiply(powers[place][digit], base);
+        match digit {
+            255 => base = next,
+            _ => powers[place][digit + 1] = next,
+        }
+        at += 1;
+    }
+    powers
+};
+
+/// The CRC of an input up to the end of each of its blocks. The rank makes them before anybody knows where the input
+/// will be sliced, and any slice can be checked by reading only to the ends of its first and last blocks.
+#[derive(Clone, Debug, Default)]
+pub struct Prefixes(pub Vec<u32>);
+
+impl Prefixes {
+    /// Only an input's last block may be shorter.
+    pub const BLOCK_BYTES: usize = 4 << 10;
+
+    /// Takes in the input's next blocks.
+    pub fn append(&mut self, bytes: &[u8]) {
+        for block in bytes.chunks(Prefixes::BLOCK_BYTES) {
+            self.0.push(extend(self.0.last().copied().unwrap_or(0), block));
+        }
+    }
+
+    /// Whether `range` of `input`, which was read with this CRC, is as it was when it was appended.
+    pub fn confirm(&self, input: &[u8], range: Range<usize>, crc: u32) -> bool {
+        let blocks = range.start / Prefixes::BLOCK_BYTES..range.end.div_ceil(Prefixes::BLOCK_BYTES);
+        let before = &input[blocks.start * Prefixes::BLOCK_BYTES..range.start];
+        let after = &input[range.end..input.len().min(blocks.end * Prefixes::BLOCK_BYTES)];
+        let up_to =
+            |block: usize| block.checked_sub(1).map_or(Some(0), |at| self.0.get(at).copied());
+        let Some(start) = up_to(blocks.start) else { return false };
+        let found = extend(shift(extend(start, before), range.len() as u64) ^ crc, after);
+        Some(found) == up_to(blocks.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn noise(len: usize) -> Vec<u8> {
+        let mut bytes = vec![0; len];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn shifting_agrees_with_the_library_at_any_distance() {
+        for following in (0..63).map(|bits| 0x7b3d_91c5_e7a2_4f69 >> bits) {
+            let expected =
+                crc_fast::checksum_combine(CrcAlgorithm::Crc32Iscsi, 0x1234_5678, 0, following);
+            assert_eq!(u64::from(shift(0x1234_5678, following)), expected);
+        }
+    }
+
+    #[test]
+    fn parts_give_the_crc_of_the_whole() {
+        let bytes = noise(70_000);
+        for cut in [0, 1, 255, 256, 4097, 69_999, 70_000] {
+            let (a, b) = bytes.split_at(cut);
+            assert_eq!(extend(crc(a), b), crc(&bytes));
+            assert_eq!(shift(crc(a), b.len() as u64) ^ crc(b), crc(&bytes));
+        }
+    }
+
+    #[test]
+    fn any_range_is_confirmed_unless_one_of_its_bits_has_flipped() {
+        let (mut input, mut prefixes) = (noise(13_000), Prefixes::default());
+        input.chunks(8192).for_each(|chunk| prefixes.append(chunk));
+        let cuts = [0, 1, 4095, 4096, 4097, 8192, 12_500, 13_000];
+        for range in cuts.into_iter().flat_map(|start| cuts.map(|end| start..end)) {
+            let confirms =
+                |input: &[u8]| prefixes.confirm(input, range.clone(), crc(&input[range.clone()]));
+            for at in range.clone().step_by(499).chain(range.clone().last()) {
+                assert!(confirms(&input));
+                input[at] ^= 1 << (at % 8);
+                assert!(!confirms(&input), "{at} in {range:?}");
+                input[at] ^= 1 << (at % 8);
+            }
+        }
+        assert!(!Prefixes::default().confirm(&input, 0..1, crc(&input[..1])));
+    }
+}

@@ -1,0 +1,266 @@
+"""A bit that flips in an agent's memory or in shared memory ends the agent, and spoils no result.
+
+The tests fill arrays with numbers of their own, look for those in a process that they have started,
+and change one through /proc/PID/mem.
+"""
+
+import contextlib
+import ctypes
+import os
+import random
+import signal
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import MEMORY, pause, until
+
+import driftsum
+
+CORRUPT, CHANGED_INPUT = 86, 87
+PR_SET_CHILD_SUBREAPER = 36
+SIZE = 600_000
+# Any sum of these is exact, and differs from every other.
+VALUES = [1234.5625, 2469.25, 4939.125, 9879.75]
+RUN = 256
+
+
+def places(pid, value, shared=None):
+    """Addresses in the middle of runs of `value`, in the memory that a process can write to."""
+    run, found = np.full(RUN, value, np.float32).tobytes(), []
+    with open(f"/proc/{pid}/mem", "rb", 0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            addresses, mode = line.split()[:2]
+            if not mode.startswith("rw") or shared not in (None, mode.endswith("s")):
+                continue
+            start, end = (int(it, 16) for it in addresses.split("-"))
+            # Results lie at the start of their segments, and reading the rest would allocate it.
+            for chunk in range(start, min(end, start + (32 << 20)), 1 << 16):
+                with contextlib.suppress(OSError):
+                    at = os.pread(memory.fileno(), min(1 << 16, end - chunk), chunk).find(run)
+                    found += [chunk + at + len(run) // 2] if at >= 0 else []
+    return found
+
+
+def flip(pid, addresses):
+    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
+        for address in addresses:
+            [byte] = os.pread(memory.fileno(), 1, address)
+            os.pwrite(memory.fileno(), bytes([byte ^ 1]), address)
+
+
+def flip_in_the_middle(pid, value, shared):
+    found = places(pid, value, shared)
+    flip(pid, [found[len(found) // 2]])
+
+
+@pytest.fixture
+def start(launch, tmp_path):
+    """Like `launch`, but rank 0 adopts its agent, and so can learn how that ends."""
+
+    def adopt(_):
+        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+        os.environ["DRIFTSUM_LOG_FILE"] = str(tmp_path / "log")
+
+    def start(layout, **settings):
+        job = launch(layout, init=False, **settings)
+        job[0].run(adopt)
+        job.init()
+        return job
+
+    return start
+
+
+@pytest.fixture
+def assert_ended(tmp_path):
+    def assert_ended(job, agent, code, text):
+        assert job[0].run(lambda _: os.waitstatus_to_exitcode(os.waitpid(agent, 0)[1])) == code
+        assert text in (tmp_path / "log").read_text()
+
+    return assert_ended
+
+
+def begin(comm, collective="all_reduce", shared=False, dtype=np.float32):
+    """Starts a call in which rank 0 both gives and gets, where the collective allows that."""
+    array = MEMORY.array = comm.empty(SIZE, dtype) if shared else np.empty(SIZE, dtype)
+    array[:] = VALUES[comm.rank]
+    parts = comm.world_size
+    out = MEMORY.out = np.zeros(
+        {"reduce_scatter": SIZE // parts, "scatter": SIZE // parts, "all_to_all": SIZE}.get(
+            collective, SIZE * parts
+        ),
+        dtype,
+    )
+    MEMORY.handle = {
+        "all_reduce": lambda: comm.all_reduce_async(array),
+        "borrow": lambda: comm.all_reduce_async(array, borrow=True),
+        "broadcast": lambda: comm.broadcast_async(array),
+        "reduce_scatter": lambda: comm.reduce_scatter_async(out, array),
+        "all_gather": lambda: comm.all_gather_async(out, array),
+        "all_to_all": lambda: comm.all_to_all_async(out, array),
+        "gather": lambda: comm.gather_async(None if comm.rank else out, array),
+        "scatter": lambda: comm.scatter_async(out, None if comm.rank else array),
+        "send": lambda: comm.recv_async(array, 0) if comm.rank else comm.send_async(array, 1),
+    }[collective]()
+
+
+def fail(comm):
+    """The call's error. Its arrays must be as they were."""
+    with pytest.raises(driftsum.Error) as caught:
+        MEMORY.handle.wait()
+    assert (MEMORY.array == MEMORY.array.dtype.type(VALUES[comm.rank])).all()
+    assert not MEMORY.out.any()
+    return type(caught.value), str(caught.value)
+
+
+COLLECTIVES = ["all_reduce", "reduce_scatter", "all_gather", "all_to_all", "gather", "scatter"]
+
+
+@pytest.mark.parametrize("collective", [*COLLECTIVES, "broadcast", "send"])
+def test_a_flip_in_the_copy_of_an_input_fails_the_call_everywhere(start, assert_ended, collective):
+    job = start([[0], [1]], timeout=10)
+    pause(agent := job.agent(0))
+    job.run(lambda comm: begin(comm, collective))
+    flip_in_the_middle(job[0].process.pid, VALUES[0], shared=True)
+    os.kill(agent, signal.SIGCONT)
+    assert job.run(fail)[0][0] is driftsum.AgentLost
+    assert_ended(job, agent, CORRUPT, "memory is corrupt: the copy of a rank's input")
+
+
+@pytest.mark.parametrize("layout", [[[0], [1]], [[0, 1]]])
+def test_writing_to_a_shared_array_in_flight_gets_an_error_that_says_so(
+    start, assert_ended, layout
+):
+    job = start(layout, timeout=10)
+    pause(agent := job.agent(0))
+    job.run(lambda comm: begin(comm, shared=True))
+    job[0].run(lambda _: MEMORY.array[7:8].fill(0))
+    os.kill(agent, signal.SIGCONT)
+    job[0].start(lambda _: MEMORY.handle.wait())
+    job[0].error(driftsum.AgentLost, "shared array changed while the call was in flight")
+    job[1].run(fail)
+    assert_ended(job, agent, CHANGED_INPUT, "a shared array changed while its call was in flight")
+
+
+def test_an_ordinary_array_that_changes_while_it_is_copied_is_not_taken_for_corruption(launch):
+    def sum_one_array_many_times_at_once(comm):
+        array = np.ones(4 * SIZE, np.int32)
+        return [it.wait().step for it in [comm.all_reduce_async(array) for _ in range(40)]]
+
+    assert launch([[0], [1]]).run(sum_one_array_many_times_at_once) == [list(range(40))] * 2
+
+
+@pytest.mark.parametrize("encrypt", [False, True])
+@pytest.mark.parametrize(
+    ("layout", "operand"),
+    [([[0], [1], [2]], VALUES[2]), ([[0], [1], [2, 3]], VALUES[2] + VALUES[3])],
+    ids=["an input", "a partial sum"],
+)
+def test_a_flip_in_an_operand_that_waits_for_a_late_rank(
+    start, assert_ended, layout, operand, encrypt
+):
+    job = start(layout, timeout=10, encrypt=encrypt)
+    agent = job.agent(0)
+    job.run(begin, [0, *layout[2]])
+    # A flip before a frame's check would only have it sent again. So wait until all have come.
+    sizes = [0]
+    while not sizes[-1] or len(set(sizes[-3:])) > 1:
+        time.sleep(0.2)
+        sizes.append(len(places(agent, operand, shared=False)))
+    flip(agent, places(agent, operand, shared=False))
+    job[1].run(begin)
+    assert job.run(fail)[0][0] is driftsum.AgentLost
+    assert_ended(job, agent, CORRUPT, "memory is corrupt: a sum or a frame that the agent holds")
+
+
+@pytest.mark.parametrize(
+    ("collective", "shared", "value"),
+    [
+        ("all_reduce", False, VALUES[0] + VALUES[1]),
+        ("all_reduce", True, VALUES[0] + VALUES[1]),
+        ("borrow", False, VALUES[0] + VALUES[1]),
+        ("reduce_scatter", False, VALUES[0] + VALUES[1]),
+        ("all_gather", False, VALUES[1]),
+        ("all_to_all", True, VALUES[1]),
+        ("gather", False, VALUES[0]),
+    ],
+)
+def test_a_flip_in_a_result_is_never_returned_and_the_rank_can_go_on(
+    start, assert_ended, collective, shared, value
+):
+    job = start([[0], [1], [2]], max_missing=1)
+    agent = job.agent(0)
+
+    def begin_in_a_pair(comm):
+        MEMORY.pair = comm.group([0, 1])
+        begin(MEMORY.pair, collective, shared)
+
+    job[0].run(begin_in_a_pair)
+    job[0].pause()
+    job[1].run(begin_in_a_pair)
+    job[1].run(lambda _: MEMORY.handle.wait().step)
+    flip_in_the_middle(agent, value, shared=True)
+    job[0].resume()
+    kind, text = job[0].run(fail)
+    assert kind is driftsum.AgentLost and "memory is corrupt" in text
+    assert_ended(job, agent, CORRUPT, "memory is corrupt: a result in shared memory")
+
+    def sum_with_everyone(comm):
+        while comm.all_reduce(array := np.ones(3)).missing:
+            pass
+        return array.tolist()
+
+    job[0].start(lambda comm: (comm.rejoin(), sum_with_everyone(comm))[1])
+    job.start(sum_with_everyone, [1, 2])
+    assert job.results() == [[3, 3, 3]] * 3
+
+
+@pytest.mark.parametrize("encrypt", [False, True])
+def test_training_stays_right_while_bits_flip_at_random(launch, tmp_path, encrypt):
+    """Flips hit whatever is there: sums in the making, frames on their way, results, and heals."""
+    layout, state_value = [[0, 1], [2], [3]], 777.125
+
+    def train(comm):
+        state = np.full(4 * SIZE, state_value, np.float32)
+
+        def load(parts):
+            assert (np.frombuffer(parts[0], np.float32) == state_value).all()
+
+        def update():
+            total = sum(value for rank, value in enumerate(VALUES) if rank in attempt.members)
+            assert all((array == total).all() for array in arrays)
+
+        comm.share_state(lambda: [state], load)
+        arrays = [np.empty(4 * SIZE, np.float32), comm.empty(4 * SIZE)]
+        while True:
+            with comm.iteration(update) as attempt:
+                for array in arrays:
+                    array[:] = VALUES[comm.rank]
+                    comm.all_reduce_async(array)
+                is_over = np.array(
+                    [(tmp_path / "enough").exists() and not attempt.missing], np.int8
+                )
+                comm.all_reduce(is_over, op="min")
+            if attempt.committed and is_over[0]:
+                return comm.committed
+
+    def crashes():
+        return (tmp_path / "log").read_text().count("memory is corrupt")
+
+    def flip_and_count():
+        assert not any(rank.is_done() and [rank.result()] for rank in job)
+        for agent in job.agents():
+            with contextlib.suppress(OSError, IndexError):
+                if b"DRIFTSUM_LOG_FILE" in Path(f"/proc/{agent}/environ").read_bytes():
+                    flip(agent, random.choices(places(agent, random.choice(targets)), k=3))
+        return crashes() >= 8
+
+    job = launch(layout, init=False, replica_size=1, max_missing=2, encrypt=encrypt)
+    job.run(lambda _: os.environ.update(DRIFTSUM_LOG_FILE=str(tmp_path / "log")), [0, 1])
+    job.init()
+    targets = [VALUES[0] + VALUES[1], VALUES[2], VALUES[3], sum(VALUES), state_value]
+    job.start(train)
+    until(flip_and_count)
+    (tmp_path / "enough").touch()
+    assert len(set(job.results())) == 1
