@@ -135,7 +135,7 @@ fn framing_takes_at_most_20_bytes() {
 fn encrypted_frames_show_only_their_lengths_and_never_repeat() {
     let two = write(Format::Encrypted, &vec![Some(vec![0; 100]); 2], &[]);
     let (first, second) = two.split_at(two.len() / 2);
-    assert_eq!(first.len(), 40 + empty_packet().encoded_bytes() + 100);
+    assert_eq!(first.len(), 44 + empty_packet().encoded_bytes() + 100);
     let lengths = Format::Encrypted.prefix_bytes();
     assert!(first[lengths..].windows(4).zip(second[lengths..].windows(4)).all(|(a, b)| a != b));
 }
