@@ -160,6 +160,33 @@ def test_ranks_that_close_in_a_handler_can_start_a_new_job(tmp_path, options):
     assert code == 0 and output.count("began at 0") == 2, output
 
 
+@pytest.mark.parametrize("cleanup", ["comm.close()", "pass"])
+def test_a_job_whose_ranks_all_fail_midway_is_started_again(tmp_path, cleanup):
+    script = f"""
+        comm = driftsum.init(replica_size=1)
+        try:
+            train(comm, 2)
+            if os.environ.get("DRIFTSUM_RUN", "0") == "0":
+                sys.exit(3)
+        finally:
+            {cleanup}
+    """
+    code, output = run(tmp_path, "-n2 --restart-job", script)
+    assert code == 0 and output.count("began at 0") == 2, output
+
+
+def test_the_next_job_waits_for_the_port_of_one_that_a_slow_rank_has_closed(tmp_path):
+    script = """
+        for job in "first", "second":
+            with driftsum.init(replica_size=1, job=job) as comm:
+                train(comm, 2)
+            # An agent itself waits only 5 s for its port.
+            time.sleep(8 * ((comm.rank, job) == (0, "first")))
+    """
+    code, output = run(tmp_path, "-n2 --restart", script)
+    assert code == 0 and "failed" not in output and output.count("began at 0") == 2, output
+
+
 def test_a_forked_worker_that_closes_has_left_for_good(tmp_path):
     """`multiprocessing` ends it by `os._exit`, and its parent outlives the job."""
     script = """
