@@ -124,5 +124,5 @@ def test_a_rank_that_closes_on_its_way_out_of_an_error_is_waited_for(build, tmp_
 
 
 def test_a_job_that_fails_after_closing_is_not_trained_again(build, tmp_path):
-    code, output = run_cleanup(build, tmp_path, "--restart", "after")
+    code, output = run_cleanup(build, tmp_path, "--restart-job", "after")
     assert code and output.count("[0] reached 6") == 1, output

@@ -75,9 +75,10 @@ def run(folder, options, *parts, **variables):
     return finish(folder, start(folder, options, "python", "-c", program(*parts), **variables))
 
 
-def test_a_job_that_fails_after_closing_is_not_trained_again(tmp_path):
+@pytest.mark.parametrize("option", ["--restart", "--restart-job"])
+def test_a_job_that_fails_after_closing_is_not_trained_again(tmp_path, option):
     script = "train(comm, 5); comm.close(); sys.exit(3)"
-    code, output = run(tmp_path, "-n2 --restart --max-restarts=1", AFTER_THE_AGENT, script)
+    code, output = run(tmp_path, f"-n2 {option} --max-restarts=1", AFTER_THE_AGENT, script)
     assert code and output.count("began at 0") == 1, output
 
 
@@ -87,14 +88,12 @@ def test_a_job_whose_agent_died_as_it_closed_is_not_trained_again(tmp_path):
     assert code and output.count("began at 0") == 1, output
 
 
-# Rank 0 dies once the agent of the job that it has just closed is gone.
+# Rank 0 dies after closing a job.
 DIES_AFTER = """
 def do(job, is_fatal=False):
     with driftsum.init(replica_size=1, job=job) as comm:
         train(comm, 2)
-        agent = comm.agent_pid
     if is_fatal and comm.rank == 0:
-        wait_for_exit(agent)
         sys.exit(3)
 """
 
@@ -285,6 +284,9 @@ def test_restarts_go_on_after_the_job_has_recovered_from_too_many_missing(tmp_pa
         train_on(3)
         if (comm.rank, life) == (2, 0):
             comm.close()
+            # The peers hear of a close at the next `init`.
+            del os.environ["DRIFTSUM_PORT"], os.environ["DRIFTSUM_SEEDS"]
+            driftsum.init(rank=0, world_size=1, job="another")
             wait_for(lambda: len(list(pathlib.Path().glob("told *"))) == 2)
             os._exit(1)
         train_on(6)
