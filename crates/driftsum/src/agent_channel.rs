@@ -307,6 +307,11 @@ impl AgentReceiver {
         freed
     }
 
+    /// Whether [`AgentReceiver::read_ahead`] has come to the end of the connection.
+    pub fn has_ended(&self) -> bool {
+        self.ahead.back().is_some_and(|it| it.is_err())
+    }
+
     /// Whether a `Partial` that has yet to be taken lies in this segment. A `Done` can't, since its result is on loan.
     fn is_named_ahead(&self, id: SegmentId) -> bool {
         self.ahead.iter().any(

@@ -22,7 +22,6 @@ struct Plan {
     environment: Vec<*mut c_char>,
     stdin: OwnedFd,
     stdout: OwnedFd,
-    caller_mask: libc::sigset_t,
     /// Output: why the program could not be run, or 0.
     errno: c_int,
 }
@@ -43,8 +42,6 @@ pub fn spawn(command: &[OsString], stdin: BorrowedFd, hidden: &[&str]) -> io::Re
         // Above the standard streams, in case the caller has closed those.
         stdin: fcntl_dupfd_cloexec(stdin, 3)?,
         stdout: fcntl_dupfd_cloexec(File::create("/dev/null")?, 3)?,
-        // SAFETY: a set of signals is only bits.
-        caller_mask: unsafe { mem::zeroed() },
         errno: 0,
     };
     let mut stack = Vec::<u128>::with_capacity(STACK_BYTES / size_of::<u128>());
@@ -52,13 +49,13 @@ pub fn spawn(command: &[OsString], stdin: BorrowedFd, hidden: &[&str]) -> io::Re
     // SAFETY: `CLONE_VFORK` suspends this thread until the middle process has ended. So the plan and the stack outlive that
     // process, and it alone uses them and this thread's `errno`. With all signals blocked, no handler runs in it.
     let middle = unsafe {
-        let mut all = mem::zeroed();
+        let (mut all, mut caller_mask) = (mem::zeroed(), mem::zeroed());
         libc::sigfillset(&mut all);
-        libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut plan.caller_mask);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut caller_mask);
         let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD;
         let pid = libc::clone(run_middle, top.cast(), flags, (&raw mut plan).cast());
         let middle = Pid::from_raw(pid.max(0)).ok_or_else(io::Error::last_os_error);
-        libc::pthread_sigmask(libc::SIG_SETMASK, &plan.caller_mask, null_mut());
+        libc::pthread_sigmask(libc::SIG_SETMASK, &caller_mask, null_mut());
         middle?
     };
     // A caller that ignores SIGCHLD has no child to wait for, which is no failure.
@@ -79,7 +76,8 @@ extern "C" fn run_middle(plan: *mut c_void) -> c_int {
         libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
         let mut attributes = mem::zeroed();
         libc::posix_spawnattr_init(&mut attributes);
-        libc::posix_spawnattr_setsigmask(&mut attributes, &plan.caller_mask);
+        // No signal is blocked in the program, whichever the calling thread blocks.
+        libc::posix_spawnattr_setsigmask(&mut attributes, &mem::zeroed());
         libc::posix_spawnattr_setflags(&mut attributes, libc::POSIX_SPAWN_SETSIGMASK as _);
         let (arguments, environment) = (plan.arguments.as_ptr(), plan.environment.as_ptr());
         plan.errno =

@@ -1,8 +1,11 @@
-//! The thread that frees shared memory while the program makes no calls.
+//! The thread that frees shared memory, and replaces a dead agent, while the program makes no calls.
 //!
 //! Shared pages last as long as any process maps them, and only a call reads from the agent or writes to it. So without
 //! this thread an idle rank would keep the segments that its agent has freed, and the agent those that the rank has.
-//! It acts on no notice and runs none of the program's code, so the program learns of everything when it would have.
+//! While the agent lives it acts on no notice, and it runs none of the program's code.
+//!
+//! A rank of a transactional job may hold the last copy of its shard, and only an agent can offer that to the others. If
+//! it waited for the end of a long evaluation, the job might give the state up meanwhile.
 
 use std::mem::MaybeUninit;
 use std::sync::{Arc, mpsc};
@@ -10,12 +13,16 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use super::Session;
+use super::{JoinState, Session};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// How many sweeps the program has to replace a dead agent itself.
+const SWEEPS_WITHOUT_AGENT: u32 = 3;
+/// How long one try at that lasts. The program's threads wait for it.
+const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Sweeper {
-    /// The thread ends when this is dropped. It never waits on a `parking_lot` lock or condition, since a forked child
+    /// The thread ends when this is dropped. While the agent lives it never waits on a `parking_lot` lock, since a forked child
     /// would inherit its entry in that crate's table of waiting threads.
     keep_going: mpsc::SyncSender<()>,
     thread: JoinHandle<()>,
@@ -27,10 +34,16 @@ impl Sweeper {
         let (keep_going, stop) = mpsc::sync_channel(0);
         let run = move || {
             let _ = stop.recv();
+            let mut sweeps_without_agent = 0;
             while stop.recv_timeout(SWEEP_EVERY) == Err(mpsc::RecvTimeoutError::Timeout)
                 && !main_thread_has_ended()
             {
                 session.sweep();
+                sweeps_without_agent =
+                    if session.lacks_an_agent() { sweeps_without_agent + 1 } else { 0 };
+                if sweeps_without_agent >= SWEEPS_WITHOUT_AGENT {
+                    session.offer_state();
+                }
             }
         };
         let builder = thread::Builder::new().name("driftsum-sweep".into());
@@ -51,6 +64,23 @@ impl Sweeper {
 }
 
 impl Session {
+    /// Whether the rank holds a state, and its agent has died.
+    fn lacks_an_agent(&self) -> bool {
+        self.state.try_lock().is_some_and(|state| {
+            let has_ended = state.from_agent.as_ref().is_some_and(|it| it.has_ended());
+            state.participant.holding().state.is_some()
+                && state.participant.failure().is_none()
+                && (has_ended || matches!(state.join_state, JoinState::Lost(_)))
+        })
+    }
+
+    fn offer_state(&self) {
+        let mut state = self.state.lock();
+        self.catch_up(&mut state);
+        // The next sweep tries again, and the program's next entering reports what is wrong.
+        let _ = self.replace_lost_agent(&mut state, None, Instant::now() + CONNECT_WITHIN);
+    }
+
     /// Skips whatever another thread is using. Unmapping takes long, so it happens outside the locks.
     fn sweep(&self) {
         drop(self.staging.try_lock().map(|mut staging| staging.take_idle(Instant::now())));
