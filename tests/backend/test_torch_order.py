@@ -25,6 +25,7 @@ import driftsum.torch  # noqa: E402
 from driftsum.torch._backend import collectives as _collectives  # noqa: E402
 from driftsum.torch._backend import staging as _staging  # noqa: E402
 from driftsum.torch._backend import task as _task  # noqa: E402
+from driftsum.torch._backend.group import ProcessGroup  # noqa: E402
 from driftsum.torch._backend.registration import group_or_default  # noqa: E402
 
 
@@ -624,7 +625,7 @@ def test_reductions_of_rare_types_are_right_or_refused(job):
         with pytest.raises(ValueError, match="root is 2"):
             dist.group.WORLD.reduce([tensor], options(root=2))
 
-        unsorted = group_or_default(None).subgroup([1, 0], "unsorted", "")
+        unsorted = ProcessGroup(group_or_default(None)._context, [1, 0])
         unsorted.reduce_scatter_single(out := torch.empty(1, dtype=torch.uint32), wide()).wait()
         assert out.item() == [10, 6][dist.get_rank()]
         with torch.inference_mode():

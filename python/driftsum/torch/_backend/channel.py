@@ -1,5 +1,6 @@
 """The library's collectives, for flat tensors on any device, with PyTorch's numbering of ranks."""
 
+import warnings
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from functools import cache, partial
@@ -21,6 +22,7 @@ Wait = Callable[[], driftsum.Report]
 If the call's output is on the `meta` device, the result is borrowed instead: see `result_of`.
 """
 
+_PARTIAL_SUM = "a replica is out, so a SUM across replicas lacks it. Use AVG for a mean"
 _Bytes = npt.NDArray[np.uint8]
 _REDUCIBLE = {
     getattr(torch, name): name
@@ -52,10 +54,8 @@ class Channel:
         self.size = len(ranks)
         position = {rank: index for index, rank in enumerate(sorted(ranks))}
         self._positions = [position[rank] for rank in ranks]
-        self._in_order = self.ranks == sorted(ranks)
+        self.in_order = self.ranks == sorted(ranks)
         self.rank = self._positions.index(self._group.rank)
-        self.gathers_as_is = self._in_order and not self.spans_replicas
-        """Whether an `all_gather`'s rows are never rearranged, and so can be borrowed."""
 
     def all_reduce(self, flat: torch.Tensor, op: Op, out: torch.Tensor | None = None) -> Wait:
         """Fails if the result lacks a rank and PyTorch would mistake it for the full sum."""
@@ -65,8 +65,8 @@ class Channel:
             return wait if policy.transactional and op != "sum" else lambda: self._whole(wait())
 
         def call(channel: Channel) -> Wait:
-            if op == "sum" and channel is not self:
-                policy.note_partial("a SUM across replicas lacks it. Use AVG for a mean")
+            if op == "sum" and channel is not self and not policy.partial_sums:
+                warnings.warn(_PARTIAL_SUM, stacklevel=1)
             # The steps of an attempt leave its absent replicas out by themselves.
             channel = self if policy.phase is Phase.BODY else channel
             return channel.all_reduce_members(flat, op, out)
@@ -83,7 +83,7 @@ class Channel:
 
     def reduce_scatter(self, out: torch.Tensor, flat: torch.Tensor, op: Op) -> Wait:
         dtype = _dtype_name(flat)
-        if not self._in_order:
+        if not self.in_order:
             flat = torch.cat(self.arranged(flat.view(self.size, out.numel()).unbind()))
         return self._call(
             out,
@@ -100,30 +100,7 @@ class Channel:
             rows.data.copy_(torch.stack([rows[position] for position in self._positions]))
             return report
 
-        return wait if self._in_order else wait_and_order
-
-    def all_gather_present(self, out: torch.Tensor, flat: torch.Tensor) -> Wait:
-        """Under `Replica`, an absent rank's part is a copy of a present one's."""
-
-        def call(channel: Channel) -> Wait:
-            if channel is self:
-                return self.all_gather(out, flat)
-            self._policy.note_partial("an all_gather across replicas has copies in its places")
-            rows = flat.new_empty(channel.size, flat.numel())
-            wait = channel.all_gather(rows.view(-1), flat)
-
-            def wait_and_fill() -> driftsum.Report:
-                report, row_of = wait(), dict(zip(channel.ranks, rows, strict=True))
-                for rank, row in zip(self.ranks, out.view(self.size, flat.numel()), strict=True):
-                    source = (
-                        rank if rank in row_of else self._policy.substitute(rank, channel.ranks)
-                    )
-                    row.data.copy_(row_of[source])
-                return report
-
-            return wait_and_fill
-
-        return self._among_present(call)
+        return wait if self.in_order else wait_and_order
 
     def arranged(self, parts: Sequence[torch.Tensor]) -> list[torch.Tensor]:
         """Reorders one part for each rank into the order that the next four methods use."""

@@ -12,6 +12,7 @@ from torch.distributed import ReduceOp
 
 from driftsum import Op
 from driftsum.torch._backend.channel import Channel, result_of
+from driftsum.torch._backend.staging import unwrapped
 from driftsum.torch._backend.task import Operation
 
 _NATIVE: dict[str, Op] = {"SUM": "sum", "AVG": "avg", "MIN": "min", "MAX": "max"}
@@ -35,7 +36,8 @@ def _operation(function: Callable[_Arguments, Operation]) -> Callable[_Arguments
     def snapshot(item: Any) -> Any:
         if isinstance(item, list | tuple):
             return [snapshot(it) for it in item]
-        return item.data if isinstance(item, Tensor) and item.layout == torch.strided else item
+        is_dense = isinstance(item, Tensor) and item.layout == torch.strided
+        return unwrapped(item).data if is_dense else item
 
     @functools.wraps(function)
     def start(*args: _Arguments.args, **named: _Arguments.kwargs) -> Operation:
@@ -156,9 +158,9 @@ def all_gather(
         if is_even:
             out = _room_for_all(channel, parts, flat)
             out = _like(out) if is_coalesced and _are_adjacent(parts) else out
-            if channel.gathers_as_is and not _are_adjacent(parts):
+            if channel.in_order and not _are_adjacent(parts):
                 out = _borrowed_for(out)
-            wait = channel.all_gather_present(out, flat)
+            wait = channel.all_gather(out, flat)
         else:
             _require(
                 len(parts) == channel.size and parts[channel.rank].nbytes == flat.nbytes,

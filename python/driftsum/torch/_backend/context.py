@@ -1,9 +1,11 @@
-"""What all of a process's groups share."""
+"""What all of a process's groups in one job share."""
 
 import atexit
 import os
 import sys
 import weakref
+import zlib
+from collections import Counter
 from collections.abc import Sequence
 
 import torch.distributed as dist
@@ -38,6 +40,7 @@ class Context:
         self._lines = weakref.WeakValueDictionary[int, Line]()
         self._world_lines = weakref.WeakValueDictionary[int, Line]()
         self._troubles = Troubles()
+        self._groups_made = Counter[tuple[int, str]]()
         self.backends: set[object] = set()
         """Those that have not been destroyed. PyTorch may hold only a C++ pointer to them."""
         self.policy = Policy(comm)
@@ -47,12 +50,17 @@ class Context:
         origins.watch_callbacks()
         atexit.register(self._at_exit)
 
-    def channel(self, ranks: Sequence[int] | None, name: str, title: str = "") -> Channel:
-        """The group of `ranks`, or the world. Groups with different names have their own steps.
+    def name_of_group(self, ranks: Sequence[int] | None, label: str) -> str:
+        """The nth group of these ranks, in this order, has the same name on all its members.
 
-        `driftsum status` shows the `title`, if there is one. All ranks must give the same.
+        `driftsum status` shows the part before the brackets.
         """
-        name = f"{title} (torch {name})" if title else f"torch {name}"
+        digest = zlib.crc32(repr(list(ranks or ())).encode())
+        self._groups_made[digest, label] += 1
+        return f"{label or 'torch'} ({digest:08x}.{self._groups_made[digest, label]})"
+
+    def channel(self, ranks: Sequence[int] | None, name: str) -> Channel:
+        """The group of `ranks`, or the world. Groups with different names have their own steps."""
 
         def open_group(some: Sequence[int]) -> driftsum.Group:
             is_world = ranks is None and len(some) == self.comm.world_size

@@ -5,15 +5,14 @@ checks for debugging, and strings such as `"cpu:gloo,cuda:driftsum"`. Older vers
 can't subclass `Backend` in Python. There our `ProcessGroup` replaces theirs, for every device.
 """
 
-import sys
 from collections.abc import Callable
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import Backend, DebugLevel, Store, get_debug_level
-from torch.distributed.distributed_c10d import BackendConfig
 
+from driftsum.torch._backend import callers
 from driftsum.torch._backend.group import NAME, ProcessGroup
 from driftsum.torch._backend.recorder import recorder
 from driftsum.torch._backend.work import uncompiled
@@ -47,10 +46,9 @@ class DeviceBackend(Backend):
         """Every rank of this group calls it, but only those in `ranks` get a backend."""
         if self.rank() not in ranks:
             return None
-        description = getattr(opts, "group_desc", "undefined")
-        group = self.group.subgroup(ranks, opts.group_name, description)
-        group.configure(description, opts._timeout)
-        return DeviceBackend(group)
+        members = [self.group.observer.ranks[rank] for rank in ranks]
+        asked = opts.group_name, getattr(opts, "group_desc", ""), opts._timeout
+        return DeviceBackend(ProcessGroup.as_asked(self.group._context, members, *asked))
 
     def shutdown(self) -> None:
         """`destroy_process_group` calls this. The group is freed once its operations have ended."""
@@ -130,9 +128,5 @@ def _is_mixed() -> bool:
 
     A factory is told neither the backend string nor its device, so this looks at its callers.
     """
-    frame = sys._getframe().f_back
-    while frame:
-        if isinstance(config := frame.f_locals.get("backend_config"), BackendConfig):
-            return any(name != NAME for name in config.get_device_backend_map().values())
-        frame = frame.f_back
-    return False
+    config = callers.variable("distributed_c10d", "backend_config")
+    return bool(config) and set(config.get_device_backend_map().values()) != {NAME}

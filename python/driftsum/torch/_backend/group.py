@@ -3,8 +3,8 @@
 # Each method of the base class has overloads for convenience, which only C++ resolves.
 # mypy: disable-error-code="override, assignment"
 
-import inspect
 import math
+import re
 import threading
 import warnings
 import weakref
@@ -20,7 +20,7 @@ from torch.distributed.constants import default_pg_timeout
 from torch.distributed.distributed_c10d import _world
 
 import driftsum
-from driftsum.torch._backend import collectives, setup, stand_ins
+from driftsum.torch._backend import callers, collectives, setup, stand_ins
 from driftsum.torch._backend.channel import Channel
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.line import Line
@@ -33,7 +33,7 @@ from driftsum.torch._backend.work import Work, uncompiled
 
 NAME = "driftsum"
 _TAGS = 1 << 64
-_NEEDS = {"SUM": Need.COUNTED, "PREMUL_SUM": Need.COUNTED}
+_NEEDS = {"SUM": Need.SUM, "PREMUL_SUM": Need.SUM}
 _NEEDS |= dict.fromkeys(("AVG", "MIN", "MAX"), Need.ANY)
 _ASYNC_SAVE_THREAD = "AsyncCheckpointExecutor"
 _ASYNC_SAVE_IN_LOOP = (
@@ -53,23 +53,18 @@ class ProcessGroup(dist.ProcessGroup):
     supports_coalescing = False
     supports_splitting = False
 
-    def __init__(
-        self, context: Context, ranks: Sequence[int] | None, name: str, description: str = ""
-    ) -> None:
-        """`ranks` is None for the default group. `description` is PyTorch's `group_desc`."""
-        # A mesh describes its groups alike on all ranks. A user may not.
-        dimension = description.removeprefix("mesh_") if description.startswith("mesh_") else ""
-        self._main_channel = channel = context.channel(ranks, name, dimension)
+    def __init__(self, context: Context, ranks: Sequence[int] | None, label: str = "") -> None:
+        """`ranks` is None for the whole job's group. All members must give the same `label`."""
+        self._name = context.name_of_group(ranks, label)
+        self._main_channel = channel = context.channel(ranks, self._name)
         super().__init__(channel.rank, channel.size)
-        self._context = context
-        self._is_default = ranks is None
-        self._name, self._dimension = name, dimension
-        self.observer = Observer(channel.ranks, name)
+        self._context, self._is_world = context, ranks is None
+        self.observer = Observer(channel.ranks, label)
         self.recorder: Recorder | None = None
         """Set if PyTorch's flight recorder can't see this group."""
         self._main_line = self._new_line(channel)
         self._asides: dict[str, tuple[Channel, Line]] = {}
-        self._message_lines = weakref.WeakValueDictionary[tuple[int, int, int], Line]()
+        self._message_lines = weakref.WeakValueDictionary[object, Line]()
 
     @property
     def _channel(self) -> Channel:
@@ -91,20 +86,22 @@ class ProcessGroup(dist.ProcessGroup):
         if self._context.policy.is_in_loop and main.size > 1:
             warnings.warn(_ASYNC_SAVE_IN_LOOP, stacklevel=1)
             raise driftsum.ConfigError(_ASYNC_SAVE_IN_LOOP)
-        channel, line = self._aside(main.ranks, "async_save")
+        channel, line = self._aside("async_save")
         channel.timeout_s = main.timeout_s
         return channel, line
 
-    def configure(self, description: str, timeout: timedelta) -> None:
-        """Takes the options that PyTorch was given for this group."""
-        self.setGroupDesc(description)
+    @classmethod
+    def as_asked(
+        cls, context: Context, ranks: Sequence[int] | None, name: str, desc: str, timeout: timedelta
+    ) -> "ProcessGroup":
+        """With the name, the description and the timeout that PyTorch has for it."""
+        # A mesh describes its groups alike on all ranks. A user may not.
+        dimension = desc.removeprefix("mesh_") if desc.startswith("mesh_") else ""
+        group = cls(context, ranks, dimension if is_generated(name) else name)
+        group.observer.name, group.observer.description = name, desc
         if chosen(timeout):
-            self.set_timeout(timeout)
-
-    def subgroup(self, ranks: Sequence[int], name: str, description: str) -> "ProcessGroup":
-        """`ranks` are numbered as in this group."""
-        members = [self._channel.ranks[rank] for rank in ranks]
-        return ProcessGroup(self._context, members, name, description)
+            group.set_timeout(timeout)
+        return group
 
     @property
     def timeout(self) -> timedelta:
@@ -118,10 +115,10 @@ class ProcessGroup(dist.ProcessGroup):
         if tensors[0].layout == torch.strided:
             return self.allreduce_coalesced(tensors, opts)
         operation = collectives.all_reduce_sparse(self._channel, tensors[0], _op(opts))
-        return self._start(operation, tensors)
+        return self._start(operation, opts, tensors)
 
     def allreduce_coalesced(self, tensors: Tensors, opts: Any = None) -> Work:
-        return self._reduce(tensors, _op(opts), keep=True)
+        return self._reduce(tensors, opts, keep=True)
 
     def average_members(self, tensor: Tensor) -> Work:
         """Averages over the members of the step, even if that is not every rank."""
@@ -135,11 +132,11 @@ class ProcessGroup(dist.ProcessGroup):
     def reduce(self, tensors: Tensors, opts: Any) -> Work:
         if not 0 <= (root := opts.rootRank) < self.size():
             raise driftsum.InvalidArgument(f"root is {root}, but must be 0 to {self.size() - 1}")
-        return self._reduce(tensors, _op(opts), keep=root == self.rank())
+        return self._reduce(tensors, opts, keep=root == self.rank())
 
     def reduce_scatter(self, outputs: Tensors, inputs: Sequence[Tensors], opts: Any = None) -> Work:
         operation = collectives.reduce_scatter(self._channel, outputs, inputs, _op(opts))
-        return self._start(operation, outputs, _flattened(inputs))
+        return self._start(operation, opts, outputs, _flattened(inputs))
 
     def reduce_scatter_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
         return self.reduce_scatter([output], [[input]], opts)
@@ -152,35 +149,35 @@ class ProcessGroup(dist.ProcessGroup):
     def allgather(self, outputs: Sequence[Tensors], inputs: Tensors, opts: Any = None) -> Work:
         if isinstance(inputs, Tensor):
             outputs, inputs = [outputs], [inputs]
-        is_even = all(len({part.numel() for part in parts}) <= 1 for parts in outputs)
         return self._start(
             self._gather_statistics(outputs[0], inputs)
             if self._is_batch_norm_without_some()
             else collectives.all_gather(self._channel, outputs, inputs),
+            opts,
             _flattened(outputs),
             inputs,
-            need=Need.COUNTED if is_even else Need.ALL,
+            need=Need.GATHER,
             stand_in=stand_ins.own_copies(outputs, inputs),
             left_out=self._gather_alone(outputs, inputs),
         )
 
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
-        return self.allgather([[output]], [input])
+        return self.allgather([[output]], [input], opts)
 
     def all_gather_single_coalesced(
         self, outputs: Tensors, inputs: Tensors, opts: Any = None
     ) -> Work:
-        return self.allgather([[tensor] for tensor in outputs], inputs)
+        return self.allgather([[tensor] for tensor in outputs], inputs, opts)
 
     def allgather_coalesced(
-        self, outputs_by_rank: Sequence[Tensors], inputs: Tensors, opts: Any = None
+        self, by_rank: Sequence[Tensors], inputs: Tensors, opts: Any = None
     ) -> Work:
-        return self.allgather(list(zip(*outputs_by_rank, strict=True)), inputs)
+        return self.allgather(list(zip(*by_rank, strict=True)), inputs, opts)
 
     def gather(self, outputs: Sequence[Tensors], inputs: Tensors, opts: Any) -> Work:
         parts = _flattened(outputs) if opts.rootRank == self.rank() else []
         operation = collectives.gather(self._channel, parts, inputs[0], opts.rootRank)
-        return self._start(operation, parts, inputs)
+        return self._start(operation, opts, parts, inputs, need=Need.GATHER)
 
     def gather_single(self, output: Tensor, input: Tensor, opts: Any) -> Work:
         return self.gather([[output]], [input], opts)
@@ -189,19 +186,19 @@ class ProcessGroup(dist.ProcessGroup):
         tensors, root = _listed(tensors), getattr(opts, "rootRank", opts)
         operation = collectives.broadcast(self._channel, tensors, root)
         stand_in = stand_ins.nothing if root == self.rank() else None
-        return self._start(operation, tensors, stand_in=stand_in)
+        return self._start(operation, opts, tensors, stand_in=stand_in)
 
     def scatter(self, outputs: Tensors, inputs: Sequence[Tensors], opts: Any) -> Work:
         parts = _flattened(inputs)
         operation = collectives.scatter(self._channel, outputs[0], parts, opts.rootRank)
         if self._context.policy.phase not in (Phase.SET_UP, Phase.BEHIND):
-            return self._start(operation, outputs, parts)
+            return self._start(operation, opts, outputs, parts)
         own_part = setup.own_part(outputs[0], self.rank())
-        return self._start(operation, outputs, parts, left_out=own_part)
+        return self._start(operation, opts, outputs, parts, left_out=own_part)
 
     def alltoall(self, outputs: Tensors, inputs: Tensors, opts: Any = None) -> Work:
         operation = collectives.all_to_all(self._channel, outputs, inputs)
-        return self._start(operation, outputs, inputs)
+        return self._start(operation, opts, outputs, inputs)
 
     def all_to_all_single(
         self,
@@ -217,20 +214,17 @@ class ProcessGroup(dist.ProcessGroup):
 
         outputs, inputs = parts(output, output_sizes), parts(input, input_sizes)
         operation = collectives.all_to_all(self._channel, outputs, inputs)
-        return self._start(operation, [output], [input])
+        return self._start(operation, opts, [output], [input])
 
     def barrier(self, opts: Any = None) -> Work:
-        # Unless the caller gave one, the options' timeout is negative.
-        seconds = max(opts.timeout.total_seconds(), 0) if opts else 0
-        operation = collectives.barrier(self._channel)
-        return self._start(operation, [], need=Need.ANY, timeout_s=seconds or None)
+        return self._start(collectives.barrier(self._channel), opts, [], need=Need.ANY)
 
     def monitored_barrier(self, timeout: timedelta, wait_all_ranks: bool = False) -> None:
         """Every rank that arrives names all that don't. A failure uses no step of the group."""
-        channel, line = self._aside(self._channel.ranks, "monitored barrier")
+        channel, line = self._aside("monitored barrier")
         channel.timeout_s = timeout.total_seconds()
         try:
-            self._start(collectives.barrier(channel), [], need=Need.ANY, line=line).wait()
+            self._start(collectives.barrier(channel), None, [], need=Need.ANY, line=line).wait()
         except (driftsum.Timeout, driftsum.TooManyMissing, driftsum.NoQuorum) as error:
             line.give_up()
             me = channel.ranks[channel.rank]
@@ -240,23 +234,10 @@ class ProcessGroup(dist.ProcessGroup):
             raise driftsum.Timeout(f"{text}monitoredBarrier in time", error.step, absent) from error
 
     def send(self, tensors: Tensors, destination: int, tag: int) -> Work:
-        awaited: Future[None] = Future()
-        operation = collectives.send(self._channel, tensors, destination, tag % _TAGS, awaited)
-        line = self._messages(self.rank(), destination, tag)
-        return self._start(
-            operation,
-            tensors,
-            stand_in=stand_ins.nothing,
-            line=line,
-            to=destination,
-            awaited=awaited,
-        )
+        return self._message(collectives.send, tensors, destination, tag, stand_ins.nothing)
 
     def recv(self, tensors: Tensors, source: int, tag: int) -> Work:
-        awaited: Future[None] = Future()
-        operation = collectives.recv(self._channel, tensors, source, tag % _TAGS, awaited)
-        line = self._messages(source, self.rank(), tag)
-        return self._start(operation, tensors, line=line, to=source, awaited=awaited)
+        return self._message(collectives.recv, tensors, source, tag, None)
 
     def recv_anysource(self, tensors: Tensors, tag: int) -> NoReturn:
         raise NotImplementedError("driftsum's recv needs to be told the source rank")
@@ -264,6 +245,7 @@ class ProcessGroup(dist.ProcessGroup):
     def _start(
         self,
         operation: Operation,
+        opts: Any,
         outputs: Tensors,
         inputs: Tensors = (),
         *,
@@ -273,40 +255,34 @@ class ProcessGroup(dist.ProcessGroup):
         line: Line | None = None,
         to: int | None = None,
         awaited: Future[None] | None = None,
-        timeout_s: float | None = None,
     ) -> Work:
         """Starts a call of the script's, if the policy admits it. `to` is a message's other end.
 
         `stand_in` writes the outputs after an abort, and `left_out` if the call isn't made at all.
         """
-        policy, channel = self._context.policy, self._channel
-        spans = channel.spans_replicas
+        policy, (channel, usual_line) = self._context.policy, self._sequence()
+        ranks, spans = channel.ranks, channel.spans_replicas
         if to is not None and spans:
-            spans = policy.spans_replicas(
-                [channel.ranks[channel.rank], *channel.ranks[to : to + 1]]
-            )
+            spans = policy.spans_replicas(ranks := [ranks[channel.rank], *ranks[to : to + 1]])
         name = operation.__name__  # type: ignore[attr-defined]
-        if not policy.admit(name, need, spans, inputs or outputs):
+        if not policy.admit(name, need, ranks, spans, inputs or outputs):
             operation = collectives.leave_out(left_out)
-        work = (line or self._line).start(operation, outputs, inputs, stand_in, awaited, timeout_s)
+        work = (line or usual_line).start(operation, outputs, inputs, stand_in, awaited, opts)
         if self.recorder:
-            tensors, limit_s = (
-                (inputs or outputs, outputs),
-                timeout_s or self.timeout.total_seconds(),
-            )
+            limit_s = work._task.timeout_s or self.timeout.total_seconds()
+            tensors = inputs or outputs, outputs
             self.recorder.add(self.observer, channel.rank, name, to, tensors, limit_s, work.ended)
         return work
 
-    def _reduce(self, tensors: Tensors, op: dist.ReduceOp, keep: bool) -> Work:
+    def _reduce(self, tensors: Tensors, opts: Any, keep: bool) -> Work:
         # Zeros would fail a check by MIN, end a loop on a mean loss, or be a SUM's divisor.
-        keeps_input = self._context.policy.phase is Phase.BODY
-        channel = self._channel.present() if self._is_batch_norm_without_some() else self._channel
-        return self._start(
-            collectives.all_reduce(channel, tensors, op, keep),
-            tensors,
-            need=_NEEDS.get(op.op.name, Need.ALL),
-            stand_in=stand_ins.own_input(tensors) if keeps_input else None,
+        stand_in = (
+            stand_ins.own_input(tensors) if self._context.policy.phase is Phase.BODY else None
         )
+        channel = self._channel.present() if self._is_batch_norm_without_some() else self._channel
+        operation = collectives.all_reduce(channel, tensors, op := _op(opts), keep)
+        need = _NEEDS.get(op.op.name, Need.ALL)
+        return self._start(operation, opts, tensors, need=need, stand_in=stand_in)
 
     def _is_batch_norm_without_some(self) -> bool:
         policy = self._context.policy
@@ -326,25 +302,34 @@ class ProcessGroup(dist.ProcessGroup):
             return stand_ins.filled(_flattened(outputs), math.nan)
         return stand_ins.own_copies(outputs, inputs)
 
-    def _messages(self, source: int, destination: int, tag: int) -> Line:
+    def _message(
+        self,
+        kind: Callable[..., Operation],
+        tensors: Tensors,
+        to: int,
+        tag: int,
+        stand_in: StandIn | None,
+    ) -> Work:
         """Each direction and tag has an order of its own."""
-        if source == destination:
+        if to == self.rank():
             raise NotImplementedError("driftsum cannot send from a rank to itself")
-        key = source, destination, tag
-        line = self._message_lines.get(key)
-        return line or self._message_lines.setdefault(key, self._new_line(self._channel))
+        lines, key, awaited = self._message_lines, (kind, to, tag), Future[None]()
+        line = lines.get(key) or lines.setdefault(key, self._new_line(self._channel))
+        operation = kind(self._channel, tensors, to, tag % _TAGS, awaited)
+        return self._start(
+            operation, None, tensors, stand_in=stand_in, line=line, to=to, awaited=awaited
+        )
 
-    def _aside(self, ranks: Sequence[int], purpose: str) -> tuple[Channel, Line]:
+    def _aside(self, purpose: str) -> tuple[Channel, Line]:
         """A sequence of calls independent of the group's, in a subgroup of its own."""
         if purpose not in self._asides:
-            name = f"{self._name}: {purpose}"
-            title = self._dimension and f"{self._dimension}: {purpose}"
-            channel = self._context.channel(ranks, name, title)
+            name = self._name.replace(" (", f": {purpose} (", 1)
+            channel = self._context.channel(self._main_channel.ranks, name)
             self._asides[purpose] = channel, self._new_line(channel)
         return self._asides[purpose]
 
     def _new_line(self, channel: Channel) -> Line:
-        is_world = self._is_default and channel is self._main_channel
+        is_world = self._is_world and channel is self._main_channel
         return self._context.line(channel, self.observer, is_world)
 
     def supports_tensor_alloc(self, device: torch.device | int) -> bool:
@@ -359,11 +344,11 @@ class ProcessGroup(dist.ProcessGroup):
         self._channel.timeout_s = timeout.total_seconds()
 
     def shutdown(self) -> None:
-        if self._is_default and (lost := self._context.close()):
+        if self._is_world and (lost := self._context.close()):
             raise lost
 
     def abort(self) -> None:
-        if self._is_default:
+        if self._is_world:
             self._context.abort()
 
     def _get_sequence_number_for_group(self) -> int:
@@ -400,13 +385,15 @@ class ProcessGroup(dist.ProcessGroup):
     reduce_scatter_tensor_coalesced: Callable[..., Work] = reduce_scatter_single_coalesced
 
 
+def is_generated(name: str) -> bool:
+    """Whether PyTorch has made a group's name up, from how many others this process has made."""
+    return re.fullmatch(r"\d+|[0-9a-f]{40}", name) is not None
+
+
 def chosen(timeout: timedelta) -> timedelta | None:
     """The timeout if the user chose it. PyTorch's default gives way to DRIFTSUM_TIMEOUT."""
     # Only the functions of `torch.distributed` can tell its default from another 30 minutes.
-    frame = inspect.currentframe()
-    while frame and frame.f_globals is not vars(dist.distributed_c10d):
-        frame = frame.f_back
-    given = frame.f_locals.get("timeout") if frame else None
+    given = callers.variable("distributed_c10d", "timeout")
     is_given = given is not None and given is not default_pg_timeout
     return timeout if is_given or timeout != default_pg_timeout else None
 

@@ -1,15 +1,14 @@
 """Runs operations off the caller's thread, in order, and hands their errors back."""
 
 import concurrent.futures
-import inspect
 import itertools
 import threading
 import time
 import weakref
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import torch
-import torch.distributed as dist
 
 import driftsum
 from driftsum.torch._backend.observer import Observer
@@ -93,7 +92,7 @@ class Line:
         inputs: Sequence[torch.Tensor] = (),
         stand_in: StandIn | None = None,
         awaited: concurrent.futures.Future[None] | None = None,
-        timeout_s: float | None = None,
+        opts: Any = None,
     ) -> Work:
         """Returns at once, also if the GPU has yet to compute the inputs.
 
@@ -111,7 +110,7 @@ class Line:
                 self._midway = task
                 passed.set()
 
-        task = Task(outputs, self._workers.run, on_pause, timeout_s, awaited)
+        task = Task(outputs, self._workers.run, on_pause, opts, awaited)
         work = Work(task, self, outputs, placement.gpu, self._workers.interrupt_watch)
         reference = weakref.ref(work)
         task.is_dropped = lambda: reference() is None
@@ -158,7 +157,7 @@ class Line:
             # As after a bad argument, the program can now make the call that the others wait for.
             is_harmless = is_direct and not task.call_count and task.number == self.started
             # But other timeouts leave an operation bound, so a program may go on without this one.
-            if isinstance(error, driftsum.Timeout) and not _caller_is_synchronous():
+            if isinstance(error, driftsum.Timeout) and not task.is_synchronous:
                 is_harmless = False
             if error is self._stopped_by and is_harmless:
                 self._stopped_by = None
@@ -358,13 +357,3 @@ def _after(cause: BaseException | None, consequence: str) -> driftsum.Error:
     if isinstance(cause, driftsum.Error):
         return type(cause)(text, cause.step, cause.ranks)
     return driftsum.ConfigError(text)
-
-
-def _caller_is_synchronous() -> bool:
-    """Whether the function of `torch.distributed` that has started an operation waits for it."""
-    frame = inspect.currentframe()
-    while frame and frame.f_globals.get("__name__", "").startswith(("driftsum.", "torch._dynamo.")):
-        frame = frame.f_back
-    # Its one `wait` is that of asynchronous operations which were coalesced.
-    is_pytorchs = frame and frame.f_globals is vars(dist.distributed_c10d)
-    return bool(frame and is_pytorchs and frame.f_code.co_name != "wait")

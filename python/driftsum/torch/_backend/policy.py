@@ -1,7 +1,9 @@
 """What becomes of PyTorch's collectives while a replica is out, or a rank is catching up.
 
-`torch.distributed` can't report who took part in a call. So each call either works with the
-replicas that are present, or is refused while all still are, so that no fault is the first to tell.
+`torch.distributed` can't report who took part in a call, and nothing is made up for an absent rank.
+So a call either works with the replicas that are present, or needs them all. Wherever the failure
+of one that needs all would end the job, it is refused at once, so that no fault is the first to
+tell. A fault only cuts `on_commit` short, and so an evaluation may gather there.
 """
 
 import enum
@@ -11,7 +13,7 @@ from collections.abc import Callable, Iterable, Sequence
 from torch import Tensor
 
 import driftsum
-from driftsum.torch._backend import setup
+from driftsum.torch._backend import callers, setup
 
 
 class Phase(enum.Enum):
@@ -34,8 +36,10 @@ class Need(enum.Enum):
 
     ANY = enum.auto()
     """It means the same among fewer: an average, a minimum, a maximum or a barrier."""
-    COUNTED = enum.auto()
-    """It works among fewer, but its caller may count on all: a sum, or an `all_gather`."""
+    SUM = enum.auto()
+    """It adds up those that are present, but its caller may count on all."""
+    GATHER = enum.auto()
+    """All, since nothing may stand in an absent rank's place. `on_commit` may try one of all."""
     ALL = enum.auto()
 
 
@@ -63,7 +67,7 @@ class Policy:
         self.needed_all: str | None = None
         """A call after the last loop that needed all replicas. That is fine at the script's end."""
         self.on_counted: Callable[[str, Sequence[Tensor]], None] = lambda name, tensors: None
-        """Hears of each `COUNTED` call across replicas in the body, and may refuse it."""
+        """Hears of each `SUM` across replicas in the body, and may refuse it."""
         self.seed_broadcast = setup.SeedBroadcast()
 
     @property
@@ -79,11 +83,9 @@ class Policy:
         firsts = {rank - rank % self._size for rank in ranks}
         return frozenset(first + shard for first in firsts for shard in range(self._size))
 
-    def substitute(self, rank: int, present: Sequence[int]) -> int:
-        """Which of `present` speaks for `rank`: itself, or else the first with the same shard."""
-        return min(present, key=lambda it: (it != rank, (it - rank) % self._size != 0, it))
-
-    def admit(self, name: str, need: Need, spans: bool, tensors: Sequence[Tensor]) -> bool:
+    def admit(
+        self, name: str, need: Need, ranks: Sequence[int], spans: bool, tensors: Sequence[Tensor]
+    ) -> bool:
         """Says whether to make a call or leave it out, or raises. `spans`: it crosses replicas."""
         if self.phase is Phase.SET_UP:
             if name == "barrier" or setup.is_under_way():
@@ -105,15 +107,30 @@ class Policy:
         elif spans and name in ("send", "recv") and self.phase is Phase.BODY:
             # Even if no replica can be out, these are likely a pipeline's stages, and no replicas.
             raise _needs_all(name)
-        elif spans and self.may_lose_replicas:
-            if need is Need.ALL and self.phase in (Phase.BODY, Phase.ON_COMMIT):
+        elif spans and self.may_lose_replicas and need is not Need.ANY:
+            if self.phase is not Phase.BODY:
+                self._check_outside_a_body(name, need, ranks)
+            elif need is Need.ALL or (need is Need.GATHER and not is_batch_norm()):
                 raise _needs_all(name)
-            if need is Need.ALL and self.phase is Phase.BETWEEN:
-                self.needed_all = name
-            is_counted = need is Need.COUNTED and self.phase is Phase.BODY
-            if is_counted and not (self.partial_sums or is_batch_norm()):
+            elif not (self.partial_sums or is_batch_norm()):
                 self.on_counted(name, tensors)
         return True
+
+    def _check_outside_a_body(self, name: str, need: Need, ranks: Sequence[int]) -> None:
+        if need is Need.SUM or self.phase is Phase.BARE:
+            return
+        if self.phase is Phase.BETWEEN:
+            self.needed_all = name
+        elif need is Need.ALL or len(ranks) < self._comm.world_size:
+            # A failure must end `on_commit` on every rank, or the rest would wait in later calls.
+            raise _needs_all(name)
+        if self.absent and (absent := sorted(self.absent.intersection(ranks))):
+            self.disturbed = True
+            raise driftsum.Incomplete(
+                f"this {name} needs ranks {absent}, whose replicas are out. Catch "
+                "driftsum.Incomplete to go on without its result, or use all_reduce",
+                ranks=absent,
+            )
 
     def abort_attempt(self, cause: BaseException) -> None:
         """If all ranks caught a failed operation's error, they would commit without its result."""
@@ -123,20 +140,16 @@ class Policy:
         if self.needed_all:
             raise _needs_all(self.needed_all)
 
-    def note_partial(self, text: str) -> None:
-        """Tells the user of a `COUNTED` call that lacked a replica. Python shows each text once."""
-        if not self.partial_sums:
-            warnings.warn(f"a replica is out, so {text}", stacklevel=1)
-
 
 def is_batch_norm() -> bool:
     """Whether the caller is `SyncBatchNorm`. It counts its rows, so it is right among fewer."""
-    return setup.is_called_from(("torch.nn.modules._functions",))
+    return callers.include("torch.nn.modules._functions")
 
 
 def _needs_all(name: str) -> Exception:
     return WouldBeIncomplete(
         f"this {name} needs certain ranks of other replicas, so it would fail whenever one is out. "
-        "Use all_reduce or all_gather, a group within the replica such as replica.group, or "
-        "replica.save_checkpoint(). The stages of a pipeline belong within a replica"
+        "Use all_reduce, a group within the replica such as replica.group, or "
+        "replica.save_checkpoint(). on_commit may gather from all ranks, and any call may follow "
+        "wait_for_all(). The stages of a pipeline belong within a replica"
     )

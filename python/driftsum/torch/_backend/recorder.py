@@ -6,7 +6,6 @@ The tool of 2.11 itself refuses it, since that knows only NCCL and XCCL.
 
 import collections
 import functools
-import inspect
 import itertools
 import os
 import pickle
@@ -20,6 +19,7 @@ import torch
 from torch import Tensor
 
 import driftsum
+from driftsum.torch._backend import callers
 from driftsum.torch._backend.observer import Ended, Observer, is_on
 
 _FORMAT_VERSION = "2.10"
@@ -58,9 +58,10 @@ class Recorder:
         if peer is not None:
             title += f" {rank}{'->' if title == 'send' else '<-'}{peer}"
         group.recorded["collectives" if peer is None else "messages"] += 1
-        frames, frame = [], inspect.currentframe()
-        while frame := frame and frame.f_back:
-            frames.append((frame.f_code.co_name, frame.f_code.co_filename, frame.f_lineno))
+        frames = [
+            {"name": it.f_code.co_name, "filename": it.f_code.co_filename, "line": it.f_lineno}
+            for _, it in callers.frames()
+        ]
         entry = {
             "record_id": next(self._numbers),
             "process_group": (group.name, group.description),
@@ -106,7 +107,6 @@ class Recorder:
             groups[name] = {"name": name, "desc": description, "ranks": str(list(group.ranks))}
             if not (only_active and entry["retired"]):
                 frames = entry["frames"] if has_stacks else []
-                frames = [dict(zip(("name", "filename", "line"), it, strict=True)) for it in frames]
                 entries.append(entry | {"pg_id": list(groups).index(name), "frames": frames})
         return {"version": _FORMAT_VERSION, "pg_config": groups, "entries": entries}
 

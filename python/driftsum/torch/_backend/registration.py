@@ -1,24 +1,21 @@
 """Registers the backend with `torch.distributed`, and starts the library for it."""
 
-import inspect
-import os
 import weakref
-from datetime import timedelta
 from typing import Any
 
 import torch.distributed as dist
-from torch._C._distributed_c10d import Backend, Store, TCPStore
+from torch._C._distributed_c10d import Backend
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.distributed_c10d import _get_default_group, _get_default_store
 
 import driftsum
-from driftsum.torch._backend import inside
+from driftsum.torch._backend import callers, inside, stores
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.device_backend import for_pytorch, ours
-from driftsum.torch._backend.group import NAME, ProcessGroup, chosen
-from driftsum.torch._backend.identity import innermost, job_name
+from driftsum.torch._backend.group import NAME, ProcessGroup, chosen, is_generated
 
 _context: Context | None = None
+"""That of the default group's job. A group with a store of its own is another job."""
 
 
 def register() -> None:
@@ -40,12 +37,12 @@ def init_process_group(
             backend meet. By default `DRIFTSUM_REPLICA_STORE`, or else the port is
             `MASTER_PORT + 1 + replica`. Such a group must lie within one replica.
     """
+    global _context
     if dist.is_initialized():
         raise driftsum.ConfigError("torch.distributed has been initialised already")
-    opened = _open(**settings)
-    comm = opened.comm
+    _context = Context(comm := driftsum.init(**settings))
     # PyTorch keeps only the C++ half of a store that is written in Python.
-    store = opened.store = inside.ReplicaStore(comm, replica_store)
+    store = _context.store = inside.ReplicaStore(comm, replica_store)
     dist.init_process_group(NAME, store=store, rank=comm.rank, world_size=comm.world_size)
     return comm
 
@@ -69,56 +66,56 @@ def group_or_default(group: dist.ProcessGroup | None) -> ProcessGroup:
     raise driftsum.ConfigError('this needs a process group whose backend is "driftsum"')
 
 
-def _open(**settings: Any) -> Context:
-    global _context
-    _context = Context(driftsum.init(**settings))
-    return _context
-
-
 def _create(options: Any, _: object) -> Backend | dist.ProcessGroup:
-    if _context and not _context.closed and _context.is_orphaned() and (lost := _context.close()):
-        raise lost
-    context = _context if _context and not _context.closed else _open_for(options)
-    description = getattr(options, "group_desc", "undefined")
     ranks = options.global_ranks_in_group or None
-    group = ProcessGroup(context, ranks, options.group_id, description)
-    group.configure(description, options.timeout)
+    context = _job_of_default_group(options) if _is_in_it(options) else _job_of_its_own(options)
+    comm, members = context.comm, (context is _context and ranks) or None
+    asked = options.group_id, getattr(options, "group_desc", "undefined"), options.timeout
+    group = ProcessGroup.as_asked(context, members, *asked)
+    if (group.rank(), group.size()) != (options.group_rank, options.group_size):
+        raise driftsum.ConfigError(
+            f"this process is to be rank {options.group_rank} of {options.group_size} in group "
+            f"{options.group_id!r}. But as rank {comm.rank} of a job of {comm.world_size}, it is "
+            f"rank {group.rank()} of {group.size()}. A group of another job needs its own store"
+        )
     return for_pytorch(group, options)
 
 
-def _open_for(options: Any) -> Context:
+def _is_in_it(options: Any) -> bool:
+    """Whether the group is the default one, or is made of that one's ranks and on its store."""
     if not dist.is_initialized():
-        return _join(options.store, options.group_rank, options.group_size, options.timeout)
+        return is_generated(options.group_id)
+    is_on_its_store = any(it is _get_default_store() for it in stores.layers(options.store))
+    return is_on_its_store and bool(options.global_ranks_in_group)
+
+
+def _job_of_its_own(options: Any) -> Context:
+    """Such as that of a trainer and its samplers, which have a default group of their own."""
+    if isinstance(stores.layers(options.store)[-1], inside.ReplicaStore):
+        raise driftsum.ConfigError(f"group {options.group_id!r} needs its ranks, or its own store")
+    place = options.group_rank, options.group_size
+    return Context(stores.join_beside(options.store, *place, chosen(options.timeout)))
+
+
+def _job_of_default_group(options: Any) -> Context:
+    global _context
+    if _context and not _context.closed and _context.is_orphaned() and (lost := _context.close()):
+        raise lost
+    if _context and not _context.closed:
+        return _context
+    if not dist.is_initialized():
+        place = options.group_rank, options.group_size
+        _context = Context(stores.join(options.store, *place, chosen(options.timeout)))
+        return _context
     # The default group has another backend, and only this group's ranks are sure to come here.
-    world = _get_default_group()
-    if world.size() not in (options.group_size, _size_of_mesh_under_way()):
+    # All ranks of a `DeviceMesh` come, though, each for its own group.
+    world, mesh = _get_default_group(), callers.variable("device_mesh", "self")
+    if world.size() not in (options.group_size, mesh.size() if isinstance(mesh, DeviceMesh) else 0):
         raise driftsum.ConfigError(
             "Driftsum starts with every rank of the job. Make it the default backend, or "
             'call dist.new_group(backend="driftsum") for all ranks first'
         )
-    opened = _join(_get_default_store(), world.rank(), world.size(), options.timeout)
-    opened.foreign_world = weakref.ref(world)
-    return opened
-
-
-def _size_of_mesh_under_way() -> int:
-    """The size of the `DeviceMesh` that the caller is building, if any. All its ranks call."""
-    frame = inspect.currentframe()
-    while frame and frame.f_code is not DeviceMesh.__init__.__code__:
-        frame = frame.f_back
-    return int(frame.f_locals["self"].size()) if frame else 0
-
-
-def _join(store: Store, rank: int, world_size: int, timeout: timedelta) -> Context:
-    settings: dict[str, Any] = {"rank": rank, "world_size": world_size, "timeout": chosen(timeout)}
-    # PyTorch's start-up needs all ranks at once, so a restarted one can't come this way.
-    settings["replacements"] = os.environ.get("DRIFTSUM_REPLACEMENTS") or False
-    with job_name(store, rank) as job:
-        return _open(**settings, seeds=_seed(store), job=job)
-
-
-def _seed(store: Store) -> str | None:
-    """With `init_method="tcp://..."`, only the store knows where a host of the job is."""
-    store = innermost(store)
-    named = os.environ.get("DRIFTSUM_SEEDS") or os.environ.get("MASTER_ADDR")
-    return store.host if isinstance(store, TCPStore) and not named else None
+    place = world.rank(), world.size()
+    _context = Context(stores.join(_get_default_store(), *place, chosen(options.timeout)))
+    _context.foreign_world = weakref.ref(world)
+    return _context

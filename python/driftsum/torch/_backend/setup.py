@@ -5,14 +5,13 @@ loads the job's own before it uses any. But no heal brings a second model that i
 such as a teacher, so each call leaves what it would if every rank had built the same tensor.
 """
 
-import inspect
 import math
 import sys
 
 from torch import Tensor
-from torch.distributed.tensor._collective_utils import mesh_scatter
 
-from driftsum.torch._backend.stand_ins import StandIn, filled
+from driftsum.torch._backend import callers
+from driftsum.torch._backend.stand_ins import StandIn, copied, filled
 
 # A DTensor communicates in many of its operations: `nn.init.trunc_normal_`, for one, asks all
 # shards whether any must draw again.
@@ -21,7 +20,7 @@ _MODULES = ("torch.distributed.tensor.", "torch.distributed.fsdp.", "torch.nn.pa
 
 def is_under_way() -> bool:
     """Whether the caller is DDP, FSDP2 or a DTensor, and not the script itself."""
-    return is_called_from(_MODULES)
+    return callers.include(*_MODULES)
 
 
 class SeedBroadcast:
@@ -38,7 +37,7 @@ class SeedBroadcast:
         """Whether the rank that healed this one was past the call."""
 
     def is_under_way(self) -> bool:
-        return is_called_from((self._MODULE,))
+        return callers.include(self._MODULE)
 
     def state_dict(self) -> bool:
         return self.is_past or bool(getattr(sys.modules.get(self._MODULE), "_rng_tracker", None))
@@ -47,27 +46,11 @@ class SeedBroadcast:
         self.is_past = is_past
 
 
-def is_called_from(modules: tuple[str, ...]) -> bool:
-    """Whether the stack has a function of a module whose name begins with one of these."""
-    frame = inspect.currentframe()
-    while frame and not frame.f_globals.get("__name__", "").startswith(modules):
-        frame = frame.f_back
-    return frame is not None
-
-
 def own_part(output: Tensor, rank: int) -> StandIn:
     """For the scatter of `distribute_tensor`: this rank's part of its own tensor.
 
     Every rank has made the parts, but only the source passes them down to the backend.
     """
-    frame = inspect.currentframe()
-    while frame and frame.f_code is not mesh_scatter.__code__:
-        frame = frame.f_back
-    if not frame:
+    if not (parts := callers.variable("tensor._collective_utils", "scatter_list")):
         return filled([output], math.nan if output.is_floating_point() else 0)
-    part = frame.f_locals["scatter_list"][rank]
-
-    def write() -> None:
-        output.data.copy_(part)
-
-    return write
+    return copied([output], [parts[rank]])

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 import torch
+from torch.distributed._functional_collectives import AsyncCollectiveTensor
 
 import driftsum
 from driftsum._group import MIN_SHARED_BYTES
@@ -23,6 +24,18 @@ _CAPTURE_MODE_RELAXED = 2
 
 # Each takes a file descriptor, of which a process may have as few as 1,024.
 _MOST_SHARED = 256
+
+
+def unwrapped(tensor: torch.Tensor) -> torch.Tensor:
+    """A tensor with memory of its own. That of a functional collective only wraps its result.
+
+    PyTorch's dispatcher does this too, but torchft's group bypasses it, and so does 2.11.
+    """
+    if isinstance(tensor, AsyncCollectiveTensor):
+        return unwrapped(tensor.trigger_wait())  # type: ignore[no-untyped-call]
+    if tensor._python_dispatch:  # type: ignore[attr-defined]
+        raise NotImplementedError(f"driftsum takes plain tensors, and no {type(tensor).__name__}")
+    return tensor
 
 
 class Placement:

@@ -30,11 +30,13 @@ def own_input(tensors: Sequence[Tensor]) -> StandIn:
     """For a reduction in place. An aborted call may have overwritten a part of its input."""
     if sum(tensor.nbytes for tensor in tensors) > _MOST_KEPT_BYTES:
         return filled(tensors, 0)
-    copies = [tensor.data.clone() for tensor in tensors]
+    return copied(tensors, [tensor.data.clone() for tensor in tensors])
 
+
+def copied(outputs: Sequence[Tensor], sources: Sequence[Tensor]) -> StandIn:
     def write() -> None:
-        for tensor, copy in zip(tensors, copies, strict=True):
-            tensor.data.copy_(copy)
+        for output, source in zip(outputs, sources, strict=True):
+            output.data.copy_(source)
 
     return write
 

@@ -14,6 +14,8 @@ import math
 import threading
 import time
 from collections.abc import Callable, Generator, Sequence
+from datetime import timedelta
+from typing import Any
 
 import torch
 
@@ -22,6 +24,7 @@ from driftsum._hooks import NO_CALLBACK
 from driftsum.torch._backend import origins
 from driftsum.torch._backend.interrupts import Outcome, settle
 from driftsum.torch._backend.observer import Ended
+from driftsum.torch._backend.staging import unwrapped
 
 Operation = Generator[None, None, None]
 """Makes all its calls to the library, yields once, then waits for them and writes its outputs.
@@ -47,11 +50,15 @@ class Task:
         outputs: Sequence[torch.Tensor],
         run: Run,
         on_pause: Callable[["Task"], None],
-        timeout_s: float | None,
+        opts: Any,
         awaited: concurrent.futures.Future[None] | None,
     ) -> None:
-        """`timeout_s` replaces the group's. Only a message has `awaited`: see `Line.start`."""
-        self.timeout_s = timeout_s
+        """`opts` are PyTorch's, if any. Only a message has `awaited`: see `Line.start`."""
+        # Unless the caller gave one, the options' timeout is negative.
+        seconds: float = getattr(opts, "timeout", timedelta()).total_seconds()
+        self.timeout_s = seconds if seconds > 0 else None
+        """It replaces the group's."""
+        self.is_synchronous = not getattr(opts, "asyncOp", True)
         self.outcome: Outcome = concurrent.futures.Future()
         """What the present wait gets. A wait after a pause has a new one."""
         self.ended: Ended = concurrent.futures.Future()
@@ -72,7 +79,7 @@ class Task:
         """Whether the caller has let go of its `Work`."""
         self.report: driftsum.Report | None = None
         """That of the last call to complete, without its borrowed result."""
-        self._outputs = [it.data for it in outputs if it.layout == torch.strided]
+        self._outputs = [unwrapped(it).data for it in outputs if it.layout == torch.strided]
         self._run, self._on_pause, self._awaited = run, on_pause, awaited
         self._awaited_at = math.inf if awaited else -math.inf
         self._changed = threading.Condition()

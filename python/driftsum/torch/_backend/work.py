@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import inspect
+import itertools
 import os
 import threading
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ import torch.distributed as dist
 from torch._C._distributed_c10d import WorkResult
 
 import driftsum
+from driftsum.torch._backend import callers
 from driftsum.torch._backend.interrupts import InterruptWatch, Outcome
 from driftsum.torch._backend.places import Callbacks, places
 from driftsum.torch._backend.task import Task
@@ -20,6 +22,7 @@ from driftsum.torch._backend.task import Task
 if TYPE_CHECKING:
     from driftsum.torch._backend.line import Line
 
+# PyTorch's hooks that make calls from a future's callback.
 _HOOKS_THAT_CALL_AGAIN = tuple(
     f"torch.distributed.algorithms.ddp_comm_hooks.{name}"
     for name in ("powerSGD_hook", "quantization_hooks", "ddp_zero_hook")
@@ -68,7 +71,7 @@ class Work(dist.Work):
     def get_future(self) -> torch.futures.Future[list[torch.Tensor]]:
         self._check_process()
         outcome, place = self._task.begin_wait(by_future=True), places.take()
-        if _caller_calls_again():
+        if callers.include(*_HOOKS_THAT_CALL_AGAIN):
             # The callbacks of a future that is done run at once, and so in the program's order.
             self._sleep(outcome)
         # A future that knows its GPU orders the kernels of its callbacks before their consumers.
@@ -141,24 +144,11 @@ class Work(dist.Work):
             raise driftsum.Closed("a forked child can't wait for its parent's operation")
 
 
-def _caller_calls_again() -> bool:
-    """Whether the caller is one of PyTorch's hooks that make calls from a future's callback."""
-    frame = inspect.currentframe()
-    while frame and frame.f_globals.get("__name__") not in _HOOKS_THAT_CALL_AGAIN:
-        frame = frame.f_back
-    return frame is not None
-
-
 def _caller_is_the_program() -> bool:
     """Whether the program's own code asks for a future, and not only DDP or a hook that we know."""
-    frame = inspect.currentframe()
-    while frame and not (module := frame.f_globals.get("__name__", "")).startswith(
-        "torch.autograd"
-    ):
-        if module.partition(".")[0] not in ("torch", "driftsum"):
-            return True
-        frame = frame.f_back
-    return False
+    modules = (module for module, _ in callers.frames())
+    since_backward = itertools.takewhile(lambda it: not it.startswith("torch.autograd"), modules)
+    return any(it.partition(".")[0] not in ("torch", "driftsum") for it in since_backward)
 
 
 def _code(error: BaseException | None) -> int:
