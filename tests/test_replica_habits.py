@@ -60,7 +60,10 @@ def reduced(value, op=dist.ReduceOp.SUM):
 
 
 def gathered(value):
-    dist.all_gather_object(values := [None] * dist.get_world_size(), value)
+    try:
+        dist.all_gather_object(values := [None] * dist.get_world_size(), value)
+    except driftsum.Incomplete as error:
+        return f"lacks {list(error.ranks)}"
     return values
 
 
@@ -91,7 +94,6 @@ def test_a_script_sets_up_logs_and_evaluates_while_a_replica_comes_and_goes(laun
                     die(0)
                 assert reduced(loss.isfinite(), dist.ReduceOp.MIN)
                 share = 1 / reduced(1)
-                assert all(it == "fine" for it in gathered("fine"))
             between = reduced(1)
         wait_for_all(replica, tmp_path / "waits")
         for iteration in replica.iterations(6):
@@ -104,7 +106,7 @@ def test_a_script_sets_up_logs_and_evaluates_while_a_replica_comes_and_goes(laun
     job = started(launch, PAIRS, replica_size=2, max_missing=2)
     results = with_a_replacement(job, 0, script, tmp_path / "waits")
     log, between, told, *state = results[2]
-    everyone, second = (4, 1.5, [0, 1, 2, 3]), (2, 2.5, [2, 3, 2, 3])
+    everyone, second = (4, 1.5, [0, 1, 2, 3]), (2, 2.5, "lacks [0, 1]")
     expected = [(1 / 4, *everyone)] * 2 + [(1 / 2, *second)] * 2 + [(None, *everyone)] * 2
     assert list(log.values()) == expected and between == 2
     assert any("a SUM across replicas lacks it" in it for it in told)

@@ -169,8 +169,13 @@ def rank_main(job: dict, note: Callable) -> None:
         values = torch.zeros(it.world + 1, dtype=torch.float64)
         values[comm.rank], values[-1] = 1, number
         dist.all_reduce(values, dist.ReduceOp.AVG)
-        objects = [None] * it.world
-        dist.all_gather_object(objects, [place, number, "x" * comm.rank])
+        objects = []
+        # Only `on_commit` may gather, and gets nothing while a replica is out.
+        with contextlib.suppress(driftsum.Incomplete):
+            if place == "commit":
+                own = [place, number, "x" * comm.rank]
+                dist.all_gather_object(gathered := [None] * it.world, own)
+                objects = gathered
         note("logged", place=place, number=number, mean=values.tolist(), objects=objects)
 
     def evaluate(place: str, number: int) -> None:
@@ -282,8 +287,9 @@ def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
             *shares, number = it["mean"]
             if abs(number - it["number"]) > 1e-6 or abs(sum(shares) - 1) > 1e-6:
                 yield f"a wrong mean: {it}"
-            if any(got and got[:2] != [it["place"], it["number"]] for got in it["objects"]):
-                yield f"objects from another place: {it}"
+            owed = [[it["place"], it["number"], "x" * rank] for rank in range(len(shares))]
+            if it["objects"] not in ([], owed):
+                yield f"objects from another place, or another rank: {it}"
     if sorted(commits) != list(range(len(commits))):
         yield "an iteration was skipped"
         return
