@@ -27,6 +27,7 @@ from torchtitan.components.checkpointer import CheckpointManager  # noqa: E402
 from torchtitan.components.data.collators import TextCollator  # noqa: E402
 from torchtitan.components.loss import IGNORE_INDEX  # noqa: E402
 from torchtitan.components.validator import Validator  # noqa: E402
+from torchtitan.models.llama3 import flavors  # noqa: E402
 from torchtitan.observability.metrics import MetricsProcessor  # noqa: E402
 from torchtitan.training_engine import TrainingEngine  # noqa: E402
 
@@ -47,6 +48,8 @@ def tiny(**options):
     args = SimpleNamespace(**DEFAULTS | options)
     config = titan_on_cpu.configure(args)
     config.model.layers = config.model.layers[:2]
+    if options.get("is_narrow"):
+        narrow(config)
     config.debug.seed = args.seed
     config.training.num_tokens_per_microbatch_per_dp_rank = MICROBATCH
     config.training.num_tokens_per_train_step = args.tokens
@@ -54,6 +57,19 @@ def tiny(**options):
     if args.validate:
         config.validator = Validator.Config(freq=4, steps=1, dataloader=config.dataloader)
     return config
+
+
+def narrow(config, dim=4, words=512):
+    """Makes the model so small that its checkpoint can be kept with the tests."""
+    model, rope = config.model, flavors.ComplexRoPE.Config(dim=dim, max_context_length=MICROBATCH)
+    model.dim = model.tok_embeddings.embedding_dim = dim
+    model.norm.normalized_shape = model.lm_head.in_features = dim
+    model.vocab_size = model.tok_embeddings.num_embeddings = model.lm_head.out_features = words
+    config.loss.loss_fn.global_vocab_size = words
+    sizes = {"n_layers": 1, "dim": dim, "n_heads": 1, "hidden_dim": dim}
+    model.layers = flavors._build_llama3_layers(
+        **sizes, rope=rope, attn_backend="varlen", enable_sp=False
+    )
 
 
 def recipe():

@@ -1,11 +1,13 @@
 """`driftsum.torch.titan`, with Gloo inside each of two replicas. `./x frameworks` runs these."""
 
 import json
+import pickle
 import re
+import subprocess
 from typing import NamedTuple
 
 import pytest
-from launching import free_ports, run_on_hosts, run_together
+from launching import ROOT, free_ports, run_on_hosts, run_together
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 # Gradients are added in another order, which changes the last bits of each sum.
@@ -171,3 +173,30 @@ def test_a_writer_that_wakes_after_its_folder_was_purged_goes_on(tmp_path):
     assert not (tmp_path / "checkpoint/step-1/.metadata").exists(), output
     for step in 3, 4:
         dcp_to_torch_save(tmp_path / f"checkpoint/step-{step}", tmp_path / "loaded")
+
+
+def test_a_checkpoint_of_an_earlier_version_resumes(tmp_path):
+    """The figures are those of the run that wrote it, with these options and no `resume_from`."""
+
+    def resume(step, *wrapper):
+        options = {"folder": str(tmp_path), "steps": 4, "checkpoint_every": 2, "replica_size": 1}
+        options |= {"is_narrow": True, "ports": free_ports(2), "resume_from": step}
+        launcher = [*wrapper, "driftsum", "run", "-n", 2, "--"]
+        return run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s")
+
+    archive = ROOT / "tests/checkpoint/earlier/titan-3139a03.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    reports = [json.loads(it) for it in re.findall(r"trained (\{.*\})", resume(2))]
+    assert {(it["step"], it["rank"]): (it["data"], it["lr/AdamW"]) for it in reports} == {
+        (3, 0): ("26a3a920261a", 8e-4),
+        (3, 1): ("c91028fdd2e2", 8e-4),
+        (4, 0): ("bb932208b23e", 4e-4),
+        (4, 1): ("664658a091f3", 4e-4),
+    }
+    figures = {3: [6.2615581, 6.2800911, 0.14030504], 4: [6.2469101, 6.2504915, 0.16581315]}
+    assert all(it["figures"] == pytest.approx(figures[it["step"]], rel=1e-5) for it in reports)
+
+    metadata = pickle.loads((file := tmp_path / "checkpoint/step-4/.metadata").read_bytes())
+    metadata.driftsum_format += 1
+    file.write_bytes(pickle.dumps(metadata))
+    assert "Upgrade Driftsum" in resume(4, "sh", "-c", '! "$@"', "-")

@@ -22,7 +22,6 @@ from typing import Any, cast
 import torch
 import torch.distributed.checkpoint as dcp
 from torch import Tensor, nn
-from torch.distributed.checkpoint._storage_utils import _storage_setup
 from torch.distributed.checkpoint.state_dict import (
     get_model_state_dict,
     get_state_dict,
@@ -42,7 +41,7 @@ from torch.utils._pytree import (
 
 import driftsum
 from driftsum.torch._backend.channel import as_bytes
-from driftsum.torch._checkpoint.folder import Folder
+from driftsum.torch._checkpoint.folder import Folder, reader_of
 from driftsum.torch._state.carried import (
     Buffers,
     SharedState,
@@ -136,11 +135,8 @@ class Contents:
 
     def load(self, folder: Folder) -> None:
         """Each rank reads its own parts, with no collective."""
-        reader: Any = _storage_setup(None, folder, reader=True)
-        metadata = reader.read_metadata()
-        # If another save replaces this one meanwhile, reading must fail, and not mix the two.
-        reader.read_metadata = lambda *_, **__: metadata
-        saved = metadata.state_dict_metadata
+        reader = reader_of(folder)
+        saved = reader.read_metadata().state_dict_metadata
         if "rest" in saved:
             return self._load_without_tree(reader)
         sizes = {int(it[1]) for name in saved if (it := re.match(r"shard\d+of(\d+)\.", name))}
@@ -237,7 +233,7 @@ class Contents:
         self.note_modes()
 
     def _load_without_tree(self, reader: Any) -> None:
-        """Reads a checkpoint of version 0.1.0, whose "rest" is all of `state`."""
+        """Reads a checkpoint of the oldest kind, whose "rest" is all of `state`."""
         weights, moments = get_state_dict(self._model, self._optimizer)
         state: dict[str, Any] = {"model": weights, "optimizer": moments, "rest": b""}
         _read(state, reader)

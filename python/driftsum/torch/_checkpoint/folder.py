@@ -15,20 +15,66 @@ import pickle
 import re
 import secrets
 from pathlib import Path
+from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.core import url_to_fs
 from fsspec.implementations.local import LocalFileSystem
+from torch.distributed.checkpoint._storage_utils import _storage_setup
 from torch.distributed.checkpoint.metadata import Metadata
+
+import driftsum
 
 Folder = str | os.PathLike[str]
 
 _ENTRY = re.compile(r"(save-(\d+)-[0-9a-f]{16})(\.ticket)?")
+FORMAT = 1
+"""Raise it whenever an earlier version would misread what is saved, by `Replica` or TorchTitan.
+
+It is an attribute of the metadata, which PyTorch ignores. The oldest checkpoints have none.
+"""
+
+
+def opened(folder: Folder) -> tuple[AbstractFileSystem, str]:
+    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    return files, path
+
+
+def absolute(folder: Folder) -> str:
+    """A name that PyTorch reads as fsspec does. Only fsspec expands `~`."""
+    files, path = opened(folder)
+    return path if isinstance(files, LocalFileSystem) else os.fspath(folder)
+
+
+def refresh(files: AbstractFileSystem, folder: str) -> None:
+    """Makes other hosts' changes to the folder's names visible.
+
+    NFS remembers for up to a minute which names exist, unless this host changes the folder too.
+    """
+    files.invalidate_cache()
+    if isinstance(files, LocalFileSystem):
+        with contextlib.suppress(OSError):
+            files.touch(probe := f"{folder}/.look-{secrets.token_hex(8)}")
+            files.rm_file(probe)
+
+
+def reader_of(folder: Folder) -> Any:
+    """PyTorch's reader of a checkpoint, unless a later version of Driftsum has written that."""
+    reader: Any = _storage_setup(None, absolute(folder), reader=True)
+    metadata = reader.read_metadata()
+    if (version := getattr(metadata, "driftsum_format", 0)) > FORMAT:
+        raise driftsum.ConfigError(
+            f"the checkpoint in {folder} has format {version}, and this version of Driftsum reads "
+            f"only formats up to {FORMAT}. Upgrade Driftsum to load it"
+        )
+    # If another save replaces this one meanwhile, reading must fail, and not mix the two.
+    reader.read_metadata = lambda *_, **__: metadata
+    return reader
 
 
 def version_of(folder: Folder) -> object:
     """Something that changes whenever a save is published there. None if it holds no checkpoint."""
-    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    files, path = opened(folder)
     try:
         return files.ukey(f"{path}/.metadata")
     except FileNotFoundError:
@@ -37,7 +83,7 @@ def version_of(folder: Folder) -> object:
 
 def cancel_saves(folder: Folder) -> None:
     """Call it before deleting a folder, or a paused writer could publish the remains."""
-    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    files, path = opened(folder)
     with contextlib.suppress(OSError):
         for name in {entry[1] for entry in _entries(files.ls(path, detail=False))}:
             _cancel(files, path, name)
@@ -45,7 +91,8 @@ def cancel_saves(folder: Folder) -> None:
 
 def has_ticket(folder: Folder, name: str) -> bool:
     """Whether the save of this name is still under way, and not cancelled."""
-    files, path = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+    files, path = opened(folder)
+    refresh(files, path)
     return bool(files.exists(f"{path}/{name}.ticket"))
 
 
@@ -64,7 +111,7 @@ class Save:
     """One try at writing a checkpoint. Only the first rank of the replica that writes has one."""
 
     def __init__(self, folder: Folder, iteration: int) -> None:
-        self._files, self._folder = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+        self._files, self._folder = opened(folder)
         self._is_local = isinstance(self._files, LocalFileSystem)
         self._iteration = iteration
         self.name = f"save-{iteration}-{secrets.token_hex(8)}"
@@ -102,7 +149,7 @@ class Save:
         return True
 
     def is_cancelled(self) -> bool:
-        self._files.invalidate_cache()
+        refresh(self._files, self._folder)
         return not self._files.exists(self._ticket(self.name))
 
     def publish(self, metadata: Metadata) -> bool:
@@ -115,6 +162,8 @@ class Save:
                 metadata = pickle.loads(written)
             for place in metadata.storage_data.values():
                 place.relative_path = f"{self.name}/{place.relative_path}"
+            self._check_files(metadata)
+            vars(metadata).update(driftsum_format=FORMAT)
             self._files.pipe_file(draft, pickle.dumps(metadata))
             self._sync(draft, f"{self._folder}/{self.name}", self._folder)
             # Whoever takes the ticket after this line also deletes the draft, and the rename fails.
@@ -139,6 +188,20 @@ class Save:
             if not self._may_be_published:
                 self._remove(self.name)
             self._files.rm_file(self._ticket(self.name))
+
+    def _check_files(self, metadata: Metadata) -> None:
+        """Each rank has written its own, and has made the folder if its host lacked that."""
+        places = sorted(metadata.storage_data.values(), key=lambda it: it.offset + it.length)
+        for name, end in {it.relative_path: it.offset + it.length for it in places}.items():
+            # Reading asks the server, whereas NFS may give a size from its cache.
+            with contextlib.suppress(FileNotFoundError):
+                if self._files.cat_file(f"{self._folder}/{name}", start=end - 1, end=end):
+                    continue
+            raise FileNotFoundError(
+                f"{self._folder}/{name} is missing or too short, though its rank has written it. "
+                "All ranks of a replica must name one folder, which their hosts share. The folder "
+                "keeps the checkpoint that it had"
+            )
 
     def _remove(self, name: str) -> None:
         # Its writer may still be making files there. The next save to this folder tries again.

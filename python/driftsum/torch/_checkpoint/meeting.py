@@ -5,21 +5,19 @@ see the checkpoint's folder, so they pass their few messages as files in the sav
 """
 
 import contextlib
-import os
 import pickle
 import secrets
 import time
 from collections.abc import Callable
 from typing import Any
 
-from fsspec.core import url_to_fs
 from torch.distributed.checkpoint._storage_utils import _storage_setup
 from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
 
 import driftsum
-from driftsum.torch._checkpoint.folder import Folder, Save
+from driftsum.torch._checkpoint.folder import Folder, Save, opened, refresh
 
-_POLL_S = 0.05
+_FIRST_POLL_S, _LONGEST_POLL_S = 0.05, 0.5
 # How long a rank waits for the rest of its replica to begin. They may be dead, or not be saving.
 _ARRIVAL_S = 60.0
 
@@ -29,7 +27,7 @@ class Meeting:
         self, comm: driftsum.Communicator, folder: Folder, iteration: int, save: Save | None
     ) -> None:
         """Only the replica's first rank has a `save`."""
-        self._files, self._folder = url_to_fs(os.fspath(folder), skip_instance_cache=True)
+        self._files, self._folder = opened(folder)
         self._comm, self._iteration, self._save = comm, iteration, save
         self._sign = f".replica-{comm.replica}-meets-here"
         # A killed job may have left a sign too. So an answer names the ranks' own random words.
@@ -110,20 +108,24 @@ class Meeting:
         except FileNotFoundError:
             return set()
         saves = [it for it in paths if it.startswith(f"{self._folder}/save-{self._iteration}-")]
+        for place in saves:
+            refresh(self._files, place)
         return {it for it in saves if self._files.exists(f"{it}/{self._sign}")}
 
     def _wait_for(self, condition: Callable[[], bool]) -> None:
-        seconds = self._comm._native.timeout_s()
+        seconds, pause = self._comm._native.timeout_s(), _FIRST_POLL_S
         deadline = time.monotonic() + (min(seconds, _ARRIVAL_S) if self._round == 1 else seconds)
         while True:
-            self._files.invalidate_cache()
+            for folder in (self._folder, *self._places):
+                refresh(self._files, folder)
             # Read first, since the last answer is written just before the ticket goes.
             is_over = self._is_over() or time.monotonic() > deadline
             if condition():
                 return
             if is_over:
                 raise driftsum.Incomplete("a rank of this replica takes no part in the save")
-            time.sleep(_POLL_S)
+            time.sleep(pause)
+            pause = min(2 * pause, _LONGEST_POLL_S)
 
     def _is_over(self) -> bool:
         tickets = [self._files.exists(f"{place}.ticket") for place in self._places]

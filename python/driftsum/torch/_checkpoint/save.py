@@ -1,10 +1,9 @@
 """Distributed checkpoints that one replica writes, whichever others are out.
 
-Six modules share the work: `_checkpoint_contents` knows what is saved, `_checkpoint_folder` keeps
-the folder whole, `_checkpoint_roll_call` finds out whether the other replicas have come,
-`_checkpoint_leftovers` ends the calls of those that never did, `_checkpoint_turns` chooses the
-writer and has the others wait for it, and `_checkpoint_meeting` stands in for the writer's calls
-once it can make none.
+`contents` knows what is saved, `folder` keeps the folder whole, `roll_call` finds out whether the
+other replicas have come, `leftovers` ends the calls of those that never did, `turns` chooses the
+writer and has the others wait for it, and `meeting` stands in for the writer's calls once it can
+make none.
 """
 
 import contextlib
@@ -17,13 +16,12 @@ from typing import Any
 
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from torch.distributed.checkpoint._storage_utils import _storage_setup
 from torch.distributed.checkpoint.api import CheckpointException
 
 import driftsum
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._checkpoint.contents import Contents, Key
-from driftsum.torch._checkpoint.folder import Folder, Save, has_ticket
+from driftsum.torch._checkpoint.folder import Folder, Save, absolute, has_ticket, reader_of
 from driftsum.torch._checkpoint.meeting import Meeting
 from driftsum.torch._checkpoint.roll_call import RollCall
 from driftsum.torch._checkpoint.turns import Turns
@@ -59,6 +57,8 @@ class Checkpoints:
         `present` is None if the job can make no more calls, and this replica writes by itself.
         `has_weights`: this rank's are the job's, and not those that it has built for itself.
         """
+        # Replicas compare the name as it was given, since their hosts may resolve it differently.
+        target, folder = f"{iteration} {os.fspath(folder)}", absolute(folder)
         save = None if self._comm.shard else Save(folder, iteration)
         needs_meeting = self._size > 1 and not group_works
         meeting = Meeting(self._comm, folder, iteration, save) if needs_meeting else None
@@ -88,7 +88,7 @@ class Checkpoints:
         if present is None:
             is_whole = write_alone()
         while present is not None:
-            roll_call, target = self._roll_call, f"{iteration} {os.fspath(folder)}"
+            roll_call = self._roll_call
             outcome = roll_call.hold(present, phase, target, write_alone)
             is_done = self._turns.take(present, announce, write) if outcome is None else outcome
             is_whole = is_done and not roll_call.is_other_save
@@ -192,7 +192,7 @@ def write_aside(
     dist.broadcast_object_list(name, group=group, group_src=0)
     if not name[0]:
         raise driftsum.ConfigError(f"{folder} holds a checkpoint of a later step than {iteration}")
-    subfolder = os.path.join(folder, name[0])
+    subfolder = os.path.join(absolute(folder), name[0])
 
     @contextlib.contextmanager
     def unless_deleted() -> Iterator[None]:
@@ -208,8 +208,7 @@ def write_aside(
             if writing:
                 writing.result()
             if save:
-                reader: Any = _storage_setup(None, subfolder, reader=True)
-                save.publish(reader.read_metadata())
+                save.publish(reader_of(subfolder).read_metadata())
 
     result = None
     with unless_deleted():

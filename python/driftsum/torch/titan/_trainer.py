@@ -26,7 +26,7 @@ from torchtitan.training_engine import TrainingEngine
 
 import driftsum
 from driftsum.torch._backend.inside import ReplicaStore
-from driftsum.torch._checkpoint.folder import cancel_saves, version_of
+from driftsum.torch._checkpoint.folder import cancel_saves, reader_of, version_of
 from driftsum.torch._checkpoint.save import write_aside
 from driftsum.torch._replica.replica import Commit, Replica
 from driftsum.torch._state.carried import unpickle
@@ -122,6 +122,18 @@ class _Engine(TrainingEngine):
         self._clipper = copy.copy(self.optim)
         self._clipper.optimizers = self._clipper.lr_schedulers = SimpleNamespace(step=lambda: None)
         self._clipper._run_update = self._clipper._update
+
+    def load_checkpoint(self) -> Any:
+        """Refuses one that a later version of Driftsum has written."""
+
+        def checked(states: Any, checkpoint_id: str, **options: Any) -> None:
+            if not options["from_hf"]:
+                reader_of(checkpoint_id)
+            load(states, checkpoint_id, **options)
+
+        if hasattr(self, "checkpointer"):
+            load, self.checkpointer._load_checkpoint = self.checkpointer._load_checkpoint, checked
+        return super().load_checkpoint()
 
     def _write_aside(self, state: dict[str, Any], checkpoint_id: str, **options: Any) -> Any:
         """Two replicas may write the last step's folder, and a resumed job one that exists."""
