@@ -15,7 +15,6 @@ import sys
 import threading
 import time
 import traceback
-import warnings
 from types import SimpleNamespace
 
 import numpy as np
@@ -26,11 +25,13 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 import torch.distributed.checkpoint as dcp  # noqa: E402
+from saving import before_each_file_operation, counter, saved_weights  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch.distributed.checkpoint.state_dict import get_state_dict  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch_jobs import (  # noqa: E402
+    PAIRS,
     batch,
     die,
     started,
@@ -41,48 +42,6 @@ from torch_jobs import (  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
-
-PAIRS = [[0, 1], [2, 3]]
-FILE_EVENTS = ("open", "os.mkdir", "os.scandir", "os.rename", "os.remove", "os.rmdir")
-
-
-def before_each_file_operation(action):
-    """Calls `action(event, path)` from now on, on each thread, but not for its own operations."""
-    inside = threading.local()
-
-    def hook(event, arguments):
-        if event in FILE_EVENTS and not getattr(inside, "is_set", False):
-            inside.is_set = True
-            try:
-                action(event, str(arguments[0]))
-            finally:
-                inside.is_set = False
-
-    sys.addaudithook(hook)
-
-
-def counter(**options):
-    """A replica, and a function that trains it. Each weight equals the number of updates."""
-    model, size = nn.Linear(4, 4, bias=False), MEMORY.comm.replica_size
-    if size > 1:
-        names, shape = ("replicate", "shard"), (dist.get_world_size() // size, size)
-        fully_shard(model, mesh=init_device_mesh("cpu", shape, mesh_dim_names=names))
-    model.weight.data.zero_()
-    replica = Replica(model, optim.SGD(model.parameters(), lr=1), **options)
-    return replica, lambda count: replica.run(count, lambda _: step(model))
-
-
-def step(model):
-    (-model(torch.ones(4)).sum()).backward()
-
-
-def saved_weights(folder):
-    """The distinct values of a `counter`'s checkpoint, as PyTorch alone reads it."""
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore")
-        state = {"model": {"weight": torch.zeros(4, 4)}}
-        dcp.load(state, checkpoint_id=folder, no_dist=True)
-    return sorted(set(state["model"]["weight"].flatten().tolist()))
 
 
 def test_a_kill_at_any_file_operation_would_leave_a_whole_checkpoint(launch, tmp_path):
@@ -132,7 +91,10 @@ class Writer(threading.Thread):
     def run(self):
         from driftsum.torch._checkpoint.folder import Save
 
-        save, place = Save(self.folder, self.iteration), SimpleNamespace(relative_path="data")
+        save, place = (
+            Save(self.folder, self.iteration),
+            SimpleNamespace(relative_path="data", offset=0, length=1),
+        )
         try:
             save.announce()
             self.outcome = save.may_begin(self.is_in_the_job) and self.write(save, place)
@@ -531,8 +493,6 @@ def test_a_sharded_replica_saves_after_its_loop_was_cut_short(launch, tmp_path, 
         train(2)
         if end == "break":
             for _ in replica.iterations(3):
-                # A rank that entered after another's `break` would wait in the next attempt.
-                dist.barrier()
                 break
         elif replica.index == 1:
             MEMORY.comm.close()
@@ -554,8 +514,10 @@ def test_a_sharded_replica_saves_after_its_loop_was_cut_short(launch, tmp_path, 
         assert started(launch, [[0, 1]], replica_size=2).run(resume) == [[3], [3]]
 
 
-@pytest.mark.parametrize("is_aborted", [False, True])
-def test_a_full_disk_is_reported_and_leaves_the_last_checkpoint(launch, tmp_path, is_aborted):
+@pytest.mark.parametrize("end", ["count", "break", "error"])
+def test_a_full_disk_is_reported_and_leaves_the_last_checkpoint(launch, tmp_path, end):
+    """After an error the ranks can make no calls, so the first only learns that the save failed."""
+
     def script(_):
         def fail(_, path):
             if path.endswith(".distcp") and dist.get_rank() == 1:
@@ -565,17 +527,21 @@ def test_a_full_disk_is_reported_and_leaves_the_last_checkpoint(launch, tmp_path
         train(1)
         replica.save_checkpoint(tmp_path)
         train(2)
-        for _ in replica.iterations(2 + is_aborted):
-            dist.barrier()
+        for _ in replica.iterations(2 + (end == "break")):
             break
+        if end == "error":
+            if replica.index == 1:
+                return MEMORY.comm.close()
+            with pytest.raises(driftsum.Error):
+                train(3)
         before_each_file_operation(fail)
         try:
             return replica.save_checkpoint(tmp_path)
         except (OSError, dcp.CheckpointException) as error:
             return "full" in str(error) or "full" in repr(error.failures)
 
-    results = started(launch, [[0, 1]], replica_size=2).run(script)
-    assert results == [not is_aborted, True] and saved_weights(tmp_path) == [1]
+    results = started(launch, PAIRS if end == "error" else [[0, 1]], replica_size=2).run(script)
+    assert results[:2] == [end != "error", True] and saved_weights(tmp_path) == [1]
 
 
 def test_the_wait_for_a_writer_whose_disk_hangs_times_out(launch, tmp_path):

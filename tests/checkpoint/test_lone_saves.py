@@ -12,8 +12,13 @@ from harness import HANG_SECONDS, MEMORY, until
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_checkpoints import PAIRS, before_each_file_operation, counter, saved_weights, step  # noqa: E402
-from torch_jobs import die, started, started_warm  # noqa: E402
+from saving import before_each_file_operation, counter, saved_weights, step  # noqa: E402
+from torch_jobs import (  # noqa: E402
+    PAIRS,
+    die,
+    started,
+    started_warm,
+)
 
 import driftsum  # noqa: E402
 

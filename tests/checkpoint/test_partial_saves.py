@@ -10,7 +10,7 @@ from harness import HANG_SECONDS, MEMORY, until
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_checkpoints import counter, saved_weights, step  # noqa: E402
+from saving import counter, saved_weights, step  # noqa: E402
 from test_lone_saves import refuse_at_once, save_and_doubt, set_wait, with_no_wait  # noqa: E402
 from torch_jobs import started, started_warm  # noqa: E402
 
