@@ -23,6 +23,7 @@ const EVENTS_PER_TURN: usize = 64;
 pub enum Source {
     Alarm,
     Signal,
+    Launcher,
     RankListener,
     Rank(u64),
     RankProcess(u64),
@@ -38,6 +39,7 @@ impl Source {
             Source::Alarm => 0,
             Source::Pool => 1 << 3,
             Source::Signal => 1,
+            Source::Launcher => 1 | 1 << 3,
             Source::RankListener => 2,
             Source::Rank(id) => 3 | id << 3,
             Source::RankProcess(id) => 4 | id << 3,
@@ -52,7 +54,8 @@ impl Source {
         match data.u64() & 7 {
             0 if id == 0 => Source::Alarm,
             0 => Source::Pool,
-            1 => Source::Signal,
+            1 if id == 0 => Source::Signal,
+            1 => Source::Launcher,
             2 => Source::RankListener,
             3 => Source::Rank(id),
             4 => Source::RankProcess(id),

@@ -4,7 +4,7 @@ use std::env::VarError;
 use std::io::Write;
 use std::sync::Once;
 
-use driftsum_ipc::RESTART_DIR_VARIABLE;
+use driftsum_ipc::launcher::{KEY_VARIABLE, RESTARTS_VARIABLE, STACK_SIGNAL_VARIABLE};
 use driftsum_protocol::Settings;
 
 use crate::options::{NAMES, variable_for};
@@ -14,14 +14,13 @@ const PREFIX: &str = "DRIFTSUM_";
 
 /// The variables that are no settings: the agent, the launcher or the Python package reads them, or a test sets them.
 const OTHER_VARIABLES: &[&str] = &[
-    "DRIFTSUM_LAUNCHER",
     "DRIFTSUM_LOG",
     "DRIFTSUM_LOG_FILE",
     "DRIFTSUM_REPLICA_STORE",
-    "DRIFTSUM_STACK_SIGNAL",
     driftsum_ipc::LIFELINE_VARIABLE,
-    driftsum_ipc::RESTARTS_VARIABLE,
-    RESTART_DIR_VARIABLE,
+    KEY_VARIABLE,
+    RESTARTS_VARIABLE,
+    STACK_SIGNAL_VARIABLE,
     driftsum_ipc::RUN_VARIABLE,
 ];
 
@@ -30,7 +29,7 @@ const OTHER_VARIABLES: &[&str] = &[
 pub(crate) fn check_environment() -> Result<()> {
     static WARNED: Once = Once::new();
     let settings = NAMES.iter().map(|name| variable_for(name));
-    for name in settings.chain([RESTART_DIR_VARIABLE.to_owned()]) {
+    for name in settings.chain([KEY_VARIABLE.to_owned()]) {
         // To take it for unset would leave a job without its token, or without encryption.
         if let Err(VarError::NotUnicode(_)) = std::env::var(&name) {
             return Err(Error::config(format!("{name} is not UTF-8. Set it to plain text")));

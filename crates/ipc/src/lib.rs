@@ -12,11 +12,11 @@ mod copy;
 mod daemon;
 pub mod headroom;
 mod launch;
+pub mod launcher;
 mod mapping;
 mod message;
 mod nearby;
 mod options;
-mod restart_dir;
 mod segment;
 mod version;
 
@@ -24,16 +24,15 @@ pub use busy_poll::{BusyPoll, LastCall};
 pub use channel::{Receiver, Sender, split};
 pub use copy::copy_part;
 pub use daemon::spawn as spawn_daemon;
-pub use launch::{Connection, LIFELINE_VARIABLE, PriorRuns, connect, inherit, socket_address};
+pub use launch::{
+    Connection, LIFELINE_VARIABLE, PriorRuns, connect, inherit, socket_address, start_agent,
+};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use message::{MAX_SEGMENTS, Manifest, SegmentId, Silence, Span, ToAgent, ToRank};
 pub use nearby::{find_program, is_trusted};
 pub use options::{
     DEFAULT_PORT, FALLBACK_PORTS, MAX_JOB_NAME_BYTES, Options, REPORT_START_AFTER, RUN_VARIABLE,
-    Token, Transport, fingerprint, job_in_run, job_without_run,
-};
-pub use restart_dir::{
-    ExitRecord, Progress, RESTART_DIR_VARIABLE, RESTARTS_VARIABLE, RankState, RestartDir,
+    Token, Transport, fingerprint,
 };
 pub use segment::{Attachment, Segment};
 pub use version::{WIRE_VERSION, version};

@@ -71,9 +71,6 @@ pub enum Silence {
     Crash,
     /// The rank has closed.
     Close,
-    /// The rank has crashed, but has left for good once its launcher reports a success. The descriptor of a
-    /// [`crate::ExitRecord`] comes along.
-    AskLauncher,
 }
 
 /// From an agent to one of its ranks.

@@ -7,6 +7,8 @@ use std::time::Duration;
 use driftsum_protocol::Settings;
 use serde::{Deserialize, Serialize};
 
+use crate::launcher::Launcher;
+
 /// Where agents listen unless told otherwise. It is below every usual range of ephemeral ports.
 pub const DEFAULT_PORT: u16 = 14_600;
 
@@ -26,6 +28,7 @@ pub struct Token {
     secret: String,
     job: String,
     encrypts: bool,
+    launcher: Option<Launcher>,
 }
 
 impl Token {
@@ -42,6 +45,27 @@ impl Token {
     /// The same token, with `DRIFTSUM_ENCRYPT` on or off.
     pub fn with_encryption(self, encrypts: bool) -> Token {
         Token { encrypts, ..self }
+    }
+
+    /// The same token, for ranks that a launcher with this key restarts. `launch` is the name that it has given the job.
+    pub fn under(self, key: String, launch: &str, world_size: u32) -> Token {
+        let launch = fingerprint(&format!("{world_size} {launch}"));
+        Token { launcher: Some(Launcher { key, launch, is_guess: false }), ..self }
+    }
+
+    /// See [`Launcher::is_guess`].
+    pub fn as_guess(self) -> Token {
+        Token { launcher: self.launcher.map(|it| Launcher { is_guess: true, ..it }), ..self }
+    }
+
+    /// See [`Launcher::is_guess`].
+    pub fn is_guess(&self) -> bool {
+        self.launcher.as_ref().is_some_and(|it| it.is_guess)
+    }
+
+    /// See [`Token::under`].
+    pub fn launcher(&self) -> Option<&Launcher> {
+        self.launcher.as_ref()
     }
 
     /// `DRIFTSUM_ENCRYPT`.
@@ -83,20 +107,6 @@ pub fn fingerprint(text: &str) -> String {
 /// The variable in which `driftsum run` counts how often it has started the whole job again.
 pub const RUN_VARIABLE: &str = "DRIFTSUM_RUN";
 
-/// The name of a job in one of its runs. Each run has its own, so that a rank which has outlived one never joins the next.
-pub fn job_in_run(job: &str, run: u32) -> String {
-    match run {
-        0 => job.to_owned(),
-        _ if job.len() > MAX_JOB_NAME_BYTES - 16 => format!("{}#{run}", fingerprint(job)),
-        _ => format!("{job}#{run}"),
-    }
-}
-
-/// Undoes [`job_in_run`].
-pub fn job_without_run(name: &str) -> &str {
-    name.rsplit_once('#').filter(|(_, run)| run.parse::<u32>().is_ok()).map_or(name, |(job, _)| job)
-}
-
 /// What carries payloads between hosts. Hosts need not agree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transport {
@@ -132,4 +142,14 @@ pub struct Options {
     pub threads: Option<NonZero<u32>>,
     /// `DRIFTSUM_TRANSPORT`.
     pub transport: Transport,
+}
+
+impl Options {
+    /// A hash of what an agent can't change once it has started, apart from what names its socket.
+    pub fn setup(&self) -> [u8; 32] {
+        let Options { token, nics, rack, settings, metrics_port, threads, transport, .. } = self;
+        let fixed =
+            (token.encrypts, nics, rack, settings.world_size, metrics_port, threads, transport);
+        blake3::hash(&postcard::to_stdvec(&fixed).expect("plain data always encodes")).into()
+    }
 }

@@ -242,6 +242,10 @@ impl Network {
             DialError::NeedsToken => Found::NeedsToken,
             DialError::Handshake(Failure::WrongToken) => Found::OtherToken,
             DialError::Handshake(Failure::OtherJob(name)) => Found::OtherJob(name),
+            DialError::Handshake(Failure::Sibling { name, encrypts }) => {
+                self.search.sibling = Some((name.clone(), encrypts));
+                Found::OtherJob(name)
+            }
             DialError::Handshake(Failure::OtherEncryption) => Found::OtherEncryption,
             DialError::Handshake(Failure::OtherVersion(theirs)) => Found::OtherVersion(theirs),
             DialError::Handshake(_) => Found::Stranger,

@@ -65,6 +65,8 @@ pub struct Search {
     has_found_job: bool,
     /// Output: the addresses to probe next. The caller drains this.
     pub probes: Vec<SocketAddr>,
+    /// Output: the name and `encrypt` that another host's agent has for this launch's job.
+    pub sibling: Option<(String, bool)>,
 }
 
 impl Search {
@@ -84,6 +86,7 @@ impl Search {
             needs_token: false,
             has_found_job: false,
             probes: Vec::new(),
+            sibling: None,
         }
     }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use driftsum_ipc::checksum::Prefixes;
 use driftsum_ipc::{
-    ExitRecord, MAX_SEGMENTS, Manifest, Receiver, Segment, SegmentId, Sender, Silence, Span,
-    ToAgent, ToRank, headroom, split,
+    MAX_SEGMENTS, Manifest, Receiver, Segment, SegmentId, Sender, Silence, Span, ToAgent, ToRank,
+    headroom, split,
 };
 use driftsum_protocol::local::{Completed, Notice, Request};
 use driftsum_protocol::{GroupId, Step};
@@ -38,8 +38,6 @@ pub struct RankConnection {
     pub expected_bytes: Option<u64>,
     /// Output: the last [`ToAgent::IfSilent`].
     pub silence: Silence,
-    /// Output: what came with that message.
-    pub exit_record: Option<ExitRecord>,
 }
 
 /// What is needed to guard a call's bytes.
@@ -82,7 +80,6 @@ impl RankConnection {
             wants_partials,
             expected_bytes: None,
             silence: Silence::Crash,
-            exit_record: None,
         }
     }
 
@@ -110,15 +107,7 @@ impl RankConnection {
                 ToAgent::Expect(bytes) => {
                     self.expected_bytes = self.expected_bytes.max(Some(bytes))
                 }
-                ToAgent::IfSilent(silence) => {
-                    self.silence = silence;
-                    self.exit_record = match silence {
-                        Silence::AskLauncher => {
-                            Some(ExitRecord::new(self.receiver.take_descriptor()?))
-                        }
-                        Silence::Crash | Silence::Close => None,
-                    };
-                }
+                ToAgent::IfSilent(silence) => self.silence = silence,
                 ToAgent::Manifest(manifest) => self.manifest = manifest,
                 ToAgent::BadResult => corruption::stop(Damage::Result),
                 ToAgent::Request(request) => {

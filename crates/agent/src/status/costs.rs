@@ -40,13 +40,14 @@ pub(crate) struct Costs {
     heals: Counter,
     departures: Counter,
     restarts: Counter,
+    job_restarts: Counter,
 }
 
 impl Costs {
     fn new() -> Costs {
-        let (lost, aborts, heals, departures, restarts) = Default::default();
+        let (lost, aborts, heals, departures, restarts, job_restarts) = Default::default();
         let waits = Histogram::new(WAIT_BUCKETS_S);
-        let costs = Costs { waits, lost, aborts, heals, departures, restarts };
+        let costs = Costs { waits, lost, aborts, heals, departures, restarts, job_restarts };
         // Prometheus sees no increase in a series that first appears with the fault.
         for cause in [ABSENT, STALLED, DETECTION, ABORTED, HEALING] {
             costs.lose(cause, Duration::ZERO, 0.0);
@@ -55,13 +56,18 @@ impl Costs {
     }
 
     pub fn register(&self, page: &mut Registry) {
-        let Costs { waits, lost, aborts, heals, departures, restarts } = self.clone();
+        let Costs { waits, lost, aborts, heals, departures, restarts, job_restarts } = self.clone();
         page.register("wait_seconds", "How long this host's calls took to complete", waits);
         page.register("lost_seconds", "The job's time that faults have cost", lost);
         page.register("aborts", "Attempts at an iteration that were thrown away", aborts);
         page.register("heals", "Ranks that have been given the job's state", heals);
         page.register("rank_departures", "Ranks that have left or were dropped", departures);
         page.register("rank_restarts", "Ranks that have come back", restarts);
+        page.register(
+            "job_restarts",
+            "How often the whole job has been started again",
+            job_restarts,
+        );
     }
 
     /// `share` of the job's ranks have lost this time.
@@ -108,6 +114,10 @@ impl Ledger {
         Ledger { costs: Costs::new(), max_missing, period, calls, open, usual_iteration }
     }
 
+    pub fn set_max_missing(&mut self, max_missing: u32) {
+        self.max_missing = max_missing;
+    }
+
     pub fn costs(&self) -> Costs {
         self.costs.clone()
     }
@@ -127,6 +137,8 @@ impl Ledger {
         let known = self.period.as_ref().map(|period| period.view.epoch);
         let Some(view) = view.filter(|view| Some(view.epoch) != known) else { return };
         self.catch_up(now);
+        let counted = &self.costs.job_restarts;
+        counted.inc_by(u64::from(view.seating.restarts).saturating_sub(counted.get()));
         if let Some(old) = &self.period {
             let changed = || old.view.members.iter().zip(&view.members).filter(|(a, b)| a != b);
             let left = changed().filter(|(before, _)| before.is_some()).count();

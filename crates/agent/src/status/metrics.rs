@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-use driftsum_ipc::{Token, job_without_run};
+use driftsum_ipc::Token;
 use driftsum_protocol::PeerAddress;
 use driftsum_protocol::health::{Scope, Status, WaitingFor};
 use prometheus_client::metrics::counter::Counter;
@@ -100,15 +100,10 @@ fn read_get(mut stream: impl Read) -> Option<String> {
     None
 }
 
-fn render(run: &str, status: &Status, costs: &Costs) -> String {
-    // `driftsum run` numbers a job's restarts in its name, but a job's series must go on across them.
-    let job = job_without_run(run);
-    let restarts = run[job.len()..].trim_start_matches('#').parse().unwrap_or(0);
+fn render(job: &str, status: &Status, costs: &Costs) -> String {
     // Prometheus keeps the label `job` for itself.
     let name = (!job.is_empty()).then(|| ("job_name".into(), label(job).into()));
     let mut page = Page(Registry::with_prefix_and_labels("driftsum", name.into_iter()));
-    let restarts = std::iter::once((Labels::new(), restarts));
-    page.counter("job_restarts", "How often the whole job has been started again", restarts);
     costs.register(&mut page.0);
     page.members(status);
     page.replicas(status);

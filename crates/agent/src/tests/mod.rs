@@ -99,6 +99,7 @@ fn start_agent(
             local,
             Ok(setup),
             Signals::new().unwrap(),
+            None,
             Some(Cores::exactly(2 * host as usize)),
         )
         .unwrap();

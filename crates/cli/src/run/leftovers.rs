@@ -1,19 +1,17 @@
 //! Finds what earlier ranks have left running on this host.
 //!
-//! Their agent would refuse the ranks of another place, and holds the port that the next run's needs. Their helpers may hold
-//! a GPU. Neither is the launcher's child, and they may come from an earlier launcher, but all have inherited one variable.
+//! Their helpers may hold a GPU, or the port of a store. They are not the launcher's children, and may come from an earlier
+//! launcher, but all have inherited its key.
 
 use std::fs::{self, DirEntry};
 use std::path::PathBuf;
 
+use driftsum_ipc::launcher::KEY_VARIABLE;
 use rustix::process::{Pid, Signal, kill_process};
 
-/// Its value is the same for all launchers of one job on one host, and for no others.
-pub const MARK_VARIABLE: &str = "DRIFTSUM_LAUNCHER";
-
-/// Kills every process that has this mark.
-pub fn kill(mark: &str) {
-    for pid in find(MARK_VARIABLE, mark) {
+/// Kills every process that was started with this launcher's key.
+pub fn kill(key: &str) {
+    for pid in find(KEY_VARIABLE, key) {
         let _ = kill_process(pid, Signal::KILL);
     }
 }

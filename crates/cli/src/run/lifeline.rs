@@ -15,7 +15,7 @@ use std::process::{Child, Command, ExitStatus};
 
 use driftsum_ipc::{LIFELINE_VARIABLE, random};
 use rustix::fs::{OFlags, fcntl_setfl};
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{Pid, Signal, getpgid, kill_process, kill_process_group};
 
 use super::{leftovers, watchdog};
 
@@ -67,6 +67,15 @@ impl Lifeline {
         self.last_signal.set(Some(signal));
         // It fails only if the rank has just ended, which the launcher will see.
         let _ = kill_process_group(Pid::from_child(child), signal);
+    }
+
+    /// Signals the rank's processes in other groups too.
+    pub fn signal_all(&self, child: &Child, signal: Signal) {
+        self.signal(child, signal);
+        let is_apart = |pid: &Pid| getpgid(Some(*pid)) != Ok(Pid::from_child(child));
+        for pid in leftovers::find(LIFELINE_VARIABLE, &self.mark).into_iter().filter(is_apart) {
+            let _ = kill_process(pid, signal);
+        }
     }
 
     /// If our signal has ended the child, sends it to the rank's processes in other groups too. They don't get it sooner, since

@@ -5,11 +5,12 @@
 //! queue is full and the reader takes nothing, lines are dropped and counted.
 
 use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// A pipe holds this much, and a longer line is broken.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -23,7 +24,7 @@ const QUEUE_BYTES: usize = 16 << 20;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 
 /// How often to look whether a full queue has room.
-pub const RETRY_EVERY: Duration = Duration::from_millis(10);
+const RETRY_EVERY: Duration = Duration::from_millis(10);
 
 /// The queues of standard output and standard error. If those are one file they share a queue, which keeps lines in order.
 static QUEUES: LazyLock<[Arc<Queue>; 2]> = LazyLock::new(|| {
@@ -145,28 +146,58 @@ impl Queue {
     }
 }
 
-/// One of a rank's two pipes.
-pub struct OutputPipe {
-    pipe: File,
+/// The pipes that are being copied.
+#[derive(Default)]
+pub struct Relays(Vec<OutputPipe>);
+
+impl Relays {
+    /// Makes a pipe whose lines go to `sink`.
+    pub fn open(&mut self, sink: Sink, prefix: &str) -> io::Result<PipeWriter> {
+        let (pipe, writer) = io::pipe()?;
+        rustix::io::ioctl_fionbio(&pipe, true)?;
+        self.0.push(OutputPipe { pipe, sink, prefix: prefix.to_owned(), unfinished: Vec::new() });
+        Ok(writer)
+    }
+
+    /// Copies lines until there is other input, or for at most `limit`. It may return sooner.
+    pub fn copy_until<'a>(
+        &mut self,
+        others: impl Iterator<Item = BorrowedFd<'a>>,
+        limit: Option<Duration>,
+    ) -> io::Result<()> {
+        // A pipe is left unread while our own reader is behind.
+        let is_busy = [Sink::Stdout, Sink::Stderr].map(Sink::is_busy);
+        let is_read = |it: &OutputPipe| !is_busy[it.sink as usize];
+        let limit = if is_busy.contains(&true) { Some(RETRY_EVERY) } else { limit };
+        let limit = limit.and_then(|limit| Timespec::try_from(limit).ok());
+        let pipes = self.0.iter().filter(|it| is_read(it));
+        let mut watched = Vec::from_iter(pipes.map(|it| PollFd::new(&it.pipe, PollFlags::IN)));
+        for other in others {
+            watched.push(PollFd::from_borrowed_fd(other, PollFlags::IN));
+        }
+        rustix::io::retry_on_intr(|| poll(&mut watched, limit.as_ref()))?;
+        let mut ready =
+            Vec::from_iter(watched.iter().map(|it| !it.revents().is_empty())).into_iter();
+        self.0.retain_mut(|it| !is_read(it) || ready.next() != Some(true) || it.pump());
+        Ok(())
+    }
+
+    /// Copies what the pipes hold now, so that it comes before our own messages about an exit.
+    pub fn catch_up(&mut self) {
+        self.0.retain_mut(OutputPipe::pump);
+    }
+}
+
+struct OutputPipe {
+    pipe: PipeReader,
     sink: Sink,
     prefix: String,
     unfinished: Vec<u8>,
 }
 
 impl OutputPipe {
-    pub fn new(pipe: impl Into<OwnedFd>, sink: Sink, prefix: String) -> io::Result<Self> {
-        let pipe = File::from(pipe.into());
-        rustix::io::ioctl_fionbio(&pipe, true)?;
-        Ok(OutputPipe { pipe, sink, prefix, unfinished: Vec::new() })
-    }
-
-    /// Whether to leave the pipe unread for now, since our reader is behind.
-    pub fn must_wait(&self) -> bool {
-        self.sink.is_busy()
-    }
-
     /// Copies what the pipe holds now, without waiting. Returns whether it is still open.
-    pub fn pump(&mut self) -> bool {
+    fn pump(&mut self) -> bool {
         let mut chunk = [0; CHUNK_BYTES];
         match self.pipe.read(&mut chunk) {
             Ok(0) => return false,
@@ -189,11 +220,5 @@ impl OutputPipe {
 impl Drop for OutputPipe {
     fn drop(&mut self) {
         self.emit(self.unfinished.len());
-    }
-}
-
-impl AsFd for OutputPipe {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.pipe.as_fd()
     }
 }

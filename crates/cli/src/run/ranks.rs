@@ -1,28 +1,33 @@
-//! This host's ranks in one run: starts them, signals them, and restarts or reaps them when they exit.
+//! The processes of one place's ranks in one run: starts them, signals them, and starts them again when it is told to.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io;
 use std::ops::Range;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
-use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use driftsum_ipc::{Progress, RESTART_DIR_VARIABLE, RankState, RestartDir};
-use driftsum_protocol::Step;
+use driftsum_ipc::launcher::{KEY_VARIABLE, Report, STACK_SIGNAL_VARIABLE};
+use driftsum_protocol::{Fate, Rank as Number, Ranks as Numbers};
 use rustix::process::{Pid, Signal, set_parent_process_death_signal};
 use signal_hook::low_level::signal_name;
 
 use super::budget::Budget;
-use super::gossip::Health;
 use super::lifeline::Lifeline;
-use super::output::{OutputPipe, Sink};
+use super::output::{Relays, Sink};
 use super::say;
 use super::share::Share;
 
 /// Keeps a rank that fails at once from spinning.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// Asks a rank for its stack. A process that has no handler ignores it.
+const STACK_SIGNAL: Signal = Signal::URG;
+
+/// How long a hung rank has to print its stack, or to show that it has woken.
+const STACK_WITHIN: Duration = Duration::from_secs(1);
 
 /// What a shell reports for a program that it can't start.
 const NOT_STARTED: i32 = 127;
@@ -30,425 +35,317 @@ const NOT_STARTED: i32 = 127;
 /// The report lists only a rank's last exits, since a long job has many.
 const EXITS_SHOWN: usize = 12;
 
+struct Process {
+    child: Child,
+    lifeline: Lifeline,
+    /// The names of the jobs that it has been in.
+    jobs: BTreeSet<String>,
+    /// When it was asked for its stack, if it has been hung ever since.
+    hung_since: Option<Instant>,
+    /// It is to be killed for another rank's sake, as soon as it has no last copy of a shard.
+    is_doomed: bool,
+}
+
 enum State {
     Due(Instant),
-    Running { child: Child, lifeline: Lifeline },
+    Running(Process),
+    /// The process has exited at this time, and the agent has yet to say what follows.
+    Asking(Instant),
+    /// The rank has failed, and waits for the job to end or to start again as a whole.
+    Idle,
+    /// The rank has failed more often than `--max-restarts` allows.
+    GivenUp,
     Ended,
 }
 
 struct Rank {
-    number: u32,
+    number: Number,
     state: State,
     /// The exit status of each of the rank's processes, oldest first.
     exits: Vec<ExitStatus>,
-    /// The last of those that was a failure, and how far the rank had come by then.
-    last_failure: Option<(ExitStatus, Option<Progress>)>,
-    /// How far the rank had come when one of its processes last exited after closing.
-    closed_at: Option<Progress>,
-    /// That process's exit status.
-    closed_with: Option<ExitStatus>,
-    restart_dir: RestartDir,
+    /// How the last process that was in a job has failed. A later one that joins none doesn't make up for that.
+    failure_in_job: Option<ExitStatus>,
     budget: Budget,
-    /// The launcher has killed the rank's process for another host's sake, so its exit is not its own fault.
+    /// The last exit was not the rank's own fault.
     is_excused: bool,
-    /// The job finished before this rank could rejoin.
-    was_dismissed: bool,
-    /// The rank has succeeded, but the job has gone on without it.
-    left_early: bool,
+    /// The job has finished without it, which is no failure.
+    was_out: bool,
 }
 
 impl Rank {
+    fn process(&self) -> Option<&Process> {
+        if let State::Running(process) = &self.state { Some(process) } else { None }
+    }
+
     fn signal(&self, signal: Signal) {
-        if let State::Running { child, lifeline } = &self.state {
-            lifeline.signal(child, signal);
-        }
+        self.process().inspect(|it| it.lifeline.signal(&it.child, signal));
     }
 
-    /// How many iterations the rank's job had committed when it finished, if it has. An earlier job doesn't count.
-    fn finished_at(&self) -> Option<Step> {
-        let (record, end) = (&self.restart_dir, self.restart_dir.finished()?);
-        let is_own = record.progress().is_none_or(|it| it.run == end.run);
-        is_own.then_some(end.committed)
+    fn has_joined(&self) -> bool {
+        self.process().is_some_and(|it| !it.jobs.is_empty())
     }
 
-    /// Whether the rank's job is transactional, and has finished.
-    fn is_too_late(&self) -> bool {
-        self.restart_dir.shape().is_some() && self.finished_at().is_some()
-    }
-
-    /// Whether the rank has left the job on purpose, and no replacement has committed since.
-    fn has_closed(&self) -> bool {
-        self.closed_at.is_some() && self.closed_at == self.restart_dir.progress()
-    }
-
-    /// Whether the job is known to have finished with commits that came after `progress`.
-    fn has_missed_commits(&self, progress: Option<Progress>) -> bool {
-        progress.map(|it| it.committed) < self.finished_at()
-    }
-
-    /// Whether the rank missed the job's last iterations, which doesn't count as a failure. Failing after the last
-    /// commit does, whether the rank was saving the model or the job has stopped half way.
-    fn was_out(&self) -> bool {
-        self.was_dismissed && self.has_missed_commits(self.restart_dir.progress())
-    }
-
-    /// Whether a process has exited with 0, other than after learning that the job had failed.
     fn has_succeeded(&self) -> bool {
-        self.exits.iter().any(ExitStatus::success)
-            && self.restart_dir.read() != Some(RankState::Failed)
+        self.exits.last().is_some_and(ExitStatus::success)
     }
 
     /// The exit code, as a shell reports it, if the rank has failed for good.
     fn failure(&self) -> Option<u8> {
-        let state = self.restart_dir.read();
-        let status = match (self.exits.last(), self.last_failure) {
-            _ if self.was_out() => return None,
-            (None, _) => return Some(1),
-            // The rank failed after its job, and its replacement has only found that job gone.
-            _ if self.has_closed() && state == Some(RankState::Failed) => self.closed_with?,
-            // A replacement that came too late to take the state has not done what its predecessor failed at.
-            (_, Some((status, progress)))
-                if state == Some(RankState::WasOut) && !self.has_missed_commits(progress) =>
-            {
-                status
-            }
-            (Some(&last), _) => last,
-        };
-        let code = status.code().or(status.signal().map(|signal| 128 + signal));
-        Some(code.unwrap_or(1) as u8).filter(|_| !status.success())
-    }
-
-    /// Whether the rank's process is alive, and has been admitted to the job.
-    fn has_joined(&self) -> bool {
-        matches!(self.state, State::Running { .. })
-            && !matches!(self.restart_dir.read(), None | Some(RankState::Restarted))
-    }
-
-    /// Whether any of `others` are in this rank's replica.
-    fn is_mate_of(&self, others: &Range<u32>) -> bool {
-        self.restart_dir.shape().is_some_and(|(_, size)| {
-            (others.start / size..=(others.end - 1) / size).contains(&(self.number / size))
-        })
+        let status = self.failure_in_job.or(self.exits.last().copied());
+        let code = status.and_then(|it| it.code().or(it.signal().map(|signal| 128 + signal)));
+        Some(code.unwrap_or(1) as u8).filter(|&code| code != 0 && !self.was_out)
     }
 
     fn ending(&self) -> String {
         let hidden = self.exits.len().saturating_sub(EXITS_SHOWN);
         let earlier = (hidden > 0).then(|| format!("failed {hidden} times"));
         let exits = self.exits[hidden..].iter().copied().map(describe);
-        let last = self.was_out().then(|| "was out when the job finished".to_owned());
+        let last = self.was_out.then(|| "was out when the job finished".to_owned());
         Vec::from_iter(earlier.into_iter().chain(exits).chain(last)).join(", then ")
     }
 }
 
-/// The ranks of one place in one run, and their output.
+/// The ranks of one place in one run.
 pub struct Ranks {
-    share: Share,
+    /// The environment of the ranks that start from now on.
+    pub share: Share,
     command: Vec<OsString>,
+    /// The launcher's key, if it restarts ranks.
+    key: Option<String>,
     ranks: Vec<Rank>,
-    pub relays: Vec<OutputPipe>,
+    tied_replica_size: Option<u32>,
     began: Instant,
     /// No rank is started again.
     is_stopping: bool,
 }
 
 impl Ranks {
-    /// Each rank gets a restart directory in `folder`, and its own copy of `budget`.
-    pub fn new(
-        share: Share,
-        command: Vec<OsString>,
-        budget: Budget,
-        folder: Option<&Path>,
-    ) -> Self {
+    /// Each rank gets its own copy of `budget`.
+    pub fn new(share: Share, command: Vec<OsString>, key: Option<String>, budget: Budget) -> Self {
         let began = Instant::now();
-        let due = |number: u32| {
-            let made = folder.map(|folder| RestartDir::create(&folder.join(number.to_string())));
-            Rank {
-                number,
-                state: State::Due(began),
-                exits: Vec::new(),
-                last_failure: None,
-                closed_at: None,
-                closed_with: None,
-                restart_dir: made.and_then(Result::ok).unwrap_or_default(),
-                budget,
-                is_excused: false,
-                was_dismissed: false,
-                left_early: false,
-            }
+        let due = |number| Rank {
+            number,
+            state: State::Due(began),
+            exits: Vec::new(),
+            failure_in_job: None,
+            budget,
+            is_excused: false,
+            was_out: false,
         };
         let ranks = share.ranks.clone().map(due).collect();
-        Ranks { share, command, ranks, relays: Vec::new(), began, is_stopping: false }
+        Ranks { share, command, key, ranks, tied_replica_size: None, began, is_stopping: false }
     }
 
-    /// The ranks take the place of another host's. If they find no job, they must not begin one.
-    pub fn mark_as_replacements(&self) {
-        for rank in &self.ranks {
-            rank.restart_dir.write(RankState::Restarted);
-            rank.restart_dir.add_unknown_jobs();
-        }
-    }
-
-    /// How far the job had come, if it has [finished](Health::Finished) here.
-    pub fn finished(&self) -> Option<Progress> {
-        self.ranks[0].restart_dir.finished().filter(|_| self.health() == Health::Finished)
-    }
-
-    /// The job has committed beyond [`Ranks::finished`], so the ranks that still run are looked after as before. If any has
-    /// been given up meanwhile, or none is left, the host's part stays finished.
-    pub fn go_on(&mut self) {
-        let has_ended = |rank: &Rank| matches!(rank.state, State::Ended);
-        let is_sound = |it: &Rank| !it.was_dismissed && has_ended(it) == it.has_succeeded();
-        if !self.have_ended() && self.ranks.iter().all(is_sound) {
-            self.ranks.iter_mut().for_each(|rank| rank.left_early = rank.has_succeeded());
-            self.ranks[0].restart_dir.unfinish();
-        }
-    }
-
-    /// How far each rank has come.
-    pub fn progress(&self) -> Vec<Progress> {
-        self.ranks.iter().filter_map(|rank| rank.restart_dir.progress()).collect()
-    }
-
+    /// Whether no process runs, or is about to.
     pub fn have_ended(&self) -> bool {
-        self.ranks.iter().all(|rank| matches!(rank.state, State::Ended))
+        self.ranks.iter().all(|it| matches!(it.state, State::Idle | State::GivenUp | State::Ended))
     }
 
-    /// A rank that has finished early may have exited without closing.
-    pub fn have_closed(&self) -> bool {
-        self.ranks.iter().all(|rank| rank.has_closed() || rank.left_early)
+    /// Whether some rank waits for the job to end, or to start again.
+    pub fn has_idle(&self) -> bool {
+        self.ranks.iter().any(|it| matches!(it.state, State::Idle))
     }
 
-    /// Whether some rank has failed, and will not be started again.
-    pub fn have_given_up(&self) -> bool {
-        let is_final = |rank: &Rank| {
-            matches!(rank.state, State::Ended) && !rank.was_dismissed && !rank.left_early
-        };
-        !self.is_stopping && self.ranks.iter().any(is_final) && !self.is_over()
+    pub fn has_given_up(&self) -> bool {
+        self.ranks.iter().any(|it| matches!(it.state, State::GivenUp))
     }
 
-    /// When the next rank is to be started.
-    pub fn next_due(&self) -> Option<Instant> {
-        let due = |rank: &Rank| if let State::Due(at) = rank.state { Some(at) } else { None };
-        self.ranks.iter().filter_map(due).min()
+    pub fn has_succeeded(&self) -> bool {
+        self.ranks.iter().any(Rank::has_succeeded)
     }
 
-    /// What the ranks know of the job.
-    pub fn health(&self) -> Health {
-        let has_finished =
-            |rank: &Rank| rank.has_succeeded() && !rank.left_early || rank.was_dismissed;
-        // The exit of a rank that was asked to stop says nothing about the job.
-        if !self.is_stopping && self.ranks.iter().any(has_finished) {
-            Health::Finished
-        } else {
-            self.health_of_the_rest()
-        }
+    pub fn has_joined(&self) -> bool {
+        self.ranks.iter().any(Rank::has_joined)
     }
 
-    /// The same, if the job has gone on without the ranks that have finished.
-    pub fn health_of_the_rest(&self) -> Health {
-        // A rank that catches the error may write a checkpoint, or begin a new job itself, so wait for its exit.
-        let is_lost = |rank: &Rank| {
-            matches!(rank.state, State::Ended) && rank.restart_dir.read() == Some(RankState::Failed)
-        };
-        if self.replica_size().is_none() {
-            Health::Unknown
-        } else if !self.is_stopping && self.ranks.iter().any(is_lost) {
-            Health::Lost
-        } else if self.ranks.iter().any(Rank::has_joined) {
-            Health::Working
-        } else {
-            Health::Unknown
-        }
+    /// The ranks whose present process has been in this job.
+    pub fn members_of(&self, job: &str) -> Numbers {
+        let is_member = |rank: &&Rank| rank.process().is_some_and(|it| it.jobs.contains(job));
+        self.ranks.iter().filter(is_member).map(|it| it.number).collect()
     }
 
-    /// A bit for each of the first 32 ranks, set if it is in the job.
-    pub fn joined(&self) -> u32 {
-        let ranks = (0..u32::BITS).zip(&self.ranks);
-        ranks.filter(|(_, it)| it.has_joined()).map(|(at, _)| 1 << at).sum()
+    /// Whether some rank's present process has not been in this job.
+    pub fn has_newcomer_to(&self, job: &str) -> bool {
+        self.ranks.iter().filter_map(Rank::process).any(|it| !it.jobs.contains(job))
     }
 
-    /// Known once a rank has called `init`, but not in a plain job, or in one that has other launches' ranks too.
-    pub fn replica_size(&self) -> Option<u32> {
-        let shape = self.ranks.iter().find_map(|rank| rank.restart_dir.shape());
-        shape.filter(|&(world_size, _)| world_size == self.share.world_size).map(|(_, size)| size)
+    /// Each rank whose last process has exited, and whether with 0.
+    pub fn exited(&self) -> impl Iterator<Item = (Number, bool)> {
+        let has_exited = |it: &&Rank| it.process().is_none() && !it.exits.is_empty();
+        self.ranks.iter().filter(has_exited).map(|it| (it.number, it.has_succeeded()))
     }
 
-    fn max_restarts(&self) -> u32 {
-        self.ranks[0].budget.limit()
+    /// The ranks that have waited this long to be told their fate.
+    pub fn asking_for(&self, time: Duration) -> Vec<Number> {
+        let is_asking = |it: &&Rank| matches!(it.state, State::Asking(at) if at.elapsed() >= time);
+        self.ranks.iter().filter(is_asking).map(|it| it.number).collect()
     }
 
-    pub fn start_due(&mut self) -> anyhow::Result<()> {
+    /// Starts the ranks whose time has come. Returns those that could not be started again.
+    pub fn start_due(&mut self, relays: &mut Relays) -> anyhow::Result<Vec<Number>> {
+        let mut failed = Vec::new();
         for index in 0..self.ranks.len() {
             if matches!(self.ranks[index].state, State::Due(at) if at <= Instant::now()) {
-                let number = self.ranks[index].number;
-                let spawned = self.spawn(index).with_context(|| {
-                    format!("cannot start {} as rank {number}", self.command[0].display())
-                });
-                match spawned {
-                    Ok(state) => self.ranks[index].state = state,
-                    Err(error) if self.ranks[index].exits.is_empty() => return Err(error),
+                let (spawned, rank) = (self.spawn(index, relays), &mut self.ranks[index]);
+                let (program, number) = (self.command[0].display(), rank.number);
+                match spawned.with_context(|| format!("cannot start {program} as rank {number}")) {
+                    Ok(process) => rank.state = State::Running(process),
+                    Err(error) if rank.exits.is_empty() => return Err(error),
                     // The program's file system may be away for a moment. That is no reason to end the other ranks.
                     Err(error) => {
                         say(&format!("{error:#}"));
-                        self.settle(index, ExitStatus::from_raw(NOT_STARTED << 8), &[]);
+                        rank.exits.push(ExitStatus::from_raw(NOT_STARTED << 8));
+                        rank.state = State::Asking(Instant::now());
+                        failed.push(number);
                     }
                 }
             }
         }
-        Ok(())
+        Ok(failed)
     }
 
-    fn spawn(&mut self, index: usize) -> io::Result<State> {
-        let Rank { number: rank, ref exits, ref restart_dir, .. } = self.ranks[index];
-        if let Some(RankState::Running | RankState::Closed) = restart_dir.read() {
-            restart_dir.write(RankState::Restarted);
-        }
-        let (stdout, stdout_end) = io::pipe()?;
-        let (stderr, stderr_end) = io::pipe()?;
+    fn spawn(&self, index: usize, relays: &mut Relays) -> io::Result<Process> {
+        let Rank { number: rank, ref exits, budget, .. } = self.ranks[index];
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).envs(self.share.environment(rank, exits.len() as u32));
-        command.envs(restart_dir.path().map(|folder| (RESTART_DIR_VARIABLE, folder)));
-        // torchrun's name for it. `Replica` reads it, to refuse what only a restarted rank would fail at.
-        command.env("TORCHELASTIC_MAX_RESTARTS", self.max_restarts().to_string());
-        command.stdin(Stdio::null()).stdout(stdout_end).stderr(stderr_end);
+        // torchrun's name for it. A rank reads it to learn that it will be restarted if it fails.
+        command.env("TORCHELASTIC_MAX_RESTARTS", budget.limit().to_string());
+        command.env_remove(KEY_VARIABLE);
+        if let Some(key) = &self.key {
+            command.env(KEY_VARIABLE, key);
+            command.env(STACK_SIGNAL_VARIABLE, STACK_SIGNAL.as_raw().to_string());
+        }
+        let width = (self.share.world_size - 1).to_string().len();
+        let prefix = format!("[{rank:width$}] ");
+        command.stdin(Stdio::null()).stdout(relays.open(Sink::Stdout, &prefix)?);
+        command.stderr(relays.open(Sink::Stderr, &prefix)?);
         // Give each rank its own process group, so that it gets Ctrl-C once, from us, and not also from the terminal.
         command.process_group(0);
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let lifeline = Lifeline::attach(&mut command)?;
-        let child = command.spawn()?;
-
-        let width = (self.share.world_size - 1).to_string().len();
-        let prefix = format!("[{rank:width$}] ");
-        self.relays.push(OutputPipe::new(stdout, Sink::Stdout, prefix.clone())?);
-        self.relays.push(OutputPipe::new(stderr, Sink::Stderr, prefix)?);
-        Ok(State::Running { child, lifeline })
+        let (lifeline, jobs) = (Lifeline::attach(&mut command)?, BTreeSet::new());
+        Ok(Process { child: command.spawn()?, lifeline, jobs, hung_since: None, is_doomed: false })
     }
 
-    /// Deals with the ranks that have exited. `vacant` has the ranks of each host that is gone.
-    pub fn handle_exits(&mut self, exits: &[(Pid, ExitStatus)], vacant: &[Range<u32>]) {
-        let mut ended = Vec::new();
-        for (index, rank) in self.ranks.iter_mut().enumerate() {
-            if let State::Running { child, lifeline } = &mut rank.state
-                && let Some(&(_, status)) = exits.iter().find(|it| it.0 == Pid::from_child(child))
-            {
-                lifeline.handle_exit(child, status);
-                ended.push((index, status));
-            }
+    /// If this was a rank's process, and the rank might be started again, returns its number. [`Ranks::settle`] must follow.
+    pub fn handle_exit(&mut self, pid: Pid, status: ExitStatus) -> Option<Number> {
+        let is_it = |it: &Process| Pid::from_child(&it.child) == pid;
+        let rank = self.ranks.iter_mut().find(|rank| rank.process().is_some_and(is_it))?;
+        let process = rank.process()?;
+        process.lifeline.handle_exit(&process.child, status);
+        rank.is_excused = process.is_doomed;
+        if rank.has_joined() {
+            rank.failure_in_job = Some(status).filter(|it| !it.success());
         }
-        // Print the ranks' remaining output before our own messages about their exits.
-        self.relays.retain_mut(|relay| ended.is_empty() || relay.pump());
-        for (index, status) in ended {
-            // The gossip learns of commits only at its next tick.
-            let is_beyond = |end: Progress| {
-                self.progress().iter().any(|it| it.run == end.run && it.committed > end.committed)
-            };
-            if self.finished().is_some_and(is_beyond) {
-                self.go_on();
-            }
-            self.settle(index, status, vacant);
-        }
-    }
-
-    /// Decides what becomes of a rank whose process has ended, and of the others.
-    fn settle(&mut self, index: usize, status: ExitStatus, vacant: &[Range<u32>]) {
-        let (is_over, may_restart) = (self.is_over(), self.max_restarts() > 0);
-        let rank = &mut self.ranks[index];
-        let rank_state = rank.restart_dir.read();
         rank.exits.push(status);
-        rank.state = State::Ended;
-        // A spare may yet replace a rank that was asked to stop.
-        if status.success() && !self.is_stopping {
-            rank.restart_dir.set_succeeded();
+        rank.state = if self.is_stopping { State::Ended } else { State::Asking(Instant::now()) };
+        Some(rank.number).filter(|_| !self.is_stopping)
+    }
+
+    /// Does with a rank that has exited what the agent says, as far as `--max-restarts` allows.
+    pub fn settle(&mut self, number: Number, fate: Fate) {
+        // While a rank is missing for good, the others would time out and start again for ever.
+        let may_be_free = !self.has_given_up();
+        let is_asking =
+            |it: &&mut Rank| it.number == number && matches!(it.state, State::Asking(_));
+        let Some(rank) = self.ranks.iter_mut().find(is_asking) else { return };
+        if rank.has_succeeded() || rank.was_out {
+            return rank.state = State::Ended;
         }
-        if rank_state == Some(RankState::Closed) {
-            (rank.closed_at, rank.closed_with) = (rank.restart_dir.progress(), Some(status));
-        }
-        match rank.restart_dir.progress() {
-            progress if !status.success() => rank.last_failure = Some((status, progress)),
-            Some(progress) if rank.has_succeeded() => rank.restart_dir.finish(progress),
-            _ => {}
-        }
-        let is_too_late = may_restart && rank.is_too_late();
-        rank.was_dismissed |=
-            rank_state == Some(RankState::WasOut) || is_too_late && !status.success();
-        if status.success() || rank.was_dismissed || self.is_stopping {
-            return;
-        }
-        // A rank can't work while part of its replica has no host, and times out again and again until it has.
-        let is_free = std::mem::take(&mut rank.is_excused)
-            || vacant.iter().any(|others| rank.is_mate_of(others));
-        let restarts = !is_over && (is_free || rank.budget.spend(self.began.elapsed()));
-        let next = match rank_state {
-            _ if restarts => "starting it again",
-            Some(RankState::Failed) => "the job cannot go on",
-            _ => "any others go on",
+        let is_free = may_be_free && (rank.is_excused || fate == Fate::RestartFreely);
+        let next;
+        (rank.state, next) = match fate {
+            Fate::Leave => (State::Idle, ""),
+            _ if is_free || rank.budget.spend(self.began.elapsed()) => {
+                (State::Due(Instant::now() + RESTART_DELAY), "; starting it again")
+            }
+            _ => (State::GivenUp, "; any others go on"),
         };
-        say(&format!("rank {} {}; {next}", rank.number, describe(status)));
-        if restarts {
-            rank.state = State::Due(Instant::now() + RESTART_DELAY);
-            let number = rank.number;
-            self.end_replica(&(number..number + 1), is_free);
+        let status = *rank.exits.last().expect("a rank asks after an exit");
+        say(&format!("rank {number} {}{next}", describe(status)));
+        if matches!(rank.state, State::Due(_)) && !rank.is_excused {
+            self.doom_mates(&(number..number + 1), false);
         }
     }
 
-    /// No rank is restarted once any rank has succeeded or has learned that the job is over, since there is no job to
-    /// rejoin. But see [`Ranks::go_on`].
-    fn is_over(&self) -> bool {
-        self.ranks.iter().any(|rank| {
-            rank.exits.iter().any(ExitStatus::success) && !rank.left_early
-                || matches!(rank.restart_dir.read(), Some(RankState::WasOut | RankState::Failed))
-        })
-    }
-
-    /// Kills the other ranks of the `failed` ranks' replicas, so that all restart together. This is for replicas whose
-    /// ranks also communicate through another library.
-    fn end_replica(&mut self, failed: &Range<u32>, is_free: bool) {
-        let is_tied = self.ranks.iter().any(|it| it.is_mate_of(failed) && it.restart_dir.is_tied());
-        for rank in self.ranks.iter_mut().filter(|rank| is_tied && rank.is_mate_of(failed)) {
-            // Spare a rank that is still starting up: it has not connected to the failed one, and may be waiting for the
-            // replacements.
-            if rank.has_joined() && rank.restart_dir.read() == Some(RankState::Running) {
-                rank.is_excused = is_free;
-                rank.signal(Signal::KILL);
+    /// The program has begun another job, which needs every rank.
+    pub fn revive(&mut self) {
+        for rank in &mut self.ranks {
+            rank.was_out = false;
+            if matches!(rank.state, State::Idle) && rank.budget.spend(self.began.elapsed()) {
+                say(&format!("starting rank {} again, for the next job", rank.number));
+                rank.state = State::Due(Instant::now());
             }
         }
     }
 
-    /// The ranks `moved` of a transactional job have a new host. Restarts those here that would look for them on the old
-    /// one, in another library or in PyTorch's store.
-    pub fn follow(&mut self, moved: &Range<u32>) {
-        for rank in self.ranks.iter_mut().filter(|it| matches!(it.state, State::Running { .. })) {
-            let never_joined = rank.restart_dir.progress().is_none();
-            if never_joined || rank.restart_dir.is_tied() && rank.is_mate_of(moved) {
-                rank.is_excused = true;
-                rank.signal(Signal::KILL);
+    /// The ranks `gone` have failed, or `have_moved` to another host. Those that would wait for them in another library
+    /// have to start again too. After a move, so do those that may be waiting for PyTorch's store on the old host.
+    pub fn doom_mates(&mut self, gone: &Range<Number>, have_moved: bool) {
+        let replicas = |size| gone.start / size..=(gone.end - 1) / size;
+        for Rank { number, state, .. } in &mut self.ranks {
+            let is_mate = self
+                .tied_replica_size
+                .is_some_and(|size| replicas(size).contains(&(*number / size)));
+            if let State::Running(process) = state {
+                process.is_doomed |= if process.jobs.is_empty() { have_moved } else { is_mate };
             }
         }
     }
 
-    /// Sets the environment of the ranks that start from now on.
-    pub fn set_share(&mut self, share: Share) {
-        self.share = share;
-    }
-
-    /// Once a transactional job has finished, ends the ranks that have not joined yet. They would wait for ever for a new
-    /// job. Either a process here has heard of the end, or else other launchers have, and `is_gone` says so. `end` is how far
-    /// the job had come, as far as they know.
-    pub fn dismiss_those_out(&mut self, is_gone: bool, end: Option<Progress>) {
-        end.filter(|_| is_gone).inspect(|&end| self.ranks[0].restart_dir.finish(end));
-        let has_heard = |rank: &Rank| !rank.exits.is_empty() && rank.is_too_late();
-        for rank in self.ranks.iter_mut().filter(|it| is_gone || has_heard(it)) {
-            let is_out = matches!(rank.restart_dir.read(), None | Some(RankState::Restarted));
-            match rank.state {
-                State::Due(_) => (rank.state, rank.was_dismissed) = (State::Ended, true),
-                State::Running { .. } if is_out => {
-                    rank.was_dismissed = true;
-                    rank.signal(Signal::KILL);
-                }
-                _ => {}
+    pub fn handle_joined(&mut self, job: &str, joined: &Numbers) {
+        for rank in self.ranks.iter_mut().filter(|it| joined.0.contains(&it.number)) {
+            if let State::Running(process) = &mut rank.state {
+                process.jobs.insert(job.to_owned());
             }
         }
+    }
+
+    /// Kills the ranks that are hung or doomed. The last copy of a shard is never killed.
+    pub fn follow(&mut self, reports: &[&Report]) {
+        let tied = reports.iter().find_map(|it| it.tied_replica_size);
+        self.tied_replica_size = tied.or(self.tied_replica_size);
+        for Rank { number, state, .. } in &mut self.ranks {
+            let State::Running(process) = state else { continue };
+            let orders = || reports.iter().map(|it| &it.orders);
+            let is_hung = orders().any(|it| it.hung.iter().any(|hung| hung.rank == *number));
+            // With no agent to ask, any rank that has joined may have the last copy.
+            let is_precious = orders().any(|it| it.last_copies.0.contains(number))
+                || reports.is_empty() && !process.jobs.is_empty();
+            if is_hung && process.hung_since.is_none() {
+                let next = match is_precious {
+                    true => "It has the last copy of its shard, so the job waits for it",
+                    false => "Killing it. If it was only busy, raise --hang-timeout",
+                };
+                say(&format!("rank {number} hangs. {next}"));
+                process.lifeline.signal_all(&process.child, STACK_SIGNAL);
+            }
+            process.hung_since = is_hung.then(|| process.hung_since.unwrap_or_else(Instant::now));
+            let is_due = process.hung_since.is_some_and(|at| at.elapsed() >= STACK_WITHIN);
+            if (is_due || process.is_doomed) && !is_precious {
+                process.lifeline.signal(&process.child, Signal::KILL);
+            }
+        }
+    }
+
+    /// The job has ended, without the ranks `out`. No rank is started again, unless the program begins another job.
+    pub fn handle_end(&mut self, out: &[Number]) {
+        for rank in &mut self.ranks {
+            rank.was_out = out.contains(&rank.number) && !rank.has_succeeded();
+            if matches!(rank.state, State::Due(_)) {
+                rank.state = State::Idle;
+            }
+        }
+    }
+
+    /// Kills the ranks that were not in the job when it ended, and would wait in vain for another. The others may be saving.
+    pub fn kill_newcomers(&self) {
+        self.ranks.iter().filter(|it| !it.has_joined()).for_each(|it| it.signal(Signal::KILL));
+    }
+
+    /// Kills the ranks that the job has finished without.
+    pub fn kill_those_out(&self) {
+        self.ranks.iter().filter(|it| it.was_out).for_each(|it| it.signal(Signal::KILL));
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -458,26 +355,15 @@ impl Ranks {
     /// Starts no rank any more.
     pub fn stop(&mut self) {
         self.is_stopping = true;
-        for rank in self.ranks.iter_mut().filter(|rank| matches!(rank.state, State::Due(_))) {
+        for rank in self.ranks.iter_mut().filter(|it| it.process().is_none()) {
             rank.state = State::Ended;
         }
     }
 
-    /// Kills the ranks that have not joined, and so will not hear from their agent that the run is over.
-    pub fn kill_newcomers(&self) {
-        self.ranks.iter().filter(|it| !it.has_joined()).for_each(|it| it.signal(Signal::KILL));
-    }
-
-    /// Kills the ranks that have not been told that the job has failed. Those that have may be saving their state.
-    pub fn kill_unaware(&self) {
-        let is_unaware = |rank: &&Rank| rank.restart_dir.read() != Some(RankState::Failed);
-        self.ranks.iter().filter(is_unaware).for_each(|rank| rank.signal(Signal::KILL));
-    }
-
     /// Says how each rank ended, and returns the exit code of the first that failed for good.
-    pub fn report(&self) -> ExitCode {
+    pub fn report(&self) -> Option<u8> {
         let mut endings = Vec::<(String, Vec<u32>)>::new();
-        for rank in &self.ranks {
+        for rank in self.ranks.iter().filter(|it| !it.exits.is_empty()) {
             let ending = rank.ending();
             match endings.iter_mut().find(|(other, _)| *other == ending) {
                 Some((_, ranks)) => ranks.push(rank.number),
@@ -485,9 +371,9 @@ impl Ranks {
             }
         }
         for (ending, ranks) in endings {
-            say(&format!("{}: {ending}", driftsum_protocol::Ranks(ranks)));
+            say(&format!("{}: {ending}", Numbers(ranks)));
         }
-        self.ranks.iter().find_map(Rank::failure).map_or(ExitCode::SUCCESS, ExitCode::from)
+        self.ranks.iter().find_map(Rank::failure)
     }
 }
 

@@ -11,12 +11,12 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use driftsum_ipc::launcher::KEY_VARIABLE;
 use driftsum_ipc::{LIFELINE_VARIABLE, spawn_daemon};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Signal, kill_process};
 
-use super::leftovers::{self, MARK_VARIABLE};
-use super::say;
+use super::{leftovers, say};
 
 /// A process may fork before it is killed, so the search is repeated. One that is stuck in the kernel never goes.
 const MOST_SEARCHES: usize = 100;
@@ -46,7 +46,7 @@ fn start() -> io::Result<PipeWriter> {
     fcntl_setfl(&writer, OFlags::NONBLOCK)?;
     let command = [std::env::current_exe()?.into(), "watchdog".into()];
     // If this launcher is itself a rank, its watchdog must not be killed with it.
-    spawn_daemon(&command, reader.as_fd(), &["DRIFTSUM_TOKEN", LIFELINE_VARIABLE, MARK_VARIABLE])?;
+    spawn_daemon(&command, reader.as_fd(), &["DRIFTSUM_TOKEN", LIFELINE_VARIABLE, KEY_VARIABLE])?;
     Ok(writer)
 }
 

@@ -8,11 +8,11 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use driftsum_ipc::{Token, job_without_run};
+use driftsum_ipc::Token;
 
 use crate::known_jobs::{self, KnownJob};
 use crate::warn;
-use driftsum_agent::status::{AskError, find};
+use driftsum_agent::status::find;
 use driftsum_protocol::health::Status;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -79,15 +79,7 @@ fn ask_job(args: &Args, job: &KnownJob) -> anyhow::Result<Status> {
         .for_job(variable("DRIFTSUM_JOB").unwrap_or_default());
     let port = variable("DRIFTSUM_PORT").map(|text| text.parse()).transpose();
     let port = port.context("DRIFTSUM_PORT is not a port")?;
-    let at = |place: &str| {
-        let outcome = match find(place, port, &token) {
-            Err(AskError::OtherJob(name)) if job_without_run(&name) == token.job() => {
-                find(place, port, &token.clone().for_job(name))
-            }
-            outcome => outcome,
-        };
-        outcome.with_context(|| format!("cannot ask {place}"))
-    };
+    let at = |place: &str| find(place, port, &token).with_context(|| format!("cannot ask {place}"));
     if let Some(address) = &args.address {
         return at(address);
     }

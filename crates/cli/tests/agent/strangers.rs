@@ -113,7 +113,8 @@ fn knowing_the_local_sockets_name_is_not_enough() {
             encrypts: false,
             closed_run: None,
             past: Default::default(),
-            seeds: Vec::new(),
+            timeout: options.timeout,
+            setup: [0; 32],
         })
         .unwrap();
     let answer: Answer = receiver.receive(None).unwrap().unwrap();

@@ -77,6 +77,16 @@ pub struct Assignment {
     pub seating: Seating,
 }
 
+/// A place, and `DRIFTSUM_RUN`. The same processes may run for as long as it stays the same.
+pub type Duty = (Option<Host>, u32);
+
+impl Assignment {
+    /// See [`Duty`].
+    pub fn duty(&self) -> Duty {
+        (self.place, self.seating.restarts)
+    }
+}
+
 /// What a launcher should be doing now. The driver reads it after each turn, and passes it on if it has changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orders {
@@ -90,6 +100,10 @@ pub struct Orders {
     pub verdict: Option<Verdict>,
     /// The local ranks that have been mute for `patience` or more, and that hold the job up or were dropped from it.
     pub hung: Vec<Hung>,
+    /// The local ranks that hold a shard which no other rank that answers is known to hold. The launcher kills none.
+    pub last_copies: Ranks,
+    /// Whether a spare answers that has no place yet.
+    pub has_spare: bool,
     /// For [`Launch::record`].
     pub record: Record,
 }

@@ -143,7 +143,7 @@ fn start_agent(options: Options, setup: NetworkSetup) -> JoinHandle<()> {
     thread::spawn(move || {
         poll(&mut [PollFd::new(&local, PollFlags::IN)], None).unwrap();
         let (signals, cores) = (Signals::new().unwrap(), Some(Cores::exactly(3)));
-        agent::serve(options, local, Ok(setup), signals, cores).unwrap();
+        agent::serve(options, local, Ok(setup), signals, None, cores).unwrap();
     })
 }
 

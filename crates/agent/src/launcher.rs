@@ -1,0 +1,271 @@
+//! The agent's end of the socket to its launcher: see [`driftsum_ipc::launcher`]. The node decides what the launcher should
+//! do. This passes that on, and gives the node the one thing that only the launcher sees: how each rank has exited.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::io::ErrorKind::{BrokenPipe, UnexpectedEof};
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use driftsum_ipc::auth::Hello;
+use driftsum_ipc::launcher::{self, Briefing, FromLauncher, Report, ToLauncher};
+use driftsum_ipc::{Options, Receiver, Sender};
+use driftsum_protocol::local::{Notice, Request};
+use driftsum_protocol::{Duty, Fate, Fault, Launch, Node, Rank, Time, Verdict};
+
+use crate::memory::{Buffer, HostMemory, Input};
+use crate::poller::{Interest, Poller, Source};
+
+/// Orders list every host, so they are read no more often than this.
+const REPORT_GAP: Duration = Duration::from_millis(20);
+
+/// What the launcher has said to a new agent.
+pub enum Reception {
+    Serve(Box<Launcher>),
+    /// The agent has no launcher that restarts its ranks.
+    Alone,
+    Refused(Box<Fault>),
+    /// The launcher has died, or has no use for this agent any more.
+    HungUp,
+}
+
+pub struct Launcher {
+    sender: Sender,
+    receiver: Receiver,
+    pub launch: Launch,
+    /// Where the log goes while no rank is connected.
+    pub log: Option<OwnedFd>,
+    hang_timeout: Option<Duration>,
+    /// The `timeout` of the last rank that came.
+    timeout: Duration,
+    /// The last report that was sent.
+    sent: Report,
+    /// These follow the next report, so that the launcher knows of a verdict before it acts on them.
+    fates: Vec<(Rank, Fate)>,
+    has_served: bool,
+    joined: BTreeSet<Rank>,
+    tied_replica_size: Option<u32>,
+    replica_size: Option<u32>,
+    /// The ranks whose last word was `Closing`, and those of them that have since failed.
+    closing: BTreeSet<Rank>,
+    failed_after_closing: BTreeSet<Rank>,
+    is_stopping: bool,
+    is_superseded: bool,
+    /// The launcher's ranks have ended, and it has left or is about to.
+    pub has_left: bool,
+    /// The agent should exit at once, since another takes its seat.
+    pub must_give_way: bool,
+    next_report: Time,
+    wake_at: Option<Time>,
+}
+
+impl Launcher {
+    /// Waits for the launcher's briefing, and adds its seeds to `options`.
+    pub fn call(options: &mut Options) -> io::Result<Reception> {
+        let (briefing, sender, mut receiver) = match launcher::call(options) {
+            Ok(Some(answer)) => answer,
+            Ok(None) => return Ok(Reception::Alone),
+            Err(error) if matches!(error.kind(), UnexpectedEof | BrokenPipe) => {
+                return Ok(Reception::HungUp);
+            }
+            Err(error) => return Err(error),
+        };
+        let (launch, mut seeds, hang_timeout) = match briefing {
+            Briefing::Serve { launch, seeds, hang_timeout } => (launch, seeds, hang_timeout),
+            Briefing::Apart => return Ok(Reception::Alone),
+            Briefing::Refuse(fault) => return Ok(Reception::Refused(fault.into())),
+        };
+        let known = BTreeSet::from_iter(seeds.clone());
+        seeds.extend(options.seeds.drain(..).filter(|seed| !known.contains(seed)));
+        options.seeds = seeds;
+        Ok(Reception::Serve(Box::new(Launcher {
+            log: Some(receiver.take_descriptor()?),
+            sender,
+            receiver,
+            launch,
+            hang_timeout,
+            timeout: options.timeout,
+            sent: Report::default(),
+            fates: Vec::new(),
+            has_served: false,
+            joined: BTreeSet::new(),
+            tied_replica_size: None,
+            replica_size: None,
+            closing: BTreeSet::new(),
+            failed_after_closing: BTreeSet::new(),
+            is_stopping: false,
+            is_superseded: false,
+            has_left: false,
+            must_give_way: false,
+            next_report: Time::ZERO,
+            wake_at: Some(Time::ZERO),
+        })))
+    }
+
+    pub fn register(&self, poller: &Poller) -> io::Result<()> {
+        poller.registry.add(&self.receiver, Source::Launcher, Interest::READ)
+    }
+
+    pub fn unregister(&self, poller: &Poller) {
+        let _ = poller.registry.remove(&self.receiver);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    /// Whether no rank has come since this host's ranks were last started together. Until one has, the agent's options
+    /// are not known to be those that the program wants.
+    pub fn is_unused(&self) -> bool {
+        !self.has_served
+    }
+
+    pub fn is_spare(&self) -> bool {
+        self.sent.orders.assignment.as_ref().is_some_and(|it| it.place.is_none())
+    }
+
+    /// Sends a last message, before the agent exits.
+    pub fn say(&mut self, message: &ToLauncher) {
+        self.sender.push(message);
+        self.flush();
+    }
+
+    /// Has the agent exit at once, and says why.
+    pub fn give_way(&mut self, why: &ToLauncher) {
+        self.must_give_way = true;
+        self.say(why);
+    }
+
+    pub fn handle_hello(&mut self, hello: &Hello) {
+        (self.has_served, self.timeout) = (true, hello.timeout);
+        self.replica_size = hello.settings.replica_size;
+        self.closing.remove(&hello.rank);
+        self.failed_after_closing.remove(&hello.rank);
+    }
+
+    pub fn handle_notice(&mut self, rank: Rank, notice: &Notice<Buffer>) {
+        if let Notice::Ready { .. } = notice {
+            self.joined.insert(rank);
+        }
+    }
+
+    /// Returns whether the node should hear of the request. If not, it should count the rank as lost.
+    pub fn handle_request(&mut self, rank: Rank, request: &Request<Input>) -> bool {
+        match request {
+            Request::TiedToReplica => self.tied_replica_size = self.replica_size,
+            Request::Closing if !self.is_stopping => drop(self.closing.insert(rank)),
+            _ => {}
+        }
+        // A host that is being drained leaves its place to a spare, or to its own next launcher.
+        let is_drained = self.is_stopping && self.launch.slots.len() > 1;
+        !(is_drained && matches!(request, Request::Close))
+    }
+
+    /// The launcher's new messages. Pass each to [`Launcher::handle`].
+    pub fn receive(&mut self, poller: &Poller) -> Vec<FromLauncher> {
+        let mut messages = Vec::new();
+        while !self.has_left {
+            match self.receiver.receive(Some(Duration::ZERO)) {
+                Ok(None) => break,
+                Ok(Some(FromLauncher::Leaving)) | Err(_) => {
+                    self.unregister(poller);
+                    self.has_left = true;
+                    messages.push(FromLauncher::Leaving);
+                }
+                // This one must take effect before the ranks' requests of the same turn.
+                Ok(Some(FromLauncher::Stopping)) => self.is_stopping = true,
+                Ok(Some(message)) => messages.push(message),
+            }
+        }
+        messages
+    }
+
+    /// Whether an exit is that of a rank which the node has asked for.
+    pub fn is_current(node: &Node<HostMemory>, duty: Duty) -> bool {
+        node.orders().assignment.is_none_or(|ours| ours.duty() == duty)
+    }
+
+    /// The node must already know that the ranks which the message is about have gone.
+    pub fn handle(&mut self, now: Time, node: &mut Node<HostMemory>, message: FromLauncher) {
+        match message {
+            FromLauncher::Exited { rank, succeeded, duty } => {
+                if Self::is_current(node, duty) {
+                    let fate = self.handle_exit(now, node, rank, succeeded);
+                    self.fates.push((rank, fate));
+                }
+            }
+            FromLauncher::Superseded => {
+                (self.is_superseded, self.must_give_way) = (true, self.is_unused());
+                for rank in std::mem::take(&mut self.failed_after_closing) {
+                    node.handle_rank_exited(now, rank, true);
+                }
+            }
+            FromLauncher::Dismissed => self.must_give_way = true,
+            FromLauncher::Stopping => {}
+            FromLauncher::Leaving => node.handle_launcher_left(now),
+        }
+        self.next_report = now;
+    }
+
+    fn handle_exit(
+        &mut self,
+        now: Time,
+        node: &mut Node<HostMemory>,
+        rank: Rank,
+        succeeded: bool,
+    ) -> Fate {
+        self.joined.remove(&rank);
+        if self.closing.remove(&rank) && !succeeded {
+            if self.is_superseded {
+                node.handle_rank_exited(now, rank, true);
+                return Fate::Restart;
+            }
+            self.failed_after_closing.insert(rank);
+        }
+        node.handle_rank_exited(now, rank, succeeded)
+    }
+
+    /// Tells the launcher what has changed. It never waits for a launcher that doesn't read.
+    pub fn report(&mut self, now: Time, node: &Node<HostMemory>, is_last: bool) {
+        if !is_last && (now < self.next_report || !self.flush()) {
+            self.wake_at = Some(now + REPORT_GAP);
+            return;
+        }
+        let mut orders = node.orders();
+        // A program that takes long to call `init`, or never does, has not missed its job.
+        let is_waiting = !self.has_served && !self.is_spare();
+        orders.verdict.take_if(|it| is_waiting && matches!(it, Verdict::NoJob(_)));
+        if let (Some(old), Some(new)) = (&self.sent.orders.assignment, &orders.assignment)
+            && old.duty() != new.duty()
+        {
+            (self.has_served, self.tied_replica_size, self.is_superseded) = (false, None, false);
+            (self.joined, self.closing, self.failed_after_closing) = Default::default();
+        }
+        // At half of `timeout`, the ranks that wait have time left to see the replacement start.
+        let limit = self.hang_timeout.unwrap_or(self.timeout / 2);
+        let waiting = orders.hung.extract_if(.., |hung| now < hung.since + limit);
+        self.wake_at = waiting.map(|hung| hung.since + limit).min();
+        let report = Report {
+            orders,
+            run: node.view().map(|view| view.run),
+            has_served: self.has_served,
+            joined: self.joined.iter().copied().collect(),
+            tied_replica_size: self.tied_replica_size,
+        };
+        if report != self.sent {
+            self.sender.push(&ToLauncher::Report(report.clone().into()));
+        }
+        for (rank, fate) in self.fates.drain(..) {
+            self.sender.push(&ToLauncher::Fate(rank, fate));
+        }
+        (self.sent, self.next_report) = (report, now + REPORT_GAP);
+        if !self.flush() {
+            self.wake_at = Some(self.next_report);
+        }
+    }
+
+    /// Returns whether nothing is left to send. A launcher that has gone is noticed by reading.
+    fn flush(&mut self) -> bool {
+        self.sender.flush(Some(Duration::ZERO)).unwrap_or(true)
+    }
+}
