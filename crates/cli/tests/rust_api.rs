@@ -9,7 +9,6 @@ use std::time::Duration;
 use std::{env, thread};
 
 use driftsum::{Communicator, ErrorKind, Op, Options, Part, bf16};
-use driftsum_ipc::{RESTART_DIR_VARIABLE, RankState, RestartDir};
 
 const RANKS: u32 = 3;
 
@@ -203,25 +202,29 @@ fn a_rank_that_drops_its_communicator_and_lives_on_has_left_for_good() {
     });
 }
 
-/// The rank is this test again, in a process of its own, and with a folder such as `driftsum run` gives it.
+/// Rank 1 is this test again, in a process of its own. After a crash, rank 0 waits for a replacement.
 #[test]
 fn a_rank_whose_main_returns_an_error_has_not_closed() {
+    let options = patient().world_size(2).replacements(true).seeds(["127.0.0.1"]);
+    let options = options.set("agent", env!("CARGO_BIN_EXE_driftsum"));
     if let Ok(code) = env::var("RANKS_EXIT_CODE") {
-        let options = patient().rank(0).world_size(1).replica_size(1);
-        drop(options.set("agent", env!("CARGO_BIN_EXE_driftsum")).init().unwrap());
+        drop(options.rank(1).init().unwrap());
         process::exit(code.parse().unwrap());
     }
-    for (code, state) in [(0, RankState::Closed), (1, RankState::Running)] {
-        let folder = tempfile::tempdir().unwrap();
-        let record = RestartDir::create(&folder.path().join("0")).unwrap();
-        let status = Command::new(env::current_exe().unwrap())
+    for code in [0, 1] {
+        let token = u128::from_le_bytes(driftsum_ipc::random()).to_string();
+        let mut other = Command::new(env::current_exe().unwrap())
             .args(["--exact", "a_rank_whose_main_returns_an_error_has_not_closed"])
             .env("RANKS_EXIT_CODE", code.to_string())
-            .env("DRIFTSUM_REPLACEMENTS", "on")
-            .env(RESTART_DIR_VARIABLE, record.path().unwrap())
+            .env("DRIFTSUM_TOKEN", &token)
             .stdout(Stdio::null())
-            .status();
-        assert_eq!((status.unwrap().code(), record.read()), (Some(code), Some(state)));
+            .spawn()
+            .unwrap();
+        let options = options.clone().rank(0).token(&token).timeout(Duration::from_secs(5));
+        let comm = options.start_timeout(Duration::from_secs(60)).init().unwrap();
+        assert_eq!(other.wait().unwrap().code(), Some(code));
+        let said = comm.barrier().unwrap_err().to_string();
+        assert_eq!(said.contains("left the job for good"), code == 0, "{said}");
     }
 }
 
