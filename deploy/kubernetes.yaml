@@ -6,6 +6,9 @@
 # The job uses every NIC of a pod that reaches the other pods. A pod has only one, unless you give it
 # further networks, or hostNetwork. DRIFTSUM_NICS narrows the choice.
 #
+# It needs a claim named `checkpoints` that all pods can write to. If every pod is lost at once, the new ones
+# can't know that there was a job, so the program must load its last checkpoint from there as it starts.
+#
 # An indexed Job gives each pod a stable name, which a pod that replaces it takes over.
 apiVersion: v1
 kind: Service
@@ -28,8 +31,26 @@ spec:
   # A failed pod is replaced once it has gone, and the others keep running.
   backoffLimitPerIndex: 10
   podReplacementPolicy: Failed
+  podFailurePolicy:
+    rules:
+      # The job's state is lost. New pods would train from iteration 0 again, and succeed.
+      - action: FailJob
+        onExitCodes: {containerName: train, operator: In, values: [86]}
+      # An eviction is no fault of the pod's. Its launcher exits with 143, so the pod is replaced.
+      - action: Ignore
+        onPodConditions:
+          - type: DisruptionTarget
   template:
     spec:
+      enableServiceLinks: false
+      # The time that a program has to save after SIGTERM.
+      terminationGracePeriodSeconds: 300
+      volumes:
+        - name: checkpoints
+          persistentVolumeClaim: {claimName: checkpoints}
+        # The default of 64 MiB is too little for PyTorch's data loaders and for NCCL.
+        - name: shm
+          emptyDir: {medium: Memory}
       subdomain: driftsum
       restartPolicy: Never
       containers:
@@ -52,6 +73,9 @@ spec:
                   fieldPath: metadata.labels['batch.kubernetes.io/controller-uid']
             - name: DRIFTSUM_MAX_MISSING
               value: "8"
+          volumeMounts:
+            - {name: checkpoints, mountPath: /checkpoints}
+            - {name: shm, mountPath: /dev/shm}
           resources:
             limits:
               nvidia.com/gpu: 8

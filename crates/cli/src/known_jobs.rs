@@ -10,6 +10,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use driftsum_ipc::variables::given;
+
 use crate::run::folder::{JOB_FILE, PREFIX, own_entries};
 
 /// The variables with which to ask one job.
@@ -73,11 +75,6 @@ impl Record {
 
 fn records() -> PathBuf {
     env::home_dir().unwrap_or_default().join(".driftsum")
-}
-
-/// A variable's value. An empty one counts as unset.
-pub fn given(name: &str) -> Option<String> {
-    env::var(name).ok().filter(|text| !text.is_empty())
 }
 
 fn list(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

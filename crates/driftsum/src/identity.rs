@@ -5,13 +5,15 @@
 
 use driftsum_ipc::fingerprint;
 
+use crate::launchers::Variable;
+
 /// Whether the launcher starts all of a job's ranks together, and never replaces one by itself.
-pub(crate) fn never_replaces_ranks(variable: &dyn Fn(&str) -> Option<String>) -> bool {
+pub(crate) fn never_replaces_ranks(variable: Variable) -> bool {
     variable("TORCHELASTIC_RUN_ID").is_some()
 }
 
 /// Empty if no launcher is recognised.
-pub(crate) fn from_launcher(variable: &dyn Fn(&str) -> Option<String>) -> String {
+pub(crate) fn from_launcher(variable: Variable, world_size: u32) -> String {
     let mut parts = Vec::new();
     let mut add = |label: &str, value: Option<String>| {
         parts.extend(value.map(|value| format!("{label}={value}")));
@@ -34,14 +36,34 @@ pub(crate) fn from_launcher(variable: &dyn Fn(&str) -> Option<String>) -> String
         add("mpich", Some(proxy));
     } else {
         add("slurm", variable("SLURM_JOB_ID"));
-        add("step", variable("SLURM_STEP_ID"));
+        add(
+            "step",
+            variable("SLURM_STEP_ID").filter(|_| !has_a_step_for_each_node(variable, world_size)),
+        );
         add("restart", variable("SLURM_RESTART_COUNT"));
     }
     parts.join(",")
 }
 
+/// Whether this process's Slurm step has a task for each rank, and so lists all of the job's hosts.
+pub(crate) fn is_whole_step(variable: Variable, world_size: u32) -> bool {
+    world_size == 1 || variable("SLURM_STEP_NUM_TASKS") == Some(world_size.to_string())
+}
+
+/// Ray's recipe for Slurm, and many others, run one `srun` for each node. The master's address and port then tell jobs apart, as
+/// they do without Slurm. In any other case only the step's id may part two jobs, so it stays in the name.
+fn has_a_step_for_each_node(variable: Variable, world_size: u32) -> bool {
+    let is_remote = |master: String| master != "localhost" && !master.starts_with("127.");
+    let job_nodes = variable("SLURM_JOB_NUM_NODES");
+    !is_whole_step(variable, world_size)
+        && variable("SLURM_STEP_NUM_NODES").as_deref() == Some("1")
+        && job_nodes.is_some_and(|count| count != "1")
+        && variable("MASTER_ADDR").is_some_and(is_remote)
+        && variable("MASTER_PORT").is_some()
+}
+
 /// MPICH's launcher has no variable for the job. But if all ranks are on one host, one process has made their sockets.
-fn only_mpich_proxy(variable: &dyn Fn(&str) -> Option<String>) -> Option<String> {
+fn only_mpich_proxy(variable: Variable) -> Option<String> {
     if variable("MPI_LOCALNRANKS")? != variable("PMI_SIZE")? {
         return None;
     }

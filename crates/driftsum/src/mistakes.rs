@@ -5,6 +5,7 @@ use std::io::Write;
 use std::sync::Once;
 
 use driftsum_ipc::RESTART_DIR_VARIABLE;
+use driftsum_ipc::variables;
 use driftsum_protocol::Settings;
 
 use crate::options::{NAMES, variable_for};
@@ -14,6 +15,7 @@ const PREFIX: &str = "DRIFTSUM_";
 
 /// The variables that are no settings: the agent, the launcher or the Python package reads them, or a test sets them.
 const OTHER_VARIABLES: &[&str] = &[
+    "DRIFTSUM_AGENT_BINDING",
     "DRIFTSUM_LAUNCHER",
     "DRIFTSUM_LOG",
     "DRIFTSUM_LOG_FILE",
@@ -36,8 +38,8 @@ pub(crate) fn check_environment() -> Result<()> {
             return Err(Error::config(format!("{name} is not UTF-8. Set it to plain text")));
         }
     }
-    let set = std::env::vars_os().filter(|(_, value)| !value.is_empty());
-    let unknown = unknown_variables(set.filter_map(|(name, _)| name.into_string().ok()))?;
+    let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    let unknown = unknown_variables(names.filter(|name| variables::given(name).is_some()))?;
     if !unknown.is_empty() {
         let names = unknown.join(", ");
         WARNED.call_once(|| warn(&format!("there is no setting {names}; see docs/settings.md")));

@@ -15,9 +15,11 @@ mod launch;
 mod mapping;
 mod message;
 mod nearby;
+pub mod nodelist;
 mod options;
 mod restart_dir;
 mod segment;
+pub mod variables;
 mod version;
 
 pub use busy_poll::{BusyPoll, LastCall};

@@ -9,10 +9,10 @@ use std::fs::File;
 use std::io::ErrorKind;
 
 use anyhow::{bail, ensure};
+use driftsum_ipc::variables::given;
 use driftsum_ipc::{fingerprint, random};
 
 use super::hostfile::Host;
-use crate::known_jobs::given;
 
 const HOW_TO_NAME: &str = "Either set DRIFTSUM_JOB to the same value on every host, and to a new \
     one for each launch; or type the command once with `--via ssh`, which makes a name and starts \

@@ -15,6 +15,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::{env, thread};
 
 use anyhow::{Context, ensure};
+use driftsum_ipc::variables::given;
 use driftsum_ipc::version;
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use signal_hook::iterator::Signals;
 
 use super::hostfile::Host;
 use super::{name, say};
-use crate::known_jobs::{self, Record, given};
+use crate::known_jobs::{self, Record};
 
 /// SIGHUP is not among them, so closing the terminal ends only the starter.
 const PASSED_ON: [i32; 5] = [SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2];

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use driftsum_ipc::{Token, job_without_run};
+use driftsum_ipc::{Token, job_without_run, nodelist};
 
 use crate::known_jobs::{self, KnownJob};
 use crate::warn;
@@ -92,8 +92,11 @@ fn ask_job(args: &Args, job: &KnownJob) -> anyhow::Result<Status> {
         return at(address);
     }
     let seeds = variable("DRIFTSUM_SEEDS").unwrap_or_default();
-    let seeds = seeds.split(',').map(str::trim).filter(|seed| !seed.is_empty());
-    seeds.take(MAX_SEEDS).fold(at("localhost"), |outcome, seed| outcome.or_else(|_| at(seed)))
+    let seeds = nodelist::expand(&seeds).context("DRIFTSUM_SEEDS is not a list of hosts")?;
+    seeds
+        .iter()
+        .take(MAX_SEEDS)
+        .fold(at("localhost"), |outcome, seed| outcome.or_else(|_| at(seed)))
 }
 
 /// Asks DNS for the names of the dead hosts that the agent knows only by their addresses.

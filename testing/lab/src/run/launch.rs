@@ -213,6 +213,8 @@ impl<'a> Ranks<'a> {
             ("RACK", (scenario.racks > 1).then(|| format!("rack{}", scenario.rack_of(host)))),
             ("TOKEN", Some(self.token.clone())),
             ("JOB", Some("lab".to_owned())),
+            // No rank is bound by itself, so a binding is meant for the whole lab.
+            ("AGENT_BINDING", Some("keep".to_owned())),
             ("PORT", port.map(u16::to_string)),
             ("HOST", port.map(|_| format!("host{host}"))),
             ("MAX_MISSING", Some(scenario.max_missing.to_string())),

@@ -1,17 +1,21 @@
-//! Slurm's compressed host lists, such as `gpu[01-03,07],login`.
+//! Lists of hosts or NICs, as people and tools write them: `a,b`, `a b`, a line each, or Slurm's `gpu[01-03,07],login`.
 
 use driftsum_protocol::MAX_RANKS;
 
 /// The names in a list, in order. `None` if it is malformed, or longer than any job could be.
-pub(crate) fn expand(list: &str) -> Option<Vec<String>> {
+pub fn expand(list: &str) -> Option<Vec<String>> {
     let mut in_brackets = false;
     let between_names = |c: char| {
         in_brackets = c == '[' || (in_brackets && c != ']');
-        c == ',' && !in_brackets
+        (c == ',' || c.is_whitespace()) && !in_brackets
     };
     let mut names = Vec::new();
-    for pattern in list.split(between_names).map(str::trim).filter(|pattern| !pattern.is_empty()) {
-        expand_into(&mut names, "", pattern)?;
+    for pattern in list.split(between_names).filter(|pattern| !pattern.is_empty()) {
+        match pattern.starts_with('[') && pattern.split(']').next()?.contains(':') {
+            // An IPv6 address.
+            true => names.push(pattern.to_owned()),
+            false => expand_into(&mut names, "", pattern)?,
+        }
     }
     Some(names)
 }
@@ -48,6 +52,12 @@ mod tests {
     #[test]
     fn a_name_may_have_several_ranges() {
         assert_eq!(expand("r[1-2]n[1,5]x").unwrap(), ["r1n1x", "r1n5x", "r2n1x", "r2n5x"]);
+    }
+
+    #[test]
+    fn white_space_parts_names_and_ports_stay() {
+        let names = expand("a b,\nn[1-2]:70\t[::1]:80\n").unwrap();
+        assert_eq!(names, ["a", "b", "n1:70", "n2:70", "[::1]:80"]);
     }
 
     #[test]

@@ -1,0 +1,79 @@
+"""The Slurm recipe, and the usual ways of using Slurm, on a private cluster."""
+
+import pytest
+from launching import ROOT, run_together
+from test_launchers import needs, needs_torch, slurm  # noqa: F401
+
+needs_slurm = needs("sbatch", "slurmd", "slurmctld", "ip")
+
+
+def on_slurm(slurm, folder, script, *variables):  # noqa: F811
+    command = ["env", f"HOME={folder}", "bash", "-c", f"cd {folder}; {script}"]
+    return run_together(["env", *variables, *slurm, *command])
+
+
+@needs_slurm
+@pytest.mark.parametrize(
+    "start",
+    [
+        "env RANK=$i WORLD_SIZE=2",
+        pytest.param(
+            "torchrun --nnodes 2 --node-rank $i --master-addr node1 --no-python", marks=needs_torch
+        ),
+    ],
+    ids=["by hand", "torchrun"],
+)
+def test_a_step_for_each_node(slurm, tmp_path, start):  # noqa: F811
+    (tmp_path / "job").write_text(f"""#!/bin/bash
+        export MASTER_ADDR=node1 MASTER_PORT=29500
+        for i in 0 1; do
+            srun -N1 -n1 -w node$((i + 1)) {start} python {ROOT}/examples/all_reduce.py &
+        done
+        wait
+    """)
+    output = on_slurm(slurm, tmp_path, "sbatch --wait -N2 -o out job; cat out")
+    assert output.count("the sum over 2 ranks is 3") == 2, output
+
+
+@needs_slurm
+def test_a_batch_script_that_forgets_srun_is_told_so(slurm, tmp_path):  # noqa: F811
+    program = f"python {ROOT}/examples/all_reduce.py"
+    script = f"sbatch --wait -n2 -N1 -o out --wrap '{program}; driftsum run -- {program}'; cat out"
+    output = on_slurm(slurm, tmp_path, script)
+    assert "Start it with srun" in output and "the sum over 1 ranks" in output, output
+
+
+# It prints far more than pipes and sockets hold, and ends once all ranks are back after the fault.
+TRAIN = """
+import os, time, numpy, driftsum
+with driftsum.init(replica_size=1, max_missing=1, patience=2) as comm:
+    comm.share_state(lambda: None, lambda _: None)
+    while True:
+        may_end = numpy.full(1, float(os.path.exists("noticed")))
+        with comm.iteration(lambda: None) as it:
+            comm.all_reduce(may_end)
+            time.sleep(0.1)
+        print(f"{'.' * 99}\\n" * 400, end="")
+        if it.committed and may_end[0] == 4:
+            break
+        if comm.committed == 10:
+            open("started", "a")
+    print(f"rank {comm.rank} is done")
+"""
+
+
+@needs_slurm
+def test_the_slurm_recipe_outlives_its_first_node_and_ends(slurm, tmp_path):  # noqa: F811
+    (tmp_path / "train.py").write_text(TRAIN)
+    script = f"""
+        RANKS_PER_NODE=1 SPARES=1 sbatch -N5 -o out {ROOT}/deploy/slurm.sbatch python train.py
+        until [ -e started ]; do sleep 0.1; done
+        ip link set node1 down; kill -KILL $(ip netns pids node1)
+        while [ "$(squeue -h -o %N)" != 'node[2-5]' ]; do sleep 0.5; done
+        touch noticed
+        while [ "$(squeue -h -t running)" ]; do sleep 0.5; done
+        grep -hv '[.][.][.]' out.node*
+    """
+    output = on_slurm(slurm, tmp_path, script, "NODES=5", "MORE_CONFIGURATION=SlurmdTimeout=10")
+    assert output.count("is done") == 4, output
+    assert not list(tmp_path.glob(".driftsum/*"))
