@@ -181,3 +181,23 @@ COMEBACK = """if True:
 def test_a_host_whose_seed_address_is_dead_comes_back_on_another_nic():
     hosts = [Host(rails(host, range(2))) for host in HOSTS]
     run_wired(hosts, "python", "-c", COMEBACK, timeout="60s")
+
+
+DEAD = "tc qdisc replace dev eth0 root pfifo limit 0"
+# As on many hosts with several NICs, each answers only for its own address.
+STRICT = "for it in arp_ignore rp_filter; do echo 1 >/proc/sys/net/ipv4/conf/all/$it; done"
+
+
+@pytest.mark.parametrize("fault", [DEAD, "ip link set eth0 down"], ids=["dead", "down"])
+@pytest.mark.parametrize("victim", [0, 2])
+@pytest.mark.parametrize("network", ["strict", "numbered unalike"])
+def test_a_job_starts_though_the_nic_that_the_hostfile_names_is_dead(network, victim, fault):
+    hosts = []
+    for index, host in enumerate(HOSTS):
+        first, second = rails(host, range(2))
+        if network == "numbered unalike":
+            second = second._replace(address=f"172.20.0.{7 * host * host}/24")
+        script = [STRICT] * (network == "strict") + [fault] * (index == victim)
+        hosts.append(Host([first, second], "\n".join(script)))
+    output = run_wired(hosts, "python", "examples/all_reduce.py", timeout="60s")
+    assert output.count("the sum over 3 ranks is 6") == 3, output

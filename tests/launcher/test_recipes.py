@@ -18,7 +18,9 @@ def on_slurm(slurm, folder, script, *variables):  # noqa: F811
     [
         "env RANK=$i WORLD_SIZE=2",
         pytest.param(
-            "torchrun --nnodes 2 --node-rank $i --master-addr node1 --no-python", marks=needs_torch
+            "python -m torch.distributed.run --nnodes 2 --node-rank $i --master-addr node1"
+            " --no-python",
+            marks=needs_torch,
         ),
     ],
     ids=["by hand", "torchrun"],

@@ -12,6 +12,7 @@ mod copy;
 mod daemon;
 pub mod headroom;
 mod launch;
+pub mod lifetime;
 mod mapping;
 mod message;
 mod nearby;
@@ -26,7 +27,10 @@ pub use busy_poll::{BusyPoll, LastCall};
 pub use channel::{Receiver, Sender, split};
 pub use copy::copy_part;
 pub use daemon::spawn as spawn_daemon;
-pub use launch::{Connection, LIFELINE_VARIABLE, PriorRuns, connect, inherit, socket_address};
+pub use launch::{
+    Connection, LIFELINE_VARIABLE, PriorRuns, claim_port, connect, inherit, listen_for_rank,
+    socket_address,
+};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use message::{MAX_SEGMENTS, Manifest, SegmentId, Silence, Span, ToAgent, ToRank};
 pub use nearby::{find_program, is_trusted};

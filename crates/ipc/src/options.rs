@@ -107,7 +107,7 @@ pub enum Transport {
     Rdma,
 }
 
-/// Everything that an agent needs. Ranks with the same user, `token`, `host` and `port` share one.
+/// Everything that an agent needs. Ranks with the same user, `token`, `host`, `port` and `lifetime` share one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Options {
     /// `DRIFTSUM_TOKEN`, `DRIFTSUM_JOB` and `DRIFTSUM_ENCRYPT`.
@@ -120,6 +120,8 @@ pub struct Options {
     pub port: Option<u16>,
     /// `DRIFTSUM_HOST`, which splits a network namespace into several hosts.
     pub host: Option<String>,
+    /// See [`crate::lifetime`]. With `None`, ranks share the agent whatever containers they are in.
+    pub lifetime: Option<String>,
     /// `DRIFTSUM_RACK`.
     pub rack: Option<String>,
     /// The job-wide settings.

@@ -2,6 +2,7 @@
 
 pub(crate) mod cipher;
 mod connector;
+mod detours;
 mod diagnosis;
 pub(crate) mod frame;
 pub mod handshake;
@@ -24,6 +25,7 @@ mod writer;
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use connector::{Connector, Dial, DialError, Outcome};
@@ -68,6 +70,8 @@ pub(crate) enum Event {
 pub(crate) struct Network {
     me: PeerAddress,
     connector: Connector,
+    /// See [`NetworkSetup::port_claim`].
+    _port_claim: Option<OwnedFd>,
     pub search: Search,
     pub diagnosis: Diagnosis,
     pub lanes: Lanes,
@@ -86,7 +90,8 @@ impl Network {
             me: setup.me.clone(),
             diagnosis: Diagnosis::new(&setup),
             connector: Connector::new(poller, setup.listener, token, setup.me)?,
-            search: Search::new(setup.seeds, setup.lookups, setup.own_addresses),
+            _port_claim: setup.port_claim,
+            search: Search::new(setup.seeds, setup.lookups, setup.own_addresses, setup.detours),
             lanes: Lanes::new(poller.registry.clone(), workers.pool.clone(), setup.rdma),
             events: Vec::new(),
         })
@@ -144,7 +149,8 @@ impl Network {
     fn settle(&mut self, poller: &Poller) {
         loop {
             if let Some(address) = self.search.probes.pop() {
-                self.connector.start(poller, Dial { address, purpose: Purpose::ProbeSeed });
+                let dial = Dial { address, purpose: Purpose::ProbeSeed };
+                self.connector.start_by(poller, dial, self.search.nic_for(address));
                 continue;
             }
             match self.connector.outcomes.pop() {
@@ -250,7 +256,9 @@ impl Network {
     }
 
     fn probed(&mut self, address: SocketAddr, found: Found) {
-        self.diagnosis.probed(address, &found);
+        if !self.search.is_guess(address) {
+            self.diagnosis.probed(address, &found);
+        }
         self.search.found(address, found);
     }
 }

@@ -11,7 +11,9 @@ use std::time::Duration;
 use driftsum_ipc::{DEFAULT_PORT, FALLBACK_PORTS};
 use driftsum_protocol::{Fault, Time};
 
+use super::detours::Detours;
 use super::diagnosis::{NEEDS_TOKEN, encryption_differs, versions_differ};
+use super::nics;
 use super::seeds::{Lookups, Seed};
 
 /// On another machine, a walk stops after this many closed ports in a row. Agents take the lowest free port, so gaps are
@@ -48,6 +50,9 @@ pub enum Found {
 pub struct Search {
     seeds: Vec<Seed>,
     own_addresses: Vec<IpAddr>,
+    detours: Detours,
+    /// The addresses that [`Detours`] has guessed. Whatever is there but our own job means nothing.
+    guesses: BTreeSet<IpAddr>,
     lookups: Option<Lookups>,
     late_seeds: Vec<Seed>,
     next_late_probe: Time,
@@ -68,10 +73,17 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(seeds: Vec<Seed>, lookups: Lookups, own_addresses: Vec<IpAddr>) -> Search {
+    pub fn new(
+        seeds: Vec<Seed>,
+        lookups: Lookups,
+        own_addresses: Vec<IpAddr>,
+        detours: Detours,
+    ) -> Search {
         Search {
             seeds,
             own_addresses,
+            detours,
+            guesses: BTreeSet::new(),
             lookups: Some(lookups),
             late_seeds: Vec::new(),
             next_late_probe: Time::ZERO,
@@ -90,7 +102,23 @@ impl Search {
     pub fn probe_seed(&mut self, address: SocketAddr) {
         let roams = |seed: &Seed| seed.roams && seed.address == address;
         let walks = self.seeds.iter().chain(&self.late_seeds).any(roams);
+        if !self.under_way.contains_key(&address)
+            && let Some(guess) = self.detours.advance(address.ip())
+            && !self.is_seed(guess)
+        {
+            self.guesses.insert(guess);
+            self.visit(SocketAddr::new(guess, address.port()), walks.then_some(0));
+        }
         self.visit(address, walks.then_some(0));
+    }
+
+    /// The NIC by which a probe must leave, if it takes a detour.
+    pub fn nic_for(&self, address: SocketAddr) -> Option<&str> {
+        self.detours.nic_for(address.ip()).map(|nic| nics::device(&nic.name))
+    }
+
+    pub fn is_guess(&self, address: SocketAddr) -> bool {
+        self.guesses.contains(&address.ip())
     }
 
     /// Another agent of the job has been heard from, in whatever way.
@@ -100,7 +128,11 @@ impl Search {
 
     /// A seed probe has ended.
     pub fn found(&mut self, address: SocketAddr, found: Found) {
+        if self.is_seed(address.ip()) {
+            self.detours.probed(address.ip(), found != Found::Nothing);
+        }
         match found {
+            _ if self.is_guess(address) => {}
             Found::OtherToken => self.note_rejection(address),
             Found::OtherVersion(theirs) => drop(self.other_versions.insert(address, theirs)),
             Found::OtherEncryption => self.other_encryption = Some(address),
@@ -164,6 +196,7 @@ impl Search {
     /// The job has started, so the node needs no more seeds than it has.
     pub fn job_started(&mut self) {
         self.has_found_job = true;
+        self.detours = Detours::default();
         self.lookups = None;
         self.late_seeds.clear();
     }
@@ -196,6 +229,10 @@ impl Search {
         let version = self.other_versions.first_key_value();
         let version = version.map(|(&address, &theirs)| versions_differ(address, theirs));
         version.map(Fault::Config).or_else(|| self.wrong_token())
+    }
+
+    fn is_seed(&self, ip: IpAddr) -> bool {
+        self.seeds.iter().chain(&self.late_seeds).any(|seed| seed.address.ip() == ip)
     }
 
     fn has_late_seeds(&self) -> bool {

@@ -2,13 +2,16 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use driftsum_ipc::{Options, Transport, random};
+use driftsum_ipc::{Options, Transport, claim_port, random};
 use driftsum_protocol::health::Names;
 use driftsum_protocol::{AgentId, Fault, PeerAddress, Rack, RailOrder};
+use if_addrs::{IfAddr, Interface};
 use socket2::Socket;
 
+use super::detours::{Detours, NicAddress};
 use super::diagnosis::NEEDS_TOKEN;
 use super::rdma::{Ports, Rdma};
 use super::seeds::{self, Lookups, Seed};
@@ -25,10 +28,13 @@ pub struct NetworkSetup {
     pub me: PeerAddress,
     pub names: Names,
     pub listener: Socket,
+    /// Tells the job's other agents on this machine that this one has `DRIFTSUM_PORT`. See [`claim_port`].
+    pub port_claim: Option<OwnedFd>,
     pub rdma: Rdma,
     pub seeds: Vec<Seed>,
     pub lookups: Lookups,
     pub own_addresses: Vec<IpAddr>,
+    pub detours: Detours,
 }
 
 impl NetworkSetup {
@@ -42,7 +48,7 @@ impl NetworkSetup {
         let mut interfaces = if_addrs::get_if_addrs()
             .map_err(|error| config(format!("cannot list this host's NICs: {error}")))?;
         interfaces.retain(|nic| nic.ip().is_ipv4() || !nic.is_link_local());
-        let all = Vec::from_iter(interfaces.into_iter().map(|nic| (nic.ip(), nic.name)));
+        let all = Vec::from_iter(interfaces.iter().map(|nic| (nic.ip(), nic.name.clone())));
         let own_addresses = Vec::from_iter(all.iter().map(|(ip, _)| *ip));
         let ports = (options.transport == Transport::Rdma).then(|| Ports::list("/sys".as_ref()));
         let is_nic = |name: &&String| ports.as_ref().is_none_or(|it| it.named(name).is_none());
@@ -57,7 +63,7 @@ impl NetworkSetup {
         if options.token.is_empty() && !(all_here && named.iter().all(|nic| nic.0.is_loopback())) {
             return Err(config(NEEDS_TOKEN));
         }
-        let facing = facing(&seeds);
+        let facing = facing(&seeds, &interfaces);
         let (mut rails, mut order) =
             match named.is_empty() && (options.token.is_empty() || is_confined(&seeds, &facing)?) {
                 true => (Vec::new(), RailOrder::Any),
@@ -74,11 +80,19 @@ impl NetworkSetup {
         }
 
         let cannot_listen = |error| cannot_listen(options, &error);
-        let listener = listen(loopback_only, options).map_err(cannot_listen)?;
+        let (port_claim, port) = match claim_port(options) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => (None, None),
+            claim => (claim.map_err(cannot_listen)?, options.port),
+        };
+        let listener = listen(loopback_only, port, options.timeout).map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
         let port = address.as_socket().map_or(0, |address| address.port());
         let rdma = ports.map(|it| Rdma::open(&it, &options.nics, &mut rails, &mut order));
         let rdma = rdma.unwrap_or_default();
+        let addresses = Vec::from_iter(interfaces.iter().map(nic_address));
+        let of_rail = |(ip, _): &nics::Nic| addresses.iter().find(|it| it.address == *ip).cloned();
+        let usable = rails.iter().filter(|_| !loopback_only).filter_map(of_rail).collect();
+        let detours = Detours::new(usable, addresses);
         let nics = rails.iter().map(|(_, name)| name.clone()).collect();
         let hardware = rails.iter().map(|(_, name)| super::hardware::find(name)).collect();
         let rails = rails.into_iter().map(|(ip, _)| SocketAddr::new(ip, port)).collect();
@@ -86,14 +100,24 @@ impl NetworkSetup {
         let names = Names { host: options.host.clone().unwrap_or_else(machine), nics, hardware };
         let rack = options.rack.as_deref().map(Rack::named);
         let me = PeerAddress { id: AgentId(u64::from_le_bytes(random())), rack, rails, order };
-        Ok(NetworkSetup { me, names, listener, rdma, seeds, lookups, own_addresses })
+        Ok(NetworkSetup {
+            me,
+            names,
+            listener,
+            port_claim,
+            rdma,
+            seeds,
+            lookups,
+            own_addresses,
+            detours,
+        })
     }
 }
 
-fn listen(loopback_only: bool, options: &Options) -> io::Result<Socket> {
-    let deadline = Instant::now() + WAIT_FOR_PORT.min(options.timeout / 2);
+fn listen(loopback_only: bool, port: Option<u16>, timeout: Duration) -> io::Result<Socket> {
+    let deadline = Instant::now() + WAIT_FOR_PORT.min(timeout / 2);
     loop {
-        match socket::listen(loopback_only, options.port) {
+        match socket::listen(loopback_only, port) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
                 std::thread::sleep(RETRY_EVERY);
             }
@@ -102,10 +126,31 @@ fn listen(loopback_only: bool, options: &Options) -> io::Result<Socket> {
     }
 }
 
-/// The local addresses that route to the seeds, in the seeds' order.
-fn facing(seeds: &[Seed]) -> Vec<IpAddr> {
-    let sources = seeds.iter().filter_map(|seed| source_for(seed.address).ok());
+fn nic_address(nic: &Interface) -> NicAddress {
+    let prefix_bits = match &nic.addr {
+        IfAddr::V4(address) => address.prefixlen,
+        IfAddr::V6(address) => address.prefixlen,
+    };
+    NicAddress { name: nic.name.clone(), address: nic.ip(), prefix_bits }
+}
+
+/// The local addresses that route to the seeds, in the seeds' order. A NIC that is down has lost its routes, but other hosts
+/// still pair their NICs with it.
+fn facing(seeds: &[Seed], nics: &[Interface]) -> Vec<IpAddr> {
+    let source = |seed: &Seed| {
+        let beside = nics.iter().filter(|nic| nic_address(nic).is_beside(seed.address.ip()));
+        let beside = Vec::from_iter(beside);
+        match beside.first().filter(|_| beside.iter().all(|it| is_down(it))) {
+            Some(nic) => Some(nic.ip()),
+            None => source_for(seed.address).ok(),
+        }
+    };
+    let sources = seeds.iter().filter_map(source);
     sources.filter(|ip| !ip.is_loopback()).collect()
+}
+
+fn is_down(nic: &Interface) -> bool {
+    !nic.is_loopback() && !nic.is_oper_up()
 }
 
 /// Whether the seeds confine the job to this machine. It is an error if no seed can be reached at all.

@@ -44,9 +44,12 @@ pub fn listen(loopback_only: bool, port: Option<u16>) -> io::Result<Socket> {
     }
 }
 
-/// Starts to connect, `from` one of our addresses if that matters.
-pub fn connect(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
+/// Starts to connect, `from` one of our addresses or by one `nic` if that matters.
+pub fn connect(from: Option<IpAddr>, nic: Option<&str>, to: SocketAddr) -> io::Result<Socket> {
     let socket = new(to)?;
+    if let Some(nic) = nic {
+        socket.bind_device(Some(nic.as_bytes()))?;
+    }
     if let Some(from) = from {
         socket.bind(&SocketAddr::new(from, 0).into())?;
     }

@@ -12,6 +12,7 @@ use std::sync::mpsc::{self, SyncSender, TrySendError};
 use std::thread::{self, JoinHandle};
 
 use driftsum_ipc::auth;
+use rustix::io::Errno;
 use rustix::net::{Shutdown, SocketFlags, accept_with, shutdown};
 
 /// How many descriptors other users can make the agent hold.
@@ -22,7 +23,8 @@ const INTERRUPT: libc::c_int = libc::SIGURG;
 
 /// Accepts the connections of our own user, and turns all others away.
 pub struct Listener {
-    socket: Option<OwnedFd>,
+    /// The agent's own name first, and then those of its ranks.
+    sockets: Vec<OwnedFd>,
     /// It starts with the first stranger.
     closer: Option<Closer>,
     /// A stranger that the closer has yet to take. Until it does, further callers wait in the backlog.
@@ -31,14 +33,20 @@ pub struct Listener {
 
 impl Listener {
     pub fn new(socket: OwnedFd) -> Listener {
-        Listener { socket: Some(socket), closer: None, stranger: None }
+        Listener { sockets: vec![socket], closer: None, stranger: None }
+    }
+
+    /// Accepts from this socket too.
+    pub fn add(&mut self, socket: OwnedFd) {
+        self.sockets.push(socket);
     }
 
     /// The next connection, or `None` if that was another user's.
     pub fn accept(&mut self) -> io::Result<Option<OwnedFd>> {
         self.hand_over_stranger()?;
-        let listener = self.socket.as_ref().expect("only `drop` takes it");
-        let socket = accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK)?;
+        let accept = |it| accept_with(it, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
+        let found = self.sockets.iter().map(accept).find(|it| !matches!(it, Err(Errno::AGAIN)));
+        let socket = found.unwrap_or(Err(Errno::AGAIN))?;
         if auth::is_same_user(&socket).unwrap_or(false) {
             return Ok(Some(socket));
         }
@@ -61,7 +69,7 @@ impl Listener {
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        auth::close_aside((self.socket.take(), self.stranger.take()));
+        auth::close_aside((std::mem::take(&mut self.sockets), self.stranger.take()));
     }
 }
 

@@ -76,6 +76,7 @@ fn start_agent(
             replica_size: None,
         },
         timeout: PATIENCE,
+        lifetime: None,
         rack: None,
         metrics_port: None,
         threads: None,

@@ -59,6 +59,7 @@ impl Job {
                 replica_size: None,
             },
             timeout: LONG,
+            lifetime: None,
             rack: None,
             metrics_port: None,
             threads: None,

@@ -169,6 +169,7 @@ fn workers_send_and_receive_exact_sums() {
                 replica_size: None,
             },
             timeout: PATIENCE,
+            lifetime: None,
             rack: None,
             metrics_port: None,
             threads: None,
