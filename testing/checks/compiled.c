@@ -303,10 +303,8 @@ static void attempt(const driftsum_comm *peers) {
             expect(shard.tickets[at] == all.tickets[at] * (at % 2 == rank % 2), "an attempt's sums differ");
             expect(driftsum_iteration_has(iteration, at) == all.has[at], "the iteration has other members");
         }
-        driftsum_status status;
-        while (ran_out(status = noted(driftsum_iteration_commit(iteration, update, &all), 0))) {
-            note("vote stands", "\"key\": %" PRIu64, all.key);
-        }
+        driftsum_status status = noted(driftsum_iteration_commit(iteration, update, &all), 0);
+        expect(!ran_out(status), "a commit has returned without its outcome");
         expect(driftsum_committed(world) == all.key + (status == DRIFTSUM_OK), "the count of commits is wrong");
     }
     driftsum_iteration_free(iteration);

@@ -1,9 +1,9 @@
-"""Loops that catch a timeout or Ctrl-C from leaving a block, and clear what `update` reads.
+"""Loops whose votes time out or are interrupted, and that clear what `update` reads.
 
     python -m testing.checks.voters FOLDER SEED
 
 Now and then a rank votes later than the others' `timeout`, and the faults of faults.py come on top.
-Each rank keeps its sum in one of the places that a late `update` is promised to see unchanged.
+Each rank keeps its sum in another kind of place, which it clears as soon as it has left the block.
 """
 
 from __future__ import annotations
@@ -53,6 +53,7 @@ def rank_main(job: dict, note: Callable) -> None:
         lambda: apply(table["tickets"], fields),
         lambda: apply(list(row), fields),
     ]
+    tried = None
     while comm.committed >= 0:
         is_leaving = False
         try:
@@ -63,9 +64,11 @@ def rank_main(job: dict, note: Callable) -> None:
                 array[:] = row[:] = holder.tickets = table["tickets"] = variable
                 fields = {"key": it.number, "ticket": ticket, "members": list(it.members)}
                 fields["whole"], is_leaving = not it.missing, True
-                if it.number % 10 == 5 and it.number // 10 % RANKS == comm.rank:
+                # A timeout or an interrupt aborts the attempt, and five aborts would end the job.
+                is_disturbed, tried = it.number % 10 == 5 and it.number != tried, it.number
+                if is_disturbed and it.number // 10 % RANKS == comm.rank:
                     time.sleep(LATE_SECONDS)
-                elif it.number % 10 == 5 and rng.random() < 0.3:
+                elif is_disturbed and rng.random() < 0.3:
                     signal.setitimer(signal.ITIMER_REAL, rng.uniform(0.01, 0.3))
         except (*callers.WAITS, driftsum.AgentLost, KeyboardInterrupt) as error:
             note(
