@@ -1,6 +1,8 @@
 # After a timeout from leaving a block, a checkpoint may get a count that is ahead of its state
 
-Status: open
+Status: fixed
+
+**Fixed** by [waiting for a vote's outcome](a-vote-is-not-the-callers.md). No `update` is late, and no vote outlasts its block. The tests are in `tests/api/test_votes.py` and `tests/test_c.py`.
 
 **How it showed.** An independent check attacked [the fix of that count](bug-count-is-ahead-of-a-copied-state.md). A loop caught the `Timeout`, and after every block copied its state and then read `comm.committed`. One checkpoint had two updates, and said three.
 That was so if the loop counted by its own state, if it tested the count after the checkpoint, and if both read the count through one helper function.

@@ -1,6 +1,8 @@
 # The error of a late `update` misses the `try` of a loop that reads the count after every block
 
-Status: open
+Status: fixed
+
+**Fixed** by [waiting for a vote's outcome](a-vote-is-not-the-callers.md). No `update` is late, and no vote outlasts its block. The tests are in `tests/api/test_votes.py` and `tests/test_c.py`.
 
 **How it showed.** An independent check ran two replicas in a `while True` that catches `Timeout` and `MemoryError` around its block, then sets `done = comm.committed`, and breaks by that.
 Leaving a block timed out, by a paused agent or a slow peer, and the late `update` raised `MemoryError`. That came from the line after the `try`, and ended the rank and with it the job.

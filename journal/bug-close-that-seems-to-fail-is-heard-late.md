@@ -1,6 +1,8 @@
 # Peers hear of a close only at the exit if the rank wrongly seems to be failing
 
-Status: open
+Status: fixed
+
+**Fixed** by [letting the exit code say who has finished](only-an-exit-code-finishes.md). Nothing guesses any more. Where something restarts ranks, the rule is that peers hear at the exit, and elsewhere they hear at once. The tests are in `tests/api/test_closing.py`.
 
 **How it showed.** A rank closed during an exception, did not fail, and waited for a peer. The peer got `Timeout`, and not `TooManyMissing` within a second. A rank that doesn't wait delays the error until its exit. [The cases in which the exception is absorbed](bug-close-during-an-absorbed-error-is-heard-late.md) are fixed. These remain:
 

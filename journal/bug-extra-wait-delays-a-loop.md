@@ -1,6 +1,8 @@
 # The extra wait for a late `update` delays a loop that gives up, or that would end the stall
 
-Status: open
+Status: fixed
+
+**Fixed** by [waiting for a vote's outcome](a-vote-is-not-the-callers.md). No `update` is late, and no vote outlasts its block. The tests are in `tests/api/test_votes.py` and `tests/test_c.py`.
 
 **How it showed.** An independent check paused the agent, with a `timeout` of 2 s, under loops that count by their state and catch the `Timeout`.
 

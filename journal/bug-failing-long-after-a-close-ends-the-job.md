@@ -1,6 +1,8 @@
 # A rank that closes on its way out of an error, and decides to fail only later, ends the job
 
-Status: open
+Status: fixed
+
+**Fixed** by [letting the exit code say who has finished](only-an-exit-code-finishes.md). The tests are in `tests/api/test_closing.py`.
 
 **How it showed.** This is what remains of [closing after an error](bug-closing-after-an-error-ends-the-job.md) and of [slow exits](bug-slow-exit-after-a-close-ends-the-job.md).
 A rank runs `except MemoryError: comm.close(); upload_log(); sys.exit(3)`, and the upload takes over half a second. Its peers get `TooManyMissing`, and if they then exit the state is gone.

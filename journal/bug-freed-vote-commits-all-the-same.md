@@ -1,6 +1,8 @@
 # In C and Rust, a rank that frees an iteration which has committed unseen loses its state
 
-Status: open
+Status: fixed
+
+**Fixed** by [waiting for a vote's outcome](a-vote-is-not-the-callers.md). No `update` is late, and no vote outlasts its block. The tests are in `tests/api/test_votes.py` and `tests/test_c.py`.
 
 **How it showed.** This is what remains of [freeing after a timeout](bug-freed-vote-loses-the-state.md). The agents have read every rank's vote before
 this one is withdrawn, so the iteration commits. The rank needs another's state, and if all copies of its shard have done the same, entering fails with

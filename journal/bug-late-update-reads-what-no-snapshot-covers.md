@@ -1,6 +1,8 @@
 # A late `update` can still read changed data that Python can't see, or cost the state
 
-Status: open
+Status: fixed
+
+**Fixed** by [waiting for a vote's outcome](a-vote-is-not-the-callers.md). No `update` is late, and no vote outlasts its block. The tests are in `tests/api/test_votes.py` and `tests/test_c.py`.
 
 **How it showed.** This is what remains of [the late update](bug-late-update-reads-a-changed-object.md). It takes a loop that catches a
 `Timeout` from leaving a block, and either doesn't test `comm.committed` or has that wait run out too. Then, before its next `with`:

@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import time
 
 import pytest
 import training
@@ -40,6 +41,16 @@ def test_a_vote_that_times_out_aborts_the_attempt_on_every_rank(launch):
     assert job.run(lambda comm: comm.committed) == [0, 0]
     job.run(training.train(2))
     assert assert_same_state(job) == [[], []] and job.run(training.loads) == [0, 0]
+
+
+def test_a_rank_that_always_votes_later_than_the_timeout_does_not_end_the_job(launch):
+    def loop(comm):
+        while comm.committed < 1:
+            with comm.iteration(lambda: None):
+                time.sleep(4 * comm.rank)
+        return comm.committed
+
+    assert start(launch, [[0], [1]]).run(loop) == [1, 1]
 
 
 def test_a_frozen_agent_is_waited_for_beyond_the_timeout(launch, capfd):

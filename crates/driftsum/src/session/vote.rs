@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use driftsum_protocol::GroupId;
-use driftsum_protocol::iteration::Stage;
+use driftsum_protocol::iteration::{MAX_ATTEMPTS, Stage};
 
 use super::{BlockId, Locked, Session, State};
 use crate::{Error, Result};
@@ -40,6 +40,7 @@ impl Session {
             return Err(error);
         }
         let has_committed = state.is_in(block_id) && state.participant.stage() == Stage::Updating;
+        state.lost_votes = if has_committed { 0 } else { state.lost_votes + 1 };
         if has_committed {
             self.note_progress(&mut state);
         } else {
@@ -79,7 +80,9 @@ impl Session {
             let is_pending = state.is_in(block_id) && state.participant.stage() == Stage::Deciding;
             Ok((!is_pending).then_some(()))
         };
-        let mut deadline = Instant::now() + self.options.agent.timeout;
+        // A rank that always needs a little more than `timeout` would otherwise use up the job's attempts.
+        let limit = self.options.agent.timeout * (1 << state.lost_votes.min(MAX_ATTEMPTS - 1));
+        let mut deadline = Instant::now() + limit;
         loop {
             match self.wait_until(state, GroupId::COMMITS, deadline, is_decided) {
                 Err(error) if error.is_timeout() && Instant::now() >= deadline => {
