@@ -96,3 +96,11 @@ def test_torchtitan_with_torchft_gives_gloos_losses(tmp_path):
     ours = titan_with_torchft(tmp_path / "ours", "driftsum")
     assert len(ours) == 2 * 2 * 6 and ours[1, 1, 6] < ours[1, 1, 2] - 0.5
     assert ours == titan_with_torchft(tmp_path / "gloo", "gloo")
+
+
+def test_the_trainers_evaluation_is_right_or_left_out_while_a_replica_is_out(tmp_path):
+    launcher = ["sh", "-c", '! "$@"', "-", "driftsum", "run", "-n", 3, "--"]
+    output = run_together([*launcher, "python", "tests/frameworks/evaluating.py", tmp_path])
+    iterations, losses = zip(*re.findall(r"evaluated (\d) ([\d.]+)", output), strict=True)
+    assert sorted(iterations) == [*"000111"] and len(set(losses)) == 1, output
+    assert output.count("trained 4") == 2 and "all_gather needs ranks [2]" in output, output
