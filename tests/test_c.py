@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from harness import pause
+from launched import finish, start
 from launching import ROOT, environment, run_in_lab, run_on_hosts, run_together
-from test_launcher_verdicts import finish, start
 from test_secrets import plant
 
 

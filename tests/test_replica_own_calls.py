@@ -4,7 +4,7 @@ The script is a file, since a rank of the harness catches every error.
 """
 
 import pytest
-from test_launcher_verdicts import finish, start
+from launched import finish, start
 
 pytest.importorskip("torch")
 

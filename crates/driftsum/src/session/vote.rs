@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use driftsum_protocol::GroupId;
-use driftsum_protocol::iteration::Stage;
+use driftsum_protocol::iteration::{MAX_ATTEMPTS, Stage};
 
 use super::{BlockId, Locked, Session, State};
 use crate::{Error, ErrorKind, Result};
@@ -41,6 +41,7 @@ impl Session {
             return Err(error);
         }
         let has_committed = state.is_in(block_id) && state.participant.stage() == Stage::Updating;
+        state.lost_votes = if has_committed { 0 } else { state.lost_votes + 1 };
         if has_committed {
             state.reached = state.participant.committed();
         } else {
@@ -82,6 +83,7 @@ impl Session {
             true => state.check_connected().map(|()| None),
             false => Ok(Some(())),
         };
+<<<<<<< HEAD
         let mut deadline = Instant::now() + self.options.agent.timeout;
         while is_pending(state) {
             let waited = self
@@ -90,6 +92,14 @@ impl Session {
             match waited {
                 Err(error) if error.kind() == ErrorKind::AgentLost => {}
                 Err(error) if error.is_timeout() => {
+=======
+        // A rank that always needs a little more than `timeout` would otherwise use up the job's attempts.
+        let limit = self.options.agent.timeout * (1 << state.lost_votes.min(MAX_ATTEMPTS - 1));
+        let mut deadline = Instant::now() + limit;
+        loop {
+            match self.wait_until(state, GroupId::COMMITS, deadline, is_decided) {
+                Err(error) if error.is_timeout() && Instant::now() >= deadline => {
+>>>>>>> next
                     state.participant.withdraw(&format!("its vote timed out: {error}"));
                     state.flush();
                     let (rank, number) = (self.options.rank, state.participant.committed());

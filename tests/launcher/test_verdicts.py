@@ -5,42 +5,13 @@ import shutil
 import signal
 import subprocess
 import sys
-import textwrap
 import time
 from pathlib import Path
 
 import pytest
 from harness import until
-from launching import LIMIT_S, environment, run_on_hosts
-from test_lasting import having, hosts, send  # noqa: F401
-
-PRELUDE = """
-import os, pathlib, signal, sys, time, driftsum
-life = int(os.environ["DRIFTSUM_RESTARTS"])
-
-def train(comm, count, body=lambda it: None):
-    while comm.committed < count:
-        with comm.iteration(lambda: None) as it:
-            comm.barrier()
-            body(it)
-        if it.committed and it.number == 0 and comm.rank == 0:
-            print("began at", 0)
-
-def wait_for(condition):
-    while not condition():
-        time.sleep(0.02)
-
-def wait_for_exit(pid):
-    def is_gone():
-        try:
-            return ") Z " in pathlib.Path(f"/proc/{pid}/stat").read_text()
-        except OSError:
-            return True
-    wait_for(is_gone)
-
-def die():
-    os.kill(os.getpid(), signal.SIGKILL)
-"""
+from launched import finish, having, hosts, program, run, send, start  # noqa: F401
+from launching import run_on_hosts
 
 # The next life starts only once nothing is left of the job, as after a slow `import torch`.
 AFTER_THE_AGENT = """
@@ -50,29 +21,6 @@ comm = driftsum.init(replica_size=1)
 if not life and comm.rank == 0:
     pathlib.Path("agent").write_text(str(comm.agent_pid))
 """
-
-
-def program(*parts):
-    return PRELUDE + "".join(map(textwrap.dedent, parts))
-
-
-def start(folder, options, *command, prefix=(), **variables):
-    words = [*prefix, "driftsum", "run", *options.split(), "--", *command]
-    with (folder / "log").open("w") as log:
-        env = environment() | variables
-        return subprocess.Popen(words, env=env, cwd=folder, stdout=log, stderr=log)
-
-
-def finish(folder, launcher):
-    """Returns the exit code and the output."""
-    try:
-        return launcher.wait(LIMIT_S), (folder / "log").read_text()
-    finally:
-        launcher.kill()
-
-
-def run(folder, options, *parts, **variables):
-    return finish(folder, start(folder, options, "python", "-c", program(*parts), **variables))
 
 
 @pytest.mark.parametrize("option", ["--restart", "--restart-job"])

@@ -1,36 +1,15 @@
 """`driftsum run` over a long job: spares, whole restarts, and `driftsum status` beside it."""
 
-import contextlib
 import importlib.util
 import json
-import os
 import signal
 import subprocess
 import sys
-import time
-from pathlib import Path
 
 import pytest
-from launching import LIMIT_S, ROOT, environment, free_ports, run_together
+from launched import RANK, hosts, send  # noqa: F401
+from launching import ROOT, environment, run_together
 from wiring import SANDBOX
-
-# The test steers it through files in the working directory.
-RANK = """
-import os, pathlib, sys, time, numpy, driftsum
-run = os.environ["DRIFTSUM_RUN"]
-comm = driftsum.init()
-stop = numpy.zeros(1)
-while not stop[0]:
-    with comm.iteration(lambda: None) as it:
-        counts = numpy.array([os.path.exists("stop"), int(run), 1.0])
-        comm.all_reduce(counts)
-        time.sleep(0.05)
-    if it.committed:
-        assert list(counts[1:]) == [int(run) * len(it.members), len(it.members)], "WRONG SUM"
-        print(f"run {run} has {len(it.members)} ranks")
-        stop[0] = counts[0]
-comm.close()
-"""
 
 # Gloo inside replicas of two hosts, which meet at the address of their first rank's host.
 TIED_RANK = """
@@ -43,98 +22,6 @@ while True:
         time.sleep(0.05)
     print(f"run {os.environ['DRIFTSUM_RUN']} has {len(it.members)} ranks")
 """
-
-
-class Hosts:
-    """A launcher of one rank for each of some loopback addresses."""
-
-    def __init__(self, folder, count, options, program, settings):
-        self.folder, self.launchers = folder, {}
-        *ports, store_port = free_ports(count + 1)
-        lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(ports)]
-        (folder / "hosts").write_text("".join(lines))
-        self.env = environment(**{"job": "lasting"} | settings)
-        self.env |= {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
-        self.options = ["--hostfile=hosts", "--host-timeout=8s", *options]
-        self.program = ["python", "-c", program]
-        for host in range(count):
-            self.boot(host)
-
-    def boot(self, host):
-        command = ["driftsum", "run", f"--host-index={host}", *self.options, "--", *self.program]
-        with (self.folder / f"{host}.log").open("a") as log:
-            options = {"env": self.env, "cwd": self.folder, "stdout": log, "stderr": log}
-            self.launchers[host] = subprocess.Popen(command, **options)
-
-    def log(self, host):
-        return (self.folder / f"{host}.log").read_text()
-
-    def logs(self):
-        lines = [f"{host}: {it}" for host in self.launchers for it in self.log(host).splitlines()]
-        return "\n".join(dict.fromkeys(lines))
-
-    def until(self, host, words, times=1):
-        deadline = time.monotonic() + LIMIT_S
-        while self.log(host).count(words) < times:
-            is_running = self.launchers[host].poll() is None or words in self.log(host)
-            assert is_running and time.monotonic() < deadline, self.logs()
-            time.sleep(0.1)
-
-    def until_again(self, host, words):
-        self.until(host, words, self.log(host).count(words) + 3)
-
-    def ranks(self, host):
-        parent = f"PPid:\t{self.launchers[host].pid}\n"
-        return having("status", parent.encode())
-
-    def processes(self, host):
-        """The launcher, its ranks, and their agent."""
-        marks = [f"TMPDIR={self.folder}\0", f"DRIFTSUM_HOST=127.0.0.{2 + host}:"]
-        return [self.launchers[host].pid, *having("environ", *map(str.encode, marks))]
-
-    def exit_codes(self, *hosts):
-        codes = [self.launchers[host].wait(LIMIT_S) for host in hosts or self.launchers]
-        assert "WRONG SUM" not in self.logs()
-        return codes
-
-    def finish(self, *hosts):
-        (self.folder / "stop").touch()
-        assert not any(self.exit_codes(*hosts)), self.logs()
-
-    def destroy(self):
-        for host, launcher in self.launchers.items():
-            if launcher.poll() is None:
-                send(self.processes(host), signal.SIGKILL)
-                launcher.wait()
-
-
-def having(file, *marks):
-    """The processes whose file of that name in /proc holds all the marks."""
-    found = []
-    for path in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):
-            text = (path / file).read_bytes()
-            found += [int(path.name)] * all(mark in text for mark in marks)
-    return found
-
-
-def send(pids, number):
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
-
-
-@pytest.fixture
-def hosts(tmp_path):
-    made = []
-
-    def hosts(count, *options, program=RANK, **settings):
-        made.append(Hosts(tmp_path, count, options, program, {"replica_size": 2} | settings))
-        return made[-1]
-
-    yield hosts
-    for it in made:
-        it.destroy()
 
 
 def lose_a_shard(job):

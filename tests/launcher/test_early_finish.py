@@ -4,8 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from test_lasting import RANK, hosts, send  # noqa: F401
-from test_launcher_verdicts import program, run
+from launched import RANK, hosts, program, run, send  # noqa: F401
 
 # Rank 0 leaves the first run after three iterations. While "hold" exists, the rest make no fourth.
 LEAVES = RANK.replace(

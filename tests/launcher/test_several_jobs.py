@@ -3,8 +3,7 @@
 import signal
 
 import pytest
-from test_lasting import hosts, send  # noqa: F401
-from test_launcher_verdicts import run
+from launched import hosts, run, send  # noqa: F401
 
 
 def test_a_rank_that_dies_between_two_jobs_is_restarted_into_the_second(tmp_path):

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from harness import until
-from test_lasting import hosts, send  # noqa: F401
+from launched import hosts, send  # noqa: F401
 
 PLAIN = """
 import os, time, driftsum

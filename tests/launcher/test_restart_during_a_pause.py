@@ -1,8 +1,8 @@
 """An agent tells a rank that `driftsum run` has restarted from the first rank of a relaunch."""
 
+from launched import program
 from launching import run_on_hosts
 from ports import free_port
-from test_launcher_verdicts import program
 
 JOB = """
 import subprocess, numpy as np
