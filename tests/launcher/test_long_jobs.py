@@ -31,7 +31,7 @@ def lose_a_shard(job):
     send(copies, signal.SIGKILL)
 
 
-def test_when_the_state_is_lost_all_hosts_start_again_until_the_limit(hosts):
+def test_when_the_state_is_lost_all_hosts_start_again_until_the_limit(hosts):  # noqa: F811
     job = hosts(4, "--restart-job", "--max-restarts=2", job="named")
     for run in range(3):
         for host in range(4):
@@ -44,14 +44,14 @@ def test_when_the_state_is_lost_all_hosts_start_again_until_the_limit(hosts):
     assert all("all hosts end" in job.log(host) for host in range(4)), job.logs()
 
 
-def test_without_restart_job_all_hosts_end_and_the_spare_too(hosts):
+def test_without_restart_job_all_hosts_end_and_the_spare_too(hosts):  # noqa: F811
     job = hosts(5, "--restart", "--spares=1", timeout="1h")
     job.until(0, "run 0 has 4 ranks")
     lose_a_shard(job)
     assert all(job.exit_codes()) and "run 1" not in job.logs()
 
 
-def test_all_end_if_the_state_is_lost_with_a_host_that_no_spare_replaces(hosts):
+def test_all_end_if_the_state_is_lost_with_a_host_that_no_spare_replaces(hosts):  # noqa: F811
     job = hosts(4, "--restart-job", timeout="1h")
     job.until(0, "run 0 has 4 ranks")
     send(job.processes(0) + job.ranks(2), signal.SIGKILL)
@@ -72,7 +72,7 @@ def test_all_end_if_one_rank_can_never_join_the_new_run():
     assert "run 1" in output and "a rank keeps failing" in output
 
 
-def test_one_of_two_spares_replaces_a_paused_host_which_then_becomes_a_spare(hosts):
+def test_one_of_two_spares_replaces_a_paused_host_which_then_becomes_a_spare(hosts):  # noqa: F811
     job = hosts(6, "--restart", "--spares=2", max_missing=2, patience="4s")
     job.until(1, "run 0 has 4 ranks")
     send(paused := job.processes(0), signal.SIGSTOP)
@@ -86,7 +86,7 @@ def test_one_of_two_spares_replaces_a_paused_host_which_then_becomes_a_spare(hos
     job.finish(0, 1, 2, 4, 5)
 
 
-def test_a_host_whose_launcher_was_started_again_takes_another_place(hosts):
+def test_a_host_whose_launcher_was_started_again_takes_another_place(hosts):  # noqa: F811
     """Its first place's agent is still there, since that outlives ranks and launcher."""
     job = hosts(5, "--restart", "--spares=1", max_missing=2)
     job.until(0, "run 0 has 4 ranks")
@@ -99,7 +99,7 @@ def test_a_host_whose_launcher_was_started_again_takes_another_place(hosts):
     job.finish(0, 1, 2, 4)
 
 
-def test_a_run_starts_again_on_spares_if_every_copy_was_on_hosts_that_fell_silent(hosts):
+def test_a_run_starts_again_on_spares_if_every_copy_was_on_hosts_that_fell_silent(hosts):  # noqa: F811
     job = hosts(6, "--restart-job", "--spares=2", max_missing=2, patience="4s", timeout="1h")
     job.until(1, "run 0 has 4 ranks")
     send(paused := job.processes(0) + job.processes(2), signal.SIGSTOP)
@@ -112,7 +112,7 @@ def test_a_run_starts_again_on_spares_if_every_copy_was_on_hosts_that_fell_silen
     job.finish()
 
 
-def test_the_mate_of_a_dead_host_does_not_use_up_its_restarts(hosts):
+def test_the_mate_of_a_dead_host_does_not_use_up_its_restarts(hosts):  # noqa: F811
     """Two failures may count: one before the host is known to be gone, one after it is back."""
     impatient = RANK.replace(
         "while not", "os.path.exists('dead') and comm.rank == 2 and sys.exit(1)\nwhile not"
@@ -130,7 +130,7 @@ def test_the_mate_of_a_dead_host_does_not_use_up_its_restarts(hosts):
     job.finish()
 
 
-def test_a_host_whose_rank_keeps_failing_gives_way_to_a_spare(hosts):
+def test_a_host_whose_rank_keeps_failing_gives_way_to_a_spare(hosts):  # noqa: F811
     broken = "import os; assert '127.0.0.3:' not in os.environ['DRIFTSUM_HOST']" + RANK
     job = hosts(5, "--restart", "--spares=1", "--max-restarts=1", program=broken)
     job.until(4, "[1] run 0 has 4 ranks")
@@ -139,7 +139,7 @@ def test_a_host_whose_rank_keeps_failing_gives_way_to_a_spare(hosts):
 
 
 @pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch")
-def test_a_replica_with_gloo_inside_meets_again_on_a_spare(hosts):
+def test_a_replica_with_gloo_inside_meets_again_on_a_spare(hosts):  # noqa: F811
     job = hosts(5, "--restart", "--spares=1", program=TIED_RANK, max_missing=2, timeout="240s")
     job.until(0, "run 0 has 4 ranks")
     send(job.processes(2), signal.SIGKILL)

@@ -4,12 +4,8 @@ use std::env::VarError;
 use std::io::Write;
 use std::sync::Once;
 
-<<<<<<< HEAD
 use driftsum_ipc::launcher::{KEY_VARIABLE, RESTARTS_VARIABLE, STACK_SIGNAL_VARIABLE};
-=======
-use driftsum_ipc::RESTART_DIR_VARIABLE;
 use driftsum_ipc::variables;
->>>>>>> next
 use driftsum_protocol::Settings;
 
 use crate::options::{NAMES, variable_for};
@@ -19,11 +15,7 @@ const PREFIX: &str = "DRIFTSUM_";
 
 /// The variables that are no settings: the agent, the launcher or the Python package reads them, or a test sets them.
 const OTHER_VARIABLES: &[&str] = &[
-<<<<<<< HEAD
-=======
     "DRIFTSUM_AGENT_BINDING",
-    "DRIFTSUM_LAUNCHER",
->>>>>>> next
     "DRIFTSUM_LOG",
     "DRIFTSUM_LOG_FILE",
     "DRIFTSUM_REPLICA_STORE",

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::auth::{self, Challenge, Nonce, Side};
-use crate::launch::new_socket;
+use crate::launch::{self, new_socket};
 use crate::{Options, Receiver, Sender, Token, random, split, version};
 
 /// Holds the launcher's key. It is the same for all launchers of one launch on one host, and for no others.
@@ -123,10 +123,7 @@ pub struct Report {
 
 /// Opens the launcher's end. Only one process of a host can have it, and the kernel frees it when that dies.
 pub fn listen(key: &str) -> io::Result<OwnedFd> {
-    let listener = new_socket()?;
-    net::bind(&listener, &address(key))?;
-    net::listen(&listener, libc::SOMAXCONN)?;
-    Ok(listener)
+    launch::listen(&address(key))
 }
 
 /// Introduces a new agent to its launcher. Returns nothing if it has none, or none that it can reach or understand.

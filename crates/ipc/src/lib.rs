@@ -12,11 +12,8 @@ mod copy;
 mod daemon;
 pub mod headroom;
 mod launch;
-<<<<<<< HEAD
 pub mod launcher;
-=======
 pub mod lifetime;
->>>>>>> next
 mod mapping;
 mod message;
 mod nearby;
@@ -31,12 +28,8 @@ pub use channel::{Receiver, Sender, split};
 pub use copy::copy_part;
 pub use daemon::spawn as spawn_daemon;
 pub use launch::{
-<<<<<<< HEAD
-    Connection, LIFELINE_VARIABLE, PriorRuns, connect, inherit, socket_address, start_agent,
-=======
     Connection, LIFELINE_VARIABLE, PriorRuns, claim_port, connect, inherit, listen_for_rank,
-    socket_address,
->>>>>>> next
+    socket_address, start_agent,
 };
 pub use mapping::HUGE_PAGE_BYTES;
 pub use message::{MAX_SEGMENTS, Manifest, SegmentId, Silence, Span, ToAgent, ToRank};

@@ -8,11 +8,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-<<<<<<< HEAD
-use driftsum_ipc::Token;
-=======
-use driftsum_ipc::{Token, job_without_run, nodelist};
->>>>>>> next
+use driftsum_ipc::{Token, nodelist};
 
 use crate::known_jobs::{self, KnownJob};
 use crate::warn;

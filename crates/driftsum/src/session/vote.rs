@@ -83,8 +83,9 @@ impl Session {
             true => state.check_connected().map(|()| None),
             false => Ok(Some(())),
         };
-<<<<<<< HEAD
-        let mut deadline = Instant::now() + self.options.agent.timeout;
+        // A rank that always needs a little more than `timeout` would otherwise use up the job's attempts.
+        let limit = self.options.agent.timeout * (1 << state.lost_votes.min(MAX_ATTEMPTS - 1));
+        let mut deadline = Instant::now() + limit;
         while is_pending(state) {
             let waited = self
                 .resume_incarnation(state, deadline)
@@ -92,14 +93,6 @@ impl Session {
             match waited {
                 Err(error) if error.kind() == ErrorKind::AgentLost => {}
                 Err(error) if error.is_timeout() => {
-=======
-        // A rank that always needs a little more than `timeout` would otherwise use up the job's attempts.
-        let limit = self.options.agent.timeout * (1 << state.lost_votes.min(MAX_ATTEMPTS - 1));
-        let mut deadline = Instant::now() + limit;
-        loop {
-            match self.wait_until(state, GroupId::COMMITS, deadline, is_decided) {
-                Err(error) if error.is_timeout() && Instant::now() >= deadline => {
->>>>>>> next
                     state.participant.withdraw(&format!("its vote timed out: {error}"));
                     state.flush();
                     let (rank, number) = (self.options.rank, state.participant.committed());
