@@ -91,7 +91,9 @@ class Hosts:
         (folder / "hosts").write_text("".join(lines))
         self.env = environment(**{"job": "lasting"} | settings)
         self.env |= {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
-        self.options = ["--hostfile=hosts", "--host-timeout=8s", *options]
+        self.options = ["--hostfile=hosts", *options]
+        if not any(it.startswith("--host-timeout") for it in options):
+            self.options.append("--host-timeout=8s")
         self.program = ["python", "-c", program]
         for host in range(count):
             self.boot(host)
@@ -99,7 +101,8 @@ class Hosts:
     def boot(self, host):
         command = ["driftsum", "run", f"--host-index={host}", *self.options, "--", *self.program]
         with (self.folder / f"{host}.log").open("a") as log:
-            options = {"env": self.env, "cwd": self.folder, "stdout": log, "stderr": log}
+            env = self.env | {"LAUNCHED_ON": f"{self.folder}/{host}"}
+            options = {"env": env, "cwd": self.folder, "stdout": log, "stderr": log}
             self.launchers[host] = subprocess.Popen(command, **options)
 
     def log(self, host):
@@ -120,13 +123,12 @@ class Hosts:
         self.until(host, words, self.log(host).count(words) + 3)
 
     def ranks(self, host):
-        parent = f"PPid:\t{self.launchers[host].pid}\n"
-        return having("status", parent.encode())
+        marks = [f"TMPDIR={self.folder}\0", f"DRIFTSUM_HOST=127.0.0.{2 + host}:", "_LIFELINE="]
+        return having("environ", *map(str.encode, marks))
 
     def processes(self, host):
         """The launcher, its ranks, and their agent."""
-        marks = [f"TMPDIR={self.folder}\0", f"DRIFTSUM_HOST=127.0.0.{2 + host}:"]
-        return [self.launchers[host].pid, *having("environ", *map(str.encode, marks))]
+        return having("environ", f"LAUNCHED_ON={self.folder}/{host}\0".encode())
 
     def exit_codes(self, *hosts):
         codes = [self.launchers[host].wait(LIMIT_S) for host in hosts or self.launchers]
@@ -139,9 +141,9 @@ class Hosts:
 
     def destroy(self):
         for host, launcher in self.launchers.items():
-            if launcher.poll() is None:
-                send(self.processes(host), signal.SIGKILL)
-                launcher.wait()
+            launcher.kill()
+            launcher.wait()
+            send(self.processes(host), signal.SIGKILL)
 
 
 def having(file, *marks):

@@ -1,4 +1,4 @@
-"""Ranks that fail more often than `--max-restarts`, and strangers who talk to the launchers.
+"""Ranks that fail more often than `--max-restarts`, and hosts that die.
 
     python -m testing.checks.relapses FOLDER SEED
 
@@ -7,11 +7,8 @@ Four hosts run two replicas under `driftsum run --restart`. A fifth is a spare i
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import os
-import random
-import socket
 import sys
 import threading
 import time
@@ -19,13 +16,11 @@ from pathlib import Path
 from signal import SIGKILL
 
 from . import callers, stories, trial
-from .cluster import address, batch
 from .stepper import Stepper
 from .stories import ALLOWANCE, DRIFTSUM
 
 WORLD, MAX_RESTARTS, FAILURES = 4, 2, 5
 DECAY, HOST_TIMEOUT, PORT = 3, 4, 14700
-ALL_PACKETS, IP_PACKETS = 0x0003, 0x0800
 
 
 def draw(seed: int) -> dict:
@@ -54,46 +49,9 @@ def be_launched(folder: str) -> None:
         time.sleep(0.05)
 
 
-class Forger:
-    """Hears the launchers' datagrams, and sends them on, as they were and altered.
-
-    Its packets have the real sender's address, so only their tags give them away.
-    """
-
-    def __init__(self, seed: int):
-        self.rng, self.heard, self.sent, self.is_over = random.Random(seed), [], 0, False
-        batch(["ip", "-batch", "-"], [f"addr add {address(240)}/16 dev switch0"])
-        for work in (self.listen, self.forge):
-            threading.Thread(target=work, daemon=True).start()
-
-    def listen(self) -> None:
-        with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ALL_PACKETS)) as tap:
-            while not self.is_over:
-                packet, (_, protocol, kind, *_) = tap.recvfrom(1 << 16)
-                # Our own packets are only ever on their way out of the switch.
-                is_ip = protocol == IP_PACKETS and kind == socket.PACKET_OTHERHOST
-                if is_ip and packet[9] == socket.IPPROTO_UDP:
-                    self.heard.append(packet)
-
-    def forge(self) -> None:
-        with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as raw:
-            while not self.is_over:
-                time.sleep(0.01)
-                for _ in range(20 * bool(self.heard)):
-                    packet = bytearray(
-                        self.rng.choice(self.rng.choice([self.heard[-20:], self.heard]))
-                    )
-                    packet[26:28] = bytes(2)  # No UDP checksum.
-                    for _ in range(self.rng.choice([0, 1, 1, 3])):
-                        packet[self.rng.randrange(28, len(packet))] ^= 1 << self.rng.randrange(8)
-                    with contextlib.suppress(OSError):
-                        raw.sendto(packet, (socket.inet_ntoa(packet[16:20]), 0))
-                        self.sent += 1
-
-
 class Relapses(stories.Stories):
     def plan(self) -> list[tuple]:
-        kinds = [self.rare_failures, self.frequent_failures, self.lost_partner, self.forgeries]
+        kinds = [self.rare_failures, self.frequent_failures, self.lost_partner, self.takeover]
         return [(kind, self.rng.randrange(WORLD)) for kind in kinds]
 
     def begin(self, *flags: str, hosts: int = WORLD, **variables: str) -> list:
@@ -149,32 +107,28 @@ class Relapses(stories.Stories):
         self.await_whole()
         self.saw("forgiven", [len(self.notes("failing")), self.finish(launchers)])
 
-    def forgeries(self, victim: int) -> None:
-        """They must neither make a live host look dead, nor a dead one alive."""
-        forger = Forger(self.job["seed"])
+    def takeover(self, victim: int) -> None:
+        """A spare leaves live hosts alone, and replaces a dead one."""
         launchers = self.begin("--spares=1", hosts=WORLD + 1)
         time.sleep(3 * HOST_TIMEOUT)
-        self.saw("born under attack", sorted(it["host"] for it in self.notes("born")))
+        self.saw("born beside a spare", sorted(it["host"] for it in self.notes("born")))
         killed = self.harm("kill_host", [victim])
         self.machines[victim].kill_all()
         del launchers[victim]
         for it in self.await_notes("born", 1, host=WORLD):
             self.saw("takeover", it["at"] - killed)
         self.await_whole()
-        self.saw("codes under attack", self.finish(launchers))
-        self.saw("forged", forger.sent)
-        forger.is_over = True
+        self.saw("codes beside a spare", self.finish(launchers))
 
 
 JOB = Relapses
 EXPECTED = {
     "forgiven": lambda it: it == [FAILURES, [0] * WORLD],
     "lives": lambda lives: lives == 1 + MAX_RESTARTS,
-    "born under attack": lambda hosts: hosts == list(range(WORLD)),
-    # The spare also needs its votes, and its rank must start.
+    "born beside a spare": lambda hosts: hosts == list(range(WORLD)),
+    # The spare's rank must start.
     "takeover": lambda seconds: seconds <= HOST_TIMEOUT + 2 + ALLOWANCE,
-    "codes under attack": lambda codes: codes == [0] * WORLD,
-    "forged": lambda count: count > 1000,
+    "codes beside a spare": lambda codes: codes == [0] * WORLD,
 }
 violations = functools.partial(stories.violations, EXPECTED)
 FORGERIES = [
@@ -182,10 +136,9 @@ FORGERIES = [
     ("forgiven", "value", lambda it: [1 + MAX_RESTARTS, it[1]]),
     ("forgiven", "value", lambda it: [it[0], [1, *it[1][1:]]]),
     ("lives", "value", lambda lives: lives + 1),
-    ("born under attack", "value", lambda hosts: [*hosts, WORLD]),
+    ("born beside a spare", "value", lambda hosts: [*hosts, WORLD]),
     ("takeover", "value", lambda _: 60),
-    ("codes under attack", "value", lambda codes: [1, *codes[1:]]),
-    ("forged", "value", lambda _: 0),
+    ("codes beside a spare", "value", lambda codes: [1, *codes[1:]]),
 ]
 
 if __name__ == "__main__":

@@ -34,15 +34,15 @@ class Host:
             shell(f"ip link set {nic} up", *self._inside)
         self.plug(True)
 
-    def boot(self):
+    def boot(self, stdout=None):
         """Starts the launcher, as a service of the host would."""
         with self._log.open("a") as log:
             self.launcher = subprocess.Popen(
-                [*self._inside, *self._command], stdout=log, stderr=log
+                [*self._inside, *self._command], stdout=stdout or log, stderr=log
             )
 
     def reboot(self, has_news):
-        """Returns once the new launcher has learned from the others which places have moved.
+        """Returns once the new launcher has learned from its agent which places have moved.
 
         If every place is with the host that the hostfile names, it has nothing to learn or print.
         """
@@ -54,6 +54,12 @@ class Host:
             assert self.launcher.poll() is None
             time.sleep(0.1)
 
+    def run(self, script):
+        shell(script, *self._inside)
+
+    def ask(self, *command):
+        return subprocess.run([*self._inside, *command], capture_output=True, text=True)
+
     def plug(self, is_in):
         """The fault is in the switch, so the host's own NICs stay up."""
         for rail in range(RAILS):
@@ -62,7 +68,7 @@ class Host:
 
     def slow_a_nic(self, is_slow):
         shaper = "add dev eth0 root tbf rate 1mbit burst 32kb latency 50ms"
-        shell(f"tc qdisc {shaper if is_slow else 'del dev eth0 root'}", *self._inside)
+        self.run(f"tc qdisc {shaper if is_slow else 'del dev eth0 root'}")
 
     def processes(self):
         network, found = Path(f"/proc/{self._holder.pid}/ns/net").readlink(), []
@@ -73,17 +79,21 @@ class Host:
         return found
 
     def ranks(self):
-        """Each rank's process. The agent has a rank's variables too, but another parent."""
+        """Each rank's process. An agent may have a rank's variables too, but never its lifeline."""
         found = {}
         for pid in self.processes():
             with contextlib.suppress(OSError):
-                if f"PPid:\t{self.launcher.pid}\n" in Path(f"/proc/{pid}/status").read_text():
-                    variables = Path(f"/proc/{pid}/environ").read_text().split("\0")
+                variables = Path(f"/proc/{pid}/environ").read_text().split("\0")
+                if any(it.startswith("DRIFTSUM_LIFELINE=") for it in variables):
                     found |= {int(it[5:]): pid for it in variables if it.startswith("RANK=")}
         return found
 
     def agents(self):
-        return set(self.processes()) - {self.launcher.pid, *self.ranks().values()}
+        found = []
+        for pid in self.processes():
+            with contextlib.suppress(OSError):
+                found += [pid] * Path(f"/proc/{pid}/cmdline").read_text().endswith("\0agent\0")
+        return found
 
 
 def send(pids, signal):

@@ -1,6 +1,7 @@
-"""A spare of a plain job passes its trial too, once the agents have admitted its ranks."""
+"""A plain job has no state to hand on, so it goes on without a rank or starts again as a whole."""
 
 import signal
+import time
 
 import pytest
 from harness import until
@@ -17,7 +18,7 @@ while True:
 
 
 def test_a_host_that_wakes_does_not_unseat_a_working_spare_of_a_plain_job(hosts):  # noqa: F811
-    """Half of the launchers fall silent, but only one agent of four, so a spare is admitted."""
+    """Another host's launcher is stopped too, which is of no concern to the job."""
     job = hosts(6, "--restart", "--spares=2", program=PLAIN, max_missing=1, patience="4s")
     whole = "members [0, 1, 2, 3]"
     job.until(2, whole)
@@ -32,35 +33,53 @@ def test_a_host_that_wakes_does_not_unseat_a_working_spare_of_a_plain_job(hosts)
     job.until_again(spare, whole)
 
 
-def test_spares_that_begin_a_plain_job_of_their_own_stay_on_trial(hosts):  # noqa: F811
+def test_spares_begin_no_job_beside_silent_hosts_that_may_be_going_on(hosts):  # noqa: F811
     """The two silent hosts are a quorum, so behind a split they would have gone on with the job."""
-    options = {"program": PLAIN, "max_missing": 1, "patience": "2s", "timeout": "6s"}
-    job = hosts(5, "--restart", "--spares=2", "--max-restarts=100", **options)
-    whole = "members [0, 1, 2]"
-    job.until(2, whole)
+    options = {"program": PLAIN, "max_missing": 1, "patience": "2s"}
+    job = hosts(5, "--restart", "--spares=2", **options)
+    job.until(2, "members [0, 1, 2]")
     paused = job.processes(0) + job.processes(1)
     send(paused, signal.SIGSTOP)
-    for spare in (3, 4):
-        job.until(spare, whole, times=60)
+    job.until(2, "the job waits for")
+    # No state shows that a thing will never happen. This is twice `--host-timeout`.
+    time.sleep(16)
+    assert "members" not in job.log(3) + job.log(4), job.logs()
     send(paused, signal.SIGCONT)
-    until(lambda: sum("it is now a spare" in job.log(host) for host in range(5)) >= 2)
-    assert all("it is now a spare" in job.log(spare) for spare in (3, 4)), job.logs()
+    job.until_again(2, "members [0, 1, 2]")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the trials never end")
-def test_a_host_that_wakes_alone_does_not_end_a_plain_job_that_spares_have_begun(hosts):  # noqa: F811
-    """The other silent host is dead, so the job on the spares is the only one that can go on."""
-    options = {"program": PLAIN, "max_missing": 1, "patience": "2s", "timeout": "6s"}
-    job = hosts(5, "--restart", "--spares=2", "--max-restarts=100", **options)
-    whole = "members [0, 1, 2]"
-    job.until(2, whole)
-    paused = job.processes(0)
-    send(paused, signal.SIGSTOP)
-    send(job.processes(1), signal.SIGKILL)
-    for spare in (3, 4):
-        job.until(spare, whole, times=60)
-    send(paused, signal.SIGCONT)
-    until(lambda: sum("it is now a spare" in job.log(host) for host in range(5)) >= 1)
-    if "it is now a spare" not in job.log(0):
-        pytest.fail(job.logs())
-    job.until_again(2, whole)
+# Its ranks meet at MASTER_ADDR, and none can be replaced alone.
+DDP = """
+import datetime, os, time, torch, torch.distributed as dist, driftsum.torch
+del os.environ["DRIFTSUM_REPLICA_SIZE"]
+dist.init_process_group("driftsum", timeout=datetime.timedelta(hours=1))
+while True:
+    dist.all_reduce(ones := torch.ones(1))
+    print(f"run {os.environ['DRIFTSUM_RUN']} has {ones.item():.0f} ranks")
+    time.sleep(0.05)
+"""
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+def test_all_ranks_start_again_after_a_crash(hosts, victim):  # noqa: F811
+    job = hosts(3, "--restart-job", program=DDP, timeout="1h", patience="1h")
+    job.until(1, "run 0 has 3 ranks")
+    send(job.ranks(victim), signal.SIGKILL)
+    job.until(1, "run 1 has 3 ranks")
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+def test_all_ranks_start_again_with_a_spare_once_a_host_is_silent(hosts, victim):  # noqa: F811
+    options = ("--restart-job", "--spares=1", "--host-timeout=1h")
+    job = hosts(4, *options, program=DDP, timeout="1h", patience="3s")
+    job.until(1, "run 0 has 3 ranks")
+    send(job.processes(victim), signal.SIGSTOP)
+    job.until(3, f"[{victim}] run 1 has 3 ranks")
+
+
+def test_all_ranks_start_again_once_one_has_hung(hosts):  # noqa: F811
+    job = hosts(3, "--restart-job", "--hang-timeout=4s", program=DDP, timeout="1h", patience="2s")
+    job.until(1, "run 0 has 3 ranks")
+    send(job.ranks(2), signal.SIGSTOP)
+    job.until(1, "run 1 has 3 ranks")
+    assert "rank 2 hangs" in job.log(2) and "hangs" not in job.log(0) + job.log(1), job.logs()

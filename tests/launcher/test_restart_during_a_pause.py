@@ -22,7 +22,7 @@ if comm.rank == 1 and not life:
     (folder / "paused").touch()
     wait_for((folder / "restarted").exists)
     elsewhere = os.environ | {"DRIFTSUM_HOST": "spare", "DRIFTSUM_PORT": spare_port}
-    del elsewhere["DRIFTSUM_RESTART_DIR"]
+    del elsewhere["DRIFTSUM_LAUNCHER"]
     joins = "import driftsum; driftsum.init()"
     twin = subprocess.Popen([sys.executable, "-c", joins], env=elsewhere)
     time.sleep(65)

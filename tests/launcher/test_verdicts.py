@@ -79,7 +79,7 @@ def test_a_failure_after_the_last_job_stands_and_no_job_is_done_again(tmp_path, 
 @pytest.mark.parametrize("lack", ["the launcher's", "the rank's"])
 def test_a_job_is_not_trained_again_for_want_of_a_temporary_folder(tmp_path, lack):
     # The second is how a rank in a container sees it.
-    hide = "os.environ['DRIFTSUM_RESTART_DIR'] = '/proc/0'\n" * (lack == "the rank's")
+    hide = "os.environ['DRIFTSUM_LAUNCHER'] = 'out of reach'\n" * (lack == "the rank's")
     script = "train(comm, 5); os.kill(comm.agent_pid, 9); die()"
     variables = {"TMPDIR": "/proc/0"} if lack == "the launcher's" else {}
     options = "--restart --max-restarts=1"
@@ -512,30 +512,8 @@ def test_what_a_rank_leaves_running_outlives_the_launcher(tmp_path):
         send(sleepers(tmp_path), signal.SIGKILL)
 
 
-def test_nothing_is_written_through_a_folder_that_has_taken_the_launchers_place(tmp_path):
-    """Any user can make that folder once the launcher has gone, and the agent outlives it."""
-    script = """
-        with driftsum.init(replica_size=1) as comm:
-            train(comm, 3)
-            own = pathlib.Path(os.environ["DRIFTSUM_RESTART_DIR"])
-            precious = os.path.abspath("model")
-            names = [it.name for it in [*own.iterdir(), *own.parent.iterdir()] if it.is_file()]
-            own.parents[1].rename("gone")
-            own.mkdir(parents=True)
-            for name in {*names, f"draft-{os.getpid()}", f"draft-{comm.agent_pid}"}:
-                (own / name).symlink_to(precious)
-                (own.parent / name).symlink_to(precious)
-            train(comm, 6)
-            agent = comm.agent_pid
-        wait_for_exit(agent)
-    """
-    (tmp_path / "model").write_text("weights")
-    code, output = run(tmp_path, "", script, TMPDIR=str(tmp_path))
-    assert code == 0 and (tmp_path / "model").read_text() == "weights", output
-
-
 def test_the_launchers_folder_is_private_whatever_the_umask(tmp_path):
-    script = 'stat -c "mode %a" "$DRIFTSUM_RESTART_DIR/../.."'
+    script = 'stat -c "mode %a" "$TMPDIR"/driftsum-run-*'
     prefix = ["sh", "-c", 'umask 0; exec "$@"', "sh"]
     launcher = start(tmp_path, "", "sh", "-c", script, prefix=prefix, TMPDIR=os.fspath(tmp_path))
     assert "mode 700" in finish(tmp_path, launcher)[1]
