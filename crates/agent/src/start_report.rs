@@ -40,6 +40,11 @@ impl StartReport {
         }
     }
 
+    /// Counts the start-up from now.
+    pub fn begin(&mut self, now: Time) {
+        (self.began, self.after) = (now, Some(REPORT_START_AFTER));
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.after.map(|after| self.began + after)
     }
