@@ -43,12 +43,12 @@ pub enum Request<I> {
     /// The rank is done, and leaves on purpose.
     Close,
     /// The rank's calls have ended, but only its exit code will say whether it has finished. `Close` follows, or else the
-    /// connection ends. Then [`crate::Node::handle_rank_exited`] decides, and without a launcher it counts as `Close`.
+    /// connection ends. Then [`crate::Node::handle_rank_exited`] decides, and without a launcher it is a crash.
     Closing,
     /// Nobody will restart a rank of this job, so one that dies has left for good.
     NoReplacements,
-    /// A call to this group has waited a while. Answered by [`Notice::Stuck`] only with a [`Fault::Departed`],
-    /// a [`Fault::QuorumLost`], or both in that order. A roll call may also be [`Fault::Deserted`].
+    /// A call to this group has waited a while. Answered by [`Notice::Stuck`] only with a [`Fault::Departed`].
+    /// A roll call may also be [`Fault::Deserted`].
     Probe { group: GroupId },
     /// The rank's program is waiting for an answer, and so is not to blame for the steps that it has yet to call.
     /// An unanswered call alone doesn't show that: the rank may have posted it ahead, and then have frozen.

@@ -39,6 +39,8 @@ pub struct Entry {
 pub enum Request {
     /// Answered once, by [`Notice::Entered`] or [`Notice::Denied`]. A rank that is no member thereby asks to be one.
     Enter,
+    /// The rank has loaded the state that its attempt begins from. If its donor dies now, it may be the last copy.
+    Loaded,
     /// All of the rank's calls in this attempt have succeeded.
     Vote,
     /// The rank can't vote, for this cause, and so asks for a view change. After a vote it asks for the same, and the

@@ -2,13 +2,14 @@
 //! paused or cut off.
 //!
 //! It claims its host's position from a sponsor, which is any voter, and from the agent that holds the position. That
-//! agent refuses if it is alive and has ranks, so a stray process never disturbs the job.
+//! agent refuses if it is alive and has ranks, so a stray process never disturbs the job. A spare is a learner too. It
+//! asks its sponsor which places are vacant, and claims one of those.
 
 use std::time::Duration;
 
 use super::message::{Actions, Body};
 use crate::view::View;
-use crate::{AgentId, Host, Time};
+use crate::{AgentId, Host, Seat, Time};
 
 /// How often a claim is repeated.
 const CLAIM_GAP: Duration = Duration::from_millis(150);
@@ -27,6 +28,8 @@ pub(super) struct Learner {
     claim_at: Time,
     /// How many sponsors it has turned to since one last answered.
     unanswered: u32,
+    /// The vacant place that a spare has chosen.
+    pub wish: Option<Host>,
 }
 
 impl Learner {
@@ -39,11 +42,12 @@ impl Learner {
             answered_at: now,
             claim_at: now,
             unanswered: 0,
+            wish: None,
         }
     }
 
-    pub fn has_claimed(&self) -> bool {
-        self.sponsor.is_some()
+    pub fn sponsor(&self) -> Option<AgentId> {
+        self.sponsor
     }
 
     pub fn is_ignored(&self) -> bool {
@@ -56,22 +60,34 @@ impl Learner {
         }
     }
 
-    pub fn poll(&mut self, now: Time, view: &View, host: Host, out: &mut Actions) {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        view: &View,
+        place: Option<Host>,
+        seat: Option<Seat>,
+        out: &mut Actions,
+    ) {
         if now < self.claim_at {
             return;
         }
         self.claim_at = now + CLAIM_GAP;
         let hosts = view.agents.len() as u32;
-        let at = |turn| (host + turn) % hosts;
+        let at = |turn| (place.or(seat).unwrap_or(0) % hosts + turn) % hosts;
         if self.sponsor_until <= now || self.answered_at + 3 * CLAIM_GAP <= now {
             let mut turns = (1..=hosts).map(|step| (self.turn + step) % hosts);
-            self.turn =
-                turns.find(|&turn| turn != 0 && view.agent(at(turn)).is_some()).unwrap_or(0);
+            let may_sponsor = |host| Some(host) != place && view.agent(host).is_some();
+            self.turn = turns.find(|&turn| may_sponsor(at(turn))).unwrap_or(0);
             self.unanswered = self.unanswered.saturating_add(1);
             self.sponsor = view.agent(at(self.turn)).map(|addr| addr.id);
             (self.sponsor_until, self.answered_at) = (now + self.term, now - now.min(CLAIM_GAP));
         }
-        out.send_to(view, [host, at(self.turn)], Body::Claim(host));
+        if let Some(host) = place.or(self.wish) {
+            out.send_to(view, [host, at(self.turn)], Body::Claim(host, seat));
+        }
+        if let Some(seat) = seat.filter(|_| place.is_none()) {
+            out.send_to(view, [at(self.turn)], Body::Spare(seat));
+        }
     }
 
     pub fn poll_timeout(&self) -> Time {

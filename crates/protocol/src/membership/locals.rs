@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Bits, ChangeRequests, Voters};
 use crate::view::{Abort, View};
-use crate::{Host, Incarnation, Rank};
+use crate::{Holding, Host, Incarnation, Rank};
 
 #[derive(Default)]
 pub(super) struct Locals {
     pub incarnations: BTreeMap<Rank, Incarnation>,
+    /// What they hold, in a transactional job.
+    pub holdings: BTreeMap<Rank, Holding>,
+    /// Ranks whose calls have ended, and whose exit will say whether they have finished.
+    pub closing: BTreeSet<Rank>,
     /// Ranks that ask to be members.
     pub applied: BTreeSet<Rank>,
     /// Ranks that left on purpose, and that no step has needed since.
@@ -24,6 +28,8 @@ pub(super) struct Locals {
 impl Locals {
     pub fn end_incarnation(&mut self, rank: Rank) {
         self.incarnations.remove(&rank);
+        self.holdings.remove(&rank);
+        self.closing.remove(&rank);
         self.applied.remove(&rank);
         self.closed.remove(&rank);
         self.finished.remove(&rank);

@@ -43,6 +43,11 @@ impl Paxos {
         self.vote.as_ref().is_some_and(|vote| vote.ballot == self.ballot)
     }
 
+    /// Whether any ballot is known to have had a proposal.
+    pub fn has_vote(&self) -> bool {
+        self.vote.is_some()
+    }
+
     /// The hosts that have done their part in the ballot's current phase.
     pub fn answered(&self) -> &Bits {
         self.vote.as_ref().filter(|_| self.is_proposed()).map_or(&self.promised, |v| &v.accepted)

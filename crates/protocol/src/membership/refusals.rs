@@ -21,6 +21,7 @@ pub(super) struct Refusals(BTreeMap<AgentId, Refusal>);
 struct Refusal {
     since: Time,
     views_outlived: u8,
+    is_believed: bool,
 }
 
 impl Refusals {
@@ -28,28 +29,35 @@ impl Refusals {
         self.0.is_empty()
     }
 
-    /// Says whether the refusal is news.
-    pub fn handle_refused(&mut self, now: Time, agent: AgentId) -> bool {
-        let is_news = !self.0.contains_key(&agent);
-        self.0.entry(agent).or_insert(Refusal { since: now, views_outlived: 0 });
-        is_news
+    /// A refusal is believed once they have gone on for `grace`. Says whether that is news.
+    pub fn handle_refused(&mut self, now: Time, agent: AgentId, grace: Duration) -> bool {
+        let first = Refusal { since: now, views_outlived: 0, is_believed: false };
+        let refusal = self.0.entry(agent).or_insert(first);
+        now - refusal.since >= grace && !std::mem::replace(&mut refusal.is_believed, true)
+    }
+
+    /// Whether it has refused a connection and not been heard since, be that believed or not.
+    pub fn has_refused(&self, agent: AgentId) -> bool {
+        self.0.contains_key(&agent)
     }
 
     /// Says whether that takes a refusal back.
     pub fn handle_heard(&mut self, agent: AgentId) -> bool {
-        self.0.remove(&agent).is_some()
+        self.0.remove(&agent).is_some_and(|refusal| refusal.is_believed)
     }
 
     pub fn handle_view(&mut self, view: &View) {
         self.0.retain(|&agent, refusal| {
-            refusal.views_outlived = refusal.views_outlived.saturating_add(1);
+            refusal.views_outlived =
+                refusal.views_outlived.saturating_add(refusal.is_believed.into());
             view.host_of(agent).is_some()
         });
     }
 
     /// Since when this agent has been taken for dead, if it is.
     pub fn dead_since(&self, agent: AgentId) -> Option<Time> {
-        self.0.get(&agent).filter(|it| it.views_outlived < PROOF_OF_LIFE).map(|it| it.since)
+        let stands = |it: &&Refusal| it.is_believed && it.views_outlived < PROOF_OF_LIFE;
+        self.0.get(&agent).filter(stands).map(|it| it.since)
     }
 
     pub fn is_dead(&self, agent: AgentId) -> bool {
@@ -59,33 +67,5 @@ impl Refusals {
     pub fn dead_hosts(&self, view: &View) -> Bits {
         let dead = self.0.keys().filter(|&&agent| self.is_dead(agent));
         dead.filter_map(|&agent| view.host_of(agent)).collect()
-    }
-}
-
-/// A second refusal confirms the first if it comes at least this much later. The next dial does, after half a second,
-/// and those on other rails don't.
-const CONFIRMED_AFTER: Duration = Duration::from_millis(400);
-
-/// When each agent first refused a connection, if it has not been heard since.
-///
-/// Where no replacement can come, one refusal would end the job. So there it takes two, which leaves a firewall as much
-/// time as the promise of an error within a second allows.
-#[derive(Default)]
-pub(super) struct FirstRefusals(BTreeMap<AgentId, Time>);
-
-impl FirstRefusals {
-    /// Says whether this refusal confirms an earlier one.
-    pub fn handle_refused(&mut self, now: Time, agent: AgentId) -> bool {
-        *self.0.entry(agent).or_insert(now) + CONFIRMED_AFTER <= now
-    }
-
-    pub fn handle_heard(&mut self, agent: AgentId) {
-        self.0.remove(&agent);
-    }
-
-    /// Returns the agents that the view lacks. That confirms their refusals too, since nobody dials them again.
-    pub fn handle_view(&mut self, view: &View) -> Vec<AgentId> {
-        let gone = self.0.extract_if(.., |&agent, _| view.host_of(agent).is_none());
-        gone.map(|(agent, _)| agent).collect()
     }
 }

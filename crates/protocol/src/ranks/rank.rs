@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::collective::Call;
 use crate::iteration::Gate;
 use crate::local::{MAX_CALLS_IN_FLIGHT, WAITING_EVERY};
-use crate::{GroupId, Incarnation, Step, Time};
+use crate::{GroupId, Holding, Incarnation, Step, Time};
 
 /// A rank that is dropped again before it has been in this many commits has to wait before it comes back.
 const PROBATION_COMMITS: u32 = 3;
@@ -65,6 +65,14 @@ pub(crate) struct LocalRank<I> {
     pub heard: Time,
     /// It may be waiting for its replica in another library.
     pub is_tied: bool,
+    /// When a view last dropped it.
+    pub dropped_at: Option<Time>,
+    /// A wait of its has run out, and nothing has succeeded since.
+    pub has_timed_out: bool,
+    /// Its calls have ended, and its exit code will say whether it has finished.
+    pub is_closing: bool,
+    /// Its connection has ended too, and the launcher has yet to report that code.
+    pub awaits_exit_code: bool,
     /// The groups that it has joined and not left.
     pub groups: BTreeSet<GroupId>,
     /// Each group's unanswered calls. They are for consecutive steps, from the group's first that isn't committed.
@@ -72,16 +80,20 @@ pub(crate) struct LocalRank<I> {
 }
 
 impl<I> LocalRank<I> {
-    pub fn new(now: Time, incarnation: Incarnation, state: RankState) -> Self {
+    pub fn new(now: Time, incarnation: Incarnation, state: RankState, holding: Holding) -> Self {
         LocalRank {
             incarnation,
             state,
             is_member: false,
-            gate: Gate::default(),
+            gate: Gate::new(holding),
             back_off: RejoinBackOff::default(),
             free_since: now,
             heard: now,
             is_tied: false,
+            dropped_at: None,
+            has_timed_out: false,
+            is_closing: false,
+            awaits_exit_code: false,
             groups: BTreeSet::new(),
             calls: BTreeMap::new(),
         }

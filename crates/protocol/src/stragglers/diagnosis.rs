@@ -2,17 +2,12 @@
 //!
 //! Nothing here changes any state.
 
-use std::time::Duration;
-
 use super::{Snapshot, StragglerDetector};
 use crate::collective::Calls;
 use crate::ranks::LocalRank;
 use crate::view::View;
 use crate::wire::status::Progress;
 use crate::{Fault, GroupId, Memory, Rank, Ranks, Time};
-
-/// A call that is older than this doesn't merely lag behind a rank that has had its result and left.
-const LEAVING: Duration = Duration::from_secs(1);
 
 impl StragglerDetector {
     /// What a rank's oldest call to a group is waiting for.
@@ -121,47 +116,12 @@ impl<M: Memory> Snapshot<'_, M> {
         (!ranks.0.is_empty()).then_some(Fault::Departed { step, ranks })
     }
 
-    /// The error for a rank's wait, if that needs a new view, and too many agents are dead to choose one.
-    pub fn needs_lost_quorum(&self, now: Time, rank: Rank, group: GroupId) -> Option<Fault> {
-        let (ranks, local) = (self.membership.lost_quorum(now)?, self.ranks.get(rank)?);
-        // Steps go on if none of the lost hosts was in the sum.
-        let misses_one =
-            |view: &View| ranks.0.iter().any(|&it| view.is_at_work(view.layout.home(it)));
-        let is_stuck = local.waits_for_view()
-            || misses_one(self.collectives.view()?)
-                && !self.can_do_without(now, local, group, &ranks);
-        let completed = self.collectives.logs().get(&group).map_or(0, |log| log.completed);
-        let step = local.oldest(group).map_or(completed, |call| call.step);
-        is_stuck.then_some(Fault::QuorumLost { step, ranks })
-    }
-
-    /// Whether a rank's wait can end though the hosts of `lost` have gone, and no view can follow. Hosts may finish
-    /// first, and leave the rest to work on in groups of their own.
-    fn can_do_without(
-        &self,
-        now: Time,
-        local: &LocalRank<M::Input>,
-        group: GroupId,
-        lost: &Ranks,
-    ) -> bool {
-        let Some(call) = local.oldest(group) else {
-            // In a transactional job it may be waiting for a commit.
-            return self.config.settings.replica_size.is_none();
-        };
-        let (Some(departed), Some(log)) =
-            (self.membership.departed(), self.collectives.logs().get(&group))
-        else {
-            return false;
-        };
-        // A rank may leave once it has its own result, a moment before this host has that.
-        let has_waited = now - call.made >= LEAVING;
-        let is_missed =
-            |rank: &Rank| lost.0.contains(rank) || has_waited && departed.contains(*rank);
-        !self.collectives.is_wedged() && !log.group.ranks.iter().any(is_missed)
-    }
-
     /// The error for a rank that waits to enter an iteration, if the job is stalled for ranks that have left for good.
     pub fn entry_denial(&self, now: Time, rank: Rank) -> Option<Fault> {
+        if self.membership.has_finished_without_quorum(now) {
+            let committed = self.collectives.logs().get(&GroupId::COMMITS)?.completed;
+            return Some(Fault::Finished { committed });
+        }
         // A rank without the state may only have missed the end of the job, and will hear of that once all have left.
         let replicas = self.collectives.view()?.replicas.as_ref()?;
         let is_stuck = replicas.is_stalled() && replicas.is_current(rank);

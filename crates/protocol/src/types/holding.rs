@@ -13,8 +13,10 @@ pub type Generation = u32;
 /// The count alone is not enough, since an iteration may be tried again with other members, and so with other sums.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StateName {
-    /// The run that committed it.
+    /// The generation of the run that committed it.
     pub generation: Generation,
+    /// That run's own name. If all hosts forget the job, its generations count from 1 again.
+    pub run: u64,
     /// The view that committed it.
     pub epoch: Epoch,
     /// How many iterations went into it.
@@ -31,9 +33,11 @@ pub struct Head {
 }
 
 impl Head {
-    /// The newer of the two. A later run wins even with a lower count, since the job may have gone back.
+    /// The newer of the two. A later run wins even with a lower count, since it may have gone back to an older state. But
+    /// only [`crate::Seating::restarts`] shows that the job has given up all states.
     pub fn newer(self, other: Head) -> Head {
-        let age = |head: &Head| (head.generation, head.state.map(|state| state.count));
+        let has_run = |head: &Head| head.generation > 0 && head.state.is_some();
+        let age = |head: &Head| (has_run(head), head.generation, head.state.map(|it| it.count));
         if age(&other) > age(&self) { other } else { self }
     }
 }
@@ -72,6 +76,11 @@ impl Holding {
         (self.state, self.vote) = (self.state.filter(|&state| state == from), None);
         (self.known, self.epoch) =
             (Head { generation: to.generation, state: Some(from) }, to.epoch);
+    }
+
+    /// The rank has loaded the state that the attempt begins from.
+    pub fn load(&mut self, from: StateName) {
+        self.state = Some(from);
     }
 
     /// The rank has voted for that attempt, so it has the state that the attempt began from.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Head, Host, Rank, Ranks, Step, Time};
+use crate::{Fault, Head, Host, Rank, Ranks, Settings, Step, Time};
 
 /// A line of the hostfile, counted from 0. A seat is a machine, and a *place* ([`Host`]) is the ranks that it runs.
 /// In a job without launchers each place is its own seat.
@@ -41,6 +41,13 @@ impl Launch {
         let first = self.slots[..place as usize].iter().sum();
         first..first + self.slots[place as usize]
     }
+
+    /// The ranks of each place.
+    pub fn layout(&self) -> Vec<Vec<Rank>> {
+        let mut ranks = 0..;
+        let slots = self.slots.iter().take(self.places as usize);
+        slots.map(|&slots| ranks.by_ref().take(slots as usize).collect()).collect()
+    }
 }
 
 /// Which seat has which place, and how often the job has gone back.
@@ -57,6 +64,7 @@ pub struct Seating {
 pub struct Record {
     pub(crate) assignment: Option<Assignment>,
     pub(crate) known: Head,
+    pub(crate) settings: Option<Settings>,
     /// The local ranks that have left for good.
     pub(crate) finished: Ranks,
 }
@@ -145,6 +153,8 @@ pub enum Fate {
     RestartFreely,
     /// Don't start it. It has succeeded, or else the next [`Orders`] start all ranks again or end the job.
     Leave,
+    /// Don't start it, and count it as having failed for good: it or another rank had finished.
+    Fail,
 }
 
 /// What a job that can't go on is waiting for.

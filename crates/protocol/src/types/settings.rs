@@ -23,6 +23,9 @@ pub struct Settings {
     pub replica_size: Option<u32>,
 }
 
+// No setting is NaN.
+impl Eq for Settings {}
+
 impl Settings {
     /// Fails if no job could run with these settings.
     pub fn check(&self) -> Result<(), Fault> {

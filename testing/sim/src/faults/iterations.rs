@@ -83,6 +83,7 @@ impl Iterations {
     pub fn states(&self) -> impl DoubleEndedIterator<Item = StateName> {
         let (base, generation) = (self.base(), self.first.origin.generation);
         let own = self.log.iter().enumerate().map(move |(at, &epoch)| StateName {
+            run: self.first.run,
             generation,
             epoch,
             count: base + at as Step + 1,

@@ -1,43 +1,126 @@
-//! Rosters: which agents hold which ranks, before there is a view.
+//! Rosters: what the agents that take part in a formation offer.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::membership::deaths::Deaths;
 use crate::types::Bits;
-use crate::view::View;
-use crate::{Fault, Incarnation, MAX_HOSTS, PeerAddress, Rank, Settings};
+use crate::view::Layout;
+use crate::{
+    AgentId, Epoch, Fault, Generation, Head, Holding, Host, Incarnation, MAX_HOSTS, MAX_RANKS,
+    PeerAddress, Rank, Ranks, Seat, Settings, Step,
+};
 
 /// What one agent says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub addr: PeerAddress,
-    /// Grows with every change, since an agent that has moved is in two subtrees for a while.
+    /// Grows with every change of the offer. An agent consents only to a plan that names its present version.
     pub version: u64,
-    /// Its ranks, ascending.
-    pub incarnations: Vec<(Rank, Incarnation)>,
+    pub offer: Offer,
+}
+
+/// All that a plan may rely on. It binds nobody.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The ranks that are connected, ascending.
+    pub ranks: Vec<Offered>,
+    /// Nothing until a rank or the job has told the agent.
+    pub settings: Option<Settings>,
+    pub launch: Option<Launched>,
+    /// The place that its launcher runs, or without one the place that it has had in a view.
+    pub place: Option<Host>,
+    /// The newest state that the agent or its ranks know of, and their newest view.
+    pub known: Head,
+    pub epoch: Option<Epoch>,
+    /// A plan's generation must exceed this.
+    pub promised: Generation,
+    /// It votes in its newest view.
+    pub votes: bool,
+    pub anchor: Option<Anchor>,
+    /// It has been in a view or a formation since it started, so it has forgotten no commit that its host voted for.
+    pub remembers: bool,
+    /// Its launcher has a rank that may hold a state or have finished, and it has yet to learn which.
+    pub is_unsettled: bool,
+    /// It knows that its run can't go on, whoever returns.
+    pub is_over: bool,
+    /// It knows that the ranks can't go on either, and have to start again.
+    pub is_broken: bool,
+    /// Its own ranks that have left for good, and how many commits it knew of when it last heard that any rank had.
+    pub finished: Ranks,
+    pub departed_at: Option<Step>,
+    /// Its own ranks that closed after a commit, and then failed.
+    pub failed_after_closing: Ranks,
+    pub deaths: Deaths,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offered {
+    pub rank: Rank,
+    pub incarnation: Incarnation,
+    pub holding: Holding,
+}
+
+/// The word of a voter that it has accepted no successor to its newest view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    /// How many voters that view has.
+    pub voters: u32,
+    /// Nothing commits in that view without this agent.
+    pub blocks_commits: bool,
+}
+
+/// What an agent with a launcher adds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launched {
+    pub seat: Seat,
+    /// The `DRIFTSUM_RUN` of its ranks.
+    pub restarts: u32,
+    /// A digest of the slots and places, on which all launchers must agree.
+    pub hostfile: u64,
+}
+
+impl Offer {
+    pub fn seat(&self) -> Option<Seat> {
+        Some(self.launch?.seat)
+    }
+
+    /// Whether it has been in a run, or a rank of it has. A mistake on another host must not end such an agent.
+    pub fn has_stake(&self) -> bool {
+        self.known.generation > 0 && self.known.state.is_some()
+    }
 }
 
 impl Entry {
-    fn fits(&self, world_size: u32) -> bool {
+    fn fits(&self) -> bool {
+        let Offer { ranks, settings, .. } = &self.offer;
+        let world_size = settings.as_ref().map_or(0, |settings| settings.world_size);
         self.addr.fits()
-            && self.incarnations.is_sorted_by(|a, b| a.0 < b.0)
-            && self.incarnations.last().is_some_and(|incarnation| incarnation.0 < world_size)
+            && settings.iter().all(|it| it.check().is_ok() && it.world_size <= MAX_RANKS)
+            && ranks.is_sorted_by(|a, b| a.rank < b.rank)
+            && ranks.last().is_none_or(|last| last.rank < world_size)
     }
 
-    /// The host that a view gives this agent, if it gives it exactly these ranks.
-    pub fn host_in(&self, view: &View) -> Option<u32> {
-        let host = view.layout.home(self.incarnations.first()?.0);
-        let ranks = view.layout.hosts()[host as usize].iter();
-        let members = ranks.filter_map(|&rank| Some((rank, view.members[rank as usize]?)));
-        (view.agent(host) == Some(&self.addr) && members.eq(self.incarnations.iter().copied()))
-            .then_some(host)
+    /// Whether a formation has any use for this agent.
+    fn takes_part(&self) -> bool {
+        !self.offer.ranks.is_empty() || self.offer.launch.is_some() || self.offer.place.is_some()
+    }
+
+    /// The place whose ranks it runs.
+    pub fn place_in(&self, layout: &Layout) -> Option<Host> {
+        let by_ranks = || layout.find_home(self.offer.ranks.first()?.rank);
+        let place = self.offer.place.or_else(|| by_ranks().filter(|_| self.offer.launch.is_none()));
+        place.filter(|&place| (place as usize) < layout.hosts().len())
     }
 }
 
-/// The agents of a subtree that have ranks, ordered by their ids.
+/// The agents of a subtree that take part, ordered by their ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster(Arc<[Arc<Entry>]>);
+
+/// Bounds what peers can make an agent hold, and leaves room for spares and for showing that a job is too large.
+const MAX_ENTRIES: usize = 2 * MAX_HOSTS as usize;
 
 /// Two agents that claim one rank.
 #[derive(Clone, PartialEq, Eq)]
@@ -45,61 +128,89 @@ pub struct Clash(Rank, [PeerAddress; 2]);
 
 impl Roster {
     /// An agent's own entry and those of its children's subtrees.
-    pub fn gather<'a>(
-        own: &'a Arc<Entry>,
-        children: impl Iterator<Item = &'a Roster>,
-        world_size: u32,
-    ) -> Roster {
+    pub fn gather<'a>(own: &'a Arc<Entry>, children: impl Iterator<Item = &'a Roster>) -> Roster {
         let mut entries: Vec<_> = children.flat_map(|roster| roster.0.iter()).collect();
-        entries.extend(Some(own).filter(|own| !own.incarnations.is_empty()));
+        entries.extend(Some(own).filter(|own| own.takes_part()));
+        // An agent that has moved is in two subtrees for a while.
         entries.sort_by_key(|entry| (entry.addr.id, std::cmp::Reverse(entry.version)));
         entries.dedup_by_key(|entry| entry.addr.id);
-        // One more entry than there are ranks is enough to show a clash.
-        Roster(entries.into_iter().take(world_size as usize + 1).cloned().collect())
+        Roster(entries.into_iter().take(MAX_ENTRIES).cloned().collect())
     }
 
-    pub fn fits(&self, world_size: u32) -> bool {
-        self.0.len() <= world_size as usize + 1 && self.0.iter().all(|entry| entry.fits(world_size))
+    pub fn fits(&self) -> bool {
+        self.0.len() <= MAX_ENTRIES && self.0.iter().all(|entry| entry.fits())
     }
 
     pub fn len(&self) -> u32 {
         self.0.len() as u32
     }
 
-    /// The ranks that have come, and one that has come twice, if any has.
+    pub fn entries(&self) -> &[Arc<Entry>] {
+        &self.0
+    }
+
+    pub fn versions(&self) -> Vec<(AgentId, u64)> {
+        self.0.iter().map(|entry| (entry.addr.id, entry.version)).collect()
+    }
+
+    /// The job's settings: those of an agent that knows of its newest run.
+    pub fn settings(&self) -> Option<&Settings> {
+        let known = self.0.iter().map(|entry| &entry.offer).filter(|it| it.settings.is_some());
+        known.max_by_key(|offer| offer.known.generation)?.settings.as_ref()
+    }
+
+    /// Whether the job has yet to run, so that a mistake in how it was launched may end it.
+    pub fn is_new_job(&self) -> bool {
+        !self.0.iter().any(|entry| entry.offer.has_stake())
+    }
+
+    /// The ranks that have come, and one that has come twice by mistake, if any has.
     pub fn count(&self) -> (Bits, Option<Clash>) {
         let (mut came, mut clash) = (Bits::default(), None);
         for entry in self.0.iter() {
-            for &(rank, _) in &entry.incarnations {
+            for &Offered { rank, .. } in &entry.offer.ranks {
                 if !came.insert(rank) && clash.is_none() {
-                    let first = self
-                        .0
-                        .iter()
-                        .find(|e| e.incarnations.iter().any(|incarnation| incarnation.0 == rank));
-                    clash =
-                        first.map(|first| Clash(rank, [first.addr.clone(), entry.addr.clone()]));
+                    // If two seats run one place, the plan takes it from one of them.
+                    let is_rival = |other: &&Arc<Entry>| {
+                        other.addr != entry.addr
+                            && other.offer.seat() == entry.offer.seat()
+                            && other.offer.ranks.iter().any(|it| it.rank == rank)
+                    };
+                    let rival = self.0.iter().find(is_rival);
+                    clash = rival.map(|it| Clash(rank, [it.addr.clone(), entry.addr.clone()]));
                 }
             }
         }
         (came, clash)
     }
 
+    /// The error for hosts that were launched in different ways, if some were.
+    pub fn discord(&self) -> Option<Fault> {
+        let known = self.0.iter().filter_map(|it| Some((&it.addr, it.offer.settings.as_ref()?)));
+        let first = known.clone().next()?;
+        let hostfiles = self.0.iter().filter_map(|it| Some((&it.addr, it.offer.launch?.hostfile)));
+        let other_hostfile = || {
+            let (one, ours) = hostfiles.clone().next()?;
+            let (other, _) = hostfiles.clone().find(|&(_, theirs)| theirs != ours)?;
+            Some(Fault::SettingsDiffer(format!(
+                "the launchers at {} and {} disagree on the job's hosts. Give every `driftsum run` \
+                 the same hostfile, -n and --spares",
+                one.rails[0], other.rails[0]
+            )))
+        };
+        let other = known.clone().find(|other| other.1 != first.1);
+        other.and_then(|other| settings_differ(first, other)).or_else(other_hostfile)
+    }
+
     /// The error for a job with more hosts than the data path can name, if this is one.
     pub fn excess(&self) -> Option<Fault> {
-        let hosts = self.len();
+        let hosts = self.0.iter().filter(|entry| !entry.offer.ranks.is_empty()).count() as u32;
         (hosts > MAX_HOSTS).then(|| {
             Fault::Config(format!(
                 "the job has {hosts} hosts, but may have at most {MAX_HOSTS}. Ranks on one machine \
                  share a host unless DRIFTSUM_HOST tells them apart"
             ))
         })
-    }
-
-    /// The first view, given that every rank has come once.
-    pub fn view(&self) -> Option<View> {
-        View::first(&Vec::from_iter(
-            self.0.iter().map(|entry| (&entry.addr, &entry.incarnations[..])),
-        ))
     }
 }
 
@@ -149,7 +260,6 @@ mod tests {
     use std::net::SocketAddr;
 
     use super::*;
-    use crate::AgentId;
 
     fn roster(hosts: u32) -> Roster {
         let rails: Arc<[SocketAddr]> = [([127, 0, 0, 1], 1).into()].into();
@@ -160,7 +270,9 @@ mod tests {
                 order: Default::default(),
                 rails: rails.clone(),
             };
-            Arc::new(Entry { addr, version: 0, incarnations: vec![(rank, Incarnation(0))] })
+            let ranks =
+                vec![Offered { rank, incarnation: Incarnation(0), holding: Holding::default() }];
+            Arc::new(Entry { addr, version: 0, offer: Offer { ranks, ..Offer::default() } })
         };
         Roster((0..hosts).map(entry).collect())
     }
@@ -169,7 +281,6 @@ mod tests {
     fn a_job_with_too_many_hosts_is_refused() {
         for (hosts, fits) in [(MAX_HOSTS, true), (MAX_HOSTS + 1, false)] {
             assert_eq!(roster(hosts).excess().is_none(), fits);
-            assert_eq!(roster(hosts).view().unwrap().fits(hosts), fits);
         }
     }
 }

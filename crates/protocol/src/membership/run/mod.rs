@@ -1,20 +1,26 @@
 //! An agent that knows a view: it keeps up with newer ones, and is a voter or a learner in each.
 
+mod claims;
+mod stall;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(super) use self::stall::Condition;
 use super::departures::Departures;
 use super::learner::Learner;
 use super::linger::Witnesses;
+use super::local::Local;
 use super::message::{Actions, Body, RunTag};
-use super::refusals::{FirstRefusals, Refusals};
-use super::start::SILENCE;
+use super::refusals::Refusals;
+use super::start::{Anchor, SILENCE};
 use super::voter::Voter;
-use super::{Action, Bits, Change, ChangeRequests, Local, Voters, Waiting};
+use super::watch::Watch;
+use super::{Action, Bits, Change, ChangeRequests, Voters, Waiting};
 use crate::view::View;
-use crate::{AgentId, Fault, Host, PeerAddress, Rank, Ranks, Time};
+use crate::{AgentId, Assignment, Host, PeerAddress, Rank, Step, Time};
 
 /// The least time between two requests for a newer view, which can be large.
 const FETCH_GAP: Duration = Duration::from_millis(100);
@@ -25,10 +31,6 @@ const SEARCHERS: usize = 3;
 /// How many voters a learner without ranks asks whether the job still has any.
 const SPONSORS: usize = 8;
 
-/// Agents that are too many to lose may have chosen a newer view before they died. The seeds are searched for it this long,
-/// which is enough for thirty of them.
-const LAST_SEARCH: Duration = Duration::from_secs(5);
-
 enum Role {
     Voter(Box<Voter>),
     Learner(Learner),
@@ -38,7 +40,7 @@ enum Role {
 pub(super) struct Run {
     voters: Arc<Voters>,
     role: Role,
-    /// This agent's position. A restarted agent has none until it has a rank.
+    /// This agent's position. A spare has none, nor has a restarted agent without a launcher until it has a rank.
     host: Option<Host>,
     /// Whether it has ever been in a view. Until then its ranks are told of none, since they may yet be refused.
     pub admitted: bool,
@@ -53,26 +55,36 @@ pub(super) struct Run {
     /// The change that led to the view.
     change: Option<Arc<Change>>,
     refusals: Refusals,
-    first_refusals: FirstRefusals,
     /// Whether anything has waited for a dead host, in this view.
     misses_dead: bool,
-    /// Whether a new agent has claimed a silent host while there was no majority, in this view. That suggests a relaunch.
-    seems_relaunched: bool,
-    /// Since when the other agents have been no quorum.
-    quorum_dead_at: Option<Time>,
     /// Whether this host's requests may have changed.
     dirty: bool,
     fetch_at: Time,
     pub departures: Departures,
+    /// How many commits this agent knew of when it last heard that a rank had left for good.
+    pub departed_at: Option<Step>,
+    watch: Watch,
+    /// As of the last review.
+    pub condition: Condition,
+    /// It has installed a view since then.
+    pub has_new_view: bool,
 }
 
 impl Run {
-    pub fn new(now: Time, view: Arc<View>, local: &mut Local, out: &mut Actions) -> Run {
+    /// `last` is the run that the agent was in before, unless the job has gone back to its start since.
+    pub fn new(
+        now: Time,
+        view: Arc<View>,
+        last: Option<Run>,
+        local: &mut Local,
+        out: &mut Actions,
+    ) -> Run {
+        let last = last.filter(|last| last.view().layout == view.layout && last.admitted);
         let mut run = Run {
             voters: Arc::new(Voters::new(view, local.settings.max_missing)),
             role: Role::Learner(Learner::new(now, local.settings.patience)),
-            host: None,
-            admitted: false,
+            host: last.as_ref().and_then(|last| last.host),
+            admitted: last.is_some(),
             searches: false,
             former: BTreeMap::new(),
             former_probes: 0,
@@ -80,14 +92,18 @@ impl Run {
             contact_at: now,
             change: None,
             refusals: Refusals::default(),
-            first_refusals: FirstRefusals::default(),
             misses_dead: false,
-            seems_relaunched: false,
-            quorum_dead_at: None,
             dirty: true,
             fetch_at: now,
-            departures: Departures::default(),
+            departed_at: last.as_ref().and_then(|last| last.departed_at),
+            departures: last.map(|last| last.departures).unwrap_or_default(),
+            watch: Watch::default(),
+            condition: Condition::Well,
+            has_new_view: true,
         };
+        run.departures.set(local.post.iter().flat_map(|post| &post.finished).copied(), true);
+        run.departures.announce_again();
+        run.bring_seats_back(None, local);
         run.choose_role(now, local, out);
         run
     }
@@ -103,6 +119,45 @@ impl Run {
         }
     }
 
+    pub fn votes(&self) -> bool {
+        matches!(self.role, Role::Voter(_))
+    }
+
+    /// The place that it has had in some view.
+    pub fn own_place(&self) -> Option<Host> {
+        self.host.filter(|_| self.admitted)
+    }
+
+    /// The agents that it is in touch with: its neighbours and the learners that call on it, or else its sponsor.
+    pub fn peers(&self) -> impl Iterator<Item = &PeerAddress> {
+        let learner = if let Role::Learner(learner) = &self.role { Some(learner) } else { None };
+        let sponsor = learner.and_then(|it| self.view().agent(self.view().host_of(it.sponsor()?)?));
+        self.neighbours().chain(self.watch.guests()).chain(sponsor)
+    }
+
+    /// What a formation may conclude from this agent's part in its view.
+    pub fn anchor(&self) -> Option<Anchor> {
+        let (Role::Voter(voter), Some(host)) = (&self.role, self.host) else { return None };
+        let Voters { all, committers, .. } = &*self.voters;
+        let blocks_commits = committers.is_empty() || committers.contains(host);
+        (!voter.has_seen_proposal() && self.view().knows_commits())
+            .then_some(Anchor { voters: all.len(), blocks_commits })
+    }
+
+    /// Whether steps could go on if this rank were missing too.
+    pub fn can_do_without(&self, rank: Rank) -> bool {
+        let mut missing = self.voters.missing_without(&Bits::default());
+        missing.insert(rank);
+        self.voters.can_afford(&missing)
+    }
+
+    pub fn lacks_a_host_of_its_replica(&self, now: Time, rank: Rank) -> bool {
+        let Some(replicas) = &self.view().replicas else { return false };
+        let empty = self.watch.empty_for(now, Duration::ZERO);
+        let mates = replicas.widen(&[rank].into_iter().collect());
+        mates.iter().any(|mate| empty.contains(self.view().layout.home(mate)))
+    }
+
     pub fn has_requests(&self) -> bool {
         matches!(&self.role, Role::Voter(voter) if voter.has_requests())
     }
@@ -111,7 +166,7 @@ impl Run {
     pub fn witnesses(&self, now: Time, patience: Duration) -> Witnesses {
         let hosts = match (&self.role, self.host) {
             (Role::Voter(voter), _) => Vec::from_iter(voter.neighbours.all()),
-            (Role::Learner(learner), Some(host)) if learner.has_claimed() => {
+            (Role::Learner(learner), Some(host)) if learner.sponsor().is_some() => {
                 let all = self.voters.hosts();
                 let others = (1..all).map(|step| (host + step) % all);
                 others.filter(|&it| self.voters.all.contains(it)).take(SPONSORS).collect()
@@ -157,18 +212,13 @@ impl Run {
 
     /// Whether this agent has never been let in, and nobody answers it any more.
     pub fn is_abandoned(&self, now: Time) -> bool {
-        let is_over = |wait: Duration| self.contact_at + wait <= now;
-        // If it has heard that the job has finished, its ranks are told so first: see `lost_quorum`.
-        !self.admitted
-            && is_over(SILENCE)
-            && (!self.has_finished() || is_over(SILENCE + LAST_SEARCH))
+        !self.admitted && self.contact_at + SILENCE <= now
     }
 
     /// Whether to probe the seeds. A dead host may stay in the view until its replacement is found.
     /// And an agent that reaches too few of its view may have missed the views in which they were all replaced.
     pub fn searches(&self) -> bool {
         match &self.role {
-            _ if self.quorum_dead_at.is_some() => true,
             Role::Voter(voter) => self.searches || voter.is_cut_off() || !self.refusals.is_empty(),
             Role::Learner(learner) => learner.is_ignored(),
         }
@@ -190,12 +240,10 @@ impl Run {
     }
 
     pub fn handle_heard(&mut self, now: Time, agent: AgentId) {
-        self.first_refusals.handle_heard(agent);
         if self.refusals.handle_heard(agent) {
             tracing::debug!("an agent that refused a connection is heard again");
             (self.misses_dead, self.dirty) = (false, true);
             self.departures.announce_again();
-            self.count_the_dead(now);
         }
         match &mut self.role {
             Role::Voter(voter) => voter.handle_heard(now, agent),
@@ -204,48 +252,26 @@ impl Run {
     }
 
     pub fn handle_refused(&mut self, now: Time, agent: AgentId, local: &Local) {
-        let is_believed = self.view().host_of(agent).is_some()
-            && (local.expects_replacements || self.first_refusals.handle_refused(now, agent));
-        if is_believed && self.refusals.handle_refused(now, agent) {
-            self.dirty = true;
-            self.count_the_dead(now);
-        }
+        let Some(host) = self.view().host_of(agent) else { return };
+        // An eviction can be undone, unless the job then lacks ranks that nobody replaces. So in that case a firewall gets
+        // `patience` to go away, like any other fault of the network.
+        let is_final = (!local.expects_replacements || local.restarts_as_a_whole())
+            && !self.has_departed(host)
+            && !self.could_lose(host);
+        let grace = if is_final { local.settings.patience } else { Duration::ZERO };
+        self.dirty |= self.refusals.handle_refused(now, agent, grace);
     }
 
-    fn count_the_dead(&mut self, now: Time) {
-        let rest = self.voters.all.minus(&self.dead_hosts());
-        if self.voters.is_quorum(&rest) {
-            self.quorum_dead_at = None;
-        } else if self.quorum_dead_at.is_none() {
-            tracing::debug!("too many agents are dead for a quorum");
-            self.quorum_dead_at = Some(now);
-        }
-    }
-
-    pub fn lost_quorum(&self, now: Time, patience: Duration) -> Option<Bits> {
-        let has_lasted = |since: Time| since + LAST_SEARCH <= now;
-        // An agent that was never let in may have met the remains of an earlier job, which its own will outlast.
-        // A firewall gets `patience` to go away, like any other fault of the network.
-        let is_final = |since: Time| has_lasted(since) && since.saturating_add(patience) <= now;
-        if self.admitted && self.quorum_dead_at.is_some_and(is_final) {
-            return Some(self.dead_hosts());
-        }
-        if !self.departures.quiet_since().is_some_and(has_lasted) || !self.has_finished() {
-            return None;
-        }
-        // Silent hosts may yet come back, but only to choose a view that says that the job is over.
-        let gone = match &self.role {
-            Role::Voter(_) => {
-                Some(self.silent(now)).filter(|(_, is_quorum)| !is_quorum)?.0.into_iter().collect()
-            }
-            Role::Learner(_) => self.voters.all.minus(&self.voters.committers),
-        };
-        tracing::debug!("the job has ended without a quorum");
-        Some(gone)
+    /// Whether steps and view changes could go on without this host, and those that are taken for dead already.
+    fn could_lose(&self, host: Host) -> bool {
+        let mut dead = self.dead_hosts();
+        dead.insert(host);
+        self.voters.can_afford(&self.voters.missing_without(&dead))
+            && self.voters.is_quorum(&self.voters.all.minus(&dead))
     }
 
     /// Whether the view runs iterations, and every rank that takes part in them has left for good.
-    fn has_finished(&self) -> bool {
+    pub fn has_finished(&self) -> bool {
         let running = self.view().replicas.as_ref().filter(|it| !it.is_stalled());
         running.is_some_and(|it| it.present_ranks().minus(self.departures.ranks()).is_empty())
     }
@@ -271,7 +297,7 @@ impl Run {
             }
             Body::View(new) if new.epoch > view.epoch => {
                 let same_job = new.run == view.run && new.layout == view.layout;
-                if same_job && new.fits(local.settings.world_size) {
+                if same_job && new.origin == view.origin && new.suits(&local.settings) {
                     self.install(now, new, None, local, out);
                 }
             }
@@ -290,8 +316,13 @@ impl Run {
             }
             _ if ahead < 0 => out.send(from, Body::Pong),
             Body::Ping => out.send(from, Body::Pong),
-            Body::Claim(host) => self.handle_claim(now, from, host, local, out),
-            Body::Taken => self.handle_taken(now, from, local, out),
+            Body::Claim(host, seat) => self.handle_claim(now, from, (host, seat), local, out),
+            Body::Taken(head) => self.handle_taken(now, (from, head), local, out),
+            Body::Spare(seat) => self.handle_spare(now, from, seat, local, out),
+            Body::SpareSeen(seat, tells_row) => {
+                self.handle_spare_seen(now, (seat, tells_row), local, out)
+            }
+            Body::Vacant(places) => self.handle_vacancies(from, &places, local),
             body => {
                 self.voter().into_iter().for_each(|voter| voter.handle_message(now, from.id, &body))
             }
@@ -303,8 +334,7 @@ impl Run {
             self.refuse_misplaced(now, local, out);
             self.request(now, local);
             // If a view can follow, that view says who is really dead.
-            if !local.expects_replacements && (self.quorum_dead_at.is_some() || !self.silent(now).1)
-            {
+            if local.loses_for_good() && !self.silent(now).1 {
                 let dead = self.dead_hosts();
                 let others = dead.iter().filter(|&host| Some(host) != self.host);
                 let ranks = others.flat_map(|host| self.voters.ranks(host));
@@ -315,29 +345,31 @@ impl Run {
         if !self.departures.ranks().is_empty() {
             self.departures.set(local.ranks.incarnations.keys().copied(), false);
         }
+        if self.departures.take_news() {
+            self.departed_at = Some(local.known.state.map_or(0, |state| state.count));
+        }
         if let Some(counts) = self.departures.poll(now) {
-            self.neighbours().for_each(|addr| out.send(addr, Body::Departed(counts.clone())));
+            let peers = self.neighbours().chain(self.watch.guests());
+            peers.for_each(|addr| out.send(addr, Body::Departed(counts.clone())));
         }
         let view = self.view().clone();
-        match (&mut self.role, self.host) {
-            (Role::Voter(voter), _) => {
+        match &mut self.role {
+            Role::Voter(voter) => {
                 if let Some(change) = voter.poll(now, waiting, out) {
                     self.install(now, change.apply(&view), Some(change), local, out);
                 }
             }
-            (Role::Learner(learner), Some(host)) if !local.ranks.incarnations.is_empty() => {
-                learner.poll(now, &view, host, out);
+            Role::Learner(learner) if wants_a_place(local) => {
+                learner.poll(now, &view, self.host, local.seat(), out);
             }
-            (Role::Learner(_), _) => {}
+            Role::Learner(_) => {}
         }
     }
 
     pub fn poll_timeout(&self, local: &Local) -> Option<Time> {
         let role = match &self.role {
             Role::Voter(voter) => Some(voter.poll_timeout()),
-            Role::Learner(learner) => {
-                (!local.ranks.incarnations.is_empty()).then(|| learner.poll_timeout())
-            }
+            Role::Learner(learner) => wants_a_place(local).then(|| learner.poll_timeout()),
         };
         role.into_iter().chain(self.departures.poll_timeout()).min()
     }
@@ -356,38 +388,6 @@ impl Run {
     pub fn has_majority(&self, now: Time) -> bool {
         let unheard = self.silent(now).0.into_iter().collect();
         self.voters.is_majority(&self.voters.all.minus(&unheard))
-    }
-
-    /// Whether, as things stand, neither a view nor a step can follow. A process that comes now may be the job's relaunch,
-    /// and would keep this agent and its dead run alive if it were taken in.
-    pub fn is_stuck(&self, now: Time, local: &Local) -> bool {
-        let view = self.view();
-        let lacks_a_host = || self.silent(now).0.into_iter().any(|host| view.is_at_work(host));
-        let lacks_a_rank = |host: Host| {
-            let has_gone =
-                |rank: &Rank| view.has(*rank) && !local.ranks.incarnations.contains_key(rank);
-            self.voters.ranks(host).iter().any(has_gone)
-        };
-        self.admitted
-            && !self.has_majority(now)
-            && (lacks_a_host() || self.host.is_some_and(lacks_a_rank) || self.has_finished())
-            && !self.keeps_its_vote(now)
-    }
-
-    /// Whether the silent hosts may be only paused or cut off, and would then be no majority without the hosts on this side.
-    /// An agent that has no rank exits after a minute, so this one must take its restarted ranks in.
-    pub fn keeps_its_vote(&self, now: Time) -> bool {
-        self.is_vote_needed(now) && !self.seems_relaunched
-    }
-
-    /// The same, whether or not the job seems to have been launched again.
-    pub fn is_vote_needed(&self, now: Time) -> bool {
-        let dead = self.dead_hosts();
-        let silent = Bits::from_iter(self.silent(now).0).minus(&dead);
-        let is_over = self.has_finished() || self.host.is_some_and(|me| self.has_departed(me));
-        self.voters.is_majority(&self.voters.all.minus(&dead))
-            && !self.voters.is_majority(&silent)
-            && !is_over
     }
 
     pub fn quorum_lost_with(&self, now: Time) -> Option<Bits> {
@@ -452,19 +452,16 @@ impl Run {
         self.former.extend(gone.map(|(host, addr)| (host, addr.clone())));
         self.former.retain(|&host, _| view.agent(host).is_none());
         self.departures.announce_again();
-        if !local.expects_replacements {
-            for agent in self.first_refusals.handle_view(&view) {
-                self.refusals.handle_refused(now, agent);
-            }
+        if local.loses_for_good() {
             let dead = self.dead_hosts();
             let left = dead.iter().filter(|&host| view.agent(host).is_none());
             self.departures.set(left.flat_map(|host| self.voters.ranks(host)).copied(), true);
         }
         self.refusals.handle_view(&view);
-        (self.misses_dead, self.seems_relaunched) = (false, false);
+        self.misses_dead = false;
         self.voters = Arc::new(Voters::new(view, local.settings.max_missing));
-        (self.change, self.fetch_at, self.quorum_dead_at) = (change, now, None);
-        self.count_the_dead(now);
+        (self.change, self.fetch_at, self.has_new_view) = (change, now, true);
+        self.bring_seats_back(Some(&old), local);
         self.choose_role(now, local, out);
         // Those who came or went had no vote, and must be told.
         let after: BTreeSet<_> = self.neighbours().cloned().collect();
@@ -475,13 +472,32 @@ impl Run {
         }
     }
 
+    /// A seat that has a new agent in the view is not dead any more. New neighbours are told of those that are.
+    fn bring_seats_back(&self, old: Option<&View>, local: &mut Local) {
+        let view = self.view();
+        local.has_news_of_deaths = !local.deaths.is_empty();
+        for (host, &seat) in (0..).zip(&view.seating.seats) {
+            if let Some(agent) =
+                view.agent(host).filter(|&it| old.and_then(|old| old.agent(host)) != Some(it))
+            {
+                local.deaths.handle_alive(seat, agent.id);
+            }
+        }
+    }
+
     fn choose_role(&mut self, now: Time, local: &mut Local, out: &mut Actions) {
         let (view, patience) = (self.view().clone(), local.settings.patience);
-        (out.tag.run, out.tag.epoch) = (view.run, view.epoch);
+        (out.tag.run, out.tag.generation, out.tag.epoch) =
+            (view.run, view.origin.generation, view.epoch);
         self.dirty = true;
+        if let Some(post) = &local.post {
+            self.host = view.host_of(local.me.id).or_else(|| post.place_outside(&view));
+            local.assign(now, Assignment { place: self.host, seating: view.seating.clone() }, out);
+        }
         local.ranks.installed(&view);
         if let Some(host) = view.host_of(local.me.id) {
             (self.host, self.admitted) = (Some(host), true);
+            local.remembers |= view.knows_commits();
             let voter = Voter::new(now, self.voters.clone(), host, patience);
             self.role = Role::Voter(Box::new(voter));
         } else {
@@ -491,80 +507,18 @@ impl Run {
         self.searches = all.len() < self.voters.hosts()
             && all.iter().take(SEARCHERS).any(|host| Some(host) == self.host);
         self.refuse_misplaced(now, local, out);
+        // Any other agent may have met the remains of an earlier job.
+        if self.admitted || local.post.is_some() {
+            local.known = local.known.newer(view.head());
+        }
         if self.admitted {
             out.push(Action::Install(view));
         }
     }
+}
 
-    fn handle_claim(
-        &mut self,
-        now: Time,
-        from: &PeerAddress,
-        host: Host,
-        local: &mut Local,
-        out: &mut Actions,
-    ) {
-        let mine = self.host == Some(host);
-        let sound = host < self.voters.hosts() && self.view().host_of(from.id).is_none();
-        if sound {
-            local.linger.handle_newcomer(now);
-            self.hosts_needed(&self.voters.all.clone());
-            self.seems_relaunched |= !self.dead_hosts().contains(host) && !self.has_majority(now);
-        }
-        let view = self.view().clone();
-        let Some(voter) = self.voter().filter(|_| sound) else { return };
-        if !mine {
-            voter.sponsor(now, host, from);
-        } else if local.ranks.incarnations.is_empty() {
-            // This host's ranks were restarted somewhere else.
-            let ranks = view.layout.hosts()[host as usize].iter().copied();
-            voter.request(
-                now,
-                &ChangeRequests {
-                    joins: [(host, from.clone())].into(),
-                    drops: ranks.filter(|&rank| view.has(rank)).collect(),
-                    ..ChangeRequests::default()
-                },
-            );
-        } else {
-            return out.send(from, Body::Taken);
-        }
-        // Without a quorum, no view will tell the newcomer that the job is over.
-        match self.has_finished() && !self.silent(now).1 {
-            true => out.send(from, Body::Departed(self.departures.counts().clone())),
-            false => out.send(from, Body::Pong),
-        }
-    }
-
-    fn handle_taken(&mut self, now: Time, by: &PeerAddress, local: &mut Local, out: &mut Actions) {
-        let holds = |&host: &Host| self.view().agent(host) == Some(by);
-        let Some(host) = self.host.filter(holds) else { return };
-        let (ranks, address) = (Ranks(self.voters.ranks(host).to_vec()), by.rails[0]);
-        local.refuse(now, out, |rank| {
-            Some(Fault::Config(format!(
-                "rank {rank} is taken: the host of {ranks} is running at {address}. Give every \
-                 process its own DRIFTSUM_RANK, and restart a rank on the host that it ran on"
-            )))
-        });
-        self.host = self.host.filter(|_| self.admitted);
-    }
-
-    /// The order of the sum depends on which ranks share a host, so that never changes.
-    fn refuse_misplaced(&mut self, now: Time, local: &mut Local, out: &mut Actions) {
-        let layout = &self.voters.view.layout;
-        self.host =
-            self.host.or(local.ranks.incarnations.keys().next().map(|&rank| layout.home(rank)));
-        let Some(host) = self.host else { return };
-        let ranks = |host| Ranks(self.voters.ranks(host).to_vec());
-        local.refuse(now, out, |rank: Rank| {
-            (layout.home(rank) != host).then(|| {
-                Fault::Config(format!(
-                    "rank {rank} cannot run on the host of {}: the job began with {} on another \
-                     host. Restart it there, or move all of that host's ranks to a new one",
-                    ranks(host),
-                    ranks(layout.home(rank))
-                ))
-            })
-        });
-    }
+/// Whether a learner asks for a place, or which are vacant.
+fn wants_a_place(local: &Local) -> bool {
+    let is_launched = local.post.as_ref().is_some_and(|it| it.verdict.is_none() && !it.is_done());
+    is_launched || !local.ranks.incarnations.is_empty()
 }

@@ -1,0 +1,365 @@
+//! How an agent passes from one run to the next: when it offers, what, and what it does once a run has formed or is found.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::message::Body;
+use super::run::{Condition, Run};
+use super::start::{
+    self, Aim, Context, Entry, Hello, Offer, Offered, Outcome, Plan, Standing, Start,
+};
+use super::{Action, Membership, watch};
+use crate::view::View;
+use crate::{Assignment, Fault, Head, PeerAddress, Seating, Settings, Time};
+
+/// How long a failed start is reported for, from when any agent first found it. Ranks that are restarted out of step would
+/// otherwise keep some agent alive for ever, and that would pass the failure on to each new one.
+pub(super) const FAILURE_LASTS: Duration = Duration::from_secs(3);
+
+/// How often an agent that offers invites the agents that it knows from its run.
+const INVITE_EVERY: Duration = Duration::from_millis(400);
+
+/// The least time between two requests for a newer run's view, which can be large.
+const ASK_GAP: Duration = Duration::from_millis(100);
+
+const _: () = assert!(4 * INVITE_EVERY.as_millis() < watch::LEASE.as_millis());
+const _: () = assert!(2 * INVITE_EVERY.as_millis() < start::SETTLE.as_millis());
+
+impl Membership {
+    /// Begins or ends this agent's part in a formation, as its run's condition demands.
+    pub(super) fn review_formation(&mut self, now: Time) {
+        let is_wanted = self.pledges.is_bound()
+            || self
+                .run
+                .as_ref()
+                .is_none_or(|run| run.condition != Condition::Well && self.is_open(now));
+        if !is_wanted && self.start.take().is_some() {
+            tracing::debug!("stops offering");
+            self.entry =
+                Arc::new(Entry { version: self.entry.version + 1, ..(*self.entry).clone() });
+        } else if is_wanted && self.start.is_none() && self.failure.is_none() {
+            tracing::debug!("begins to offer");
+            self.start = Some(Box::new(Start::new(now, self.entry.clone())));
+            self.seeds.begin_again();
+            self.invite_at = now;
+        }
+        if let Some(start) = self.start.as_ref().filter(|_| self.invite_at <= now) {
+            self.invite_at = now + INVITE_EVERY;
+            let peers = self.run.iter().flat_map(|run| run.peers()).chain(self.pledges.authors());
+            peers.for_each(|addr| start.send_hello(addr, false, &mut self.out));
+        }
+    }
+
+    /// Whether the job may go on, as far as this agent knows. If not, a newcomer may be the start of the next job, which
+    /// must not be drawn into the end of this one.
+    fn is_open(&self, now: Time) -> bool {
+        let awaits_it =
+            self.local.post.as_ref().is_some_and(|it| it.verdict.is_none() && !it.is_done());
+        awaits_it || self.local.linger.job_is_open(now)
+    }
+
+    pub(super) fn poll_formation(&mut self, now: Time) {
+        self.update_offer(now);
+        let Membership { start: Some(start), run, local, seeds, pledges, out, .. } = self else {
+            return;
+        };
+        out.detours.poll(now);
+        let assignment = local.post.as_ref().and_then(|post| post.assignment.as_ref());
+        let cx = Context {
+            launch: local.post.as_ref().map(|post| &post.launch),
+            view: run.as_ref().map(|run| &**run.view()),
+            seating: assignment.map(|it| &it.seating),
+        };
+        let outcome = start.poll(now, seeds, cx, pledges, out);
+        self.conclude(now, outcome);
+    }
+
+    /// Brings the offer up to date. That must come before any consent, which vouches for it.
+    pub(super) fn update_offer(&mut self, now: Time) {
+        let Membership { start: Some(start), run, local, pledges, .. } = self else { return };
+        let (post, view) = (local.post.as_ref(), run.as_ref().map(|run| run.view()));
+        let offered = |(&rank, &incarnation)| {
+            let holding = local.ranks.holdings.get(&rank).copied().unwrap_or_default();
+            Offered { rank, incarnation, holding }
+        };
+        let entered = local.ranks.holdings.values().filter(|it| it.known.generation > 0);
+        let condition = run.as_ref().map_or(Condition::Well, |run| run.condition);
+        let finished = post.map_or(&local.ranks.finished, |post| &post.finished);
+        let unheard_of = (!finished.is_empty()).then_some(crate::Step::MAX);
+        let offer = Offer {
+            ranks: local.ranks.incarnations.iter().map(offered).collect(),
+            settings: local.knows_settings.then(|| local.settings.clone()),
+            launch: post.map(|post| post.offer()),
+            place: post.map_or(run.as_ref().and_then(|run| run.own_place()), |post| post.place()),
+            known: local.known,
+            epoch: entered.map(|holding| holding.epoch).chain(view.map(|view| view.epoch)).max(),
+            promised: pledges.announced().max(view.map_or(0, |view| view.origin.generation)),
+            votes: run.as_ref().is_some_and(|run| run.votes()),
+            anchor: run.as_ref().and_then(|run| run.anchor()),
+            remembers: local.remembers,
+            is_unsettled: local.is_unsettled(),
+            is_over: condition >= Condition::Over,
+            is_broken: condition == Condition::Broken,
+            finished: finished.iter().copied().collect(),
+            failed_after_closing: post
+                .iter()
+                .flat_map(|it| &it.failed_after_closing)
+                .copied()
+                .collect(),
+            departed_at: run.as_ref().map_or(unheard_of, |run| run.departed_at),
+            deaths: local.deaths.clone(),
+        };
+        if offer != self.entry.offer {
+            let (addr, version) = (local.me.clone(), self.entry.version + 1);
+            self.entry = Arc::new(Entry { addr, version, offer });
+        }
+        start.set_entry(now, &self.entry);
+    }
+
+    pub(super) fn handle_start_message(
+        &mut self,
+        now: Time,
+        from: &PeerAddress,
+        message: start::Message,
+    ) {
+        use start::Message::{Fail, Go, Hello, Register, Running, Unbound};
+        if let Some((fault, until)) = &self.failure {
+            if now < *until && matches!(message, Hello(_) | Register(_)) {
+                let age_ms = FAILURE_LASTS.saturating_sub(*until - now).as_millis() as u32;
+                self.out.send_start(from, Fail { fault: fault.clone(), age_ms });
+            }
+            return;
+        }
+        self.update_offer(now);
+        let run = self.run.as_ref().map(|run| run.view().run);
+        let is_welcome = match &message {
+            Hello(hello) => self.handle_hello(now, from, hello),
+            // The child has missed the word to start.
+            Register(registration) if run.is_some() && registration.plan == run => {
+                return run.into_iter().for_each(|run| self.out.send_start(from, Go(run)));
+            }
+            Register(_) if self.start.is_none() => {
+                let is_known =
+                    self.run.as_ref().is_some_and(|it| it.view().host_of(from.id).is_some());
+                return if is_known || self.is_open(now) {
+                    self.tell_of_run(from)
+                };
+            }
+            Running { view, settings, is_stalled } => {
+                return self.handle_running(now, from, (view, settings), *is_stalled);
+            }
+            Unbound(word) => {
+                self.pledges.handle_unbound(from.id, *word);
+                false
+            }
+            Fail { .. } => self.run.is_none(),
+            _ => true,
+        };
+        let Some(start) = self.start.as_mut().filter(|_| is_welcome) else {
+            return self.conclude(now, None);
+        };
+        if let Some(named) = message.named().filter(|it| it.id != self.local.me.id) {
+            self.out.detours.handle_named(now, named.id, from);
+        }
+        let outcome = start.handle_message(now, from, message, &mut self.pledges, &mut self.out);
+        self.conclude(now, outcome);
+    }
+
+    /// Answers a greeting, and says whether its sender may take part in this agent's formation.
+    fn handle_hello(&mut self, now: Time, from: &PeerAddress, hello: &Hello) -> bool {
+        let (theirs, ours) = (hello.standing, self.out.standing);
+        if let Some(word) = self.pledges.word(self.entry.version).filter(|_| theirs.is_bound) {
+            self.out.send_start(from, start::Message::Unbound(word));
+        }
+        let is_stranger = |run: &Run| run.view().host_of(from.id).is_none();
+        if self.run.as_deref().is_some_and(is_stranger) && !self.is_open(now) {
+            return false;
+        }
+        let own = self.local.knows_settings.then_some(&self.local.settings);
+        let settings = hello.settings.as_ref().zip(own);
+        let me = &self.local.me;
+        if let Some(fault) =
+            settings.and_then(|it| start::settings_differ((from, it.0), (me, it.1)))
+        {
+            let fail = start::Message::Fail { fault: Box::new(fault.clone()), age_ms: 0 };
+            self.out.send_start(from, fail);
+            self.fail_start(now, &fault);
+            return false;
+        }
+        if theirs.run.is_some() && theirs.generation > ours.generation {
+            self.ask_for_run(now, from);
+        }
+        let Some(run) = &mut self.run else { return true };
+        if theirs.run == ours.run || theirs.generation > ours.generation {
+            run.handle_invitation(now, from);
+            self.review_at = now;
+        } else if theirs.run.is_none() || theirs.generation < ours.generation {
+            self.tell_of_run(from);
+        }
+        true
+    }
+
+    /// Tells an agent that has missed this agent's run of it.
+    fn tell_of_run(&mut self, to: &PeerAddress) {
+        let Some(run) = &self.run else { return };
+        // An agent that was never let in may have met the remains of an earlier job.
+        let answer = match run.admitted || self.local.post.is_some() {
+            true => Some(start::Message::Running {
+                view: run.view().clone(),
+                settings: self.local.settings.clone(),
+                is_stalled: self.start.is_some(),
+            }),
+            false => run.contact.clone().map(start::Message::Ask),
+        };
+        answer.into_iter().for_each(|answer| self.out.send_start(to, answer));
+    }
+
+    /// Greets an agent, so that it says what run it is in.
+    pub(super) fn ask_for_run(&mut self, now: Time, agent: &PeerAddress) {
+        if self.ask_at <= now {
+            self.ask_at = now + ASK_GAP;
+            let settings = self.local.knows_settings.then(|| self.local.settings.clone());
+            let (root, standing) = (self.local.me.id, self.out.standing);
+            let hello = Hello { settings, root, answer: false, standing };
+            self.out.send_start(agent, start::Message::Hello(hello));
+        }
+    }
+
+    /// A message has come from another run than this agent's, if that has one.
+    pub(super) fn handle_other_run(
+        &mut self,
+        now: Time,
+        from: &PeerAddress,
+        run: u64,
+        generation: u32,
+    ) {
+        let outcome =
+            self.start.as_mut().and_then(|start| start.handle_run_seen(run, &mut self.out));
+        match (&self.start, &self.run) {
+            _ if outcome.is_some() => self.conclude(now, outcome),
+            (Some(start), None) => start.send_hello(from, false, &mut self.out),
+            (_, Some(_)) if generation > self.out.standing.generation => {
+                self.ask_for_run(now, from)
+            }
+            (_, Some(_)) if generation < self.out.standing.generation => {
+                self.out.send(from, Body::Pong)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_running(
+        &mut self,
+        now: Time,
+        from: &PeerAddress,
+        (view, settings): (&Arc<View>, &Settings),
+        is_stalled: bool,
+    ) {
+        if !self.may_join(view) || !view.suits(settings) {
+            return;
+        }
+        let outcome =
+            self.start.as_mut().and_then(|it| it.handle_run_seen(view.run, &mut self.out));
+        if outcome.is_some() {
+            self.conclude(now, outcome);
+        } else if self
+            .start
+            .as_ref()
+            .is_none_or(|it| it.handle_running(now, from, view, &mut self.out))
+        {
+            self.join(now, view.clone(), settings);
+            self.run
+                .iter_mut()
+                .filter(|_| is_stalled)
+                .for_each(|run| run.handle_invitation(now, from));
+            self.conclude(now, None);
+        }
+    }
+
+    fn may_join(&self, view: &View) -> bool {
+        let generation = view.origin.generation;
+        let fits_hostfile = |post: &super::post::Post| post.launch.layout() == view.layout.hosts();
+        self.pledges.allow(generation)
+            && self.run.as_ref().is_none_or(|run| run.view().origin.generation < generation)
+            && self.local.post.as_ref().is_none_or(fits_hostfile)
+    }
+
+    /// Acts on how a formation has ended, if it has, and on any change in what binds this agent.
+    pub(super) fn conclude(&mut self, now: Time, outcome: Option<Outcome>) {
+        match outcome {
+            None => {}
+            Some(Outcome::Formed(plan)) => self.carry_out(now, &plan),
+            Some(Outcome::Failed(fault, age)) => {
+                (self.start, self.failure) =
+                    (None, Some((fault, now + FAILURE_LASTS.saturating_sub(age))));
+                self.ranks_changed(now);
+            }
+        }
+        let (run, is_bound) = (self.run.as_ref().map(|run| run.view()), self.pledges.is_bound());
+        let generation = run.map_or(self.pledges.floor(), |view| view.origin.generation);
+        let standing = Standing { generation, run: run.map(|view| view.run), is_bound };
+        let before = std::mem::replace(&mut self.out.standing, standing);
+        if let Some(run) = self.run.as_mut().filter(|_| before.run == standing.run)
+            && before.is_bound
+            && !is_bound
+        {
+            tracing::debug!("returns to its run, since the plan that it consented to has failed");
+            // Meanwhile it has dropped the messages of steps, so they must be done again in another view.
+            run.voter().into_iter().for_each(|voter| voter.begin_change(now));
+        }
+    }
+
+    fn carry_out(&mut self, now: Time, plan: &Plan) {
+        let has_consented = self.pledges.is_bound_by(plan);
+        match &plan.aim {
+            Aim::Run(view) if self.may_join(view) => {
+                tracing::debug!(?view.origin, "a run has formed");
+                self.local.remembers |= has_consented;
+                self.join(now, view.clone(), &plan.settings);
+                self.start = None;
+            }
+            Aim::Seat(seating) if has_consented => {
+                tracing::debug!(seating.restarts, "the places are given out anew");
+                self.pledges.handle_formed(plan.generation);
+                self.leave_runs(plan.generation);
+                self.local.adopt(now, &plan.settings, &mut self.out);
+                self.take_seat(now, seating);
+            }
+            Aim::Run(_) | Aim::Seat(_) => {}
+        }
+    }
+
+    fn take_seat(&mut self, now: Time, seating: &Seating) {
+        let place = self.local.post.as_ref().and_then(|post| post.place_in(seating));
+        self.local.assign(now, Assignment { place, seating: seating.clone() }, &mut self.out);
+    }
+
+    /// The job has gone back to its start, so nothing of its earlier runs counts.
+    fn leave_runs(&mut self, generation: u32) {
+        (self.run, self.local.known) = (None, Head { generation, state: None });
+        self.out.push(Action::Reset);
+    }
+
+    fn join(&mut self, now: Time, view: Arc<View>, settings: &Settings) {
+        let generation = view.origin.generation;
+        if self.local.post.as_ref().is_some_and(|post| post.restarts() != view.seating.restarts) {
+            tracing::debug!("finds that the job has gone back");
+            self.leave_runs(generation);
+        }
+        self.local.adopt(now, settings, &mut self.out);
+        self.start.iter_mut().for_each(|start| start.withdraw(&mut self.pledges));
+        self.pledges.handle_formed(generation);
+        let run =
+            Run::new(now, view, self.run.take().map(|run| *run), &mut self.local, &mut self.out);
+        (self.run, self.review_at) = (Some(Box::new(run)), now);
+        self.ranks_changed(now);
+    }
+
+    /// This host's processes disagree. If the job has yet to start, it never will, and every rank is told why.
+    pub fn fail_start(&mut self, now: Time, fault: &Fault) {
+        let is_new = self.run.is_none() && !self.entry.offer.has_stake();
+        let start = self.start.as_ref().filter(|_| is_new);
+        let outcome = start.map(|start| start.fail(Box::new(fault.clone()), &mut self.out));
+        self.conclude(now, outcome);
+    }
+}

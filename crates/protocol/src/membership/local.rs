@@ -1,0 +1,124 @@
+//! What an agent knows of itself and of the job, whether it is in a run or not.
+
+use super::Action;
+use super::deaths::Deaths;
+use super::linger::Linger;
+use super::locals::Locals;
+use super::message::Actions;
+use super::post::Post;
+use crate::{Assignment, Config, Fault, Head, Holding, PeerAddress, Rank, Seat, Settings, Time};
+
+pub(super) struct Local {
+    pub me: PeerAddress,
+    pub settings: Settings,
+    /// Whether a rank or the job has said what they are. An agent that a launcher has started only guesses at first.
+    pub knows_settings: bool,
+    pub ranks: Locals,
+    pub linger: Linger,
+    /// Whether a rank that dies may be restarted.
+    pub expects_replacements: bool,
+    pub post: Option<Post>,
+    /// The newest state that it knows of.
+    pub known: Head,
+    /// It has voted in a view or consented to a run since it started.
+    pub remembers: bool,
+    pub deaths: Deaths,
+    /// Its peers have yet to be told of the deaths.
+    pub has_news_of_deaths: bool,
+}
+
+impl Local {
+    pub fn new(now: Time, config: &Config) -> Local {
+        let record = config.launch.as_ref().map(|launch| &launch.record);
+        let recorded = record.and_then(|record| record.settings.clone());
+        let mut local = Local {
+            me: config.me.clone(),
+            knows_settings: record.is_none() || recorded.is_some(),
+            settings: recorded.unwrap_or_else(|| config.settings.clone()),
+            ranks: Locals::default(),
+            linger: Linger::new(now, config.timeout),
+            expects_replacements: true,
+            post: config.launch.clone().map(|launch| Post::new(now, launch)),
+            known: record.map(|record| record.known).unwrap_or_default(),
+            remembers: false,
+            deaths: Deaths::default(),
+            has_news_of_deaths: false,
+        };
+        local.count_ranks(now);
+        local
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        Some(self.post.as_ref()?.launch.seat)
+    }
+
+    pub fn is_transactional(&self) -> bool {
+        self.settings.replica_size.is_some()
+    }
+
+    /// Whether this is a plain job that starts all ranks again once it lacks too many.
+    pub fn restarts_as_a_whole(&self) -> bool {
+        let is_meant = |post: &Post| post.launch.restarts_job || !self.expects_replacements;
+        !self.is_transactional() && self.post.as_ref().is_some_and(is_meant)
+    }
+
+    /// Whether a rank that dies has left for good.
+    pub fn loses_for_good(&self) -> bool {
+        !self.expects_replacements && !self.restarts_as_a_whole()
+    }
+
+    /// Whether some rank here may hold a state, or have finished, without the agent's knowing.
+    pub fn is_unsettled(&self) -> bool {
+        let has_absentee = self.post.as_ref().is_some_and(|post| !post.unsettled.is_empty());
+        self.is_transactional() && (has_absentee || !self.ranks.closing.is_empty())
+    }
+
+    /// Whether the job has gone past all that the ranks here hold.
+    pub fn is_passed_by(&self, head: Head) -> bool {
+        let is_passed = |holding: &Holding| {
+            let has_it = head.state.is_some_and(|state| holding.has(state));
+            holding.state.is_none() || !has_it && holding.known.newer(head) != holding.known
+        };
+        !self.is_unsettled() && self.ranks.holdings.values().all(is_passed)
+    }
+
+    /// Tells `linger` whether this host has ranks.
+    pub fn count_ranks(&mut self, now: Time) {
+        let is_at_work = self.post.as_ref().is_some_and(Post::is_at_work);
+        self.linger.set_empty(now, self.ranks.incarnations.is_empty() && !is_at_work);
+    }
+
+    /// Turns away each rank for which `fault` gives a reason.
+    pub fn refuse(&mut self, now: Time, out: &mut Actions, fault: impl Fn(Rank) -> Option<Fault>) {
+        let ranks = self.ranks.incarnations.keys();
+        for (rank, fault) in Vec::from_iter(ranks.filter_map(|&rank| Some((rank, fault(rank)?)))) {
+            self.ranks.end_incarnation(rank);
+            self.count_ranks(now);
+            out.push(Action::Refuse(rank, fault));
+        }
+    }
+
+    /// Tells the launcher what to run. Any other ranks are forgotten at once, since it will kill them.
+    pub fn assign(&mut self, now: Time, assignment: Assignment, out: &mut Actions) {
+        if self.post.as_mut().is_some_and(|post| post.assign(assignment)) {
+            self.ranks = Locals::default();
+            out.push(Action::Dismiss);
+        }
+        self.count_ranks(now);
+    }
+
+    /// Takes the job's settings. Ranks that came with others are turned away.
+    pub fn adopt(&mut self, now: Time, settings: &Settings, out: &mut Actions) {
+        self.knows_settings = true;
+        let ours = std::mem::replace(&mut self.settings, settings.clone());
+        if ours != *settings {
+            self.refuse(now, out, |rank| {
+                Some(Fault::SettingsDiffer(format!(
+                    "rank {rank} was started with {ours}, but the job with {settings}. Give every \
+                     rank the same settings"
+                )))
+            });
+            out.push(Action::Reset);
+        }
+    }
+}

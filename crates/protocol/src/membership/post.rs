@@ -1,0 +1,126 @@
+//! What an agent keeps for its launcher: which ranks to run, what has become of them, and how the job has ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::start::Launched;
+use crate::view::View;
+use crate::{Assignment, Host, Launch, Rank, Seating, Step, Time, Verdict, digest};
+
+/// How long a new agent looks for a job that runs already, before its launcher starts the ranks of its own line.
+pub(super) const FIRST_LOOK: Duration = Duration::from_millis(500);
+
+pub(super) struct Post {
+    pub launch: Launch,
+    hostfile: u64,
+    /// Nothing until the agent has found the job, or `decide_by`.
+    pub assignment: Option<Assignment>,
+    pub decide_by: Time,
+    /// The ranks that aren't connected, and that may hold a state or have finished, each with when to stop waiting.
+    pub unsettled: BTreeMap<Rank, Time>,
+    /// The ranks that have left for good.
+    pub finished: BTreeSet<Rank>,
+    /// The ranks that closed after a commit, and then failed.
+    pub failed_after_closing: BTreeSet<Rank>,
+    /// How many commits each rank had applied when it was last connected.
+    pub reached: BTreeMap<Rank, Step>,
+    /// A rank of a plain job has failed, and the others can't go on without starting again.
+    pub is_broken: bool,
+    pub verdict: Option<Verdict>,
+    /// When the job last ran, or had all the hosts that it needs.
+    pub hope_at: Time,
+    pub has_left: bool,
+}
+
+impl Post {
+    pub fn new(now: Time, launch: Launch) -> Post {
+        Post {
+            hostfile: digest(&(&launch.slots, launch.places)),
+            assignment: launch.record.assignment.clone(),
+            decide_by: now + FIRST_LOOK,
+            unsettled: launch.survivors.0.iter().map(|&rank| (rank, Time::MAX)).collect(),
+            finished: launch.record.finished.0.iter().copied().collect(),
+            failed_after_closing: BTreeSet::new(),
+            reached: BTreeMap::new(),
+            is_broken: false,
+            verdict: None,
+            hope_at: now,
+            has_left: false,
+            launch,
+        }
+    }
+
+    /// The assignment of a job that has just been launched.
+    pub fn first_assignment(&self) -> Assignment {
+        let Launch { seat, places, .. } = self.launch;
+        let seating = Seating { restarts: 0, seats: (0..places).collect() };
+        Assignment { place: (seat < places).then_some(seat), seating }
+    }
+
+    /// The place that the launcher runs, or would run if it had to decide now.
+    pub fn place(&self) -> Option<Host> {
+        let Launch { seat, places, .. } = self.launch;
+        self.assignment.as_ref().map_or((seat < places).then_some(seat), |it| it.place)
+    }
+
+    pub fn restarts(&self) -> u32 {
+        self.assignment.as_ref().map_or(0, |it| it.seating.restarts)
+    }
+
+    pub fn offer(&self) -> Launched {
+        Launched { seat: self.launch.seat, restarts: self.restarts(), hostfile: self.hostfile }
+    }
+
+    /// Whether this host has the slots for a place.
+    pub fn can_run(&self, place: Host) -> bool {
+        let slots = |seat| self.launch.slots.get(seat as usize);
+        place < self.launch.places && slots(place) <= slots(self.launch.seat)
+    }
+
+    /// The place that a seating names this host for.
+    pub fn place_in(&self, seating: &Seating) -> Option<Host> {
+        let place = seating.seats.iter().position(|&seat| seat == self.launch.seat)?;
+        Some(place as Host).filter(|&place| self.can_run(place))
+    }
+
+    /// The place to run under a view in which this agent has no vote. Its ranks may hold what the job needs, so it keeps
+    /// its own place until the agent that has taken that shows a later commit.
+    pub fn place_outside(&self, view: &View) -> Option<Host> {
+        let own =
+            self.assignment.as_ref().filter(|it| it.seating.restarts == view.seating.restarts);
+        own.and_then(|it| it.place).or(self.place_in(&view.seating))
+    }
+
+    /// Says whether the launcher has to end the ranks that it runs.
+    pub fn assign(&mut self, new: Assignment) -> bool {
+        let differs = |old: Assignment| {
+            (old.place, old.seating.restarts) != (new.place, new.seating.restarts)
+        };
+        let is_change = self.assignment.replace(new.clone()).is_some_and(differs);
+        if is_change {
+            tracing::debug!(?new.place, new.seating.restarts, "the launcher gets other ranks to run");
+            self.unsettled.clear();
+            self.finished.clear();
+            self.failed_after_closing.clear();
+            self.reached.clear();
+            self.is_broken = false;
+        }
+        is_change
+    }
+
+    /// Whether the launcher runs this rank.
+    pub fn runs(&self, rank: Rank) -> bool {
+        self.place().is_some_and(|place| self.launch.ranks(place).contains(&rank))
+    }
+
+    /// Whether it has a place, all of whose ranks have left for good.
+    pub fn is_done(&self) -> bool {
+        let has_finished = |rank| self.finished.contains(&rank);
+        self.place().is_some_and(|place| self.launch.ranks(place).all(has_finished))
+    }
+
+    /// Whether the launcher has ranks, or will start them again.
+    pub fn is_at_work(&self) -> bool {
+        self.place().is_some() && !self.is_done() && self.verdict.is_none() && !self.has_left
+    }
+}

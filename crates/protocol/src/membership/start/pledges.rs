@@ -1,0 +1,112 @@
+//! What an agent has consented to. As in Paxos, it never acts in a run that is older than its newest consent.
+//!
+//! A plan may start at any time after its last consent, so an agent that has consented takes no more part in its old run.
+//! If the plan fails while that run goes on, the agent would be out for good. So it may return on proof that the plan
+//! can never start: the word of another agent that the plan needs, and that will never consent to it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Plan;
+use crate::{AgentId, Generation, PeerAddress};
+
+#[derive(Default)]
+pub struct Pledges {
+    /// The newest plan that it has consented to.
+    promised: Generation,
+    /// The same, as of the last time that its offer had to say so. A consent must not itself change the offer.
+    announced: Generation,
+    /// The newest plan that it has seen carried out.
+    floor: Generation,
+    /// The plans that it has consented to since, and that may yet start.
+    open: Vec<Arc<Plan>>,
+}
+
+/// The word of an agent that no plan binds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unbound {
+    floor: Generation,
+    promised: Generation,
+    /// The version of its offer.
+    version: u64,
+}
+
+impl Pledges {
+    /// The job may have been another, whose generations say nothing of this one's.
+    pub fn forget_floor(&mut self) {
+        self.floor = 0;
+    }
+
+    pub fn is_bound(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn is_bound_by(&self, plan: &Plan) -> bool {
+        self.open.last().is_some_and(|last| last.id == plan.id)
+    }
+
+    pub fn floor(&self) -> Generation {
+        self.floor
+    }
+
+    /// What a plan's generation must exceed, for this agent to consent.
+    pub fn promised(&self) -> Generation {
+        self.promised
+    }
+
+    /// What its offer says of that.
+    pub fn announced(&self) -> Generation {
+        self.announced
+    }
+
+    /// The agents that can most likely say that a plan has failed.
+    pub fn authors(&self) -> impl Iterator<Item = &PeerAddress> {
+        self.open.iter().map(|plan| &plan.author)
+    }
+
+    /// Consents to a plan that was made from this agent's present offer, unless it has consented to a newer one.
+    pub fn consent(&mut self, plan: &Arc<Plan>) -> bool {
+        if plan.generation > self.promised {
+            self.promised = plan.generation;
+            self.open.push(plan.clone());
+        } else if !self.is_bound_by(plan) {
+            tracing::debug!("a plan is older than this agent's last consent");
+            self.announced = self.promised;
+        }
+        self.is_bound_by(plan)
+    }
+
+    /// Whether it may act in a run of this generation.
+    pub fn allow(&self, generation: Generation) -> bool {
+        self.floor <= generation && self.open.iter().all(|plan| plan.generation <= generation)
+    }
+
+    /// A plan of this generation has been carried out, which supersedes all before it.
+    pub fn handle_formed(&mut self, generation: Generation) {
+        self.floor = self.floor.max(generation);
+        self.promised = self.promised.max(generation);
+        self.announced = self.announced.max(generation);
+        self.open.retain(|plan| plan.generation > generation);
+    }
+
+    /// This agent made the plan, and will never give the word to start it.
+    pub fn withdraw(&mut self, plan: &Plan) {
+        self.open.retain(|open| open.id != plan.id);
+    }
+
+    /// What to tell an agent that is bound, if this one isn't.
+    pub fn word(&self, version: u64) -> Option<Unbound> {
+        let Pledges { floor, promised, .. } = *self;
+        (!self.is_bound()).then_some(Unbound { floor, promised, version })
+    }
+
+    /// Forgets the plans that need this agent, and that it has passed over.
+    pub fn handle_unbound(&mut self, agent: AgentId, word: Unbound) {
+        self.open.retain(|plan| {
+            let is_outdated = |(_, version)| version < word.version;
+            let never_consents = |seen| plan.generation <= word.promised || is_outdated(seen);
+            word.floor >= plan.generation || !plan.find(agent).is_some_and(never_consents)
+        });
+    }
+}

@@ -1,0 +1,60 @@
+//! The node's dealings with this host's launcher, and with an operator who knows more than it does.
+
+use std::time::Duration;
+
+use super::Node;
+use crate::membership::Exit;
+use crate::{Fate, Memory, Orders, Rank, Seat, Stall, Time};
+
+/// Only a node with [`crate::Config::launch`] has a launcher.
+impl<M: Memory> Node<M> {
+    /// What the launcher should be doing. Read it after polling: it changes at no other time.
+    pub fn orders(&self) -> Orders {
+        let (now, job) = (self.now, snapshot!(self));
+        let (hung, last_copies) = (self.stragglers.hung(now, &job), job.last_copies(now));
+        Orders { hung, last_copies, ..self.membership.orders() }
+    }
+
+    /// A rank's process has exited, whether it had connected or not. Until this call, the job gives up nothing that
+    /// depends on whether the rank has finished.
+    pub fn handle_rank_exited(&mut self, now: Time, rank: Rank, succeeded: bool) -> Fate {
+        match succeeded {
+            true => self.close(now, rank),
+            false => self.lose(now, rank),
+        }
+        let exit = Exit { succeeded, ..self.ranks.take_exit(rank) };
+        self.membership.handle_exit(now, rank, exit)
+    }
+
+    /// The launcher has ended its ranks and is leaving, or has died. Unless those ranks had finished, a spare takes
+    /// their place at once. The node says [`super::Output::Exit`] once it has told the others.
+    pub fn handle_launcher_left(&mut self, now: Time) {
+        self.membership.handle_launcher_left(now);
+        self.follow_membership();
+    }
+
+    /// The first rank has another `timeout` than the launcher had guessed.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.config.timeout = timeout;
+        self.membership.set_timeout(timeout);
+    }
+}
+
+impl<M: Memory> Node<M> {
+    /// The operator says that the host on this seat is dead, and all agents within reach are told.
+    /// [`crate::view::View::seating`] has each place's seat. Fails with the reason if there is no such seat, or if its
+    /// agent is heard.
+    pub fn evict(&mut self, now: Time, seat: Seat) -> Result<(), String> {
+        self.membership.evict(now, seat)
+    }
+
+    /// The spares that answer and have no place. Every agent that votes in a view knows them.
+    pub fn spares(&self) -> Vec<Seat> {
+        self.membership.spares()
+    }
+
+    /// What the job is waiting for, if it can't go on by itself.
+    pub fn stall(&self) -> Option<Stall> {
+        self.membership.stall(self.now)
+    }
+}

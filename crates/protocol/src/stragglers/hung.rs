@@ -1,0 +1,88 @@
+//! Which local ranks seem to hang, and which must not be killed even so. Nothing here changes any state.
+
+use super::tied::is_tied;
+use super::{Snapshot, StragglerDetector};
+use crate::ranks::{LocalRank, RankState};
+use crate::{Bits, Hung, Memory, Rank, Ranks, Time};
+
+impl StragglerDetector {
+    /// The local ranks that have been mute for `patience`, while they held a step up or after they were dropped.
+    pub fn hung<M: Memory>(&self, now: Time, job: &Snapshot<M>) -> Vec<Hung> {
+        let is_at_work =
+            |local: &LocalRank<_>| local.state == RankState::Running && !local.is_closing;
+        let mute = job.ranks.numbered().filter(|(_, local)| is_at_work(local)).filter_map(
+            |(rank, local)| {
+                let is_out = local.dropped_at.filter(|_| !local.is_member && !local.is_waiting());
+                let holds_up =
+                    self.clocks.get(&rank).copied().filter(|_| self.overdue.contains(&rank));
+                let since = is_out.or(holds_up)?.max(local.heard);
+                let is_long = holds_up.is_some() || now - since >= job.config.settings.patience;
+                is_long.then_some((rank, local, since))
+            },
+        );
+        let mute = Vec::from_iter(mute);
+        if mute.is_empty() {
+            return Vec::new();
+        }
+        let waiting = self.waiting_ranks(job);
+        let size = job.config.settings.replica_size.unwrap_or(1);
+        // A rank may be waiting in another library for one of its replica that waits here.
+        let is_excused = |rank: Rank, local: &LocalRank<_>| {
+            let mate_waits = waiting.iter().any(|it| it / size == rank / size);
+            local.is_member && is_tied(local, job.config) && mate_waits
+        };
+        // Another holder that is mute too is about to be killed by its own launcher.
+        let hung = |(rank, local, since): (Rank, &LocalRank<_>, Time)| {
+            let is_alive = |other| !local.is_member || waiting.contains(other);
+            Hung { rank, since, is_last_copy: job.is_last_copy(now, rank, is_alive) }
+        };
+        mute.into_iter().filter(|&(rank, local, _)| !is_excused(rank, local)).map(hung).collect()
+    }
+
+    /// The ranks that are known to have called some step which this host takes part in, and which is still open.
+    fn waiting_ranks<M: Memory>(&self, job: &Snapshot<M>) -> Bits {
+        let mut waiting = Bits::default();
+        for (&(group, _), arrivals) in &self.arrivals {
+            let ranks = job.collectives.logs().get(&group).map_or(&[][..], |log| &log.group.ranks);
+            waiting.merge(
+                &arrivals.ranks.iter().filter_map(|at| ranks.get(at as usize).copied()).collect(),
+            );
+        }
+        waiting
+    }
+}
+
+impl<M: Memory> Snapshot<'_, M> {
+    /// The local ranks whose shards no rank on another host that answers is known to hold.
+    pub fn last_copies(&self, now: Time) -> Ranks {
+        let is_elsewhere = |other| self.ranks.get(other).is_none();
+        self.ranks
+            .numbered()
+            .map(|it| it.0)
+            .filter(|&it| self.is_last_copy(now, it, is_elsewhere))
+            .collect()
+    }
+
+    /// Whether the rank holds a state, and no other rank that answers and passes the test is known to hold its shard.
+    fn is_last_copy(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
+        if self.ranks.get(rank).is_none_or(|local| local.gate.holding().state.is_none()) {
+            return false;
+        }
+        // While its run is stalled, the agent can't tell what the next will need.
+        let view = self.collectives.view().filter(|_| !self.membership.is_offering());
+        let Some((view, replicas)) = view.and_then(|view| Some((view, view.replicas.as_ref()?)))
+        else {
+            return true;
+        };
+        let (holders, size) =
+            (replicas.holders(self.collectives.has_committed_iteration()), replicas.size());
+        let unheard = self.membership.silent(now).0;
+        let mut others = (rank % size..view.members.len() as Rank).step_by(size as usize);
+        !others.any(|it| {
+            it != rank
+                && holders.contains(it)
+                && counts(it)
+                && !unheard.contains(&view.layout.home(it))
+        })
+    }
+}
