@@ -195,7 +195,7 @@ impl Launcher {
                 }
             }
             FromLauncher::Superseded => {
-                (self.is_superseded, self.must_give_way) = (true, self.is_unused());
+                self.is_superseded = true;
                 for rank in std::mem::take(&mut self.failed_after_closing) {
                     node.handle_rank_exited(now, rank, true);
                 }

@@ -99,7 +99,7 @@ pub enum ToLauncher {
     Fate(Rank, Fate),
     /// The agent can't work with its options, and exits.
     Failed(Fault),
-    /// The agent exits, since its first rank has other options. That rank starts another.
+    /// The agent exits, since the ranks want one with other options. They start that themselves.
     GivesWay,
     /// The agent of a spare exits, since the launch's other hosts run this job. The launcher starts another.
     #[allow(missing_docs)]

@@ -279,7 +279,6 @@ impl Agents {
             }
             for old in self.agents.iter_mut().filter(|it| is_ours || shares_port(it)) {
                 old.socket.send(&FromLauncher::Superseded);
-                old.is_retiring |= !old.report.has_served;
             }
         }
         if self.agents.iter().any(shares_port) {
