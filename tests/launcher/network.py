@@ -3,6 +3,7 @@ on what their ranks have logged. Each test has a network and process ids of its 
 
 import collections
 import importlib
+import inspect
 import json
 import os
 import signal
@@ -26,22 +27,31 @@ PRIME = 2**31 - 1
 WAIT_S = 90
 
 
-def on_a_network(story: Callable[["Network"], None]) -> Callable[[Path], None]:
-    """Makes a test of a function that takes a `Network`."""
+def on_a_network(story: Callable[..., None]) -> Callable[..., None]:
+    """Makes a test of a function that takes a `Network`, and perhaps parameters."""
 
-    def test(tmp_path: Path) -> None:
+    def test(tmp_path: Path, **parameters: Any) -> None:
         if subprocess.run([*SANDBOX, "true"], capture_output=True).returncode:
             pytest.skip("cannot make namespaces")
         command = [*SANDBOX, sys.executable, __file__, story.__module__, story.__name__]
+        command.append(json.dumps(parameters))
         env = environment() | {"PYTHONPATH": str(ROOT / "tests"), "TMPDIR": str(tmp_path)}
         del env["DRIFTSUM_TIMEOUT"]
         how = {"cwd": tmp_path, "stderr": subprocess.PIPE, "text": True, "timeout": LIMIT_S}
         done = subprocess.run(command, env=env, **how)
-        logs = [f"{it.name}:\n{it.read_text()[-2500:]}" for it in sorted(tmp_path.glob("*.log"))]
+        logs = [f"{it.name}:\n{news(it)}" for it in sorted(tmp_path.glob("*.log"))]
         assert done.returncode == 0, "\n".join([*logs, done.stderr])
 
-    test.story = story
+    net, *others = inspect.signature(story).parameters.values()
+    test.story, test.__signature__ = (
+        story,
+        inspect.Signature([net.replace(name="tmp_path"), *others]),
+    )
     return test
+
+
+def news(log: Path) -> str:
+    return "".join(it for it in log.open() if "....." not in it)[-2500:]
 
 
 def until(condition: Callable[[], Any], seconds: float = WAIT_S) -> Any:
@@ -94,6 +104,16 @@ class Network:
     def connect(self, *hosts: int) -> None:
         for host in self._chosen(hosts):
             host.plug(True)
+
+    def reset_connections(self, seconds: float, *hosts: int) -> None:
+        """A firewall answers for these hosts with TCP resets."""
+        hook = "type filter hook input priority 0"
+        rule = "iifname != lo meta l4proto tcp reject with tcp reset"
+        for host in self._chosen(hosts):
+            host.run(f"echo 'table inet wall {{ chain in {{ {hook}; {rule}; }}; }}' | nft -f -")
+        time.sleep(seconds)
+        for host in self._chosen(hosts):
+            host.run("nft delete table inet wall")
 
     def log(self, host: int) -> str:
         return Path(f"host-{host}.log").read_text()
@@ -151,4 +171,6 @@ class Network:
 
 
 if __name__ == "__main__":
-    getattr(importlib.import_module(sys.argv[1]), sys.argv[2]).story(Network())
+    getattr(importlib.import_module(sys.argv[1]), sys.argv[2]).story(
+        Network(), **json.loads(sys.argv[3])
+    )

@@ -49,10 +49,7 @@ def test_resets_round_the_only_holder_of_a_shard_cost_only_time(net: Network) ->
     net.build(3, *LONG_JOB, replica_size=3, patience=1)
     net.launch()
     net.reach(20)
-    rule = "type filter hook input priority 0; iifname != lo meta l4proto tcp reject with tcp reset"
-    net.hosts[1].run(f"echo 'table inet wall {{ chain in {{ {rule}; }}; }}' | nft -f -")
-    time.sleep(12)
-    net.hosts[1].run("nft delete table inet wall")
+    net.reset_connections(12, 1)
     net.judge()
 
 
