@@ -242,7 +242,11 @@ impl Membership {
                     run.has_finished() || replicas.ending() == Some(&Ending::Finished)
                 }
                 None if post.place().is_none() => view.layout.hosts().iter().any(has_left),
-                None => view.layout.hosts().iter().all(has_left),
+                None => {
+                    !departed.is_empty()
+                        && view.member_ranks().minus(departed).is_empty()
+                        && post.is_done()
+                }
             };
             if has_finished {
                 let own: Bits =
@@ -256,6 +260,12 @@ impl Membership {
             if let Some(fault) = fault.filter(|_| run.condition == Condition::Well) {
                 return Some(Verdict::Lost(fault));
             }
+        }
+        // The program may never call `init`.
+        let is_over = stall.as_ref().is_some_and(|stall| stall.need == Need::Nothing);
+        if is_over && post.place().is_none() || self.leaving && post.is_done() {
+            let committed = self.local.known.state.map_or(0, |state| state.count);
+            return Some(Verdict::Finished { committed, out: Ranks::default() });
         }
         let holds_state = self.local.ranks.holdings.values().any(|it| it.state.is_some());
         let is_due = post.hope_at.saturating_add(self.timeout) <= now;

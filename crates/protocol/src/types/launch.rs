@@ -180,6 +180,8 @@ pub enum Need {
     State,
     /// Ranks have yet to start.
     Ranks,
+    /// No run can begin any more: all ranks of some place have finished without one.
+    Nothing,
 }
 
 impl fmt::Display for Stall {
@@ -196,6 +198,7 @@ impl fmt::Display for Stall {
                 write!(f, "the job has too few hosts left. Start it on one that it has lost")
             }
             Need::MoreHosts => write!(f, "the job waits for {absent}, and has no spare to use"),
+            Need::Time if self.absent.is_empty() => write!(f, "the job is about to go on"),
             Need::Time => write!(f, "the job waits for {absent}, and will soon go on without"),
             Need::State if self.absent.is_empty() => {
                 write!(f, "the job waits for ranks that may hold its state to reach their agents")
@@ -203,6 +206,7 @@ impl fmt::Display for Stall {
             Need::State => {
                 write!(f, "the job waits for its state, which may be on {absent}. {evict}")
             }
+            Need::Nothing => write!(f, "the ranks of some host have exited before the job began"),
             Need::Ranks => write!(f, "the job waits for ranks to start"),
         }
     }

@@ -21,7 +21,7 @@ impl Run {
         if host >= self.voters.hosts() || view.host_of(from.id).is_some() {
             return;
         }
-        local.has_news_of_deaths |= local.deaths.handle_alive(seat.unwrap_or(host), from.id);
+        local.has_news_of_deaths |= seat.is_some_and(|it| local.deaths.handle_alive(it, from.id));
         self.watch.handle_guest(now, from);
         // A launcher starts an agent only once its last one has died, so that one's refusals come from no firewall.
         if let Some(last) = view.agent(host).filter(|it| self.refusals.has_refused(it.id))

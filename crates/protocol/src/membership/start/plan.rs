@@ -129,9 +129,16 @@ pub fn decide(
     let unsettled = offers().filter(|offer| offer.is_unsettled).filter_map(|offer| offer.seat());
     clocks.update(now, entries, absent.iter().copied().chain(unsettled).collect());
 
+    let is_done = |offer: &Offer| {
+        let slots = cx.launch.zip(offer.place).and_then(|(it, place)| it.slots.get(place as usize));
+        slots.is_some_and(|&slots| offer.finished.0.len() == slots as usize)
+    };
+    if head.state.is_none() && offers().any(is_done) {
+        return Err(Stall { need: Need::Nothing, absent });
+    }
     let (Some(settings), Some(layout)) = (roster.settings(), layout) else {
         return Err(Stall {
-            need: if absent.is_empty() { Need::Ranks } else { Need::Time },
+            need: if absent.is_empty() { Need::Ranks } else { Need::AbsentHosts },
             absent,
         });
     };
