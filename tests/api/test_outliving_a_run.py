@@ -46,6 +46,18 @@ def test_the_count_and_the_state_go_on_after_all_agents_have_died(launch, layout
     assert not any(job.run(training.loads) + job.run(lambda comm: comm.joined_late))
 
 
+def test_workers_of_torchrun_know_the_new_run_for_their_own(launch):
+    """They never join a job that runs without them, since it may be an earlier launch's."""
+    job = launch([[0], [1]], init=False, replica_size=2, patience="2s")
+    job.run(lambda _: os.environ.update(TORCHELASTIC_RUN_ID="none"))
+    job.init()
+    job.run(training.start())
+    job.run(training.train(3))
+    kill(agents(job))
+    job.run(training.train(5))
+    assert assert_same_state(job) == [[]] * 5
+
+
 def test_a_new_process_in_a_run_that_began_from_a_state_has_joined_late(launch):
     job = trained(launch, [[0], [1]])
     kill(agents(job))

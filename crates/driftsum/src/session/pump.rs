@@ -103,13 +103,7 @@ impl Session {
                     self.finish(&call, answer);
                 }
             }
-            Notice::Stuck {
-                group,
-                fault: fault @ (Fault::Departed { .. } | Fault::QuorumLost { .. }),
-            } => {
-                if let Fault::QuorumLost { .. } = fault {
-                    state.hopeless = Some((group, fault.clone()));
-                }
+            Notice::Stuck { group, fault: fault @ Fault::Departed { .. } } => {
                 let calls = state.queues.get(&group).map(|queue| queue.calls.clone());
                 let error = state.error(group, fault);
                 drop(state);
@@ -129,6 +123,7 @@ impl Session {
             Notice::Ready { run, layout, founder, step, state: name } => {
                 let host = layout.iter().find(|host| host.contains(&self.options.rank));
                 state.local_ranks = host.map_or(1, Vec::len);
+                self.recognise_run(run, name);
                 state.ready(run, layout, founder.then_some(name), step);
             }
             Notice::Rejoined { step } => state.rejoined(step),
