@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::message::Kind;
+use super::post::FIRST_LOOK;
 use super::run::Condition;
 use super::start::Pledges;
 use super::{Action, Bits, Membership, Message, Waiting};
@@ -84,7 +85,7 @@ impl Membership {
         let Some(post) = post else {
             return if exit.succeeded { Fate::Leave } else { Fate::Restart };
         };
-        post.unsettled.remove(&rank);
+        post.settle(rank);
         if exit.succeeded {
             self.handle_rank_departed(now, rank);
             return Fate::Leave;
@@ -169,6 +170,11 @@ impl Membership {
         formation.or_else(|| self.run.as_ref()?.shortage(now, &self.local))
     }
 
+    /// The ranks that are older than this agent and have yet to reach it, and since when it has waited.
+    pub fn unconnected_survivors(&self) -> impl Iterator<Item = (Rank, Time)> {
+        self.local.post.iter().flat_map(|post| post.survivors().map(|rank| (rank, post.began)))
+    }
+
     /// The spares that answer and have no place, as far as this agent knows.
     pub fn spares(&self) -> Vec<Seat> {
         self.run.as_ref().map_or(Vec::new(), |run| run.spares(&self.local))
@@ -215,7 +221,7 @@ impl Membership {
         if lacks_only_ranks || self.run.as_ref().is_some_and(|run| is_well(run.condition)) {
             post.hope_at = now;
         }
-        if post.assignment.is_none() && (lacks_only_ranks || post.decide_by <= now) {
+        if post.assignment.is_none() && (lacks_only_ranks || post.began + FIRST_LOOK <= now) {
             let assignment = post.first_assignment();
             self.local.assign(now, assignment, &mut self.out);
         }

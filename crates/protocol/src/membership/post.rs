@@ -13,9 +13,9 @@ pub(super) const FIRST_LOOK: Duration = Duration::from_millis(500);
 pub(super) struct Post {
     pub launch: Launch,
     hostfile: u64,
-    /// Nothing until the agent has found the job, or `decide_by`.
+    /// Nothing until the agent has found the job, or has looked for long enough.
     pub assignment: Option<Assignment>,
-    pub decide_by: Time,
+    pub began: Time,
     /// The ranks that aren't connected, and that may hold a state or have finished, each with when to stop waiting.
     pub unsettled: BTreeMap<Rank, Time>,
     /// The ranks that have left for good.
@@ -37,7 +37,7 @@ impl Post {
         Post {
             hostfile: digest(&(&launch.slots, launch.places)),
             assignment: launch.record.assignment.clone(),
-            decide_by: now + FIRST_LOOK,
+            began: now,
             unsettled: launch.survivors.0.iter().map(|&rank| (rank, Time::MAX)).collect(),
             finished: launch.record.finished.0.iter().copied().collect(),
             failed_after_closing: BTreeSet::new(),
@@ -100,12 +100,24 @@ impl Post {
         if is_change {
             tracing::debug!(?new.place, new.seating.restarts, "the launcher gets other ranks to run");
             self.unsettled.clear();
+            self.launch.survivors.0.clear();
             self.finished.clear();
             self.failed_after_closing.clear();
             self.reached.clear();
             self.is_broken = false;
         }
         is_change
+    }
+
+    /// The ranks of an earlier agent that have neither connected nor exited.
+    pub fn survivors(&self) -> impl Iterator<Item = Rank> {
+        self.launch.survivors.0.iter().copied()
+    }
+
+    /// A rank has connected, or exited.
+    pub fn settle(&mut self, rank: Rank) {
+        self.unsettled.remove(&rank);
+        self.launch.survivors.0.retain(|&it| it != rank);
     }
 
     /// Whether the launcher runs this rank.

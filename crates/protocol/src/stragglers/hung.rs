@@ -6,23 +6,23 @@ use crate::ranks::{LocalRank, RankState};
 use crate::{Bits, Hung, Memory, Rank, Ranks, Time};
 
 impl StragglerDetector {
-    /// The local ranks that have been mute for `patience`, while they held a step up or after they were dropped.
+    /// The local ranks that have been mute for `patience`: while they held a step up, after they were dropped, or since
+    /// their last agent died.
     pub fn hung<M: Memory>(&self, now: Time, job: &Snapshot<M>) -> Vec<Hung> {
-        let is_at_work =
-            |local: &LocalRank<_>| local.state == RankState::Running && !local.is_closing;
-        let mute = job.ranks.numbered().filter(|(_, local)| is_at_work(local)).filter_map(
-            |(rank, local)| {
-                let is_out = local.dropped_at.filter(|_| !local.is_member && !local.is_waiting());
-                let holds_up =
-                    self.clocks.get(&rank).copied().filter(|_| self.overdue.contains(&rank));
-                let since = is_out.or(holds_up)?.max(local.heard);
-                let is_long = holds_up.is_some() || now - since >= job.config.settings.patience;
-                is_long.then_some((rank, local, since))
-            },
-        );
+        let is_long = |since: Time| now.saturating_sub(since) >= job.config.settings.patience;
+        let lost = job.membership.unconnected_survivors().filter(|&(_, since)| is_long(since));
+        let lost = lost.map(|(rank, since)| {
+            let is_last_copy = job.config.settings.replica_size.is_some()
+                && !job.has_other_holder(now, rank, |_| true);
+            Hung { rank, since, is_last_copy }
+        });
+        let mute = job.ranks.numbered().filter_map(|(rank, local)| {
+            let since = self.mute_since(job, rank, local)?.max(local.heard);
+            is_long(since).then_some((rank, local, since))
+        });
         let mute = Vec::from_iter(mute);
         if mute.is_empty() {
-            return Vec::new();
+            return lost.collect();
         }
         let waiting = self.waiting_ranks(job);
         let size = job.config.settings.replica_size.unwrap_or(1);
@@ -36,7 +36,27 @@ impl StragglerDetector {
             let is_alive = |other| !local.is_member || waiting.contains(other);
             Hung { rank, since, is_last_copy: job.is_last_copy(now, rank, is_alive) }
         };
-        mute.into_iter().filter(|&(rank, local, _)| !is_excused(rank, local)).map(hung).collect()
+        let unexcused = mute.into_iter().filter(|&(rank, local, _)| !is_excused(rank, local));
+        unexcused.map(hung).chain(lost).collect()
+    }
+
+    /// Since when the job has wanted a sign of life from a rank, if it does.
+    fn mute_since<M: Memory>(
+        &self,
+        job: &Snapshot<M>,
+        rank: Rank,
+        local: &LocalRank<M::Input>,
+    ) -> Option<Time> {
+        if local.state != RankState::Running || local.is_closing {
+            return None;
+        } else if !local.is_member {
+            return local.dropped_at.filter(|_| !local.is_waiting());
+        }
+        let held_up = self.waits.iter().filter(|&(&group, wait)| {
+            let members = job.collectives.active_view(group).map_or(&[][..], |it| &it.local);
+            members.iter().any(|it| it.1 == rank) && !local.has_arrived(group, wait.step)
+        });
+        Some(held_up.filter_map(|(_, wait)| wait.half_wait).min()?.max(local.free_since))
     }
 
     /// The ranks that are known to have called some step which this host takes part in, and which is still open.
@@ -65,20 +85,22 @@ impl<M: Memory> Snapshot<'_, M> {
 
     /// Whether the rank holds a state, and no other rank that answers and passes the test is known to hold its shard.
     fn is_last_copy(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
-        if self.ranks.get(rank).is_none_or(|local| local.gate.holding().state.is_none()) {
-            return false;
-        }
+        self.ranks.get(rank).is_some_and(|local| local.gate.holding().state.is_some())
+            && !self.has_other_holder(now, rank, counts)
+    }
+
+    fn has_other_holder(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
         // While its run is stalled, the agent can't tell what the next will need.
         let view = self.collectives.view().filter(|_| !self.membership.is_offering());
         let Some((view, replicas)) = view.and_then(|view| Some((view, view.replicas.as_ref()?)))
         else {
-            return true;
+            return false;
         };
         let (holders, size) =
             (replicas.holders(self.collectives.has_committed_iteration()), replicas.size());
         let unheard = self.membership.silent(now).0;
         let mut others = (rank % size..view.members.len() as Rank).step_by(size as usize);
-        !others.any(|it| {
+        others.any(|it| {
             it != rank
                 && holders.contains(it)
                 && counts(it)

@@ -303,12 +303,9 @@ impl<'a> Planner<'a> {
         // A rank may leave once it has the last commit, a moment before another host has that.
         let departures = self.current().filter_map(|entry| entry.offer.departed_at);
         let is_finishing = departures.max().is_some_and(|at| at.saturating_add(1) >= newest.count);
-        let closers = self.current().map(|entry| entry.offer.failed_after_closing.0.len());
-        let has_trained = closers.sum::<usize>() as u32
-            >= self.settings.world_size.saturating_sub(self.settings.max_missing);
-        let has_trained = has_trained && self.covers(shards, |offer| &offer.failed_after_closing);
-        let may_go_back =
-            self.cx.launch.is_some_and(|it| it.restarts_job) && !is_finishing && !has_trained;
+        let may_go_back = self.cx.launch.is_some_and(|it| it.restarts_job)
+            && !is_finishing
+            && !self.has_trained(newest, shards);
         if self.current().any(|entry| entry.offer.is_broken) {
             return if may_go_back { self.go_back() } else { Ok(self.end(newest, shards)) };
         }
@@ -391,6 +388,16 @@ impl<'a> Planner<'a> {
         let view = self.view(&places, &self.members(&places, |_| true), origin);
         let replicas = Replicas::first(self.shape(shards), &view.member_ranks(), Some(ending));
         Aim::Run(Arc::new(view.with_state(newest, replicas)))
+    }
+
+    /// Whether all ranks that took part closed after the last commit, and failed only then.
+    fn has_trained(&self, newest: StateName, shards: u32) -> bool {
+        let closers: usize =
+            self.current().map(|entry| entry.offer.failed_after_closing.0.len()).sum();
+        let mut connected = self.current().flat_map(|entry| &entry.offer.ranks);
+        closers as u32 >= self.settings.world_size.saturating_sub(self.settings.max_missing)
+            && self.covers(shards, |offer| &offer.failed_after_closing)
+            && !connected.any(|rank| rank.holding.known.state == Some(newest))
     }
 
     /// Whether the ranks that the offers list in one field include every shard.
