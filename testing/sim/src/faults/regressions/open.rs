@@ -2,7 +2,6 @@
 //! fixes one turns its test into a regression case.
 
 use super::*;
-use crate::faults::draw::Reach;
 
 /// A packet counts as a sign of life only when all of it has arrived. A NIC that suddenly slows to 40 KB/s takes longer
 /// than this `patience` over the frames that are already queued, so its host is evicted, though it is sending all along.
@@ -28,23 +27,4 @@ fn still_open_a_host_whose_frames_take_longer_than_patience_is_evicted() {
     };
     let evictions = (0..SEEDS).filter(|&seed| evicts(seed)).count();
     assert!(evictions > 0, "the fault no longer shows");
-}
-
-/// A dead agent's machine gives the same answers as the firewall, and then `StateLost` is due.
-#[test]
-fn still_open_a_firewall_that_outlasts_patience_loses_the_last_copy_of_a_shard() {
-    let loses = |&seed: &u64| {
-        let run = run_adjusted(seed, None, |case| {
-            reshape(case, &[&[0], &[1], &[2]], 0);
-            let settings = &mut case.cluster.settings;
-            (settings.replica_size, settings.max_slowdown) = (Some(3), None);
-            settings.patience = Duration::from_secs(1);
-            case.program.compute = Duration::from_millis(100);
-            case.schedule = vec![at_once(Kind::Reject(Reach::Host), 1, ms(4000))];
-        });
-        run.outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
-            == Ending::StateLost
-    };
-    let losses = (FIRST_LOOP_SEED..FIRST_LOOP_SEED + 20).filter(loses).count();
-    assert!(losses > 0, "the fault no longer shows");
 }
