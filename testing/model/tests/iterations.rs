@@ -74,19 +74,28 @@ fn another_library_joins_the_ranks_of_a_replica() {
 
 #[test]
 fn a_withdrawn_vote_meets_another_fault() {
-    let kinds = vec![Withdrawal, RankCrash, Silence];
+    let kinds = vec![Withdrawal, Exception, RankCrash, Silence];
     explore(Scenario { kinds, faults: 2, ..three_replicas_of_one() });
 }
 
 #[test]
 fn a_withdrawn_vote_meets_calls_outside_iterations() {
-    explore(Scenario { kinds: vec![Withdrawal], outside: vec![0, 1], ..three_replicas_of_one() });
+    explore(Scenario {
+        kinds: vec![Withdrawal, Exception],
+        outside: vec![0, 1],
+        ..three_replicas_of_one()
+    });
 }
 
 #[test]
 fn votes_are_withdrawn_in_replicas_that_have_another_library() {
     let two_replicas = job(&[&[0], &[1], &[2, 3]], 2);
-    explore(Scenario { kinds: vec![Withdrawal], other_library: true, faults: 2, ..two_replicas });
+    explore(Scenario {
+        kinds: vec![Withdrawal, Exception],
+        other_library: true,
+        faults: 2,
+        ..two_replicas
+    });
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl Job {
         for &rank in &scenario.hosts[host as usize] {
             let process = self.processes[rank as usize].edit();
             if before.is_none() {
-                process.participant.handle_ready(view.run, view.commits());
+                process.participant.handle_ready(None, view.commits());
             }
             process.install(&view);
             if process.outside.is_some_and(|(step, _)| step < released) {

@@ -59,7 +59,7 @@ pub enum Kind {
     Lateness,
     /// An iteration's body raises, or `update` does.
     Exception,
-    /// A rank that has voted loses what its `update` needs, and withdraws the vote.
+    /// A rank tires of waiting for its vote's outcome, and asks for an abort. If the vote commits all the same, it updates.
     Withdrawal,
 }
 

@@ -25,8 +25,6 @@ struct Program {
     awaits_sum: bool,
     /// It has the sum of gradients that were all computed from the right state.
     has_sum: bool,
-    /// It has withdrawn its vote, and so must not run `update`.
-    has_withdrawn: bool,
 }
 
 /// One process of a rank, and its agent's gate for it.
@@ -97,7 +95,7 @@ impl Job {
         let agent = &self.agents[self.home(rank) as usize];
         if let Some(view) = agent.epoch.map(|epoch| &self.views[epoch as usize]) {
             let committed = agent.logs.get(&Log::Commits).map_or(view.commits(), Commit::committed);
-            participant.handle_ready(view.run, committed);
+            participant.handle_ready(None, committed);
         }
         let process = self.processes[rank as usize].edit();
         let (incarnation, fresh) =
@@ -123,10 +121,10 @@ impl Job {
     }
 
     pub(super) fn withdraw(&mut self, scenario: &Scenario, rank: Rank) -> Option<()> {
-        let Process { participant, program, .. } = self.processes[rank as usize].edit();
+        let participant = &mut self.processes[rank as usize].edit().participant;
         (participant.stage() == Stage::Deciding).then_some(())?;
-        (program.has_sum, program.has_withdrawn) = (false, true);
-        participant.withdraw("it can't apply the update");
+
+        participant.withdraw("its wait has run out");
         self.serve(scenario, rank);
         Some(())
     }
@@ -138,8 +136,6 @@ impl Job {
         match process.participant.stage() {
             _ if process.program.awaits_sum => self.take_sum(scenario, rank)?,
             Stage::Healing => self.load(scenario, rank)?,
-            // The vote has committed all the same, and the rank resigns as if `update` had raised.
-            Stage::Updating if process.program.has_withdrawn => return self.raise(scenario, rank),
             Stage::Updating => {
                 self.update(rank)?;
                 self.go_on_between(scenario, rank);
@@ -155,7 +151,7 @@ impl Job {
     fn go_on_between(&mut self, scenario: &Scenario, rank: Rank) {
         let Process { participant, program, outside, .. } = self.processes[rank as usize].edit();
         program.has_sum = false;
-        program.has_withdrawn = false;
+
         let call = std::mem::take(&mut program.owes_call).then(|| scenario.id(Log::Outside));
         if let Some((_, commits)) = call.and_then(|id| participant.call(id, None).ok()) {
             *outside = Some((0, commits));
