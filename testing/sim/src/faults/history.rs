@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::view::View;
-use driftsum_protocol::{Rank, StateName, Step, Time};
+use driftsum_protocol::{Host, Rank, StateName, Step, Time};
 
 use super::causes::Causes;
 use super::iterations::{Context, Iterations};
@@ -102,9 +102,9 @@ impl History {
 
     /// Each shard's part of the state that a run takes over. The formation may be the first news of its commit.
     fn inherit(&mut self, world: &World<Symbolic>, name: StateName) -> Verdict<Vec<State>> {
-        let is_its_maker =
-            |it: &&mut Record| it.iterations.has(name) || it.iterations.was_voted(name);
-        let Some(record) = self.records.iter_mut().rfind(is_its_maker) else {
+        let Some(record) = self.records.iter_mut().rfind(|it| {
+            it.first.run == name.run && (it.iterations.has(name) || it.iterations.was_voted(name))
+        }) else {
             return Err(Rule::State.broken(format!("a run begins from {name:?}, which never was")));
         };
         let Record { views, promises, iterations, first, .. } = record;
@@ -160,7 +160,9 @@ impl History {
             return Ok(());
         };
         if replicas.ending().is_some() {
-            return self.check_lost(facts, previous);
+            self.check_lost(facts, previous)?;
+            self.abandoned = Some(view.run);
+            return Ok(());
         }
         let before = &self.find(previous).expect("it was seen").iterations;
         let (tip, count) = (before.tip(), origin.state.map_or(0, |it| it.count));
@@ -200,8 +202,27 @@ impl History {
         Ok(())
     }
 
-    /// Somebody has been told that the state is lost, so it must be.
+    /// Somebody has been told that the state is lost. Either it is, or hosts that were enough to commit have forgotten whether
+    /// they made a newer one, so that going on might be going back.
     pub fn check_lost(&mut self, facts: Facts, run: u64) -> Verdict {
+        let (world, record) = (facts.world, self.find(run).expect("it was seen"));
+        let has_forgotten = |&host: &Host| {
+            let agent =
+                world.agent(host).filter(|_| world.agent_started(host) > Some(record.formed));
+            let mut own = world.processes().filter(|it| it.0.0 == host).peekable();
+            let do_ranks_remember = own.peek().is_some() && own.all(|(_, it)| it.has_run());
+            world.agent(host).is_none()
+                || !do_ranks_remember
+                    && agent.is_some_and(|agent| {
+                        record.views.since(0).iter().all(|it| it.host_of(agent).is_none())
+                    })
+        };
+        if (0..world.cluster.host_count()).filter(has_forgotten).count() as u32
+            >= world.cluster.hosts_to_commit()
+        {
+            mark("the hosts that have booted were enough to commit".into());
+            self.abandoned = Some(run);
+        }
         let newest = self.find(run).expect("it was seen").iterations.commits();
         self.check_loss(facts, run, newest.saturating_sub(1), None)
     }

@@ -83,7 +83,7 @@ enum Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Copy {
     pub state: State,
-    /// The name of the state, once the process has founded a run with it, voted from it or updated to it.
+    /// The name of the state, once the process has founded a run with it, loaded it or updated to it.
     pub name: Option<StateName>,
     /// The outcome of an attempt that it has voted for, and could still apply.
     pub vote: Option<StateName>,

@@ -53,11 +53,9 @@ impl<M: Simulated> Process<M> {
         while let Some(request) = self.participant.poll_request() {
             tracing::debug!("says {request:?}");
             match (&request, self.attempt) {
-                (iteration::Request::Vote, Some(it)) => {
-                    self.name = self.participant.entry().map(|entry| entry.from);
-                    self.reach(Milestone::Voted(it))
-                }
+                (iteration::Request::Vote, Some(it)) => self.reach(Milestone::Voted(it)),
                 (iteration::Request::Abort(_), Some(it)) => self.reach(Milestone::GaveUp(it)),
+                (iteration::Request::Loaded, _) => {}
                 _ => self.reach(Milestone::Asked),
             }
             self.request(Request::Iteration(request));
@@ -153,6 +151,7 @@ impl<M: Simulated> Process<M> {
         pieces.dedup();
         self.state = if let [state] = pieces[..] { state } else { State::DAMAGED };
         if !self.callback_raises() {
+            self.name = self.participant.entry().map(|entry| entry.from);
             self.participant.loaded();
             self.go_on_to_body();
         }

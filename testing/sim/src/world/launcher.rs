@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use driftsum_protocol::{AgentId, Fate, Host, Launch, Orders, Rank, Ranks, Verdict};
+use driftsum_protocol::{AgentId, Assignment, Fate, Host, Launch, Orders, Rank, Ranks, Verdict};
 
 use super::agent::AgentEvent;
 use super::{Event, Observation, Site, World};
@@ -86,8 +86,10 @@ impl<M: Simulated> World<M> {
 
     /// Ends a launcher in good order. Its ranks must have gone.
     pub(super) fn stop_launcher(&mut self, host: Host) {
-        if self.machines[host as usize].launcher.take().is_some() && self.agent(host).is_some() {
-            self.deliver_to_agent(host, AgentEvent::LauncherLeft);
+        if let Some(agent) = self.machines[host as usize].launcher.take().and(self.agent(host)) {
+            // The agent has read of its ranks' ends by then.
+            let event = Event::Agent(host, agent, Box::new(AgentEvent::LauncherLeft));
+            self.events.after(2 * self.cluster.local_delay, event);
         }
     }
 
@@ -172,7 +174,7 @@ impl<M: Simulated> World<M> {
             LauncherEvent::Fate(rank, fate) if launcher.exits.remove(&rank).is_some() => {
                 tracing::debug!(rank, "is told: {fate:?}");
                 trace::mark(format!("a rank's fate is {fate:?}"));
-                if fate != Fate::Leave {
+                if matches!(fate, Fate::Restart | Fate::RestartFreely) {
                     self.slot_mut((host, rank)).has_left = false;
                     self.launch_soon((host, rank));
                 }
@@ -193,7 +195,7 @@ impl<M: Simulated> World<M> {
             tracing::debug!("is told: {verdict:?}");
             self.observations.push_back(Observation::Verdict(host, verdict));
         }
-        let task = |it: &Orders| it.assignment.as_ref().map(|it| (it.place, it.seating.restarts));
+        let task = |it: &Orders| it.assignment.as_ref().map(Assignment::duty);
         let Some((place, restarts)) = task(&orders).filter(|&it| Some(it) != task(&old)) else {
             return;
         };
@@ -214,10 +216,14 @@ impl<M: Simulated> World<M> {
     fn review(&mut self, host: Host) {
         let (now, options) = (self.now(), self.cluster.launchers.as_ref().expect("it has some"));
         let limit = options.host_timeout;
-        let Some(Orders { hung, verdict, .. }) = self.orders(host).cloned() else { return };
+        let Some(Orders { hung, last_copies, verdict, .. }) = self.orders(host).cloned() else {
+            return;
+        };
         let is_out =
             |rank| matches!(&verdict, Some(Verdict::Finished { out, .. }) if out.0.contains(&rank));
-        for hung in hung.into_iter().filter(|it| !it.is_last_copy || is_out(it.rank)) {
+        for hung in
+            hung.into_iter().filter(|it| !last_copies.0.contains(&it.rank) || is_out(it.rank))
+        {
             let (site, due) = ((host, hung.rank), hung.since + limit);
             let slot = self.slot_mut(site);
             if slot.process.is_none() || slot.started > hung.since {

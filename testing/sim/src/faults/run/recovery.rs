@@ -39,7 +39,10 @@ impl Runner {
     pub(super) fn repair(&mut self) {
         let needs_the_dead = match self.world.cluster.launchers.clone() {
             Some(launchers) => self.tend_launchers(&launchers),
-            None => self.main_group == 0 && !self.can_do_without_the_dead(),
+            None => {
+                self.evict_the_moved();
+                self.main_group == 0 && !self.can_do_without_the_dead()
+            }
         };
         for (id, fault) in self.active.clone() {
             let ends = match fault {
@@ -49,6 +52,23 @@ impl Runner {
             if ends {
                 self.end(id);
             }
+        }
+    }
+
+    /// A place's ranks that start at another address prove nothing of its last agent, so the operator must vouch for that.
+    fn evict_the_moved(&mut self) {
+        let has_moved = |&host: &Host| {
+            let moves = |it: &InjectedFault| matches!(*it, InjectedFault::KillHost { host: at, moves: true, .. } | InjectedFault::Stray(at) if at == host);
+            !self.log.intervals(moves).is_empty()
+        };
+        let hosts = 0..self.world.cluster.host_count();
+        let stalls = hosts.filter_map(|at| Some((at, self.world.stall(at)?)));
+        let absent = stalls.flat_map(|(at, stall)| {
+            stall.absent.into_iter().filter(has_moved).map(move |it| (at, it))
+        });
+        for (at, host) in Vec::from_iter(absent) {
+            mark("an operator evicts a host that has moved".into());
+            self.world.evict(at, host);
         }
     }
 
@@ -79,14 +99,8 @@ impl Runner {
     /// Whether a job with enough hosts for every place must go on, though this many others never answer again.
     fn goes_on_by_itself(&mut self, launchers: &Launchers, absent: u32) -> bool {
         let cluster = &self.world.cluster;
-        let mut sizes = Vec::from_iter(cluster.hosts.iter().map(|it| it.len() as u32));
-        sizes.sort_unstable_by(|a, b| b.cmp(a));
-        let needed = cluster.settings.world_size - cluster.settings.max_missing;
-        let too_few =
-            (1..=sizes.len()).filter(|&count| sizes[..count].iter().sum::<u32>() < needed);
-        let (to_commit, places) = (too_few.count() as u32 + 1, sizes.len() as u32);
-        let to_change_a_view = (places / 2).div_ceil(2) + 1;
-        if absent >= to_commit.min(to_change_a_view) {
+        let to_commit = cluster.hosts_to_commit();
+        if absent >= to_commit.min(cluster.hosts_to_change_a_view()) {
             return self.world.view().is_some() && self.can_do_without_the_dead();
         }
         let has_booted = |fault: &InjectedFault| {
