@@ -146,6 +146,8 @@ impl Launcher {
     pub fn handle_notice(&mut self, rank: Rank, notice: &Notice<Buffer>) {
         if let Notice::Ready { .. } = notice {
             self.joined.insert(rank);
+            // If the agent and the rank both died before the next report, the job would begin again from nothing.
+            self.next_report = Time::ZERO;
         }
     }
 
