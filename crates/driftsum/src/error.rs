@@ -18,7 +18,7 @@ pub enum ErrorKind {
     Timeout,
     /// More than `max_missing` ranks are gone, and the wait ran out or they left for good. The call stays bound.
     TooManyMissing,
-    /// Half of the hosts or more couldn't be reached until the wait ran out, or their agents have ended. The call stays bound.
+    /// Half of the hosts or more couldn't be reached until the wait ran out. The call stays bound.
     NoQuorum,
     /// In a plain job, every host with a member of the group was lost at once.
     GroupLost,
@@ -200,7 +200,6 @@ impl From<Fault> for Error {
             }
             Fault::Departed { step, ranks } => (Kind::TooManyMissing, Some(step), ranks.0),
             Fault::NoQuorum { step, unreachable } => (Kind::NoQuorum, Some(step), unreachable.0),
-            Fault::QuorumLost { step, ranks } => (Kind::NoQuorum, Some(step), ranks.0),
             Fault::GroupLost { step, ranks } => (Kind::GroupLost, Some(step), ranks.0),
             Fault::FellBehind { step } => (Kind::FellBehind, Some(step), vec![]),
             Fault::LeftGroup { rank } => (Kind::Config, None, vec![rank]),

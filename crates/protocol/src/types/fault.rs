@@ -200,13 +200,6 @@ pub enum Fault {
     )]
     RankTaken { rank: Rank },
 
-    /// A [`Fault::NoQuorum`] that no repair of the network can end.
-    #[error(
-        "step {step} can never have a quorum: the agents of {ranks} have ended. The job has finished \
-         while this host was out of touch, or it has lost those hosts. Their logs say which"
-    )]
-    QuorumLost { step: Step, ranks: Ranks },
-
     /// Ends the wait for a roll call before its time. The call stays bound.
     #[error(
         "step {step} waits in vain for {absent}, since this rank is awaited in another call by \

@@ -131,7 +131,7 @@ impl<M: Simulated> Process<M> {
     pub fn new(rank: Rank, replica_size: u32, is_launched: bool, mut rng: Rng) -> Self {
         Process {
             rank,
-            incarnation: Incarnation::new(rng.next_u64(), false),
+            incarnation: Incarnation(rng.next_u64()),
             round: 0,
             state: State::initial(rank % replica_size),
             activity: Activity::Starting,
@@ -416,7 +416,7 @@ impl<M: Simulated> Process<M> {
 
     fn begin_incarnation(&mut self, activity: Activity) {
         (self.activity, self.incarnation) =
-            (activity, Incarnation::new(self.rng.next_u64(), false));
+            (activity, Incarnation(self.rng.next_u64()));
         tracing::debug!("goes on as {:02x}", self.incarnation.0 as u8);
         (self.attempt, self.calls) = (self.attempt.filter(|_| self.has_voted()), Calls::new(0));
         self.delayed.clear();
