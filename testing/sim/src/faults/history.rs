@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftsum_protocol::view::View;
+use driftsum_protocol::view::{Ending, View};
 use driftsum_protocol::{Host, Rank, StateName, Step, Time};
 
 use super::causes::Causes;
@@ -236,10 +236,12 @@ impl History {
         kept: Step,
         wait: Option<Duration>,
     ) -> Verdict {
-        if self.abandoned == Some(run) {
+        let Record { iterations, views, .. } = self.find(run).expect("it was seen");
+        // The program itself has given up on an iteration that keeps failing.
+        let ending = views.latest().and_then(|view| view.replicas.as_ref()?.ending());
+        if self.abandoned == Some(run) || matches!(ending, Some(Ending::KeepsFailing(_))) {
             return Ok(());
         }
-        let iterations = &self.find(run).expect("it was seen").iterations;
         let is_living =
             |&it: &StateName| it.count > kept && self.lives(facts.world, iterations, it, true);
         let living = iterations.states().rfind(is_living);

@@ -238,8 +238,15 @@ impl<M: Simulated> World<M> {
         if let Some(Verdict::NoJob(_)) = verdict {
             self.sites_on(host).into_iter().for_each(|site| self.dismiss(site, Dismissal::Moved));
         }
-        let mut slots = self.machines[host as usize].slots.values();
-        if verdict.is_some() && slots.all(|slot| slot.process.is_none()) {
+        let machine = &self.machines[host as usize];
+        let has_succeeded =
+            |&rank: &Rank| self.slot((host, rank)).is_some_and(|it| it.finished && it.has_left);
+        let is_done = machine.launcher.as_ref().is_some_and(|it| it.exits.is_empty())
+            && machine
+                .place
+                .is_some_and(|it| self.cluster.hosts[it as usize].iter().all(has_succeeded));
+        if is_done || verdict.is_some() && machine.slots.values().all(|slot| slot.process.is_none())
+        {
             tracing::debug!("exits");
             self.stop_launcher(host);
         }

@@ -46,7 +46,9 @@ impl Runner {
         };
         for (id, fault) in self.active.clone() {
             let ends = match fault {
-                InjectedFault::HangRank(rank) => self.may_be_the_last_copy(rank),
+                InjectedFault::HangRank(rank) => {
+                    self.may_be_the_last_copy(rank) || self.may_be_starting(rank)
+                }
                 _ => needs_the_dead,
             };
             if ends {
@@ -123,6 +125,12 @@ impl Runner {
         let giving_up =
             if self.waits_to_give_up { launchers.give_up_after } else { Duration::ZERO };
         2 * launchers.host_timeout + giving_up
+    }
+
+    /// A process that has yet to be a member of the newest run may be loading its data, for however long.
+    fn may_be_starting(&self, rank: Rank) -> bool {
+        let views = self.history.current(&self.world).map_or(&[][..], |it| it.views.since(0));
+        views.iter().all(|view| self.world.member(view, rank).is_none())
     }
 
     fn may_be_the_last_copy(&self, rank: Rank) -> bool {
