@@ -34,6 +34,8 @@ enum Command {
     Bench(bench::Args),
     /// Ask any host how its whole job is doing: members, slow links, late ranks, stuck steps.
     Status(status::Args),
+    /// Tell a job that waits for a host that the host is dead.
+    Evict(status::evict::Args),
     /// Serve one host's ranks. The first of them starts this.
     #[command(hide = true)]
     Agent,
@@ -59,6 +61,7 @@ fn dispatch() -> anyhow::Result<ExitCode> {
         Command::Watchdog => Ok(run::watchdog::main()),
         Command::Bench(args) => bench::main(args),
         Command::Status(args) => status::main(&args),
+        Command::Evict(args) => status::evict::main(&args),
         Command::Run(args) => run::main(args),
         // These variants exist to be listed by `--help`.
         Command::Demo | Command::Lab | Command::Sim => Err(testing::exec(arguments)),

@@ -33,7 +33,7 @@ pub(crate) use diagnosis::Diagnosis;
 use driftsum_ipc::Token;
 use driftsum_protocol::health::Scope;
 use driftsum_protocol::wire::Packet;
-use driftsum_protocol::{AgentId, LaneId, PeerAddress, Rail, Time};
+use driftsum_protocol::{AgentId, LaneId, PeerAddress, Rail, Seat, Time};
 pub use frame::Format;
 use handshake::{Authenticated, Failure, Purpose};
 use lane::PrimaryConnection;
@@ -64,6 +64,7 @@ pub(crate) enum Event {
     /// A frame whose payload changed or was damaged on the way.
     Garbled(LaneId, Packet),
     Asked(Scope, StatusClient),
+    Evict(Seat, StatusClient),
 }
 
 /// An agent's side of the network.
@@ -178,11 +179,15 @@ impl Network {
         Authenticated { peer, purpose, keys }: Authenticated,
         dial: Option<Dial>,
     ) {
+        let client = |socket: socket2::Socket| {
+            poller.registry.remove(&socket).ok()?;
+            Some(StatusClient { socket: socket.into(), key: keys.send })
+        };
         if let Purpose::Status(scope) = purpose {
-            let removed = poller.registry.remove(&socket);
-            let asked =
-                |()| Event::Asked(scope, StatusClient { socket: socket.into(), key: keys.send });
-            return self.events.extend(removed.map(asked));
+            return self.events.extend(client(socket).map(|it| Event::Asked(scope, it)));
+        }
+        if let Purpose::Evict(seat) = purpose {
+            return self.events.extend(client(socket).map(|it| Event::Evict(seat, it)));
         }
         if let Purpose::Stripe(.., lane) = purpose {
             return match poller.registry.remove(&socket) {

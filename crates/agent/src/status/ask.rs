@@ -1,13 +1,15 @@
-//! The client side of a status request.
+//! The client side of an operator's request.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use driftsum_ipc::{DEFAULT_PORT, FALLBACK_PORTS, Token, version};
-use driftsum_protocol::health::{Census, Scope, Status};
-use driftsum_protocol::{AgentId, PeerAddress};
+use driftsum_protocol::health::{Scope, Status};
+use driftsum_protocol::{AgentId, PeerAddress, Seat};
+use serde::de::DeserializeOwned;
 
+use super::Report;
 use crate::net::cipher::{Cipher, Part};
 use crate::net::handshake::{Failure, Handshake, Keys, Purpose};
 use crate::net::seeds;
@@ -35,6 +37,8 @@ pub enum AskError {
     #[error("it does not answer, and may be stopped. Ask another host")]
     Silent,
     #[error("{0}")]
+    Refused(String),
+    #[error("{0}")]
     Io(io::Error),
 }
 
@@ -49,46 +53,76 @@ impl From<io::Error> for AskError {
     }
 }
 
-/// Asks the agent at `addr[:port]` about its whole job. With no port there or in `port`, it tries the default ones.
-pub fn find(place: &str, port: Option<u16>, token: &Token) -> Result<Status, AskError> {
-    let (host, given) = seeds::split(place).ok_or(AskError::BadAddress)?;
-    let addresses = (host, 0).to_socket_addrs()?;
-    let ip = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(AskError::BadAddress)?.ip();
-    let defaults = DEFAULT_PORT..=DEFAULT_PORT + FALLBACK_PORTS - 1;
-    let mut failure = AskError::NoAgent;
-    for port in given.or(port).map_or(defaults, |port| port..=port) {
-        match ask((ip, port).into(), token, Scope::Job) {
-            Err(AskError::NoAgent) => {}
-            Err(
-                error @ (AskError::WrongToken
-                | AskError::OtherJob(_)
-                | AskError::OtherVersion(_)
-                | AskError::Stranger),
-            ) => failure = error,
-            outcome => return outcome,
+/// An agent that has answered.
+pub struct Contact {
+    address: SocketAddr,
+    token: Token,
+}
+
+impl Contact {
+    /// Asks the agent at `addr[:port]` about its whole job. With no port there or in `port`, it tries the default ones.
+    pub fn find(
+        place: &str,
+        port: Option<u16>,
+        token: &Token,
+    ) -> Result<(Contact, Status), AskError> {
+        let (host, given) = seeds::split(place).ok_or(AskError::BadAddress)?;
+        let addresses = (host, 0).to_socket_addrs()?;
+        let ip = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(AskError::BadAddress)?.ip();
+        // An agent whose seeds are all loopback addresses listens on only the first of those.
+        let ip = if ip.is_ipv4() && ip.is_loopback() { Ipv4Addr::LOCALHOST.into() } else { ip };
+        let defaults = DEFAULT_PORT..=DEFAULT_PORT + FALLBACK_PORTS - 1;
+        let mut failure = AskError::NoAgent;
+        for port in given.or(port).map_or(defaults, |port| port..=port) {
+            let contact = Contact { address: (ip, port).into(), token: token.clone() };
+            match ask(contact.address, token, Scope::Job) {
+                Err(AskError::NoAgent) => {}
+                Err(
+                    error @ (AskError::WrongToken
+                    | AskError::OtherJob(_)
+                    | AskError::OtherVersion(_)
+                    | AskError::Stranger),
+                ) => failure = error,
+                outcome => return outcome.map(|status| (contact, status)),
+            }
         }
+        Err(failure)
     }
-    Err(failure)
+
+    /// Tells the job that the host on this seat is dead.
+    pub fn evict(&self, seat: Seat) -> Result<(), AskError> {
+        let outcome: Result<(), String> = request(self.address, &self.token, Purpose::Evict(seat))?;
+        outcome.map_err(AskError::Refused)
+    }
 }
 
 /// Asks the agent at this address.
 pub fn ask(address: SocketAddr, token: &Token, scope: Scope) -> Result<Status, AskError> {
+    let Report { census, hostfile } = request(address, token, Purpose::Status(scope))?;
+    Ok(Status { hostfile, ..census.into() })
+}
+
+fn request<T: DeserializeOwned>(
+    address: SocketAddr,
+    token: &Token,
+    purpose: Purpose,
+) -> Result<T, AskError> {
     let mut socket = TcpStream::connect_timeout(&address, TIMEOUT)?;
     socket.set_read_timeout(Some(TIMEOUT))?;
-    let keys = shake_hands(&mut socket, token, scope)?;
+    let keys = shake_hands(&mut socket, token, purpose)?;
     let mut answer = Vec::new();
     socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
     let (body, tag) = answer.split_last_chunk_mut().ok_or(AskError::Silent)?;
     if !Cipher::new(keys.receive).decrypt(Part::Payload, &[], body, *tag) {
         return Err(io::Error::other("its answer was cut short or damaged").into());
     }
-    Ok(postcard::from_bytes::<Census>(body).map_err(|_| AskError::Stranger)?.into())
+    postcard::from_bytes(body).map_err(|_| AskError::Stranger)
 }
 
-fn shake_hands(socket: &mut TcpStream, token: &Token, scope: Scope) -> Result<Keys, AskError> {
+fn shake_hands(socket: &mut TcpStream, token: &Token, purpose: Purpose) -> Result<Keys, AskError> {
     let nobody =
         PeerAddress { id: AgentId(0), rack: None, order: Default::default(), rails: [].into() };
-    let mut handshake = Handshake::dial(token, nobody, Purpose::Status(scope));
+    let mut handshake = Handshake::dial(token, nobody, purpose);
     loop {
         let mut bytes = vec![0; handshake.wanted_bytes()];
         socket.read_exact(&mut bytes)?;

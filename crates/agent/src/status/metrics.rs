@@ -265,6 +265,7 @@ mod tests {
             slow_spells: 1,
         };
         let dead = HostStatus {
+            seat: 1,
             host: 1,
             name: None,
             address: None,

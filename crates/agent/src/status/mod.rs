@@ -1,6 +1,6 @@
-//! Telling operators how the job is doing.
+//! Telling operators how the job is doing, and taking their word that a host is dead.
 //!
-//! A question is a handshake on the agent's usual port, so it needs the token. The answer is one [`Census`],
+//! A question is a handshake on the agent's usual port, so it needs the token. The answer is one [`Report`],
 //! always encrypted, and then its tag. The client turns that into a report, which keeps the work out of the agent.
 
 mod ask;
@@ -11,16 +11,26 @@ use std::io::{self, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-pub use ask::{AskError, ask, find};
+pub use ask::{AskError, Contact, ask};
 pub(crate) use costs::Ledger;
 use driftsum_protocol::health::{Census, Scope};
-use driftsum_protocol::{Memory, Node, Time};
+use driftsum_protocol::{Memory, Node, Seat, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::net::cipher::{Cipher, Part};
+pub use crate::net::seeds::split as split_address;
 
 /// The most clients that may wait at once. Further ones are disconnected.
 const MAX_CLIENTS: usize = 64;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The answer to a question.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    census: Census,
+    /// See [`driftsum_protocol::health::Status::hostfile`].
+    hostfile: Vec<String>,
+}
 
 /// An authenticated client that waits for its answer.
 pub(crate) struct StatusClient {
@@ -29,12 +39,16 @@ pub(crate) struct StatusClient {
 }
 
 /// The clients that wait for the other hosts' reports. One round of collection serves them all.
-#[derive(Default)]
 pub(crate) struct StatusRequests {
+    hostfile: Vec<String>,
     waiting: Vec<StatusClient>,
 }
 
 impl StatusRequests {
+    pub fn new(hostfile: Vec<String>) -> StatusRequests {
+        StatusRequests { hostfile, waiting: Vec::new() }
+    }
+
     pub fn take(
         &mut self,
         now: Time,
@@ -43,7 +57,7 @@ impl StatusRequests {
         client: StatusClient,
     ) {
         match scope {
-            Scope::Host => reply(vec![client], node.own_census(now)),
+            Scope::Host => reply(vec![client], self.report(node.own_census(now))),
             Scope::Job if self.waiting.len() < MAX_CLIENTS => {
                 self.waiting.push(client);
                 node.inquire(now);
@@ -54,16 +68,25 @@ impl StatusRequests {
 
     pub fn answer(&mut self, node: &mut Node<impl Memory>) {
         if let Some(census) = node.poll_census() {
-            reply(std::mem::take(&mut self.waiting), census);
+            reply(std::mem::take(&mut self.waiting), self.report(census));
         }
     }
+
+    fn report(&self, census: Census) -> Report {
+        Report { census, hostfile: self.hostfile.clone() }
+    }
+}
+
+/// The answer is `Ok`, or the reason why the node has refused.
+pub(crate) fn evict(now: Time, node: &mut Node<impl Memory>, seat: Seat, client: StatusClient) {
+    reply(vec![client], node.evict(now, seat));
 }
 
 /// Sends the answer from a new thread, so that a slow client delays no step. On any failure the client sees its
 /// connection close.
-fn reply(clients: Vec<StatusClient>, census: Census) {
+fn reply(clients: Vec<StatusClient>, answer: impl Serialize + Send + 'static) {
     let _ = std::thread::Builder::new().spawn(move || {
-        let body = postcard::to_stdvec(&census).expect("plain data always encodes");
+        let body = postcard::to_stdvec(&answer).expect("plain data always encodes");
         for client in clients {
             let _ = client.send(&body);
         }

@@ -1,5 +1,7 @@
 //! `driftsum status`: asks one host about its whole job.
 
+pub mod evict;
+mod finder;
 mod text;
 mod verdict;
 
@@ -7,19 +9,13 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
-use driftsum_ipc::{Token, nodelist};
-
-use crate::known_jobs::{self, KnownJob};
-use crate::warn;
-use driftsum_agent::status::find;
 use driftsum_protocol::health::Status;
+
+use crate::warn;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
-/// How many of the seeds are tried, in turn, when no host is named.
-const MAX_SEEDS: usize = 4;
 
 /// The exit code for a job with something wrong. 1 means that no host answered, and 2 a mistake in the arguments.
 const UNHEALTHY: u8 = 3;
@@ -59,36 +55,8 @@ pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
     Ok(if is_fine { ExitCode::SUCCESS } else { UNHEALTHY.into() })
 }
 
-/// Asks the job that the environment describes, or else the newest of this user's that answers.
 fn ask(args: &Args) -> anyhow::Result<Status> {
-    ask_job(args, &KnownJob::default()).or_else(|error| {
-        let jobs = known_jobs::find();
-        let answer = jobs.iter().find_map(|job| Some((job, ask_job(args, job).ok()?)));
-        let (job, status) = answer.ok_or(error)?;
-        if jobs.len() > 1 && !args.watch {
-            let name = job.variable("DRIFTSUM_JOB").unwrap_or_default();
-            warn(format_args!("driftsum: this is the job {name}. DRIFTSUM_JOB chooses another"));
-        }
-        Ok(status)
-    })
-}
-
-fn ask_job(args: &Args, job: &KnownJob) -> anyhow::Result<Status> {
-    let variable = |name| job.variable(name);
-    let token = Token::new(variable("DRIFTSUM_TOKEN").unwrap_or_default())
-        .for_job(variable("DRIFTSUM_JOB").unwrap_or_default());
-    let port = variable("DRIFTSUM_PORT").map(|text| text.parse()).transpose();
-    let port = port.context("DRIFTSUM_PORT is not a port")?;
-    let at = |place: &str| find(place, port, &token).with_context(|| format!("cannot ask {place}"));
-    if let Some(address) = &args.address {
-        return at(address);
-    }
-    let seeds = variable("DRIFTSUM_SEEDS").unwrap_or_default();
-    let seeds = nodelist::expand(&seeds).context("DRIFTSUM_SEEDS is not a list of hosts")?;
-    seeds
-        .iter()
-        .take(MAX_SEEDS)
-        .fold(at("localhost"), |outcome, seed| outcome.or_else(|_| at(seed)))
+    Ok(finder::find(args.address.as_deref(), !args.watch)?.1)
 }
 
 /// Asks DNS for the names of the dead hosts that the agent knows only by their addresses.

@@ -3,9 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use driftsum_protocol::health::{
-    LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, Status, StepStatus, WaitingFor,
+    HungRank, LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, Status, StepStatus,
+    WaitingFor,
 };
-use driftsum_protocol::{Host, Ranks};
+use driftsum_protocol::{Host, Need, Rank, Ranks, Seat, Stall};
 
 /// The rest of a longer list is only counted. `--json` has all of it.
 const MAX_LINES: usize = 12;
@@ -13,8 +14,11 @@ const MAX_HOSTS_IN_LINE: usize = 4;
 
 pub fn describe(status: &Status, now: SystemTime) -> String {
     let text = Text { status, now };
+    let stall = status.stall.as_ref().map(|it| section("stalled", text.stall(it)));
+    let wrong = super::verdict::wrong(status);
+    let wrong = if wrong.is_empty() { "nothing".into() } else { wrong.join(", ") };
     if let Some(problem) = &status.problem {
-        return format!("{problem}\n");
+        return stall.map_or(format!("{problem}\n"), |it| it + &section("wrong", vec![wrong]));
     }
     let (members, missing) = (status.members.len(), status.missing.len());
     let mut summary = format!("{members} of {} ranks, epoch {}", members + missing, status.epoch);
@@ -30,17 +34,22 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     let mut steps = Vec::from_iter(&status.steps);
     steps.sort_by(|a, b| b.waited_s.total_cmp(&a.waited_s));
     let nics = status.slow_nics.iter().map(|nic| text.nic(nic));
-    let wrong = super::verdict::wrong(status);
+    let spares = Vec::from_iter(status.spares.iter().map(|&seat| text.seat(seat)));
+    let hung = Vec::from_iter(status.hung_ranks.iter().map(|rank| text.hung(rank)));
+    let has_spares = status.hostfile.len() > status.hosts.len();
     [
+        stall.unwrap_or_default(),
         section("members", vec![summary]),
         status.replicas.as_ref().map(|it| section("replicas", replicas(it))).unwrap_or_default(),
         section("hosts", hosts),
+        if has_spares { section("spares", spares) } else { String::new() },
         section("NICs", text.nics_in_use()),
         section("steps", steps.into_iter().map(|step| text.step(step)).collect()),
+        if hung.is_empty() { String::new() } else { section("hung ranks", hung) },
         section("slow NICs", nics.collect()),
         section("slow paths", status.slow_paths.iter().map(|path| text.path(path)).collect()),
         section("late ranks", status.late_ranks.iter().map(|late| text.late(late)).collect()),
-        section("wrong", vec![if wrong.is_empty() { "nothing".into() } else { wrong.join(", ") }]),
+        section("wrong", vec![wrong]),
     ]
     .concat()
 }
@@ -85,6 +94,38 @@ impl Text<'_> {
             (None, Some(ip)) => format!("host {host} ({ip})"),
             (Some(name), None) => format!("host {host} ({name})"),
             (None, None) => format!("host {host}"),
+        }
+    }
+
+    /// A machine, as `driftsum evict` takes it.
+    fn seat(&self, seat: Seat) -> String {
+        let host = self.status.hosts.iter().find(|host| host.seat == seat);
+        let address = || Some(host?.last_address?.to_string());
+        let line = self.status.hostfile.get(seat as usize).cloned();
+        line.or_else(address).unwrap_or_else(|| seat.to_string())
+    }
+
+    fn stall(&self, stall: &Stall) -> Vec<String> {
+        let absent = stall.absent.iter().map(|&seat| {
+            let name = self.seat(seat);
+            match stall.need {
+                Need::AbsentHosts | Need::State => {
+                    format!("{name} is absent. If it is dead: driftsum evict {name}")
+                }
+                _ => format!("{name} is absent"),
+            }
+        });
+        [stall.to_string()].into_iter().chain(absent).collect()
+    }
+
+    fn hung(&self, &HungRank { rank, for_s }: &HungRank) -> String {
+        format!("{}: no call for {}", self.rank(rank), span(for_s))
+    }
+
+    fn rank(&self, rank: Rank) -> String {
+        match self.status.hosts.iter().find(|host| host.ranks.contains(&rank)) {
+            Some(home) => format!("rank {rank} on {}", self.host(home.host)),
+            None => format!("rank {rank}"),
         }
     }
 
@@ -157,10 +198,9 @@ impl Text<'_> {
 
     fn late(&self, late: &LateRank) -> String {
         let LateRank { rank, late_steps, steps, median_ms, worst_ms } = late;
-        let home = self.status.hosts.iter().find(|host| host.ranks.contains(rank));
-        let home = home.map_or_else(String::new, |home| format!(" on {}", self.host(home.host)));
+        let rank = self.rank(*rank);
         format!(
-            "rank {rank}{home}: by {median_ms} ms (at worst {worst_ms}) in {late_steps} of its \
+            "{rank}: by {median_ms} ms (at worst {worst_ms}) in {late_steps} of its \
              last {steps} steps"
         )
     }

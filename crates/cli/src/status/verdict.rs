@@ -11,9 +11,10 @@ pub fn wrong(status: &Status) -> Vec<&'static str> {
     let has_slow_nic = status.slow_nics.iter().any(|nic| nic.spell.ended_s_ago.is_none());
     let findings = [
         ("not in a running job", status.problem.is_some()),
-        ("stalled", replicas.is_some_and(|it| it.stalled)),
+        ("stalled", status.stall.is_some() || replicas.is_some_and(|it| it.stalled)),
         ("hosts down", status.hosts.iter().any(|host| host.name.is_none())),
         ("ranks missing", !status.missing.is_empty()),
+        ("ranks hung", !status.hung_ranks.is_empty()),
         ("slow NICs", has_slow_nic),
         ("slow paths", status.slow_paths.iter().any(|path| path.spell.ended_s_ago.is_none())),
     ];

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::roster::LastSeen;
 use super::{Hardware, HostReport, Names};
 use crate::view::View;
-use crate::{Host, Rail};
+use crate::{Host, Rail, Seat, Stall};
 
 impl Names {
     pub(super) fn nic(&self, rail: Rail) -> &str {
@@ -48,6 +48,8 @@ pub struct Census {
     pub(crate) view: Option<Arc<View>>,
     /// Why this host is not in a running job, if it isn't.
     pub(crate) problem: Option<String>,
+    pub(crate) stall: Option<Stall>,
+    pub(crate) spares: Vec<Seat>,
     pub(crate) reports: Vec<HostReport>,
     /// What this host remembers of those that sent no report.
     pub(crate) absent: BTreeMap<Host, LastSeen>,

@@ -8,13 +8,19 @@ use serde::Serialize;
 use super::roster::LastSeen;
 use super::{Census, Hardware, HostReport, LateRank, Progress, Scope, SlowInterval, lateness};
 use crate::view::{Ending, View};
-use crate::{Epoch, GroupId, Host, Rail, Rank, Step};
+use crate::{Epoch, GroupId, Host, Rail, Rank, Seat, Stall, Step};
 
 /// How a job is doing. Ranks and hosts are numbered across the job.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
     /// Why the host that was asked is not in a running job. The rest is then empty, or only its last view.
     pub problem: Option<String>,
+    /// What the job waits for, if it can't go on with the hosts that it has.
+    pub stall: Option<Stall>,
+    /// Each seat's address, in a job whose launchers restart ranks. The agent adds them.
+    pub hostfile: Vec<String>,
+    /// The seats that wait to take a dead host's ranks.
+    pub spares: Vec<Seat>,
     /// How often the members or the agents have changed.
     pub epoch: Epoch,
     /// The ranks that steps wait for.
@@ -31,8 +37,18 @@ pub struct Status {
     pub slow_paths: Vec<SlowPath>,
     /// The ranks that are often late, the costliest first.
     pub late_ranks: Vec<LateRank>,
+    /// The ranks that seem to hang, ascending.
+    pub hung_ranks: Vec<HungRank>,
     /// The oldest step that has not completed, of each group.
     pub steps: Vec<StepStatus>,
+}
+
+/// A rank that has made no call for `patience` or more, and that holds the job up or was dropped from it.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct HungRank {
+    pub rank: Rank,
+    pub for_s: f64,
 }
 
 /// The copies of the model.
@@ -57,6 +73,8 @@ pub struct ReplicaStatus {
 #[allow(missing_docs)]
 pub struct HostStatus {
     pub host: Host,
+    /// The line of the hostfile that has its ranks. It differs from `host` once a spare has taken over.
+    pub seat: Seat,
     /// Nothing unless it answered.
     pub name: Option<String>,
     /// Nothing if the job has gone on without its agent.
@@ -151,13 +169,21 @@ pub enum WaitingFor {
 }
 
 impl From<Census> for Status {
-    fn from(Census { scope, view, problem, reports, absent }: Census) -> Status {
-        let Some(view) = view else { return Status { problem, ..Status::default() } };
+    fn from(Census { scope, view, problem, stall, spares, reports, absent }: Census) -> Status {
+        let Some(view) = view else {
+            return Status { problem, stall, spares, ..Status::default() };
+        };
         let (members, missing) = (0..view.members.len() as Rank).partition(|&rank| view.has(rank));
         let hosts = hosts(scope, &view, &reports, &absent);
         let waits = Vec::from_iter(reports.iter().flat_map(|report| &report.waits));
+        let hung = reports.iter().flat_map(|report| &report.hung);
+        let hung = hung.map(|&(rank, time)| HungRank { rank, for_s: time.as_secs_f64() });
         Status {
             problem,
+            stall,
+            hostfile: Vec::new(),
+            spares,
+            hung_ranks: hung.collect(),
             epoch: view.epoch,
             members,
             missing,
@@ -204,6 +230,7 @@ fn hosts(
             });
         (scope == Scope::Job || report.is_some()).then(|| HostStatus {
             host,
+            seat: view.seating.seats.get(host as usize).copied().unwrap_or(host),
             name: report.map(|report| report.names.host.clone()),
             address,
             last_name: absent.get(&host).and_then(|seen| seen.name.clone()),

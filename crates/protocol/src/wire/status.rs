@@ -36,6 +36,8 @@ pub(crate) struct HostReport {
     pub groups: Vec<Progress>,
     /// It has stopped acknowledging steps, for a view change.
     pub wedged: bool,
+    /// The local ranks that seem to hang, each with the time since it was last heard.
+    pub hung: Vec<(Rank, Duration)>,
 }
 
 /// What people call a host and its NICs.
