@@ -31,6 +31,15 @@ impl Deaths {
         self.0.get(&seat).is_some_and(|word| word.count % 2 == 1)
     }
 
+    pub fn seats(&self) -> impl Iterator<Item = Seat> {
+        self.0.keys().copied().filter(|&seat| self.contains(seat))
+    }
+
+    /// The seats that were dead then, and have not come back in between.
+    pub fn unchanged_since(&self, then: &Deaths) -> impl Iterator<Item = Seat> {
+        self.seats().filter(|seat| self.0.get(seat) == then.0.get(seat))
+    }
+
     /// Whether this very agent, on this seat, is dead. A later one there is not.
     pub fn names(&self, seat: Seat, agent: AgentId) -> bool {
         self.contains(seat) && self.0[&seat].agent.is_none_or(|dead| dead == agent)

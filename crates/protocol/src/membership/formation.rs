@@ -108,6 +108,7 @@ impl Membership {
                 .collect(),
             departed_at: run.as_ref().map_or(unheard_of, |run| run.departed_at),
             deaths: local.deaths.clone(),
+            long_dead: local.long_dead(),
         };
         if offer != self.entry.offer {
             let (addr, version) = (local.me.clone(), self.entry.version + 1);

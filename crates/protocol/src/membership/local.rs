@@ -5,6 +5,7 @@ use super::deaths::Deaths;
 use super::linger::Linger;
 use super::locals::Locals;
 use super::message::Actions;
+use super::milestone::Milestone;
 use super::post::Post;
 use crate::{Assignment, Config, Fault, Head, Holding, PeerAddress, Rank, Seat, Settings, Time};
 
@@ -22,7 +23,12 @@ pub(super) struct Local {
     pub known: Head,
     /// It has voted in a view or consented to a run since it started.
     pub remembers: bool,
+    /// Until then, whether it has heard as a spare that the job has gone on since it started.
+    pub since_start: Milestone,
     pub deaths: Deaths,
+    /// The deaths that the job has gone on since, and those for which that is being watched.
+    outlived: Deaths,
+    outliving: (Deaths, Milestone),
     /// Its peers have yet to be told of the deaths.
     pub has_news_of_deaths: bool,
 }
@@ -41,7 +47,10 @@ impl Local {
             post: config.launch.clone().map(|launch| Post::new(now, launch)),
             known: record.map(|record| record.known).unwrap_or_default(),
             remembers: false,
+            since_start: Milestone::default(),
             deaths: Deaths::default(),
+            outlived: Deaths::default(),
+            outliving: Default::default(),
             has_news_of_deaths: false,
         };
         local.count_ranks(now);
@@ -80,6 +89,22 @@ impl Local {
             holding.state.is_none() || !has_it && holding.known.newer(head) != holding.known
         };
         !self.is_unsettled() && self.ranks.holdings.values().all(is_passed)
+    }
+
+    /// This agent has released a commit.
+    pub fn handle_commit(&mut self, head: Head) {
+        self.known = self.known.newer(head);
+        if self.outliving.0 != self.deaths {
+            self.outliving = (self.deaths.clone(), Milestone::default());
+        }
+        if self.outlived != self.deaths && self.outliving.1.is_passed_by(head) {
+            self.outlived = self.deaths.clone();
+        }
+    }
+
+    /// The dead seats that can have voted for no commit after the newest that this agent knows of.
+    pub fn long_dead(&self) -> Vec<Seat> {
+        self.deaths.unchanged_since(&self.outlived).collect()
     }
 
     /// Tells `linger` whether this host has ranks.

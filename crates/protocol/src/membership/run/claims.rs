@@ -71,7 +71,7 @@ impl Run {
         let free = || self.vacancies(now, local).minus(&joins.keys().copied().collect());
         self.tell_guest(
             from,
-            Body::Vacant(own.map_or_else(free, |it| [it].into_iter().collect())),
+            Body::Vacant(own.map_or_else(free, |it| [it].into_iter().collect()), local.known),
             out,
         );
     }
@@ -111,8 +111,16 @@ impl Run {
         out.send(guest, answer);
     }
 
-    pub(super) fn handle_vacancies(&mut self, from: &PeerAddress, places: &Bits, local: &Local) {
+    pub(super) fn handle_vacancies(
+        &mut self,
+        from: &PeerAddress,
+        (places, head): (&Bits, Head),
+        local: &mut Local,
+    ) {
         let (Role::Learner(learner), Some(post)) = (&mut self.role, &local.post) else { return };
+        if !local.remembers && local.since_start.is_passed_by(head) {
+            (local.known, local.remembers) = (local.known.newer(head), true);
+        }
         let hosts = self.voters.hosts();
         let fit = Vec::from_iter(places.iter().filter(|&it| it < hosts && post.can_run(it)));
         if learner.sponsor() == Some(from.id) && learner.wish.is_none_or(|it| !fit.contains(&it)) {

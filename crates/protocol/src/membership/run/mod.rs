@@ -322,7 +322,7 @@ impl Run {
             Body::SpareSeen(seat, tells_row) => {
                 self.handle_spare_seen(now, (seat, tells_row), local, out)
             }
-            Body::Vacant(places) => self.handle_vacancies(from, &places, local),
+            Body::Vacant(places, head) => self.handle_vacancies(from, (&places, head), local),
             body => {
                 self.voter().into_iter().for_each(|voter| voter.handle_message(now, from.id, &body))
             }

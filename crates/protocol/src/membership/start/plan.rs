@@ -309,9 +309,7 @@ impl<'a> Planner<'a> {
         if self.current().any(|entry| entry.offer.is_broken) {
             return if may_go_back { self.go_back() } else { Ok(self.end(newest, shards)) };
         }
-        // Every commit had a vote from some host that is here and remembers, so at most the last is unknown here.
-        let forgetful = self.entries.iter().filter(|entry| !self.remembers(entry)).count();
-        let is_sure = self.absent.len() + forgetful < count.to_commit || self.is_anchored(count);
+        let is_sure = self.without_memory() < count.to_commit || self.is_anchored(count);
         if is_sure && self.is_whole(newest, shards) {
             return self.resume(newest, shards, false);
         }
@@ -329,6 +327,17 @@ impl<'a> Planner<'a> {
             Some(best) => self.resume(best, shards, true),
             None => self.go_back(),
         }
+    }
+
+    /// How many hosts may have voted for a commit of which no offer knows. If they were too few to commit, every commit had
+    /// a vote from some host that is here and remembers, so at most the last is unknown here.
+    fn without_memory(&self) -> usize {
+        let booted = self.entries.iter().filter(|entry| !self.remembers(entry));
+        let seat_of = |entry: &Entry| entry.offer.seat().or_else(|| entry.place_in(&self.layout));
+        let is_here = |seat| self.entries.iter().any(|it| seat_of(it) == Some(seat));
+        let is_long_dead = |seat| self.entries.iter().any(|it| it.offer.long_dead.contains(&seat));
+        let dead = self.deaths.seats().filter(|&it| !is_here(it) && !is_long_dead(it));
+        self.absent.len() + booted.count() + dead.count()
     }
 
     /// Whether the agents that are here show that the newest view is the last, and that they know of its commits.

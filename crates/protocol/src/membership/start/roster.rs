@@ -53,6 +53,8 @@ pub struct Offer {
     /// Its own ranks that closed after a commit, and then failed.
     pub failed_after_closing: Ranks,
     pub deaths: Deaths,
+    /// The dead seats that have voted for nothing after `known`.
+    pub long_dead: Vec<Seat>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
