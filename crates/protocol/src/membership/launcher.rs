@@ -207,7 +207,12 @@ impl Membership {
                     tracing::warn!("{stall}");
                 }
             }
-            (Some(stall), logged) => *logged = Some((stall, now + LOG_AFTER)),
+            (Some(stall), logged) => {
+                // A silence that is shorter than `patience` is one that the user expects.
+                let is_silence = stall.need == Need::MoreHosts && !stall.absent.is_empty();
+                let patience = if is_silence { self.local.settings.patience } else { LOG_AFTER };
+                *logged = Some((stall, now + patience.max(LOG_AFTER)));
+            }
         }
     }
 
