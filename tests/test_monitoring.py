@@ -152,7 +152,7 @@ def test_a_slow_heal_is_lost_time(launch):
 
 
 def test_a_plain_job_waits_for_a_rank_and_then_stalls(launch):
-    job, port = watched(launch, [[0], [1], [2], [3]], max_missing=1, patience=600, job="llama#2")
+    job, port = watched(launch, [[0], [1], [2], [3]], max_missing=1, patience=600)
     job.run(step)
     job.start(step, [0, 1, 2])
     until(lambda: metrics(port)['step_waited_seconds group="world"'] > 0.3)
@@ -161,7 +161,7 @@ def test_a_plain_job_waits_for_a_rank_and_then_stalls(launch):
     samples = metrics(port)
     assert lost(samples).keys() == {"detection", "absent"} and lost(samples)["detection"] > 0.3
     assert samples['wait_seconds_bucket le="0.25"'] < samples["wait_seconds_count"] == 2
-    assert samples["job_restarts_total"] == 2 and "replicas" not in samples
+    assert samples["job_restarts_total"] == 0 and "replicas" not in samples
     job[2].kill()
     job.start(step, [0, 1])
     until(lambda: "stalled" in lost(metrics(port)))

@@ -9,7 +9,8 @@ import subprocess
 import pytest
 from harness import step, until
 from launched import Hosts, hosts, send  # noqa: F401
-from launching import LIMIT_S, environment
+from launching import LIMIT_S, environment, free_ports
+from test_monitoring import page
 
 
 def command(env: dict[str, str], *words: str) -> tuple[int, str]:
@@ -136,3 +137,14 @@ def test_status_names_a_hung_rank(launch, replica_size, max_missing):
     code, text = command(env, "status", ask)
     assert code == 3 and re.search(r"hung ranks +rank 2 on host 2 .*: no call for", text), text
     assert re.search("wrong +.*ranks hung", text) and "rank 1 on" not in text, text
+
+
+def test_the_metrics_go_on_across_restarts_of_the_job_and_count_them(hosts):  # noqa: F811
+    (port,) = free_ports(1)
+    job = hosts(2, "--restart-job", metrics_port=port)
+    for run in range(3):
+        job.until(0, f"run {run} has 2 ranks")
+        until(lambda: f'job_restarts_total{{job_name="lasting"}} {run}' in page(port))  # noqa: B023
+        if run < 2:
+            send(job.ranks(1), signal.SIGKILL)
+    job.finish()
