@@ -175,6 +175,11 @@ impl Membership {
         self.local.post.iter().flat_map(|post| post.survivors().map(|rank| (rank, post.began)))
     }
 
+    /// Whether the job is transactional, or not yet known to be plain.
+    pub fn may_have_state(&self) -> bool {
+        self.local.may_have_state()
+    }
+
     /// The spares that answer and have no place, as far as this agent knows.
     pub fn spares(&self) -> Vec<Seat> {
         self.run.as_ref().map_or(Vec::new(), |run| run.spares(&self.local))

@@ -65,6 +65,10 @@ impl Local {
         self.settings.replica_size.is_some()
     }
 
+    pub fn may_have_state(&self) -> bool {
+        self.is_transactional() || !self.knows_settings
+    }
+
     /// Whether this is a plain job that starts all ranks again once it lacks too many.
     pub fn restarts_as_a_whole(&self) -> bool {
         let is_meant = |post: &Post| post.launch.restarts_job || !self.expects_replacements;
@@ -79,7 +83,7 @@ impl Local {
     /// Whether some rank here may hold a state, or have finished, without the agent's knowing.
     pub fn is_unsettled(&self) -> bool {
         let has_absentee = self.post.as_ref().is_some_and(|post| !post.unsettled.is_empty());
-        self.is_transactional() && (has_absentee || !self.ranks.closing.is_empty())
+        self.may_have_state() && (has_absentee || !self.ranks.closing.is_empty())
     }
 
     /// Whether the job has gone past all that the ranks here hold.

@@ -12,8 +12,8 @@ impl StragglerDetector {
         let is_long = |since: Time| now.saturating_sub(since) >= job.config.settings.patience;
         let lost = job.membership.unconnected_survivors().filter(|&(_, since)| is_long(since));
         let lost = lost.map(|(rank, since)| {
-            let is_last_copy = job.config.settings.replica_size.is_some()
-                && !job.has_other_holder(now, rank, |_| true);
+            let is_last_copy =
+                job.membership.may_have_state() && !job.has_other_holder(now, rank, |_| true);
             Hung { rank, since, is_last_copy }
         });
         let mute = job.ranks.numbered().filter_map(|(rank, local)| {

@@ -20,7 +20,7 @@ use super::voter::Voter;
 use super::watch::Watch;
 use super::{Action, Bits, Change, ChangeRequests, Voters, Waiting};
 use crate::view::View;
-use crate::{AgentId, Assignment, Host, PeerAddress, Rank, Step, Time};
+use crate::{AgentId, Assignment, Fault, Host, PeerAddress, Rank, Step, Time};
 
 /// The least time between two requests for a newer view, which can be large.
 const FETCH_GAP: Duration = Duration::from_millis(100);
@@ -52,6 +52,7 @@ pub(super) struct Run {
     /// The last agent of the run that it heard from, and when.
     pub contact: Option<PeerAddress>,
     contact_at: Time,
+    found_at: Time,
     /// The change that led to the view.
     change: Option<Arc<Change>>,
     refusals: Refusals,
@@ -90,6 +91,7 @@ impl Run {
             former_probes: 0,
             contact: None,
             contact_at: now,
+            found_at: now,
             change: None,
             refusals: Refusals::default(),
             misses_dead: false,
@@ -213,6 +215,15 @@ impl Run {
     /// Whether this agent has never been let in, and nobody answers it any more.
     pub fn is_abandoned(&self, now: Time) -> bool {
         !self.admitted && self.contact_at + SILENCE <= now
+    }
+
+    /// How the job has ended, if it has, and this agent has long waited to be let in. Its ranks would hear of that as they
+    /// enter, but without a quorum they never will.
+    pub fn end_for_outsiders(&self, now: Time) -> Option<Fault> {
+        let view =
+            Some(self.view()).filter(|_| !self.admitted && self.found_at + SILENCE <= now)?;
+        let finished = self.has_finished().then_some(Fault::Finished { committed: view.commits() });
+        finished.or_else(|| view.replicas.as_ref()?.fault(view.commits()))
     }
 
     /// Whether to probe the seeds. A dead host may stay in the view until its replacement is found.
