@@ -21,6 +21,7 @@ from .cluster import ISOLATE
 from .drops import slow_nics, wrongful_drops
 from .families import ENCORE, FAMILIES, SHARDED, STORMY, TRAINING, family_of, workload
 from .faults import Job, draw_job
+from .lifecycle import __main__ as lifecycle
 from .outages import KINDS, draw_outage_job
 from .overlap import ShapedJob, draw_shaped_job
 from .storms import StormyJob, draw_stormy_job
@@ -164,6 +165,9 @@ def main() -> int:
                 os.kill(-1, signal.SIGKILL)
     elif options.command == "brief":
         passed = run_briefly(options.folder, options.seconds, options.jobs)
+        # These mostly wait, so more of them fit side by side.
+        seeds, jobs = lifecycle.BRIEF_SEEDS, 4 * options.jobs
+        passed.append(lifecycle.run(options.folder.resolve(), seeds, options.seconds, jobs))
     elif options.command == "verify":
         passed = [judge(folder) for folder in options.folders]
     else:
