@@ -53,9 +53,10 @@ pub fn launch(case: &mut Case, launchers: Launchers) {
     if let Some(&rack) = topology.switches.racks.last() {
         topology.switches.racks.extend((0..launchers.spares).map(|_| rack));
     }
+    // With less, launchers would give up before a spare may take a place.
+    cluster.timeout = cluster.timeout.clamp(3 * launchers.host_timeout, LONGEST_TIMEOUT);
     cluster.launchers = Some(launchers);
     cluster.seeds = (0..cluster.host_count()).collect();
-    cluster.timeout = cluster.timeout.min(LONGEST_TIMEOUT);
 }
 
 /// A small job that meets up to four outages, each of which may be more than any view change can get over.

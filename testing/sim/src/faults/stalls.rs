@@ -83,14 +83,20 @@ impl Standstill<'_> {
         let member = |rank: Rank| view.members[rank as usize].expect("it takes part");
         let (reachable, lost): (BTreeSet<_>, BTreeSet<_>) =
             (0..view.members.len() as Rank).filter(takes_part).partition(|&rank| {
-                world.member(view, rank).is_some() && quorum.contains(&world.home(rank))
+                (world.member(view, rank).is_some() || world.is_closing(rank))
+                    && quorum.contains(&world.home(rank))
             });
         let awaited = |rank: Rank| self.causes.awaited(member(rank), view);
         let idle =
             BTreeSet::from_iter(reachable.iter().filter(|&&it| awaited(it).next().is_none()));
         // A stopped rank may only seem to wait: it doesn't read its answer.
         let is_stopped = |rank| {
-            self.log.pauses(rank, world.host_of(rank)).iter().any(|during| during.end == Time::MAX)
+            world.is_closing(rank)
+                || self
+                    .log
+                    .pauses(rank, world.host_of(rank))
+                    .iter()
+                    .any(|during| during.end == Time::MAX)
         };
         let waits = |&rank: &Rank| !idle.contains(&rank) && !is_stopped(rank);
         let waiting = BTreeSet::from_iter(reachable.iter().copied().filter(waits));

@@ -85,6 +85,11 @@ impl<M: Simulated> World<M> {
         self.sites(rank).into_iter().any(|site| self.slot(site).is_some_and(|it| it.finished))
     }
 
+    /// Whether its program has closed the job, and only its exit will tell whether it has finished.
+    pub fn is_closing(&self, rank: Rank) -> bool {
+        self.slot((self.host_of(rank), rank)).is_some_and(|it| it.is_closing)
+    }
+
     /// Whether some process of this rank is stuck.
     pub fn hangs(&self, rank: Rank) -> bool {
         self.sites(rank).into_iter().any(|site| self.slot(site).is_some_and(|it| it.hangs))

@@ -138,6 +138,7 @@ impl Runner {
         !self.world.processes().any(|((_, other), process)| {
             other % size == rank % size
                 && !self.world.hangs(other)
+                && self.holds_state(other)
                 && self.history.is_newest(&self.world, other, process.copy())
         })
     }
