@@ -11,7 +11,10 @@ impl<M: Memory> Node<M> {
     /// What the launcher should be doing. Read it after polling: it changes at no other time.
     pub fn orders(&self) -> Orders {
         let (now, job) = (self.now, snapshot!(self));
-        let (hung, last_copies) = (self.stragglers.hung(now, &job), job.last_copies(now));
+        let hung = self.stragglers.hung(now, &job);
+        // A hung rank's other holders may hang too, and be killed by their own launchers at the same moment.
+        let precious = hung.iter().filter(|it| it.is_last_copy).map(|it| it.rank);
+        let last_copies = precious.chain(job.last_copies(now).0).collect();
         Orders { hung, last_copies, ..self.membership.orders() }
     }
 
