@@ -42,7 +42,10 @@ impl<M: Simulated> Process<M> {
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
 
-            Notice::Refused(fault) => self.observe(Observation::Refused { rank, fault }),
+            Notice::Refused(fault) => {
+                self.activity = Activity::Denied;
+                self.observe(Observation::Refused { rank, fault })
+            }
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.
             _ if self.activity == Activity::Rejoining => {}

@@ -96,9 +96,7 @@ impl<M: Simulated> World<M> {
     /// What a host's launcher tells a new agent.
     pub(super) fn launch_options(&self, host: Host) -> Option<Launch> {
         let (options, machine) = (self.cluster.launchers.as_ref()?, &self.machines[host as usize]);
-        let mut slots = Vec::from_iter(self.cluster.hosts.iter().map(|it| it.len() as u32));
-        let most = slots.iter().copied().max().expect("a job has a host");
-        slots.extend((0..options.spares).map(|_| most));
+        let slots = (0..self.cluster.host_count()).map(|it| self.cluster.slots(it)).collect();
         let survivors = machine.slots.iter().filter(|(_, slot)| slot.process.is_some());
         Some(Launch {
             seat: host,

@@ -15,6 +15,9 @@ use crate::world::{InjectedFault, Launchers};
 /// A job is left to give up by itself only if that takes no longer than this.
 const LONGEST_GIVING_UP: Duration = Duration::from_secs(20);
 
+/// An operator first sees whether the hosts find each other again. Evicting a live one would be a lie.
+const OPERATORS_WAIT: Duration = Duration::from_secs(8);
+
 impl Runner {
     /// Ends every fault, except for crashes and hangs that the job should survive.
     pub(super) fn stop_faults(&mut self) {
@@ -47,7 +50,9 @@ impl Runner {
         for (id, fault) in self.active.clone() {
             let ends = match fault {
                 InjectedFault::HangRank(rank) => {
-                    self.may_be_the_last_copy(rank) || self.may_be_starting(rank)
+                    self.may_be_the_last_copy(rank)
+                        || self.may_be_starting(rank)
+                        || self.hangs_with_others(rank)
                 }
                 _ => needs_the_dead,
             };
@@ -59,6 +64,9 @@ impl Runner {
 
     /// A place's ranks that start at another address prove nothing of its last agent, so the operator must vouch for that.
     fn evict_the_moved(&mut self) {
+        if self.world.now() < self.last_fault_change + OPERATORS_WAIT {
+            return;
+        }
         let has_moved = |&host: &Host| {
             let moves = |it: &InjectedFault| matches!(*it, InjectedFault::KillHost { host: at, moves: true, .. } | InjectedFault::Stray(at) if at == host);
             !self.log.intervals(moves).is_empty()
@@ -114,8 +122,8 @@ impl Runner {
             mark("the job must get over its dead hosts by itself".into());
             return true;
         }
-        self.waits_to_give_up =
-            launchers.restarts_job && launchers.give_up_after <= LONGEST_GIVING_UP;
+        self.waits_to_give_up = launchers.restarts_job
+            && launchers.give_up_after <= LONGEST_GIVING_UP.min(cluster.timeout / 2);
         self.waits_to_give_up
     }
 
@@ -125,6 +133,11 @@ impl Runner {
         let giving_up =
             if self.waits_to_give_up { launchers.give_up_after } else { Duration::ZERO };
         2 * launchers.host_timeout + giving_up
+    }
+
+    /// Ranks that are late together may all be in one long computation, so a rank's clock runs only once most have called.
+    fn hangs_with_others(&self, rank: Rank) -> bool {
+        (0..self.world.cluster.settings.world_size).any(|it| it != rank && self.world.hangs(it))
     }
 
     /// A process that has yet to be a member of the newest run may be loading its data, for however long.
@@ -151,9 +164,19 @@ impl Runner {
         hosts.collect()
     }
 
+    /// Whether each place whose host is dead can have a living one with enough slots.
     pub(super) fn has_spares_for_the_dead(&self) -> bool {
-        let launchers = self.world.cluster.launchers.as_ref();
-        launchers.is_some_and(|it| self.dead_hosts().len() as u32 <= it.spares)
+        let (cluster, dead, holders) =
+            (&self.world.cluster, self.dead_hosts(), self.world.holders());
+        let vacant = (0..).zip(holders).filter(|(_, host)| dead.contains(host));
+        let free =
+            (0..cluster.host_count()).filter(|it| !dead.contains(it) && !holders.contains(it));
+        let mut needs = Vec::from_iter(vacant.map(|(place, _)| cluster.slots(place)));
+        let mut offers = Vec::from_iter(free.map(|host| cluster.slots(host)));
+        [&mut needs, &mut offers].into_iter().for_each(|it| it.sort_unstable_by(|a, b| b.cmp(a)));
+        cluster.launchers.is_some()
+            && needs.len() <= offers.len()
+            && needs.iter().zip(offers).all(|(&need, offer)| need <= offer)
     }
 
     pub(super) fn dead(&self) -> BTreeSet<Rank> {
