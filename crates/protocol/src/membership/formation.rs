@@ -315,6 +315,20 @@ impl Membership {
         match &plan.aim {
             Aim::Run(view) if self.may_join(view) => {
                 tracing::debug!(?view.origin, "a run has formed");
+                match view
+                    .origin
+                    .state
+                    .filter(|_| view.replicas.as_ref().is_some_and(|it| it.ending().is_none()))
+                {
+                    Some(state) if view.origin.went_back => tracing::warn!(
+                        "a new run goes on after {} iterations. Any later ones were lost with their hosts",
+                        state.count
+                    ),
+                    Some(state) => {
+                        tracing::warn!("a new run goes on after {} iterations", state.count)
+                    }
+                    None => {}
+                }
                 self.local.remembers |= has_consented;
                 self.join(now, view.clone(), &plan.settings);
                 self.start = None;

@@ -1,0 +1,393 @@
+//! What the root of a formation makes of the offers: a run, a new seating, or a reason to wait.
+//!
+//! | the offers show | the plan |
+//! |---|---|
+//! | too many absent hosts: see [`Count`] | none |
+//! | no state, in a job that is new or has gone back | a run from nothing, once every rank has come |
+//! | every shard of the newest state, and that nothing newer can exist | a run from that state |
+//! | less, while an absent host or a rank may hold more | none, until `--give-up-after` |
+//! | every shard of the newest state that is known | a run from that state |
+//! | less, with `--restart-job` | a run from an older whole state, or else all ranks start again |
+//! | less | a run that only tells its ranks that the state is lost |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::count::Count;
+use super::plan::{Aim, Clocks, Context};
+use super::roster::{Entry, Offer, Offered};
+use crate::membership::deaths::Deaths;
+use crate::view::{Ending, Layout, Origin, Replicas, View};
+use crate::{
+    Bits, Generation, Head, Host, Need, Rank, Ranks, Seat, Seating, Settings, StateName, Time,
+};
+
+/// Hosts notice a stall at different times. A plan that would do without some waits until none has come for this long.
+pub const SETTLE: Duration = Duration::from_secs(1);
+
+/// If all voters of the stalled run have come, it is most likely about to go on by itself, as when a split has healed.
+/// It gets this long, which covers dialling every lane again.
+const RECOVERY: Duration = Duration::from_secs(3);
+
+/// The offers, sorted out.
+pub struct Planner<'a> {
+    pub now: Time,
+    pub cx: Context<'a>,
+    pub entries: &'a [Arc<Entry>],
+    pub clocks: &'a Clocks,
+    pub settings: &'a Settings,
+    pub layout: Arc<Layout>,
+    pub generation: Generation,
+    pub head: Head,
+    pub restarts: u32,
+    pub deaths: Deaths,
+    pub absent: Vec<Seat>,
+}
+
+/// The agent of each place.
+type Places<'a> = Vec<Option<&'a Entry>>;
+
+fn require(condition: bool, need: Need) -> Result<(), Need> {
+    condition.then_some(()).ok_or(need)
+}
+
+impl<'a> Planner<'a> {
+    pub fn aim(&self) -> Result<Aim, Need> {
+        let count = Count::new(&self.layout, self.settings);
+        require(count.outnumbers(self.absent.len()), Need::AbsentHosts)?;
+        match (self.head.state, self.settings.replica_size) {
+            (None, _) => self.begin(),
+            (Some(_), None) => self.end_plain_run(),
+            (Some(newest), Some(shards)) => self.go_on(newest, shards, &count),
+        }
+    }
+
+    /// A run from nothing needs every rank.
+    fn begin(&self) -> Result<Aim, Need> {
+        if let Some(launch) = self.cx.launch {
+            // All who have come may have just booted, while an absent host holds a whole replica.
+            let is_known = self.head.generation > 0;
+            require(is_known || self.have_lacked_all_for(launch.host_timeout), Need::Time)?;
+        }
+        let mut places = self.seat_holders(None);
+        self.seat_spares(&mut places, false)?;
+        require(places.iter().all(Option::is_some), Need::MoreHosts)?;
+        let is_as_told = |entry: &Entry| {
+            let place = places.iter().position(|it| it.is_some_and(|it| it.addr == entry.addr));
+            entry.offer.place == place.map(|place| place as Host) && self.is_up_to_date(entry)
+        };
+        if self.cx.launch.is_some() && !self.entries.iter().all(|entry| is_as_told(entry)) {
+            return Ok(Aim::Seat(self.seating(&places, self.restarts)));
+        }
+        let members = self.members(&places, |_| true);
+        require(members.len() == self.settings.world_size as usize, Need::Ranks)?;
+        let origin = self.origin(None, self.restarts > 0);
+        let view = self.view(&places, &members, origin);
+        Ok(Aim::Run(Arc::new(view.with_settings(self.settings))))
+    }
+
+    /// A plain job has no state to offer, so the only way on is to start all ranks again.
+    fn end_plain_run(&self) -> Result<Aim, Need> {
+        let launch = self.cx.launch.ok_or(Need::Ranks)?;
+        let is_broken = self.current().any(|entry| entry.offer.is_broken);
+        let votes = |entry: &Option<&Entry>| entry.is_some_and(|entry| entry.offer.votes);
+        if !is_broken {
+            require(self.have_lacked_all_for(launch.give_up_after), Need::State)?;
+            let could_recover = self.seat_holders(None).iter().all(votes);
+            require(!could_recover && self.has_been_calm_for(RECOVERY), Need::Time)?;
+        }
+        require(self.absent.is_empty() || self.has_been_calm_for(SETTLE), Need::Time)?;
+        require(self.entries.iter().all(|entry| entry.offer.departed_at.is_none()), Need::Ranks)?;
+        self.go_back()
+    }
+
+    fn go_back(&self) -> Result<Aim, Need> {
+        let mut places = self.seat_holders(None);
+        self.seat_spares(&mut places, true)?;
+        require(places.iter().all(Option::is_some), Need::MoreHosts)?;
+        Ok(Aim::Seat(self.seating(&places, self.restarts.saturating_add(1))))
+    }
+
+    fn go_on(&self, newest: StateName, shards: u32, count: &Count) -> Result<Aim, Need> {
+        let is_unsettled = self.entries.iter().any(|entry| self.is_unsettled(entry));
+        let is_complete = self.absent.is_empty() && !is_unsettled;
+        let is_over = self.current().any(|entry| entry.offer.is_over);
+        let all_vote = self.seat_holders(None).iter().all(|it| it.is_some_and(|it| it.offer.votes));
+        let calm = match (is_over, all_vote) {
+            (true, _) if is_complete => Duration::ZERO,
+            (false, true) => RECOVERY,
+            _ => SETTLE,
+        };
+        require(self.has_been_calm_for(calm), Need::Time)?;
+
+        // A rank may leave once it has the last commit, a moment before another host has that.
+        let departures = self.current().filter_map(|entry| entry.offer.departed_at);
+        let is_finishing = departures.max().is_some_and(|at| at.saturating_add(1) >= newest.count);
+        let may_go_back = self.cx.launch.is_some_and(|it| it.restarts_job)
+            && !is_finishing
+            && !self.has_trained(newest, shards);
+        if self.current().any(|entry| entry.offer.is_broken) {
+            return if may_go_back { self.go_back() } else { Ok(self.end(newest, shards)) };
+        }
+        let is_sure = self.without_memory() < count.to_commit || self.is_anchored(count);
+        if is_sure && self.is_whole(newest, shards) {
+            return self.resume(newest, shards, false);
+        }
+        let has_given_up =
+            self.cx.launch.is_some_and(|it| self.have_lacked_all_for(it.give_up_after));
+        require(is_complete || has_given_up, Need::State)?;
+        // Anything newer is dead or given up, so ending the job would only destroy the best state that there is.
+        if self.is_whole(newest, shards) {
+            return self.resume(newest, shards, true);
+        } else if !may_go_back {
+            return Ok(self.end(newest, shards));
+        }
+        let held = self.current().flat_map(|entry| &entry.offer.ranks);
+        let mut states = Vec::from_iter(held.filter_map(|it| it.holding.state));
+        states.sort_by_key(|&it| (!it.count, !it.generation, it.epoch, it.run));
+        states.dedup();
+        match states.into_iter().find(|&state| self.is_whole(state, shards)) {
+            Some(best) => self.resume(best, shards, true),
+            None => self.go_back(),
+        }
+    }
+
+    /// How many hosts may have voted for a commit of which no offer knows. If they were too few to commit, every commit had
+    /// a vote from some host that is here and remembers, so at most the last is unknown here.
+    fn without_memory(&self) -> usize {
+        let booted = self.entries.iter().filter(|entry| !self.remembers(entry));
+        let seat_of = |entry: &Entry| entry.offer.seat().or_else(|| entry.place_in(&self.layout));
+        let is_here = |seat| self.entries.iter().any(|it| seat_of(it) == Some(seat));
+        let is_long_dead = |seat| self.entries.iter().any(|it| it.offer.long_dead.contains(&seat));
+        let dead = self.deaths.seats().filter(|&it| !is_here(it) && !is_long_dead(it));
+        self.absent.len() + booted.count() + dead.count()
+    }
+
+    /// Whether the agents that are here show that the newest view is the last, and that they know of its commits.
+    fn is_anchored(&self, count: &Count) -> bool {
+        let in_run = || {
+            self.current()
+                .map(|it| &it.offer)
+                .filter(|it| it.known.generation == self.head.generation)
+        };
+        let newest = in_run().filter_map(|offer| offer.epoch).max();
+        let anchors =
+            Vec::from_iter(in_run().filter(|it| it.epoch == newest).filter_map(|it| it.anchor));
+        // No later view was chosen without half of the voters, and no later run has formed without so many hosts.
+        anchors.iter().any(|it| it.blocks_commits && 2 * anchors.len() >= it.voters as usize)
+            && !count.outnumbers(anchors.len())
+    }
+
+    /// A run whose members are the ranks that hold this state. All others are admitted later, and heal.
+    fn resume(&self, state: StateName, shards: u32, went_back: bool) -> Result<Aim, Need> {
+        let mut places = self.seat_holders(Some(state));
+        let spares_wait = self.seat_spares(&mut places, false);
+        let hosts = || (0..).zip(self.layout.hosts());
+        let vacant = || hosts().filter(|&(place, _)| places[place as usize].is_none());
+        let ranks_of = |places: &mut dyn Iterator<Item = (Host, &Vec<Rank>)>| -> Bits {
+            places.flat_map(|(_, ranks)| ranks).copied().collect()
+        };
+        let hostless = ranks_of(&mut vacant());
+        let replicas: Bits = hostless.iter().map(|rank| rank / shards).collect();
+        let Settings { world_size, max_missing, patience, .. } = *self.settings;
+        // The view has to be able to change, so it must be home to most of the ranks that may be alive.
+        let dead =
+            ranks_of(&mut vacant().filter(|&(it, _)| self.deaths.contains(self.seat_of(it))));
+        let housed = world_size - hostless.len();
+        let closed = if 2 * housed > world_size { Bits::default() } else { dead };
+        let missing = replicas.len() * shards;
+        if missing > max_missing || missing == world_size || 2 * housed <= world_size - closed.len()
+        {
+            return spares_wait.and(Err(Need::MoreHosts));
+        }
+        // A view change would leave a silent host out after `patience`, and costs less than a new run.
+        let is_due = |(place, _)| self.has_lacked_for(self.seat_of(place), patience + SETTLE);
+        require(vacant().all(is_due), Need::Time)?;
+
+        let members = self.members(&places, |rank| rank.holding.has(state));
+        let mut view = self.view(&places, &members, self.origin(Some(state), went_back));
+        let replicas = Replicas::first(self.shape(shards), &view.member_ranks(), None);
+        (view.unbroken, view.closed) = (Bits::default(), closed);
+        Ok(Aim::Run(Arc::new(view.with_state(state, replicas))))
+    }
+
+    /// A run that commits nothing, and tells every rank why.
+    fn end(&self, newest: StateName, shards: u32) -> Aim {
+        let has_finished = self.covers(shards, |offer| &offer.finished);
+        let ending = if has_finished { Ending::Finished } else { Ending::StateLost };
+        let places = self.seat_holders(Some(newest));
+        let origin = self.origin(Some(newest), false);
+        let view = self.view(&places, &self.members(&places, |_| true), origin);
+        let replicas = Replicas::first(self.shape(shards), &view.member_ranks(), Some(ending));
+        Aim::Run(Arc::new(view.with_state(newest, replicas)))
+    }
+
+    /// Whether all ranks that took part closed after the last commit, and failed only then.
+    fn has_trained(&self, newest: StateName, shards: u32) -> bool {
+        let closers: usize =
+            self.current().map(|entry| entry.offer.failed_after_closing.0.len()).sum();
+        let mut connected = self.current().flat_map(|entry| &entry.offer.ranks);
+        closers as u32 >= self.settings.world_size.saturating_sub(self.settings.max_missing)
+            && self.covers(shards, |offer| &offer.failed_after_closing)
+            && !connected.any(|rank| rank.holding.known.state == Some(newest))
+    }
+
+    /// Whether the ranks that the offers list in one field include every shard.
+    fn covers(&self, shards: u32, field: impl Fn(&Offer) -> &Ranks) -> bool {
+        let ranks = self.current().flat_map(|entry| &field(&entry.offer).0);
+        Bits::from_iter(ranks.map(|rank| rank % shards)).len() == shards
+    }
+
+    /// Gives each place to an agent that runs its ranks. Of two, the one that holds more of `state` wins.
+    fn seat_holders(&self, state: Option<StateName>) -> Places<'a> {
+        let merit = |entry: &Entry| {
+            let holds = |it: &&Offered| state.is_some_and(|state| it.holding.has(state));
+            let ranks = self.ranks_of(entry);
+            (
+                ranks.iter().filter(holds).count(),
+                self.is_up_to_date(entry),
+                entry.offer.votes,
+                ranks.len(),
+            )
+        };
+        let mut places: Places = vec![None; self.layout.hosts().len()];
+        for entry in self.entries {
+            if let Some(place) = entry.place_in(&self.layout).map(|it| &mut places[it as usize])
+                && place.is_none_or(|rival| merit(rival) < merit(entry))
+            {
+                *place = Some(entry);
+            }
+        }
+        places
+    }
+
+    /// Gives vacant places to agents that have none, and that hold no state unless `all_start_again`. Fails if some
+    /// place stays vacant only because its last host still has time to return.
+    fn seat_spares(&self, places: &mut Places<'a>, all_start_again: bool) -> Result<(), Need> {
+        let Some(launch) = self.cx.launch else { return Ok(()) };
+        let seated = BTreeSet::from_iter(places.iter().flatten().filter_map(|it| it.offer.seat()));
+        let is_free = |entry: &Entry| {
+            let holds = self.ranks_of(entry).iter().any(|it| it.holding.state.is_some());
+            all_start_again
+                || !holds && !entry.offer.is_unsettled && entry.offer.finished.0.is_empty()
+        };
+        let spares = self.entries.iter().filter(|entry| is_free(entry));
+        let mut spares =
+            BTreeMap::from_iter(spares.filter_map(|it| Some((it.offer.seat()?, &**it))));
+        spares.retain(|seat, _| !seated.contains(seat));
+        let mut outcome = Ok(());
+        for (place, agent) in (0..).zip(places).filter(|(_, agent)| agent.is_none()) {
+            let (last, needed) = (self.seat_of(place), launch.slots[place as usize]);
+            let slots = |seat: Seat| launch.slots.get(seat as usize).copied().unwrap_or(0);
+            let fit = spares.keys().copied().filter(|&seat| slots(seat) >= needed);
+            let Some(seat) = fit.min_by_key(|&seat| (seat != last, slots(seat))) else { continue };
+            match all_start_again || self.has_lacked_for(last, launch.host_timeout) {
+                true => *agent = spares.remove(&seat),
+                false => outcome = Err(Need::Time),
+            }
+        }
+        outcome
+    }
+
+    /// Whether the agents that would get places hold every shard of this state.
+    fn is_whole(&self, state: StateName, shards: u32) -> bool {
+        let holders = self.members(&self.seat_holders(Some(state)), |it| it.holding.has(state));
+        Bits::from_iter(holders.iter().map(|it| it.rank % shards)).len() == shards
+    }
+
+    /// The ranks that run in the places which their agents get, and that pass the test.
+    fn members(&self, places: &Places<'a>, test: impl Fn(&Offered) -> bool) -> Vec<&'a Offered> {
+        let seated = (0..).zip(places).filter_map(|(place, entry)| Some((place, (*entry)?)));
+        let ranks = seated.flat_map(|(place, entry)| {
+            self.ranks_of(entry).iter().filter(move |it| self.layout.home(it.rank) == place)
+        });
+        ranks.filter(|it| test(it)).collect()
+    }
+
+    fn view(&self, places: &Places, members: &[&Offered], origin: Origin) -> View {
+        let agents = places.iter().map(|entry| entry.map(|entry| entry.addr.clone())).collect();
+        let members = members.iter().map(|it| (it.rank, it.incarnation));
+        View::of_origin(
+            origin,
+            self.layout.clone(),
+            agents,
+            members,
+            self.seating(places, self.restarts),
+        )
+    }
+
+    fn origin(&self, state: Option<StateName>, went_back: bool) -> Origin {
+        // An absent host may know of one more view than any that is here.
+        let last = self.entries.iter().filter_map(|entry| entry.offer.epoch).max();
+        let epoch = last.map_or(0, |last| last.saturating_add(2));
+        Origin { generation: self.generation, epoch, state, went_back }
+    }
+
+    fn seating(&self, places: &Places, restarts: u32) -> Seating {
+        let seat = |(place, entry): (Host, &Option<&Entry>)| {
+            entry.and_then(|entry| entry.offer.seat()).unwrap_or(self.seat_of(place))
+        };
+        Seating { restarts, seats: (0..).zip(places).map(seat).collect() }
+    }
+
+    fn shape(&self, shards: u32) -> (u32, u32, u32) {
+        (self.settings.world_size, shards, self.settings.max_missing)
+    }
+
+    /// The seat that had a place last.
+    fn seat_of(&self, place: Host) -> Seat {
+        self.cx.seating.and_then(|it| it.seats.get(place as usize).copied()).unwrap_or(place)
+    }
+
+    /// Whether an agent has followed the job each time that it went back, and has the job's settings if it has any.
+    fn is_up_to_date(&self, entry: &Entry) -> bool {
+        entry.offer.launch.is_none_or(|launch| launch.restarts == self.restarts)
+            && entry.offer.settings.as_ref().is_none_or(|settings| settings == self.settings)
+    }
+
+    /// The agents that know of the newest run.
+    fn current(&self) -> impl Iterator<Item = &'a Entry> {
+        let is_current = |entry: &&Entry| {
+            self.is_up_to_date(entry)
+                && (entry.offer.known.generation == self.head.generation || !entry.offer.is_broken)
+        };
+        self.entries.iter().map(|entry| &**entry).filter(is_current)
+    }
+
+    fn ranks_of(&self, entry: &'a Entry) -> &'a [Offered] {
+        let fits = entry.offer.ranks.last().is_none_or(|it| it.rank < self.settings.world_size);
+        if fits && self.is_up_to_date(entry) { &entry.offer.ranks } else { &[] }
+    }
+
+    /// Whether all ranks of an agent's place have come to it, and pass the test.
+    fn has_all_ranks(&self, entry: &'a Entry, test: impl Fn(&Offered) -> bool) -> bool {
+        let place = entry.place_in(&self.layout).map(|it| &self.layout.hosts()[it as usize]);
+        let ranks = self.ranks_of(entry).iter().filter(|it| test(it));
+        place.is_some_and(|place| ranks.count() == place.len())
+    }
+
+    /// Whether the agent or its ranks would know of any commit that their host has voted for, or of the one before it.
+    fn remembers(&self, entry: &'a Entry) -> bool {
+        entry.offer.remembers || self.has_all_ranks(entry, |it| it.holding.known.generation > 0)
+    }
+
+    /// Whether some rank of this agent's may hold a state, or have finished, without its knowing.
+    fn is_unsettled(&self, entry: &'a Entry) -> bool {
+        let has_no_witness = entry.offer.launch.is_none() && entry.offer.place.is_none();
+        entry.offer.is_unsettled || has_no_witness && !self.has_all_ranks(entry, |_| true)
+    }
+
+    fn has_lacked_for(&self, seat: Seat, time: Duration) -> bool {
+        let since = self.clocks.lacking.get(&seat).filter(|_| self.absent.contains(&seat));
+        since.is_none_or(|&since| self.now - since >= time)
+    }
+
+    fn have_lacked_all_for(&self, time: Duration) -> bool {
+        self.clocks.lacking.values().all(|&since| self.now - since >= time)
+    }
+
+    fn has_been_calm_for(&self, time: Duration) -> bool {
+        self.now - self.clocks.agents.1 >= time
+    }
+}
