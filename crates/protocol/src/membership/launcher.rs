@@ -175,6 +175,11 @@ impl Membership {
         self.local.post.iter().flat_map(|post| post.survivors().map(|rank| (rank, post.began)))
     }
 
+    /// Whether the job is transactional, or not yet known to be plain.
+    pub fn may_have_state(&self) -> bool {
+        self.local.may_have_state()
+    }
+
     /// The spares that answer and have no place, as far as this agent knows.
     pub fn spares(&self) -> Vec<Seat> {
         self.run.as_ref().map_or(Vec::new(), |run| run.spares(&self.local))
@@ -207,7 +212,12 @@ impl Membership {
                     tracing::warn!("{stall}");
                 }
             }
-            (Some(stall), logged) => *logged = Some((stall, now + LOG_AFTER)),
+            (Some(stall), logged) => {
+                // A silence that is shorter than `patience` is one that the user expects.
+                let is_silence = stall.need == Need::MoreHosts && !stall.absent.is_empty();
+                let patience = if is_silence { self.local.settings.patience } else { LOG_AFTER };
+                *logged = Some((stall, now + patience.max(LOG_AFTER)));
+            }
         }
     }
 
