@@ -251,7 +251,7 @@ impl Membership {
         let post = self.local.post.as_ref()?;
         if let Some(run) = &self.run {
             let (view, departed) = (run.view(), run.departures.ranks());
-            let committed = self.local.known.state.map_or(0, |state| state.count);
+            let committed = self.commits_at_the_end();
             let has_left = |ranks: &Vec<Rank>| ranks.iter().all(|&rank| departed.contains(rank));
             let has_finished = match &view.replicas {
                 Some(replicas) => {

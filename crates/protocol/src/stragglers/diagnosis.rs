@@ -119,8 +119,7 @@ impl<M: Memory> Snapshot<'_, M> {
     /// The error for a rank that waits to enter an iteration, if the job is stalled for ranks that have left for good.
     pub fn entry_denial(&self, now: Time, rank: Rank) -> Option<Fault> {
         if self.membership.has_finished_without_quorum(now) {
-            let committed = self.collectives.logs().get(&GroupId::COMMITS)?.completed;
-            return Some(Fault::Finished { committed });
+            return Some(Fault::Finished { committed: self.membership.commits_at_the_end() });
         }
         // A rank without the state may only have missed the end of the job, and will hear of that once all have left.
         let replicas = self.collectives.view()?.replicas.as_ref()?;

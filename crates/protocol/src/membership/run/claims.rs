@@ -106,7 +106,7 @@ impl Run {
     fn tell_guest(&self, guest: &PeerAddress, answer: Body, out: &mut Actions) {
         let is_ending = self.has_finished() || self.view().replicas.is_none();
         if is_ending && !self.departures.ranks().is_empty() {
-            out.send(guest, Body::Departed(self.departures.counts().clone()));
+            out.send(guest, Body::Departed(self.departures.counts().clone(), self.heard_commits));
         }
         out.send(guest, answer);
     }

@@ -20,7 +20,7 @@ use super::voter::Voter;
 use super::watch::Watch;
 use super::{Action, Bits, Change, ChangeRequests, Voters, Waiting};
 use crate::view::View;
-use crate::{AgentId, Assignment, Fault, Host, PeerAddress, Rank, Step, Time};
+use crate::{AgentId, Assignment, Fault, Host, MAX_STEPS, PeerAddress, Rank, Step, Time};
 
 /// The least time between two requests for a newer view, which can be large.
 const FETCH_GAP: Duration = Duration::from_millis(100);
@@ -64,6 +64,8 @@ pub(super) struct Run {
     pub departures: Departures,
     /// How many commits this agent knew of when it last heard that a rank had left for good.
     pub departed_at: Option<Step>,
+    /// The most commits that this agent knew of, or was told of, as ranks left.
+    pub heard_commits: Step,
     watch: Watch,
     /// As of the last review.
     pub condition: Condition,
@@ -99,6 +101,7 @@ impl Run {
             fetch_at: now,
             departed_at: last.as_ref().and_then(|last| last.departed_at),
             departures: last.map(|last| last.departures).unwrap_or_default(),
+            heard_commits: 0,
             watch: Watch::default(),
             condition: Condition::Well,
             has_new_view: true,
@@ -222,7 +225,9 @@ impl Run {
     pub fn end_for_outsiders(&self, now: Time) -> Option<Fault> {
         let view =
             Some(self.view()).filter(|_| !self.admitted && self.found_at + SILENCE <= now)?;
-        let finished = self.has_finished().then_some(Fault::Finished { committed: view.commits() });
+        let finished = self
+            .has_finished()
+            .then_some(Fault::Finished { committed: view.commits().max(self.heard_commits) });
         finished.or_else(|| view.replicas.as_ref()?.fault(view.commits()))
     }
 
@@ -312,7 +317,8 @@ impl Run {
                     self.install(now, new, None, local, out);
                 }
             }
-            Body::Departed(mut counts) => {
+            Body::Departed(mut counts, commits) => {
+                self.heard_commits = self.heard_commits.max(commits.min(MAX_STEPS));
                 counts.retain(|&rank, _| rank < local.settings.world_size);
                 self.departures.merge(counts);
             }
@@ -357,11 +363,15 @@ impl Run {
             self.departures.set(local.ranks.incarnations.keys().copied(), false);
         }
         if self.departures.take_news() {
-            self.departed_at = Some(local.known.state.map_or(0, |state| state.count));
+            let commits = local.known.state.map_or(0, |state| state.count);
+            (self.departed_at, self.heard_commits) =
+                (Some(commits), self.heard_commits.max(commits));
         }
         if let Some(counts) = self.departures.poll(now) {
             let peers = self.neighbours().chain(self.watch.guests());
-            peers.for_each(|addr| out.send(addr, Body::Departed(counts.clone())));
+            peers.for_each(|addr| {
+                out.send(addr, Body::Departed(counts.clone(), self.heard_commits))
+            });
         }
         let view = self.view().clone();
         match &mut self.role {
