@@ -61,7 +61,8 @@ def test_the_launcher_kills_the_agent_of_a_rank_that_has_closed(launch, layout):
 @pytest.mark.parametrize("with_agent", [False, True])
 @pytest.mark.parametrize("layout", LAYOUTS[1:])
 def test_a_rank_dies_where_no_replacement_can_enter(launch, layout, with_agent):
-    job = launch(layout, replacements=False, **NEVER)
+    # An agent's death that nobody has seen looks like a firewall, which gets `patience`.
+    job = launch(layout, replacements=False, timeout="1h", patience="2s" if with_agent else "1h")
     job.run(step)
     if with_agent:
         kill_agent(job, job.agent(1))
@@ -147,12 +148,13 @@ def test_an_iteration_is_entered_again_once_the_ranks_that_left_are_replaced(lau
     assert training.assert_same_state(job) == [[]] * 4
 
 
-@pytest.mark.parametrize("waits_for", ["a step", "a call", "its vote"])
-def test_a_host_that_wakes_after_the_job_has_ended_does_not_wait_for_it(launch, waits_for):
+@pytest.mark.parametrize("waits_for", ["a step", "a call"])
+def test_a_host_that_wakes_after_the_job_has_ended_gets_an_error_at_its_timeout(launch, waits_for):
+    """It can't tell the end from a firewall, behind which the others may be going on."""
     size, work = (None, step) if waits_for == "a step" else (1, training.iterate)
-    job = launch([[0], [1], [2]], replica_size=size, max_missing=1, patience="2s", timeout="1h")
+    job = launch([[0], [1], [2]], replica_size=size, max_missing=1, patience="2s", timeout="10s")
     if size:
-        job.run(training.start([None] if waits_for == "a call" else []))
+        job.run(training.start([None]))
     agent = job.agent(1)
     pause(agent)
     job.run(work, [0, 2])
@@ -161,7 +163,7 @@ def test_a_host_that_wakes_after_the_job_has_ended_does_not_wait_for_it(launch, 
     os.kill(agent, signal.SIGCONT)
     for _ in range(2):
         job[1].start(work)
-        assert job[1].error(driftsum.NoQuorum, "has finished").ranks == [0, 2]
+        assert job[1].error(driftsum.NoQuorum).ranks == [0, 2]
 
 
 def test_a_replacement_does_not_wait_for_a_job_that_has_ended_without_a_quorum(launch):
@@ -178,7 +180,7 @@ def test_a_replacement_does_not_wait_for_a_job_that_has_ended_without_a_quorum(l
     replacement.start_init()
     until(lambda: "has not admitted" in ask(job, 2).stdout)
     job.run(lambda comm: comm.close(), [0, 1, 2])
-    replacement.error(driftsum.NoQuorum, "has finished")
+    replacement.error(driftsum.Closed, "has finished, after 2 iterations")
 
 
 def test_a_restarted_rank_is_not_told_what_was_meant_for_its_predecessor(launch):

@@ -117,17 +117,20 @@ def test_rejoin_raises_if_the_run_was_lost_with_every_agent(launch):
     assert [report.step for report in job.run(step)] == [0, 0]
 
 
-@pytest.mark.parametrize("restarted", [[], [1]], ids=["both_survive", "one_is_restarted"])
-def test_entering_raises_if_the_run_was_lost_with_every_agent(launch, restarted):
-    job = launch([[0, 1]], replica_size=1, max_missing=1)
+def lose_a_shard_with_every_agent(launch):
+    job = launch([[0, 1]], replica_size=2, timeout="1h")
     job.run(training.start())
     job.run(training.iterate)
     os.kill(job.agent(0), signal.SIGKILL)
     job[0].start(training.iterate)
-    for rank in restarted:
-        job[rank].kill()
-        job.restart(rank)
-        job[rank].run(training.start())
+    job[1].kill()
+    job.restart(1)
+    return job
+
+
+def test_entering_raises_if_a_shard_was_lost_with_every_agent(launch):
+    job = lose_a_shard_with_every_agent(launch)
+    job[1].run(training.start())
     job[1].start(training.iterate)
     for rank in (0, 1):
         job[rank].error(driftsum.StateLost, "checkpoint")
@@ -139,13 +142,7 @@ def test_entering_raises_if_the_run_was_lost_with_every_agent(launch, restarted)
 
 
 def test_the_set_up_calls_of_a_job_restarted_around_a_survivor_hear_of_the_loss(launch):
-    job = launch([[0, 1]], replica_size=1, max_missing=1, timeout="1h")
-    job.run(training.start())
-    job.run(training.iterate)
-    os.kill(job.agent(0), signal.SIGKILL)
-    job[0].start(training.iterate)
-    job[1].kill()
-    job.restart(1)
+    job = lose_a_shard_with_every_agent(launch)
     job[1].start(step)
     for rank in (0, 1):
         job[rank].error(driftsum.StateLost, "checkpoint")
@@ -186,7 +183,7 @@ def test_a_newcomer_outlives_the_agent_through_which_its_state_was_to_come(launc
 
 
 @pytest.mark.parametrize("is_waiting", [False, True])
-def test_a_rank_that_wants_state_hears_at_once_that_it_is_lost(launch, is_waiting):
+def test_ranks_that_want_state_get_it_from_a_rank_whose_agent_has_died(launch, is_waiting):
     job = launch([[0], [1], [2]], replica_size=1, max_missing=2, timeout="1h")
     job.run(training.start())
     job.run(training.iterate)
@@ -197,14 +194,11 @@ def test_a_rank_that_wants_state_hears_at_once_that_it_is_lost(launch, is_waitin
     job.restart(1, 2)
     job.run(training.start(), [1, 2])
     # Rank 0 enters no iteration, so it gives its state to nobody.
-    if is_waiting:
-        job[1].start(training.iterate)
+    job.start(training.until_whole, [1] if is_waiting else [])
     os.kill(agent, signal.SIGKILL)
-    job[2].start(training.iterate)
-    job[2].error(driftsum.StateLost)
-    if not is_waiting:
-        job[1].start(training.iterate)
-    job[1].error(driftsum.StateLost)
+    job.start(training.until_whole, [0, 2] if is_waiting else None)
+    job.results()
+    assert assert_same_state(job)[:2] == [[], [1, 2]]
 
 
 def test_a_newcomer_whose_agent_does_not_answer_has_its_groups_and_may_enter_again(launch):

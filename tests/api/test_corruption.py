@@ -50,9 +50,9 @@ def flip(pid, addresses):
             os.pwrite(memory.fileno(), bytes([byte ^ 1]), address)
 
 
-def flip_in_the_middle(pid, value, shared):
+def flip_in_the_middle(pid, value, shared, share=0.5):
     found = places(pid, value, shared)
-    flip(pid, [found[len(found) // 2]])
+    flip(pid, [found[int(len(found) * share)]])
 
 
 @pytest.fixture
@@ -66,7 +66,11 @@ def start(launch, tmp_path):
     def start(layout, **settings):
         job = launch(layout, init=False, **settings)
         job[0].run(adopt)
-        job.init()
+        # Any rank of the host would start the agent, if it came first.
+        job[0].start_init()
+        until(lambda: len(job.agents()) > 0)
+        job.init(rank for ranks in layout for rank in ranks if rank)
+        job[0].result()
         return job
 
     return start
@@ -122,7 +126,9 @@ def test_a_flip_in_the_copy_of_an_input_fails_the_call_everywhere(start, assert_
     job = start([[0], [1]], timeout=10)
     pause(agent := job.agent(0))
     job.run(lambda comm: begin(comm, collective))
-    flip_in_the_middle(job[0].process.pid, VALUES[0], shared=True)
+    # Rank 1 may rightly get its part of a reduce_scatter if the flip is in the other.
+    share = 0.75 if collective == "reduce_scatter" else 0.5
+    flip_in_the_middle(job[0].process.pid, VALUES[0], shared=True, share=share)
     os.kill(agent, signal.SIGCONT)
     assert job.run(fail)[0][0] is driftsum.AgentLost
     assert_ended(job, agent, CORRUPT, "memory is corrupt: the copy of a rank's input")

@@ -415,8 +415,7 @@ impl<M: Simulated> Process<M> {
     }
 
     fn begin_incarnation(&mut self, activity: Activity) {
-        (self.activity, self.incarnation) =
-            (activity, Incarnation(self.rng.next_u64()));
+        (self.activity, self.incarnation) = (activity, Incarnation(self.rng.next_u64()));
         tracing::debug!("goes on as {:02x}", self.incarnation.0 as u8);
         (self.attempt, self.calls) = (self.attempt.filter(|_| self.has_voted()), Calls::new(0));
         self.delayed.clear();
