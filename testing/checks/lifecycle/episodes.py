@@ -193,7 +193,8 @@ class Episodes:
         def left() -> list[int]:
             return [host for host in hosts if site.machines[host].processes()]
 
-        site.wait(ALLOWANCE, until=lambda: not left())
+        # A host that has come too late for the verdict looks for its job until `timeout`.
+        site.wait(ALLOWANCE + site.is_lost * self.job.timeout, until=lambda: not left())
         site.watch()
         site.note("swept", hosts=hosts, left=left())
 

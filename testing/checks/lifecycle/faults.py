@@ -51,7 +51,7 @@ def power_cut(site: Site, hosts: list[int], seconds: float) -> Fault:
         yield seconds
         for host in hosts:
             site.wait(5, until=lambda host=host: host not in site.launchers)  # type: ignore[misc]
-            if not site.is_ending:
+            if not site.is_lost:
                 site.boot(host)
 
 
@@ -83,7 +83,7 @@ def end_launcher(site: Site, host: int, is_drain: bool, seconds: float) -> Fault
             yield 0.1
         if site.launchers.get(host) is launcher:
             site.note("outlived_its_signal", host=host)
-        elif host not in site.launchers and not site.machines[host].scrapped:
+        elif not (host in site.launchers or site.machines[host].scrapped or site.is_lost):
             site.launch(host)
 
 

@@ -224,7 +224,9 @@ def wrong_deaths(history: History) -> Findings:
         if at == float("inf") or life.first("finished"):
             continue
         # A rank that was just starting when its host was lost may be in no fault's list.
-        was_killed = any(life.pid in it.get("kills", []) for it in history.faults) or any(
+        was_killed = any(
+            life.pid in it.get("kills", []) and it["at"] < at for it in history.faults
+        ) or any(
             life.host in it.get("boots", []) and life.born - 5 < it["at"] < at
             for it in history.faults
         )
