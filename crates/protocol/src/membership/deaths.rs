@@ -45,6 +45,11 @@ impl Deaths {
         self.contains(seat) && self.0[&seat].agent.is_none_or(|dead| dead == agent)
     }
 
+    /// Whether this agent is said to be dead.
+    pub fn accuses(&self, agent: AgentId) -> bool {
+        self.0.values().any(|word| word.count % 2 == 1 && word.agent == Some(agent))
+    }
+
     pub fn declare(&mut self, seat: Seat, agent: Option<AgentId>) {
         let word = self.0.entry(seat).or_default();
         *word = Word { count: word.count.saturating_add(1) | 1, agent };
@@ -71,5 +76,23 @@ impl Deaths {
             }
         }
         is_news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_another_agent_brings_a_seat_back() {
+        let mut deaths = Deaths::default();
+        deaths.declare(3, Some(AgentId(1)));
+        let stale = deaths.clone();
+        assert!(!deaths.handle_alive(3, AgentId(1)) && deaths.contains(3));
+        assert!(deaths.handle_alive(3, AgentId(2)) && !deaths.contains(3));
+        assert!(!deaths.merge(&stale) && !deaths.contains(3));
+        deaths.declare(3, Some(AgentId(2)));
+        assert_eq!(Vec::from_iter(deaths.seats()), [3]);
+        assert_eq!(deaths.unchanged_since(&stale).count(), 0);
     }
 }

@@ -34,10 +34,12 @@ impl Membership {
             return Orders { assignment: self.last_assignment.clone(), ..Orders::default() };
         };
         // The launcher is told of changes, and the count of commits changes too often.
-        let known = self.run.as_ref().map_or(self.local.known, |run| run.view().head());
+        let placed = self.run.as_ref().filter(|_| post.place().is_some());
+        let known = placed.map_or(self.local.known, |run| run.view().head());
         let record = Record {
             assignment: post.assignment.clone(),
             known,
+            remembers: self.local.remembers && post.place().is_none(),
             settings: Some(self.local.settings.clone()).filter(|_| known.generation > 0),
             finished: post.finished.iter().copied().collect(),
         };
@@ -225,10 +227,18 @@ impl Membership {
     pub(super) fn review_post(&mut self, now: Time) {
         let stall = self.stall(now);
         let lacks_only_ranks = stall.as_ref().is_some_and(|stall| stall.need == Need::Ranks);
+        let lacks_only_time = stall.as_ref().is_some_and(|stall| match stall.need {
+            Need::Time => true,
+            Need::MoreHosts => self.start.is_none() && !self.spares().is_empty(),
+            _ => false,
+        });
         let Some(post) = &mut self.local.post else { return };
         post.unsettled.retain(|_, until| now < *until);
         let is_well = |condition| condition == Condition::Well && stall.is_none();
-        if lacks_only_ranks || self.run.as_ref().is_some_and(|run| is_well(run.condition)) {
+        if lacks_only_ranks
+            || lacks_only_time
+            || self.run.as_ref().is_some_and(|run| is_well(run.condition))
+        {
             post.hope_at = now;
         }
         if post.assignment.is_none() && (lacks_only_ranks || post.began + FIRST_LOOK <= now) {

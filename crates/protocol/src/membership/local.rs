@@ -46,7 +46,7 @@ impl Local {
             expects_replacements: true,
             post: config.launch.clone().map(|launch| Post::new(now, launch)),
             known: record.map(|record| record.known).unwrap_or_default(),
-            remembers: false,
+            remembers: record.is_some_and(|record| record.remembers),
             since_start: Milestone::default(),
             deaths: Deaths::default(),
             outlived: Deaths::default(),

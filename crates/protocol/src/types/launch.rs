@@ -65,6 +65,8 @@ pub struct Record {
     pub(crate) assignment: Option<Assignment>,
     pub(crate) known: Head,
     pub(crate) settings: Option<Settings>,
+    /// The host is a spare, and has voted for no commit after `known`.
+    pub(crate) remembers: bool,
     /// The local ranks that have left for good.
     pub(crate) finished: Ranks,
 }

@@ -110,3 +110,52 @@ impl Pledges {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::Aim;
+    use super::*;
+    use crate::{Seating, Settings};
+
+    const OTHER: AgentId = AgentId(2);
+
+    /// A plan that relies on version 5 of the other agent's offer.
+    fn plan(generation: Generation) -> Arc<Plan> {
+        let rails = ["127.0.0.1:1".parse().unwrap()].into();
+        let author = PeerAddress { id: AgentId(1), rack: None, order: Default::default(), rails };
+        let patience = Default::default();
+        let settings = Settings {
+            world_size: 2,
+            max_missing: 0,
+            patience,
+            max_slowdown: None,
+            replica_size: None,
+        };
+        let (offers, aim) = (vec![(AgentId(1), 1), (OTHER, 5)], Aim::Seat(Seating::default()));
+        Arc::new(Plan { id: generation.into(), generation, author, offers, settings, aim })
+    }
+
+    #[test]
+    fn a_consent_rules_out_older_plans_and_runs() {
+        let mut pledges = Pledges::default();
+        assert!(pledges.consent(&plan(3)) && pledges.consent(&plan(3)));
+        assert_eq!(pledges.announced(), 0, "the offer must stay as the plan has it");
+        assert!(!pledges.consent(&plan(2)) && pledges.announced() == 3);
+        assert!(!pledges.allow(2) && pledges.allow(3));
+    }
+
+    #[test]
+    fn only_an_agent_that_will_never_consent_frees_another() {
+        let is_freed_by = |agent, floor, promised, version| {
+            let mut pledges = Pledges::default();
+            pledges.consent(&plan(3));
+            pledges.handle_unbound(agent, Unbound { floor, promised, version });
+            !pledges.is_bound()
+        };
+        assert!(is_freed_by(OTHER, 1, 1, 6), "its offer has changed");
+        assert!(is_freed_by(OTHER, 1, 3, 5), "it has seen the plan fail");
+        assert!(!is_freed_by(OTHER, 1, 1, 5), "it may yet consent");
+        assert!(!is_freed_by(OTHER, 3, 3, 6), "it may be in the plan's run");
+        assert!(!is_freed_by(AgentId(9), 1, 3, 6), "the plan doesn't need it");
+    }
+}
