@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::view::{Ending, View};
-use driftsum_protocol::{Host, Rank, StateName, Step, Time};
+use driftsum_protocol::{Rank, StateName, Step, Time};
 
 use super::causes::Causes;
 use super::iterations::{Context, Iterations};
@@ -181,16 +181,23 @@ impl History {
         }
         let is_unseen = processes.iter().all(|it| it.holding().known.state != Some(tip));
         let was_in_flight = origin.state.is_some_and(|it| before.has(it)) && count + 1 == tip.count;
-        if was_in_flight && is_unseen && !origin.went_back {
+        if was_in_flight && is_unseen {
             mark("a run repeats an iteration that none of its hosts saw commit".into());
             return Ok(());
         }
         let may_go_back = world.cluster.launchers.as_ref().is_some_and(|it| it.restarts_job);
         let is_new_to_all =
             origin.state.is_none() && processes.iter().all(|it| it.committed() == 0);
-        require(origin.went_back && may_go_back || is_new_to_all, Rule::OneRun, || {
-            format!("the history forks: {origin:?} follows {tip:?}")
-        })?;
+        // Without `--restart-job`, it passes over only commits that none of its ranks has seen.
+        let is_newest_known = origin.state.is_some()
+            && processes
+                .iter()
+                .all(|it| it.holding().known.state.is_none_or(|it| it.count <= count));
+        require(
+            origin.went_back && (may_go_back || is_newest_known) || is_new_to_all,
+            Rule::OneRun,
+            || format!("the history forks: {origin:?} follows {tip:?}"),
+        )?;
         // Hosts that have all just booted can't know of the job. They wait only `--host-timeout` for one that does.
         let wait = world.cluster.launchers.as_ref().filter(|_| !origin.went_back);
         self.check_loss(facts, previous, count, wait.map(|it| it.host_timeout))?;
@@ -202,27 +209,8 @@ impl History {
         Ok(())
     }
 
-    /// Somebody has been told that the state is lost. Either it is, or hosts that were enough to commit have forgotten whether
-    /// they made a newer one, so that going on might be going back.
+    /// Somebody has been told that the state is lost, so it must be.
     pub fn check_lost(&mut self, facts: Facts, run: u64) -> Verdict {
-        let (world, record) = (facts.world, self.find(run).expect("it was seen"));
-        let has_forgotten = |&host: &Host| {
-            let agent =
-                world.agent(host).filter(|_| world.agent_started(host) > Some(record.formed));
-            let mut own = world.processes().filter(|it| it.0.0 == host).peekable();
-            let do_ranks_remember = own.peek().is_some() && own.all(|(_, it)| it.has_run());
-            world.agent(host).is_none()
-                || !do_ranks_remember
-                    && agent.is_some_and(|agent| {
-                        record.views.since(0).iter().all(|it| it.host_of(agent).is_none())
-                    })
-        };
-        if (0..world.cluster.host_count()).filter(has_forgotten).count() as u32
-            >= world.cluster.hosts_to_commit()
-        {
-            mark("the hosts that have booted were enough to commit".into());
-            self.abandoned = Some(run);
-        }
         let newest = self.find(run).expect("it was seen").iterations.commits();
         self.check_loss(facts, run, newest.saturating_sub(1), None)
     }

@@ -175,6 +175,13 @@ impl<M: Simulated> Process<M> {
         self.participant.committed()
     }
 
+    /// Whether it waits for calls, none of which this rank takes part in.
+    pub fn is_held_up_apart_from(&self, rank: Rank, program: &Program) -> bool {
+        let mut groups =
+            self.calls.unanswered().map(|(_, call)| &program.groups[call.step.group]).peekable();
+        groups.peek().is_some() && groups.all(|group| group.index_of(rank).is_none())
+    }
+
     pub fn is_disconnected(&self) -> bool {
         self.is_disconnected
     }

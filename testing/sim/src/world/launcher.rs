@@ -66,6 +66,15 @@ impl<M: Simulated> World<M> {
         Some(&self.machines[host as usize].launcher.as_ref()?.orders)
     }
 
+    /// Whether some launcher has been told not to replace a rank that has failed.
+    pub fn awaits_a_whole_restart(&self) -> bool {
+        let machines = self
+            .machines
+            .iter()
+            .filter(|it| it.launcher.as_ref().is_some_and(|it| it.exits.is_empty()));
+        machines.flat_map(|it| it.slots.values()).any(|slot| slot.has_left && !slot.finished)
+    }
+
     /// The highest `DRIFTSUM_RUN` that any launcher has been given.
     pub fn orders_restarts(&self) -> u32 {
         self.machines.iter().map(|it| it.restarts).max().unwrap_or(0)

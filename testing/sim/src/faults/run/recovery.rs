@@ -9,8 +9,10 @@ use driftsum_protocol::{Host, Rank};
 
 use super::{Phase, Runner};
 use crate::faults::endings;
+use crate::memory::symbolic::Symbolic;
+use crate::rank::Process;
 use crate::trace::mark;
-use crate::world::{InjectedFault, Launchers};
+use crate::world::{InjectedFault, Launchers, Site};
 
 /// A job is left to give up by itself only if that takes no longer than this.
 const LONGEST_GIVING_UP: Duration = Duration::from_secs(20);
@@ -49,11 +51,7 @@ impl Runner {
         };
         for (id, fault) in self.active.clone() {
             let ends = match fault {
-                InjectedFault::HangRank(rank) => {
-                    self.may_be_the_last_copy(rank)
-                        || self.may_be_starting(rank)
-                        || self.hangs_with_others(rank)
-                }
+                InjectedFault::HangRank(rank) => !self.must_be_killed(rank),
                 _ => needs_the_dead,
             };
             if ends {
@@ -135,25 +133,28 @@ impl Runner {
         2 * launchers.host_timeout + giving_up
     }
 
-    /// Ranks that are late together may all be in one long computation, so a rank's clock runs only once most have called.
-    fn hangs_with_others(&self, rank: Rank) -> bool {
-        (0..self.world.cluster.settings.world_size).any(|it| it != rank && self.world.hangs(it))
-    }
-
-    /// A process that has yet to be a member of the newest run may be loading its data, for however long.
-    fn may_be_starting(&self, rank: Rank) -> bool {
-        let views = self.history.current(&self.world).map_or(&[][..], |it| it.views.since(0));
-        views.iter().all(|view| self.world.member(view, rank).is_none())
-    }
-
-    fn may_be_the_last_copy(&self, rank: Rank) -> bool {
-        let Some(size) = self.world.cluster.settings.replica_size else { return false };
-        !self.world.processes().any(|((_, other), process)| {
-            other % size == rank % size
-                && !self.world.hangs(other)
-                && self.holds_state(other)
-                && self.history.is_newest(&self.world, other, process.copy())
-        })
+    /// Whether the job can know both that a stuck rank hangs, and that it can do without that rank's state.
+    fn must_be_killed(&self, rank: Rank) -> bool {
+        let world = &self.world;
+        let (Some(view), Some(record)) = (world.view(), self.history.current(world)) else {
+            return false;
+        };
+        // A process that has yet to be a member may be loading its data, and ranks that are late together may be computing.
+        let has_begun = record.views.since(0).iter().any(|view| world.member(view, rank).is_some());
+        let is_alone =
+            (0..world.cluster.settings.world_size).all(|it| it == rank || !world.hangs(it));
+        // Only a rank that waits for it, or goes on without it, is known not to hang too.
+        let size = world.cluster.settings.replica_size.unwrap_or(1);
+        let stands_in = |((_, other), process): (Site, &Process<Symbolic>)| {
+            let holds = view.replicas.is_none()
+                || self.holds_state(other) && self.history.is_newest(world, other, process.copy());
+            other != rank
+                && other % size == rank % size
+                && holds
+                && (!view.has(rank) || !process.is_held_up_apart_from(rank, &world.program))
+        };
+        let is_stalled = (0..world.cluster.host_count()).any(|host| world.stall(host).is_some());
+        has_begun && is_alone && !is_stalled && world.processes().any(stands_in)
     }
 
     fn dead_hosts(&self) -> BTreeSet<Host> {
@@ -210,6 +211,7 @@ impl Runner {
         (0..cluster.host_count()).any(|host| self.world.view_of(host).is_some())
             && (self.cannot_form_again() || endings::has_quorum(&self.world))
             && !self.are_agents_in_doubt()
+            && !self.world.awaits_a_whole_restart()
             && out.len() <= cluster.settings.max_missing as usize
             && 2 * ranks_on_dead_hosts < cluster.settings.world_size as usize
             && (cluster.launchers.is_some() || !is_gone(&&cluster.hosts[cluster.seeds[0] as usize]))
