@@ -8,24 +8,6 @@ use driftsum_protocol::{Group, Rank};
 use crate::failures::{ask_for, crashes_while_half_are};
 use crate::world::{State, World, ms};
 
-/// A dead agent's machine gives the same answers, and then the error is due within a second.
-#[test]
-fn still_open_without_replacements_resets_for_half_a_second_make_a_live_rank_count_as_departed() {
-    let mut world = World::started(2, 1, 0);
-    let other = world.agents[1].addr.id;
-    world.cut_paths = [(0, 1)].into();
-    world.tell(0, |membership, _| membership.expect_no_replacements());
-    for wait in [500, 100] {
-        world.tell(0, |membership, now| membership.handle_refused(now, other));
-        world.run(ms(wait));
-    }
-    let lost = world.agents[0].membership.quorum_lost_with(world.now);
-    assert!(lost.is_some_and(|hosts| hosts.contains(1)), "the fault no longer shows");
-    // It is taken back, so a program that waits on the error's handle gets its result.
-    world.cut_paths.clear();
-    world.run_until(ms(3000), |world| world.agents[0].membership.departed().is_none());
-}
-
 /// The hosts that work on can't tell this from a crash. The first death begins a view change, and the next ones take its quorum.
 #[test]
 fn still_open_hosts_that_are_killed_before_they_say_that_they_have_finished_stop_the_rest() {
@@ -55,11 +37,11 @@ fn still_open_a_report_of_over_a_gibibyte_is_ignored() {
     assert!(!is_taken((1 << 30) / (4 * RANKS)), "the fault no longer shows");
 }
 
-/// A relaunch after a power cut looks just the same, and the agent must make way for that.
+/// A relaunch after a power cut looks just the same, and the agent must make way for that. An agent that `driftsum run`
+/// has started stays, and a transactional job forms again.
 #[test]
-fn still_open_a_crash_during_a_long_pause_ends_the_job_if_the_paused_host_is_replaced_too() {
+fn still_open_a_plain_job_without_launchers_ends_if_half_crash_while_the_rest_pause_for_a_minute() {
     let mut world = crashes_while_half_are(State::Paused, 2);
-    world.launch(2, [1]);
     assert_eq!(ask_for(&mut world, 0..1, 65), 0, "the fault no longer shows");
 }
 

@@ -9,7 +9,7 @@ use driftsum_protocol::grid::Grid;
 use driftsum_protocol::membership::{Action, Membership, Message, Waiting};
 use driftsum_protocol::view::View;
 use driftsum_protocol::{
-    AgentId, Config, Epoch, Fault, GroupId, Incarnation, PeerAddress, Rank, Settings, Time,
+    AgentId, Config, Epoch, Fault, GroupId, Holding, Incarnation, PeerAddress, Rank, Settings, Time,
 };
 
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -396,6 +396,8 @@ impl World {
                 self.agents[at].ranks.remove(&rank);
                 self.agents[at].refusals.push((rank, fault));
             }
+            Action::Reset => self.agents[at].view = None,
+            Action::Dismiss => panic!("it has no launcher"),
             Action::Exit => self.kill(at),
         }
     }
@@ -435,6 +437,20 @@ impl World {
         }
         if !Arc::ptr_eq(agreed, &view) {
             assert!(view.fits(self.settings.world_size));
+        }
+        // Nothing commits here, so a current member holds the state that its view names.
+        let is_current = |&(&rank, &incarnation): &(&Rank, &Incarnation)| {
+            view.members[rank as usize] == Some(incarnation)
+                && view.replicas.as_ref().is_some_and(|it| it.is_current(rank))
+        };
+        for (&rank, _) in agent.ranks.iter().filter(is_current) {
+            let holding = Holding {
+                state: Some(view.state),
+                vote: None,
+                known: view.head(),
+                epoch: view.epoch,
+            };
+            agent.membership.set_holding(rank, holding);
         }
         agent.view = Some(view);
         agent.waiting = Waiting::No;
