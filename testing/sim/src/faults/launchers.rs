@@ -90,7 +90,13 @@ fn outage(rng: &mut Rng, case: &Case, is_first: bool) -> Vec<PlannedFault> {
     use Kind::*;
     let cluster = &case.cluster;
     let mut kinds = vec![PowerCut, PowerCut, KillHost, KillAgent, KillAgent, KillRank, PauseHost];
-    kinds.extend([Partition, Partition, Isolation, Reject(Reach::Side), Reject(Reach::Host)]);
+    kinds.extend([
+        Partition,
+        Split(rng.next_u64()),
+        Isolation,
+        Reject(Reach::Side),
+        Reject(Reach::Host),
+    ]);
     kinds.extend([PauseRank, Raise(Exception::VoteTimesOut)]);
     if cluster.launchers.is_some() {
         kinds.extend([HangRank, Drain, SparesCutOff, CloseRank]);
@@ -100,7 +106,7 @@ fn outage(rng: &mut Rng, case: &Case, is_first: bool) -> Vec<PlannedFault> {
     rng.shuffle(&mut victims);
     let half = (cluster.hosts.len() as u32).div_ceil(2);
     victims.truncate(match kind {
-        Partition | Reject(_) | SparesCutOff | HangRank => 1,
+        Partition | Split(_) | Reject(_) | SparesCutOff | HangRank => 1,
         KillAgent => rng.pick(&[half, count, count]),
         _ => rng.pick(&[1, half, half, half, count - 1, count]).max(1),
     } as usize);

@@ -14,7 +14,10 @@ fn hosts(case: &mut Case, count: u32, size: u32, max_missing: u32) {
     reshape(case, &Vec::from_iter(ranks.chunks(1)), max_missing);
     let settings = &mut case.cluster.settings;
     settings.replica_size = settings.replica_size.map(|_| size);
-    (settings.patience, settings.max_slowdown) = (Duration::from_secs(1), None);
+    // The digits that remain of the seed's own draw are for `some_time`.
+    let patience =
+        Duration::from_micros(1_000_000 + settings.patience.as_micros() as u64 % 100_000);
+    (settings.patience, settings.max_slowdown) = (patience, None);
     case.program.compute = Duration::from_millis(100);
 }
 
@@ -32,9 +35,11 @@ fn then(delay_ms: u64, kind: Kind, host: u32, length: Option<Duration>) -> Plann
     PlannedFault { length, ..then_for_long(delay_ms, kind, host) }
 }
 
-/// A fault that strikes while the votes for an iteration travel.
-fn amid_votes(case: &Case, kind: Kind, host: u32, length: Option<Duration>) -> PlannedFault {
-    let delay = some_time(case, 4);
+/// A fault that strikes while the votes for an iteration travel. They take so long that often only some hosts have all.
+fn amid_votes(case: &mut Case, kind: Kind, host: u32, length: Option<Duration>) -> PlannedFault {
+    let delay = some_time(case, 80);
+    (case.cluster.topology.jitter, case.program.compute_jitter) =
+        (Duration::from_millis(20), Duration::ZERO);
     PlannedFault { trigger: Trigger::Vote(2), delay, ..at_once(kind, host, length) }
 }
 
@@ -94,6 +99,19 @@ fn a_spare_takes_a_place_in_a_running_job_and_the_old_host_wakes() {
     .reach(&[SPARE, "a launcher kills a rank: Moved"]);
 }
 
+/// The launchers restart those ranks, so their agents stay, and no run has to form.
+#[test]
+fn ranks_crash_on_half_of_the_hosts_while_the_rest_are_paused() {
+    run_regression(|case| {
+        hosts(case, 4, 1, 2);
+        with_spares(case, 0).restarts_job = false;
+        case.schedule =
+            vec![at_once(Kind::PauseHost, 2, ms(25_000)), then(0, Kind::PauseHost, 3, ms(25_000))];
+        case.schedule.extend([0, 1].map(|host| then(0, Kind::KillRank, host, ms(3000))));
+    })
+    .reach(&["a rank's fate is Restart", "no majority answers"]);
+}
+
 /// A dead agent's machine gives the same answers as the firewall.
 #[test]
 fn the_only_holder_of_a_shard_outlasts_a_long_firewall() {
@@ -103,7 +121,7 @@ fn the_only_holder_of_a_shard_outlasts_a_long_firewall() {
             spares.map(|spares| with_spares(case, spares));
             case.schedule = vec![at_once(Kind::Reject(Reach::Host), 1, ms(12_000))];
         })
-        .reach(&["too many agents are dead for a quorum"]);
+        .reach(&["begins to offer", "an agent that refused a connection is heard again"]);
     }
 }
 
@@ -133,6 +151,22 @@ fn no_run_forms_while_the_absent_are_enough_to_commit() {
         ];
     })
     .reach(&["Cut during KillRank"]);
+}
+
+/// Hosts 0 and 1 are too few to commit, but they are most of a view of three. So they can take in a spare that has booted.
+#[test]
+fn no_run_forms_while_the_absent_are_enough_to_change_a_view() {
+    run_transactional(|case| {
+        hosts(case, 4, 1, 1);
+        with_spares(case, 2).give_up_after = Duration::from_secs(4);
+        case.schedule = vec![
+            at_once(Kind::PowerCut, 3, ms(3000)),
+            then(2000, Kind::Split(0b000011), 0, ms(12_000)),
+            then(11_900, Kind::PowerCut, 5, ms(500)),
+            then(0, Kind::Split(0b100011), 0, ms(12_000)),
+        ];
+    })
+    .reach(&["a view evicts a dead host", SPARE]);
 }
 
 /// Hosts 0 and 1 commit without host 2. Then host 0 forgets that, and host 1 is out of reach.
