@@ -55,7 +55,9 @@ class Channel:
         position = {rank: index for index, rank in enumerate(sorted(ranks))}
         self._positions = [position[rank] for rank in ranks]
         self.in_order = self.ranks == sorted(ranks)
-        self.rank = self._positions.index(self._group.rank)
+        self.position = self._group.rank
+        """This rank's number in the library's group, whose ranks ascend."""
+        self.rank = self._positions.index(self.position)
 
     def all_reduce(self, flat: torch.Tensor, op: Op, out: torch.Tensor | None = None) -> Wait:
         """Fails if the result lacks a rank and PyTorch would mistake it for the full sum."""
@@ -91,23 +93,12 @@ class Channel:
             lambda to, data: self._group.reduce_scatter_async(to, data, op=op, dtype=dtype),
         )
 
-    def all_gather(self, out: torch.Tensor, flat: torch.Tensor) -> Wait:
-        wait = self._call(out, flat, self._group.all_gather_async)
-
-        def wait_and_order() -> driftsum.Report:
-            report = wait()
-            rows = out.view(self.size, flat.numel())
-            rows.data.copy_(torch.stack([rows[position] for position in self._positions]))
-            return report
-
-        return wait if self.in_order else wait_and_order
-
     def arranged(self, parts: Sequence[torch.Tensor]) -> list[torch.Tensor]:
         """Reorders one part for each rank into the order that the next four methods use."""
         return [parts[rank] for rank in sorted(range(self.size), key=self.ranks.__getitem__)]
 
-    def all_gather_uneven(self, out: torch.Tensor, flat: torch.Tensor, sizes: list[int]) -> Wait:
-        """Here and below, sizes are in bytes."""
+    def all_gather(self, out: torch.Tensor, flat: torch.Tensor, sizes: list[int] | None) -> Wait:
+        """Here and below, sizes are in bytes. Equal parts need none."""
         return self._call(out, flat, partial(self._group.all_gather_async, sizes=sizes))
 
     def all_to_all(

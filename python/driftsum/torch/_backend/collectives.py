@@ -55,7 +55,7 @@ def all_reduce(
     kind = op.op.name
     if kind in _FOLDED:
         rows = flat.new_empty(channel.size, flat.numel())
-        wait = channel.all_gather(rows.view(-1), flat)
+        wait = channel.all_gather(rows.view(-1), flat, None)
         yield
         wait()
         flat = functools.reduce(_FOLDED[kind], rows)
@@ -152,23 +152,23 @@ def all_gather(
 ) -> Operation:
     """`outputs` are, for each input, either a tensor for each rank or one tensor for all."""
     # Of several calls a later one may fail, and then no output must have been written.
-    waits, is_coalesced = [], len(inputs) > 1
+    waits = []
     for parts, tensor in zip(outputs, inputs, strict=True):
-        flat, is_even = _pack([tensor]), len({part.numel() for part in parts}) <= 1
-        if is_even:
+        flat, sizes = _pack([tensor]), None
+        parts = parts if channel.in_order else _by_rank(channel, parts)
+        if len(set(_sizes(parts))) <= 1:
             out = _room_for_all(channel, parts, flat)
-            out = _like(out) if is_coalesced and _are_adjacent(parts) else out
-            if channel.in_order and not _are_adjacent(parts):
-                out = _borrowed_for(out)
-            wait = channel.all_gather(out, flat)
         else:
+            out, sizes = _room_for(parts), _sizes(parts)
             _require(
-                len(parts) == channel.size and parts[channel.rank].nbytes == flat.nbytes,
+                len(sizes) == channel.size and sizes[channel.position] == flat.nbytes,
                 "all_gather needs an output for each rank, and its own as large as the input",
             )
-            out = _room_for(parts := channel.arranged(parts))
-            out = _like(out) if is_coalesced and _are_adjacent(parts) else out
-            wait = channel.all_gather_uneven(out, flat, _sizes(parts))
+        if not _are_adjacent(parts):
+            out = _borrowed_for(out)
+        elif len(inputs) > 1:
+            out = _like(out)
+        wait = channel.all_gather(out, flat, sizes)
         waits.append((wait, out, parts))
     yield
     results = [(result_of(out, wait()), parts) for wait, out, parts in waits]
@@ -261,7 +261,7 @@ def leave_out(stand_in: Callable[[], None]) -> Operation:
 def _gather_uneven(channel: Channel, tensor: Tensor) -> Callable[[], list[Tensor]]:
     """Gathers tensors whose first dimensions differ, and which only their own ranks know."""
     lengths = torch.empty(channel.size, dtype=torch.int64)
-    channel.all_gather(lengths, torch.tensor([len(tensor)]))()
+    list(all_gather(channel, [[lengths]], [torch.tensor([len(tensor)])]))
     parts = [tensor.new_empty(length, *tensor.shape[1:]) for length in lengths.tolist()]
     operation = all_gather(channel, [parts], [tensor])
     next(operation)
@@ -349,8 +349,8 @@ def _room_for_all(channel: Channel, parts: Sequence[Tensor], flat: Tensor) -> Te
 def _by_rank(channel: Channel, parts: Sequence[Tensor]) -> list[Tensor]:
     """A tensor for each rank, arranged for the channel."""
     if len(parts) == 1 and channel.size > 1:
-        _require(parts[0].is_contiguous(), "gather needs a contiguous output")
-        parts = parts[0].data.view(-1).tensor_split(channel.size)
+        whole = parts[0].view(-1) if parts[0].is_contiguous() else parts[0]
+        parts = whole.tensor_split(channel.size)
     _require(len(parts) == channel.size, "gather needs an output for each rank")
     return channel.arranged(parts)
 

@@ -17,14 +17,13 @@ from driftsum.torch._backend.group import NAME, ProcessGroup
 from driftsum.torch._backend.recorder import recorder
 from driftsum.torch._backend.work import uncompiled
 
-_FORWARDED = (
-    *("allreduce", "allreduce_coalesced", "reduce", "broadcast", "scatter", "barrier"),
-    *("allgather", "allgather_coalesced", "all_gather_single", "all_gather_single_coalesced"),
-    *("reduce_scatter", "reduce_scatter_single", "reduce_scatter_single_coalesced"),
-    *("gather", "gather_single", "alltoall", "all_to_all_single"),
-    *("send", "recv", "recv_anysource", "set_timeout", "abort"),
-    *("supports_tensor_alloc", "allocate_tensor", "_get_sequence_number_for_group"),
-)
+_FORWARDED = """
+    allreduce allreduce_coalesced reduce broadcast scatter barrier gather gather_single
+    allgather allgather_coalesced all_gather_single all_gather_single_coalesced
+    reduce_scatter reduce_scatter_single reduce_scatter_single_coalesced
+    alltoall all_to_all_single send recv recv_anysource set_timeout abort
+    supports_tensor_alloc allocate_tensor _get_sequence_number_for_group
+"""
 
 
 class DeviceBackend(Backend):
@@ -77,12 +76,17 @@ class DeviceBackend(Backend):
         return NAME
 
 
-def _forwarder(name: str) -> Callable[..., Any]:
-    return lambda self, *args, **named: getattr(self.group, name)(*args, **named)
+def forward(cls: type, attribute: str, names: str) -> None:
+    """Gives the class methods of these names, which call those of one of its attributes."""
+
+    def method(name: str) -> Callable[..., Any]:
+        return lambda self, *args, **named: getattr(getattr(self, attribute), name)(*args, **named)
+
+    for name in names.split():
+        setattr(cls, name, method(name))
 
 
-for _name in _FORWARDED:
-    setattr(DeviceBackend, _name, _forwarder(_name))
+forward(DeviceBackend, "group", _FORWARDED)
 uncompiled(DeviceBackend)
 
 

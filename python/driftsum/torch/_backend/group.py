@@ -70,10 +70,6 @@ class ProcessGroup(dist.ProcessGroup):
     def _channel(self) -> Channel:
         return self._sequence()[0]
 
-    @property
-    def _line(self) -> Line:
-        return self._sequence()[1]
-
     def _sequence(self) -> tuple[Channel, Line]:
         """The caller's. PyTorch's `async_save` makes its calls on a thread of its own.
 
@@ -123,11 +119,11 @@ class ProcessGroup(dist.ProcessGroup):
     def average_members(self, tensor: Tensor) -> Work:
         """Averages over the members of the step, even if that is not every rank."""
         operation = collectives.average_members(self._channel, tensor)
-        return self._line.start(operation, [tensor])
+        return self._main_line.start(operation, [tensor])
 
     def broadcast_from_member(self, tensors: Tensors, root: int) -> Work:
         """Broadcasts from a rank that is known to take part in the attempt."""
-        return self._line.start(collectives.broadcast(self._channel, tensors, root), tensors)
+        return self._main_line.start(collectives.broadcast(self._channel, tensors, root), tensors)
 
     def reduce(self, tensors: Tensors, opts: Any) -> Work:
         if not 0 <= (root := opts.rootRank) < self.size():
@@ -352,7 +348,7 @@ class ProcessGroup(dist.ProcessGroup):
             self._context.abort()
 
     def _get_sequence_number_for_group(self) -> int:
-        return self._line.started
+        return self._main_line.started
 
     def getBackendName(self) -> str:
         return NAME

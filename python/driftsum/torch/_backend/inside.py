@@ -21,7 +21,7 @@ from torch.distributed.constants import default_pg_timeout
 from torch.distributed.distributed_c10d import _world
 
 import driftsum
-from driftsum.torch._backend.device_backend import ours
+from driftsum.torch._backend.device_backend import forward, ours
 
 _RETRY_S = 0.2
 # How long a rank that has dropped an error waits for the others of its replica, who may be waiting
@@ -77,32 +77,8 @@ class ReplicaStore(Store):
             time.sleep(_RETRY_S)
         raise driftsum.Timeout(f"replica {comm.replica} has no store at {host}:{port}")
 
-    def set(self, key: str, value: Any) -> None:
-        self._store.set(key, value)
 
-    def get(self, key: str) -> bytes:
-        return self._store.get(key)
-
-    def add(self, key: str, value: int) -> int:
-        return self._store.add(key, value)
-
-    def compare_set(self, key: str, expected_value: Any, desired_value: Any) -> bytes:
-        return self._store.compare_set(key, expected_value, desired_value)
-
-    def check(self, keys: list[str]) -> bool:
-        return self._store.check(keys)
-
-    def wait(self, keys: list[str], *timeout: timedelta) -> None:
-        self._store.wait(keys, *timeout)
-
-    def delete_key(self, key: str) -> bool:
-        return self._store.delete_key(key)
-
-    def num_keys(self) -> int:
-        return self._store.num_keys()
-
-    def clone(self) -> Store:
-        return self._store.clone()
+forward(ReplicaStore, "_store", "set get add compare_set check wait delete_key num_keys clone")
 
 
 def _split(address: str) -> tuple[str, int]:

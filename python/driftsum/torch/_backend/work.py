@@ -108,11 +108,7 @@ class Work(dist.Work):
         self.wait()
         return self._outputs
 
-    def synchronize(self) -> None:
-        self.wait()
-
-    def block_current_stream(self) -> None:
-        self.wait()
+    synchronize = block_current_stream = wait  # type: ignore[assignment]
 
     def is_completed(self) -> bool:
         """Raises if it has failed: C++ never asks the next two methods, and says all is well."""

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 import driftsum
-from driftsum.torch._checkpoint.turns import OUT_OF_THE_JOB
+from driftsum.torch._checkpoint.turns import FAULTS
 from driftsum.torch._state.digest import spread
 
 # How many commits lie between two searches. A search that finds nothing is one small call.
@@ -87,7 +87,7 @@ class Leftovers:
         If a rank misses this, the calls are found again. So all remember them until they aren't.
         """
         self._groups = {key: groups for key, groups in self._groups.items() if key in found}
-        with contextlib.suppress(driftsum.Incomplete, driftsum.TooManyMissing, *OUT_OF_THE_JOB):
+        with contextlib.suppress(*FAULTS):
             for key, count in found.items():
                 if self._comm.rank not in key[1]:
                     continue

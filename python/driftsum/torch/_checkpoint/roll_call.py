@@ -25,8 +25,9 @@ import numpy.typing as npt
 import driftsum
 from driftsum._iteration import Agree
 from driftsum.torch._backend.policy import Phase
+from driftsum.torch._checkpoint import turns
 from driftsum.torch._checkpoint.leftovers import Leftovers, RecordedGroup
-from driftsum.torch._checkpoint.turns import OUT_OF_THE_JOB, Task, is_needed, waited_in_vain
+from driftsum.torch._checkpoint.turns import FAULTS, Task
 
 # How long a rank waits for the others before it acts alone. Any time gives the right outcome.
 _ALONE_AFTER_S = 3.0
@@ -36,8 +37,6 @@ _REFUSES_AFTER = 0.5
 # At the end of a body a desertion is certain, once it has outlasted the agent's earlier notices.
 _CERTAIN_AFTER_S = 2.0
 _POLL_S = 0.01
-_LOST = (driftsum.Incomplete, driftsum.TooManyMissing)
-_FAULTS = (*_LOST, *OUT_OF_THE_JOB)
 # The agents know a roll call by this: see `crates/protocol/src/stragglers/roll_calls.rs`.
 _PREFIX = "driftsum roll call"
 _IN_A_BODY = "In a body, every rank must call it"
@@ -80,7 +79,7 @@ class _Question:
             message = np.zeros(1, np.int64) if message is None else message
             self._call = self._group.all_reduce_async(message, op="max")
             self._record.calls.append(self._call)
-        except _FAULTS as fault:
+        except FAULTS as fault:
             self.fault = fault
 
     def withdraw(self, message: npt.NDArray[np.int64] | None = None) -> "_Question":
@@ -102,13 +101,13 @@ class _Question:
         try:
             if self._call and not self.fault:
                 self._call.wait(seconds)
-        except _FAULTS as fault:
+        except FAULTS as fault:
             self.fault = fault
         except driftsum.Timeout as error:
             # Nothing else ends a wait before its time.
             if time.monotonic() < deadline:
                 raise _Deserted(str(error), ranks=error.ranks) from None
-            raise waited_in_vain(error) from error
+            raise turns.waited_in_vain(error) from error
 
     def insist(self, rule: str, seconds: float | None = None) -> None:
         """Like `wait`, but a script that stays deserted is refused for having broken `rule`.
@@ -193,7 +192,7 @@ class RollCall:
     def _wait_for_all(self) -> bool:
         """False if a rank has gone on alone. The others must then come before the vote."""
         # A replacement has missed earlier attempts at this iteration, so the groups can't be new.
-        if (ranks := tuple(self._ranks(self._replicas))) not in self._groups_for_bodies:
+        if (ranks := turns.ranks_of(self._replicas, self._size)) not in self._groups_for_bodies:
             self._groups_for_bodies[ranks] = self._comm.group(ranks, name=self._prefix)
         (arrival := _Question(RecordedGroup(self._groups_for_bodies[ranks]))).ask()
         has_left = np.zeros(1, np.int64)
@@ -241,12 +240,8 @@ class RollCall:
         if not choice:
             ending.ask()
             ending.withdraw()
-        if self._agree:
-            # A dropped replica's ranks may have heard different things, and must go the same way.
-            heard = np.array([answer, is_other_save, len(self._replicas)], np.int64)
-            self._agree(least := np.concatenate([heard, -heard]))
-            if (least[:3] != -least[3:]).any():
-                answer, self._replicas = _Answer.UNKNOWN, []
+        if not turns.are_alike(self._agree, answer, is_other_save, len(self._replicas)):
+            answer, self._replicas = _Answer.UNKNOWN, []
         if answer not in (_Answer.UNKNOWN, _Answer.HAS_LEFT):
             self.is_other_save = is_other_save
             self._parted_in = self._name if is_other_save else None
@@ -297,7 +292,7 @@ class RollCall:
                 outcome.wait()
             except driftsum.Timeout as error:
                 is_writing = any(rank // self._size == self.writer for rank in error.ranks)
-                if not is_writing or is_needed(self._comm, self._replicas):
+                if not is_writing or turns.is_needed(self._comm, self._replicas):
                     raise
                 # The writer has used up `timeout` too, and will be dropped after `patience`.
                 outcome.wait()
@@ -315,9 +310,7 @@ class RollCall:
         if not fault:
             own = most[1 + self._replicas.index(self._comm.replica)]
             return _Answer(most[0]), bool(own != most[1])
-        ranks = fault.ranks if isinstance(fault, _LOST) else []
-        lost = {rank // self._size for rank in ranks} & set(self._replicas)
-        self._replicas = [it for it in self._replicas if lost and it not in lost]
+        self._replicas = turns.survivors(self._replicas, self._size, fault)
         return _Answer.UNKNOWN, False
 
     def _run(self, task: Task, arrival: _Question, ending: _Question) -> bool:
@@ -340,10 +333,7 @@ class RollCall:
             ended.set()
 
     def _question(self, replicas: Sequence[int]) -> _Question:
-        return _Question(self._leftovers.group(self._name, tuple(self._ranks(replicas))))
-
-    def _ranks(self, replicas: Sequence[int]) -> list[int]:
-        return [it * self._size + shard for it in replicas for shard in range(self._size)]
+        return _Question(self._leftovers.group(self._name, turns.ranks_of(replicas, self._size)))
 
 
 def _refusal(rule: str, error: _Deserted) -> driftsum.ConfigError:

@@ -19,13 +19,15 @@ from driftsum._iteration import Agree
 _BEAT_S = 0.1
 # If writing is what kills a replica, it must not kill one after the other.
 _MOST_WRITERS = 2
-OUT_OF_THE_JOB = (
+LOST = (driftsum.Incomplete, driftsum.TooManyMissing)
+_OUT = (
     driftsum.Aborted,
     driftsum.AgentLost,
     driftsum.Closed,
     driftsum.NoQuorum,
     driftsum.StateLost,
 )
+FAULTS = (*LOST, *_OUT)
 
 Task = Callable[[], bool]
 """Says whether it has succeeded."""
@@ -82,13 +84,8 @@ class Turns:
 
     def _wait_for(self, task: Task | None) -> bool:
         is_done = (self._run(task) if task else self._until_idle(_Status.DONE)) is _Status.DONE
-        if self._agree:
-            # A replica's ranks may be dropped before and after one call, and must still go the
-            # same way, since the writer's calls are in the other library.
-            own = np.array([is_done, len(self._replicas)], np.int64)
-            self._agree(least := np.concatenate([own, -own]))
-            if (least[:2] != -least[2:]).any():
-                self._replicas = []
+        if not are_alike(self._agree, is_done, len(self._replicas)):
+            self._replicas = []
         return is_done and bool(self._replicas)
 
     def _run(self, task: Task) -> _Status:
@@ -126,11 +123,8 @@ class Turns:
         while self._comm.replica in self._replicas:
             try:
                 self._group().all_reduce(status := np.array([own], np.uint8), op="max")
-            except (driftsum.Incomplete, driftsum.TooManyMissing) as error:
-                lost = {rank // self._size for rank in error.ranks} & set(self._replicas)
-                self._replicas = [it for it in self._replicas if lost and it not in lost]
-            except OUT_OF_THE_JOB:
-                break
+            except FAULTS as fault:
+                self._replicas = survivors(self._replicas, self._size, fault)
             except driftsum.Timeout as error:
                 raise waited_in_vain(error) from error
             else:
@@ -146,11 +140,31 @@ class Turns:
         return _Status.FAILED
 
     def _group(self) -> driftsum.Group:
-        shards = range(self._size)
-        ranks = tuple(it * self._size + shard for it in self._replicas for shard in shards)
-        if ranks not in self._groups:
+        if (ranks := ranks_of(self._replicas, self._size)) not in self._groups:
             self._groups[ranks] = self._comm.group(ranks, name=self._name)
         return self._groups[ranks]
+
+
+def are_alike(agree: Agree | None, *values: int) -> bool:
+    """Whether all ranks of this replica have the same values, if it uses another library.
+
+    They may be dropped before and after one call, and so hear different things. They must still go
+    the same way, since a writer's calls are in that library.
+    """
+    bounds = np.array([values, [-it for it in values]], np.int64)
+    if agree:
+        agree(bounds.reshape(-1))
+    return bool((bounds[0] == -bounds[1]).all())
+
+
+def ranks_of(replicas: Sequence[int], size: int) -> tuple[int, ...]:
+    return tuple(it * size + shard for it in replicas for shard in range(size))
+
+
+def survivors(replicas: Sequence[int], size: int, fault: driftsum.Error) -> list[int]:
+    """Those that can make a failed call again. None can, unless it has only lacked some of them."""
+    lost = {rank // size for rank in fault.ranks if isinstance(fault, LOST)} & set(replicas)
+    return [it for it in replicas if lost and it not in lost]
 
 
 def is_needed(comm: driftsum.Communicator, replicas: Sequence[int]) -> bool:
