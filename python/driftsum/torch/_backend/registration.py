@@ -84,7 +84,9 @@ def _create(options: Any, _: object) -> Backend | dist.ProcessGroup:
 def _is_in_it(options: Any) -> bool:
     """Whether the group is the default one, or is made of that one's ranks and on its store."""
     if not dist.is_initialized():
-        return is_generated(options.group_id)
+        # Older versions of PyTorch give no description.
+        is_default = getattr(options, "group_desc", "default_pg") == "default_pg"
+        return is_default and is_generated(options.group_id)
     is_on_its_store = any(it is _get_default_store() for it in stores.layers(options.store))
     return is_on_its_store and bool(options.global_ranks_in_group)
 

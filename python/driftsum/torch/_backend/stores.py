@@ -1,8 +1,8 @@
 """Starts a job through PyTorch's store, which exactly the job's ranks share.
 
-torchrun keeps one store through all restarts, so an invitation in it may be an earlier attempt's.
-Each rank therefore draws a ticket from a counter. Rank 0 publishes its invitation together with the
-latest ticket that it has seen, and a rank accepts only one published after its own draw.
+torchrun keeps one store through all restarts, so a job's name in it may be an earlier attempt's.
+Each rank therefore draws a ticket from a counter. Rank 0 publishes its random name together with
+the latest ticket that it has seen, and a rank accepts only a name published after its own draw.
 """
 
 import logging
@@ -11,7 +11,7 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from datetime import timedelta
 from ipaddress import ip_address
@@ -23,7 +23,7 @@ from torch._C._distributed_c10d import FileStore, PrefixStore, Store, TCPStore
 import driftsum
 from driftsum import _job
 
-TICKETS, INVITATION = "driftsum/tickets", "driftsum/job"
+TICKETS, NAME = "driftsum/tickets", "driftsum/job"
 FIRST_POLL_S, LONGEST_POLL_S = 0.005, 0.25
 REPORT_AFTER_S = 5
 
@@ -44,7 +44,7 @@ def join(store: Store, rank: int, size: int, timeout: timedelta | None) -> drift
     if host and host != master and not environment.get("DRIFTSUM_SEEDS"):
         settings["seeds"] = [host, master] if master else host
     is_named = environment.get("DRIFTSUM_JOB") or not isinstance(base, TCPStore | FileStore)
-    with nullcontext() if is_named else _invitation(store, rank, _new_name()) as job:
+    with nullcontext() if is_named else _job_name(store, rank) as job:
         return _job.join(settings | {"job": job}, start_timeout=_seconds(timeout))
 
 
@@ -58,8 +58,14 @@ def join_beside(
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         holder.bind(("", 0))
         port = holder.getsockname()[1]
-        with _invitation(store, rank, f"{_new_name()} {_seed(store, port)}") as invitation:
-            job, seed = invitation.split()
+        with _job_name(store, rank) as job:
+            keys = [f"{job}/{it}" for it in range(size)]
+            store.set(keys[rank], f"{_own_address(store)} {port}")
+            _await(store, lambda: store.check(keys), f"rank {rank} waits for the other ranks")
+            places = [it.decode().split() for it in store.multi_get(keys)]
+            # A rank on the store's host may know only a loopback address for itself.
+            host, its_port = min(places, key=lambda it: ip_address(it[0]).is_loopback)
+            seed = f"[{host}]:{its_port}" if ":" in host else f"{host}:{its_port}"
             settings.update(job=job, seeds=seed, port=port, host=f"rank {rank}")
             settings.update(rank=rank, world_size=size, max_missing=0, replacements=False)
             return _job.join(settings, beside=True, start_timeout=_seconds(timeout))
@@ -69,66 +75,62 @@ def _seconds(timeout: timedelta | None) -> float | None:
     return timeout.total_seconds() if timeout else None
 
 
-def _new_name() -> str:
-    return f"torch-{secrets.token_hex(16)}"
-
-
-def _seed(store: Store, port: int) -> str:
-    """This host's `port`, on the network through which all ranks reach the store."""
+def _own_address(store: Store) -> str:
+    """This host's, on the network through which all ranks reach the store."""
     if not isinstance(base := layers(store)[-1], TCPStore):
         # Only a job with a token may span hosts.
-        return f"{socket.gethostname() if os.environ.get('DRIFTSUM_TOKEN') else '127.0.0.1'}:{port}"
-    family, kind, _, _, address = socket.getaddrinfo(base.host, port, type=socket.SOCK_DGRAM)[0]
+        has_token = os.environ.get("DRIFTSUM_TOKEN")
+        return socket.gethostbyname(socket.gethostname()) if has_token else "127.0.0.1"
+    family, kind, *_, address = socket.getaddrinfo(base.host, base.port, type=socket.SOCK_DGRAM)[0]
     with socket.socket(family, kind) as probe:
         probe.connect(address)  # Chooses a route, and sends nothing.
-        own = str(probe.getsockname()[0])
-    # A host may know its own name as a loopback address, which others resolve differently.
-    host = base.host if ip_address(own).is_loopback else own
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        return str(probe.getsockname()[0])
 
 
 @contextmanager
-def _invitation(store: Store, rank: int, own: str) -> Iterator[str]:
-    """Gives every rank rank 0's text. Join the job inside the block."""
+def _job_name(store: Store, rank: int) -> Iterator[str]:
+    """Gives every rank the name that rank 0 has drawn. Join the job inside the block."""
     if rank != 0:
-        yield _ask(store, rank)
+        ticket = store.add(TICKETS, 1)
+
+        def is_answered() -> bool:
+            return store.check([NAME]) and int(store.get(NAME).split()[0]) >= ticket
+
+        _await(store, is_answered, f"rank {rank} waits for rank 0", 0)
+        yield store.get(NAME).decode().split()[1]
         return
-    joined = threading.Event()
-    (publisher := threading.Thread(target=_publish, args=(store, own, joined), daemon=True)).start()
+    name, joined = f"torch-{secrets.token_hex(16)}", threading.Event()
+
+    def publish() -> None:
+        published = 0
+        # If the store has gone, the ranks that ask report it.
+        with suppress(dist.DistError):
+            while not joined.wait(FIRST_POLL_S):
+                if (latest := store.add(TICKETS, 0)) != published:
+                    store.set(NAME, f"{latest} {name}")
+                    published = latest
+
+    (publisher := threading.Thread(target=publish, daemon=True)).start()
     try:
-        yield own
+        yield name
     finally:
         joined.set()
         publisher.join()
 
 
-def _publish(store: Store, text: str, joined: threading.Event) -> None:
-    published = 0
-    # If the store has gone, the ranks that ask report it.
-    with suppress(dist.DistError):
-        while not joined.wait(FIRST_POLL_S):
-            if (latest := store.add(TICKETS, 0)) != published:
-                store.set(INVITATION, f"{latest} {text}")
-                published = latest
-
-
-def _ask(store: Store, rank: int) -> str:
-    # It polls, because Ctrl-C cannot interrupt the store's own wait.
-    ticket, pause = store.add(TICKETS, 1), FIRST_POLL_S
+def _await(store: Store, condition: Callable[[], bool], wait: str, *ranks: int) -> None:
+    """It polls, because Ctrl-C cannot interrupt the store's own wait."""
     deadline = time.monotonic() + store.timeout.total_seconds()  # type: ignore[attr-defined]
-    report_at = time.monotonic() + REPORT_AFTER_S
-    while time.monotonic() < deadline:
+    report_at, pause = time.monotonic() + REPORT_AFTER_S, FIRST_POLL_S
+    while not condition():
+        if time.monotonic() > deadline:
+            text = f"the job has not started: {wait} in PyTorch's store, and that has timed out"
+            raise driftsum.Timeout(text, None, list(ranks))
         if time.monotonic() > report_at:
             report_at = deadline
             logging.getLogger("driftsum").warning(
-                f"driftsum: still starting after {REPORT_AFTER_S}s: rank {rank} waits for rank 0 "
-                "in PyTorch's store. Likely cause: it is slow, or only it has DRIFTSUM_JOB"
+                f"driftsum: still starting after {REPORT_AFTER_S}s: {wait} in PyTorch's store. "
+                "Likely cause: a rank is slow, has another size, or is alone in having DRIFTSUM_JOB"
             )
-        if store.check([INVITATION]):
-            latest, text = store.get(INVITATION).decode().split(maxsplit=1)
-            if int(latest) >= ticket:
-                return text
         time.sleep(pause)
         pause = min(2 * pause, LONGEST_POLL_S)
-    text = f"the job has not started: rank {rank} waited in vain for rank 0 in PyTorch's store"
-    raise driftsum.Timeout(text, None, [0])
