@@ -59,6 +59,7 @@ nav:
   - Using it:
       - The API: docs/api.md
       - PyTorch: docs/pytorch.md
+      - Checkpoints: docs/checkpoints.md
       - Replica: docs/replica.md
       - Training frameworks: docs/frameworks.md
       - C: docs/c.md
