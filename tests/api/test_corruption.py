@@ -9,6 +9,7 @@ import ctypes
 import os
 import random
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -53,6 +54,15 @@ def flip(pid, addresses):
 def flip_in_the_middle(pid, value, shared):
     found = places(pid, value, shared)
     flip(pid, [found[len(found) // 2]])
+
+
+def settled_places(pid, value, shared):
+    """The same, once there are some and no more come."""
+    found = [[]]
+    while not found[-1] or found[-3:] != found[-1:] * 3:
+        time.sleep(0.2)
+        found.append(places(pid, value, shared))
+    return found[-1]
 
 
 @pytest.fixture
@@ -164,12 +174,23 @@ def test_a_flip_in_an_operand_that_waits_for_a_late_rank(
     agent = job.agent(0)
     job.run(begin, [0, *layout[2]])
     # A flip before a frame's check would only have it sent again. So wait until all have come.
-    sizes = [0]
-    while not sizes[-1] or len(set(sizes[-3:])) > 1:
-        time.sleep(0.2)
-        sizes.append(len(places(agent, operand, shared=False)))
-    flip(agent, places(agent, operand, shared=False))
+    flip(agent, settled_places(agent, operand, shared=False))
     job[1].run(begin)
+    assert job.run(fail)[0][0] is driftsum.AgentLost
+    assert_ended(job, agent, CORRUPT, "memory is corrupt: a sum or a frame that the agent holds")
+
+
+@pytest.mark.parametrize("encrypt", [False, True])
+def test_a_sum_that_its_receiver_refuses_is_not_sent_for_ever(start, assert_ended, encrypt):
+    job = start([[0], [1], [2]], timeout=15, encrypt=encrypt)
+    agent, receiver = job.agent(0), job.agent(2)
+    job.run(begin, [0, 2])
+    settled_places(agent, VALUES[2], shared=False)
+    # The first frames fill the lane's window, and the other finished sums wait behind them.
+    pause(receiver)
+    job[1].run(begin)
+    flip(agent, settled_places(agent, sum(VALUES[:3]), shared=True))
+    os.kill(receiver, signal.SIGCONT)
     assert job.run(fail)[0][0] is driftsum.AgentLost
     assert_ended(job, agent, CORRUPT, "memory is corrupt: a sum or a frame that the agent holds")
 
@@ -214,6 +235,41 @@ def test_a_flip_in_a_result_is_never_returned_and_the_rank_can_go_on(
     job[0].start(lambda comm: (comm.rejoin(), sum_with_everyone(comm))[1])
     job.start(sum_with_everyone, [1, 2])
     assert job.results() == [[3, 3, 3]] * 3
+
+
+def test_a_state_that_changes_on_its_way_to_a_newcomer_is_not_loaded(launch):
+    def iterate(comm):
+        state, saves, loads = np.zeros(8 * SIZE, np.int64), [], []
+
+        def disturb():
+            while len(saves) == 1:
+                state[-1] += 1
+
+        def save():
+            saves.append(threading.Thread(target=disturb, daemon=True))
+            saves[-1].start()
+            if len(saves) > 1:
+                saves[0].join()
+                state[-1] = -1
+            return [state]
+
+        comm.share_state(save, lambda parts: loads.append(np.frombuffer(parts[0], np.int64)[-1]))
+        while True:
+            with comm.iteration(lambda: None) as attempt:
+                comm.barrier()
+            if attempt.committed and not attempt.missing:
+                return len(saves), loads
+
+    def go_on_alone(comm):
+        while not comm.committed:
+            with comm.iteration(lambda: None):
+                comm.barrier()
+
+    job = launch([[0, 1]], replica_size=1, max_missing=1)
+    job[1].kill()
+    job[0].run(go_on_alone)
+    job.restart(1)
+    assert job.run(iterate) == [(2, []), (0, [-1])]
 
 
 @pytest.mark.parametrize("encrypt", [False, True])
