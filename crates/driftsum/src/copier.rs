@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::thread;
 
 use driftsum_ipc::checksum::{self, Prefixes};
+use driftsum_ipc::copy_part_twice;
 
 use crate::Region;
 
@@ -31,8 +32,8 @@ pub(crate) struct Copier {
 impl Copier {
     /// Copies the next blocks of an input to the same place in `to`, and appends them to `prefixes`.
     ///
-    /// The program may be writing to `from`, as when one array is in two calls. That must not look like corruption, so each
-    /// piece is read only once.
+    /// The program may be writing to `from`, as when one array is in two calls. That must not look like corruption, so the
+    /// CRCs are of a second copy of each piece, which stays in the cache.
     ///
     /// # Safety
     /// `from` must be readable and `to` writable, and they must not overlap.
@@ -46,11 +47,11 @@ impl Copier {
         let mut room = [MaybeUninit::<u8>::uninit(); checksum::PIECE_BYTES];
         for piece in cut(bytes, checksum::PIECE_BYTES) {
             let held = Region::of_mut(&mut room[..piece.len()]);
+            let [source, copy] = [from, to].map(|it| it.part(piece.clone()).as_ptr());
             // SAFETY: our caller vouches for both regions, and `held` is written before it is read.
             unsafe {
-                held.copy_from(from.part(piece.clone()), 0);
+                copy_part_twice(source, copy, Some(held.as_ptr()), piece.len(), self.in_use(to));
                 prefixes.append(held.as_slice());
-                to.part(piece).copy_from(held, self.in_use(to));
             }
         }
     }

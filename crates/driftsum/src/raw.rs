@@ -40,6 +40,10 @@ impl Region {
         self.len
     }
 
+    pub(crate) fn as_ptr(self) -> *mut u8 {
+        self.start
+    }
+
     pub(crate) fn addresses(self) -> Range<usize> {
         self.start.addr()..self.start.addr().saturating_add(self.len)
     }

@@ -1,5 +1,7 @@
 //! Copying into buffers that are too large for the caches.
 
+use std::ops::Range;
+
 /// A buffer of this size would have left the cache before anybody reads it.
 const BEYOND_CACHE_BYTES: usize = 8 << 20;
 
@@ -12,24 +14,42 @@ const BEYOND_CACHE_BYTES: usize = 8 << 20;
 /// As for [`std::ptr::copy_nonoverlapping`].
 pub unsafe fn copy_part(from: *const u8, to: *mut u8, len: usize, whole_bytes: usize) {
     // SAFETY: our caller's promise is the same.
+    unsafe { copy_part_twice(from, to, None, len, whole_bytes) }
+}
+
+/// Like [`copy_part`], and also leaves a second copy in the cache, at `kept`. Both copies are of one reading, so they are
+/// alike even if `from` is being written to.
+///
+/// # Safety
+/// As for [`copy_part`], with either destination.
+pub unsafe fn copy_part_twice(
+    from: *const u8,
+    to: *mut u8,
+    kept: Option<*mut u8>,
+    len: usize,
+    whole_bytes: usize,
+) {
+    // SAFETY: our caller's promise is the same, and every access is below `len`.
     unsafe {
-        let done = if whole_bytes >= BEYOND_CACHE_BYTES { stream(from, to, len) } else { 0 };
-        to.add(done).copy_from_nonoverlapping(from.add(done), len - done);
+        let streamed =
+            if whole_bytes >= BEYOND_CACHE_BYTES { stream(from, to, kept, len) } else { 0..0 };
+        for rest in [0..streamed.start, streamed.end..len] {
+            let to = to.add(rest.start);
+            to.copy_from_nonoverlapping(from.add(rest.start), rest.len());
+            kept.inspect(|kept| kept.add(rest.start).copy_from_nonoverlapping(to, rest.len()));
+        }
     }
 }
 
-/// Copies all but the last partial cache line, and returns how many bytes that was.
+/// Copies the whole cache lines, and returns which bytes those are.
 #[cfg(target_arch = "x86_64")]
-unsafe fn stream(from: *const u8, to: *mut u8, len: usize) -> usize {
+unsafe fn stream(from: *const u8, to: *mut u8, kept: Option<*mut u8>, len: usize) -> Range<usize> {
     let start = to.align_offset(x86::LINE_BYTES).min(len);
     let lines = (len - start) / x86::LINE_BYTES;
     let copy = if is_x86_feature_detected!("avx512f") { x86::avx512 } else { x86::sse2 };
     // SAFETY: every access is below `len`, the lines are aligned, and the processor has the instructions.
-    unsafe {
-        to.copy_from_nonoverlapping(from, start);
-        copy(from.add(start), to.add(start), lines);
-    }
-    start + lines * x86::LINE_BYTES
+    unsafe { copy(from.add(start), to.add(start), kept.map(|kept| kept.add(start)), lines) };
+    start..start + lines * x86::LINE_BYTES
 }
 
 /// Each function copies a number of whole cache lines, to a line-aligned address.
@@ -53,19 +73,27 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512f")]
-    pub unsafe fn avx512(from: *const u8, to: *mut u8, lines: usize) {
+    pub unsafe fn avx512(from: *const u8, to: *mut u8, kept: Option<*mut u8>, lines: usize) {
         // SAFETY: our caller vouches for the lines.
         each_line(from, lines, |at| unsafe {
-            _mm512_stream_si512(to.add(at).cast(), _mm512_loadu_si512(from.add(at).cast()));
+            let bytes = _mm512_loadu_si512(from.add(at).cast());
+            _mm512_stream_si512(to.add(at).cast(), bytes);
+            if let Some(kept) = kept {
+                _mm512_storeu_si512(kept.add(at).cast(), bytes);
+            }
         });
     }
 
     #[target_feature(enable = "sse2")]
-    pub unsafe fn sse2(from: *const u8, to: *mut u8, lines: usize) {
+    pub unsafe fn sse2(from: *const u8, to: *mut u8, kept: Option<*mut u8>, lines: usize) {
         // SAFETY: our caller vouches for the lines.
         each_line(from, lines, |line| unsafe {
             for at in [line, line + 16, line + 32, line + 48] {
-                _mm_stream_si128(to.add(at).cast(), _mm_loadu_si128(from.add(at).cast()));
+                let bytes = _mm_loadu_si128(from.add(at).cast());
+                _mm_stream_si128(to.add(at).cast(), bytes);
+                if let Some(kept) = kept {
+                    _mm_storeu_si128(kept.add(at).cast(), bytes);
+                }
             }
         });
     }
@@ -73,8 +101,13 @@ mod x86 {
 
 /// Most other processors notice long runs of stores by themselves.
 #[cfg(not(target_arch = "x86_64"))]
-unsafe fn stream(_from: *const u8, _to: *mut u8, _len: usize) -> usize {
-    0
+unsafe fn stream(
+    _from: *const u8,
+    _to: *mut u8,
+    _kept: Option<*mut u8>,
+    _len: usize,
+) -> Range<usize> {
+    0..0
 }
 
 #[cfg(test)]
@@ -90,6 +123,13 @@ mod tests {
                 super::copy_part(from[3..].as_ptr(), to[start..].as_mut_ptr(), len, usize::MAX)
             };
             assert_eq!(to, expected);
+            let (mut to, mut kept) = ([0; 300], [0; 300]);
+            let [into, keep] = [&mut to, &mut kept].map(|it| it[start..].as_mut_ptr());
+            // SAFETY: as above.
+            unsafe {
+                super::copy_part_twice(from[3..].as_ptr(), into, Some(keep), len, usize::MAX)
+            };
+            assert_eq!([to, kept], [expected; 2]);
         }
     }
 
@@ -97,9 +137,17 @@ mod tests {
     #[cfg(target_arch = "x86_64")]
     fn older_processors_copy_the_same() {
         let (from, mut to) = (Vec::from_iter(1..=255u8), [0u8; 256]);
-        let start = to.as_ptr().align_offset(64);
+        let (start, mut kept) = (to.as_ptr().align_offset(64), [0u8; 128]);
         // SAFETY: two lines fit from there on.
-        unsafe { super::x86::sse2(from[3..].as_ptr(), to[start..].as_mut_ptr(), 2) };
+        unsafe {
+            super::x86::sse2(
+                from[3..].as_ptr(),
+                to[start..].as_mut_ptr(),
+                Some(kept.as_mut_ptr()),
+                2,
+            )
+        };
+        assert_eq!(kept, from[3..131]);
         assert_eq!(to[start..][..129], [&from[3..131], &[0]].concat());
     }
 }
