@@ -28,6 +28,8 @@ they leave out. The arithmetic is in `crates/ipc/src/checksum.rs`, and the agent
   CRC from the caller's array took 77 to 85. Storing each cache line twice, to shared memory and to that buffer, takes 81 to 84, and is what we do.
 - **That a failed call can always restore its array from the copy of the input.** The flip that failed the call may be in that copy. Now only the parts that
   early results overwrote are restored, and they are checked.
+- **That a flip in an input fails its call on every rank.** The first test said so, and failed once. A host may acknowledge a slice that only it needs before it has
+  computed and checked it. Its peers then complete a `reduce_scatter` or a `gather` with their own parts, as if its agent had died just after the commit.
 
 A write to a shared array in flight can't be told from a flip there. It is by far the likelier, so it has its own message and exit code, and no host is blamed.
 

@@ -51,11 +51,6 @@ def flip(pid, addresses):
             os.pwrite(memory.fileno(), bytes([byte ^ 1]), address)
 
 
-def flip_in_the_middle(pid, value, shared):
-    found = places(pid, value, shared)
-    flip(pid, [found[len(found) // 2]])
-
-
 def settled_places(pid, value, shared):
     """The same, once there are some and no more come."""
     found = [[]]
@@ -67,7 +62,7 @@ def settled_places(pid, value, shared):
 
 @pytest.fixture
 def start(launch, tmp_path):
-    """Like `launch`, but rank 0 adopts its agent, and so can learn how that ends."""
+    """Like `launch`, but the rank that starts the first host's agent can learn how that ends."""
 
     def adopt(_):
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
@@ -75,7 +70,7 @@ def start(launch, tmp_path):
 
     def start(layout, **settings):
         job = launch(layout, init=False, **settings)
-        job[0].run(adopt)
+        job.run(adopt, layout[0])
         job.init()
         return job
 
@@ -84,8 +79,12 @@ def start(launch, tmp_path):
 
 @pytest.fixture
 def assert_ended(tmp_path):
+    def exit_code(agent):
+        with contextlib.suppress(ChildProcessError):
+            return os.waitstatus_to_exitcode(os.waitpid(agent, 0)[1])
+
     def assert_ended(job, agent, code, text):
-        assert job[0].run(lambda _: os.waitstatus_to_exitcode(os.waitpid(agent, 0)[1])) == code
+        assert code in job.run(lambda _: exit_code(agent), job.layout[0])
         assert text in (tmp_path / "log").read_text()
 
     return assert_ended
@@ -128,13 +127,14 @@ COLLECTIVES = ["all_reduce", "reduce_scatter", "all_gather", "all_to_all", "gath
 
 
 @pytest.mark.parametrize("collective", [*COLLECTIVES, "broadcast", "send"])
-def test_a_flip_in_the_copy_of_an_input_fails_the_call_everywhere(start, assert_ended, collective):
+def test_a_flip_in_the_copy_of_an_input_fails_all_who_need_it(start, assert_ended, collective):
     job = start([[0], [1]], timeout=10)
     pause(agent := job.agent(0))
     job.run(lambda comm: begin(comm, collective))
-    flip_in_the_middle(job[0].process.pid, VALUES[0], shared=True)
+    # The end of the input goes to rank 1, unless the call gathers at rank 0.
+    flip(job[0].process.pid, places(job[0].process.pid, VALUES[0], shared=True)[-1:])
     os.kill(agent, signal.SIGCONT)
-    assert job.run(fail)[0][0] is driftsum.AgentLost
+    assert job.run(fail, [0] if collective == "gather" else [0, 1])[0][0] is driftsum.AgentLost
     assert_ended(job, agent, CORRUPT, "memory is corrupt: the copy of a rank's input")
 
 
@@ -221,7 +221,8 @@ def test_a_flip_in_a_result_is_never_returned_and_the_rank_can_go_on(
     job[0].pause()
     job[1].run(begin_in_a_pair)
     job[1].run(lambda _: MEMORY.handle.wait().step)
-    flip_in_the_middle(agent, value, shared=True)
+    found = places(agent, value, shared=True)
+    flip(agent, [found[len(found) // 2]])
     job[0].resume()
     kind, text = job[0].run(fail)
     assert kind is driftsum.AgentLost and "memory is corrupt" in text
