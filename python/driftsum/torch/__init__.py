@@ -7,7 +7,8 @@ the backend by itself; with an older one, import this module first.
 from driftsum.torch._backend.hook import average_hook
 from driftsum.torch._backend.registration import communicator, init_process_group, register
 from driftsum.torch._replica.batches import Batches
-from driftsum.torch._replica.replica import Commit, Replica
+from driftsum.torch._replica.replica import Replica
+from driftsum.torch._replica.training import Commit
 
 __all__ = [
     "Batches",

@@ -7,6 +7,7 @@ import weakref
 import zlib
 from collections import Counter
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 import torch.distributed as dist
 
@@ -21,6 +22,9 @@ from driftsum.torch._backend.policy import Phase, Policy
 from driftsum.torch._backend.staging import PinnedPool
 from driftsum.torch._backend.task import running
 from driftsum.torch._backend.workers import Workers
+
+if TYPE_CHECKING:
+    from driftsum._native import Origin
 
 
 class Context:
@@ -46,7 +50,7 @@ class Context:
         self.policy = Policy(comm)
         comm._hooks.fence, comm._take_turn = self._at_block_boundary, self._take_turn
         comm._hooks.await_calls, comm._hooks.on_rejoin = self._await_calls, self._start_afresh
-        comm._hooks.origin = lambda: running.task.origin if running.task else origins.origin()
+        comm._hooks.origin = self._origin
         origins.watch_callbacks()
         atexit.register(self._at_exit)
 
@@ -129,6 +133,10 @@ class Context:
     def _lost_error(self) -> BaseException | None:
         errors = (line.lost_at_the_end() for line in self._living(self._lines))
         return next(filter(None, errors), None)
+
+    def _origin(self) -> "Origin":
+        self.policy.direct_calls += not running.task
+        return running.task.origin if running.task else origins.origin()
 
     def _take_turn(self) -> None:
         """The program's own calls to the communicator follow those of its earlier operations."""

@@ -64,6 +64,10 @@ class Policy:
         """The ranks that take no part in the open attempt, or took none in the last."""
         self.disturbed = False
         """Whether a fault has met a call since the body, or `on_commit`, began."""
+        self.calls = self.direct_calls = 0
+        """How many calls have come through `torch.distributed`, and straight to the library."""
+        self.refusal: Exception | None = None
+        """Why this rank may make no more calls."""
         self.needed_all: str | None = None
         """A call after the last loop that needed all replicas. That is fine at the script's end."""
         self.on_counted: Callable[[str, Sequence[Tensor]], None] = lambda name, tensors: None
@@ -87,6 +91,9 @@ class Policy:
         self, name: str, need: Need, ranks: Sequence[int], spans: bool, tensors: Sequence[Tensor]
     ) -> bool:
         """Says whether to make a call or leave it out, or raises. `spans`: it crosses replicas."""
+        self.calls += 1
+        if self.refusal:
+            raise self.refusal
         if self.phase is Phase.SET_UP:
             if name == "barrier" or setup.is_under_way():
                 return not self._comm._joined_late

@@ -5,7 +5,7 @@ import functools
 import hashlib
 import itertools
 import random
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -51,31 +51,17 @@ def seed_for_epoch(generator: torch.Generator, seed: int, epoch: int) -> None:
 
 
 @contextlib.contextmanager
-def loop(gpus: Sequence[torch.device]) -> Iterator[Callable[[int], None]]:
-    """Gives a function that seeds the global generators from the script's seeds and an iteration.
-
-    So a body draws the same numbers in every attempt and in every process of its rank, and ranks
-    that the script has seeded alike draw alike. The loop leaves the generators as it found them.
-    """
+def set_aside() -> Iterator[Seeds]:
+    """Gives the script's seeds, and then leaves the CPU's generators as it found them."""
     global _before_loop
-    on_gpus = [torch.cuda.default_generators[it.index] for it in gpus]
-    saved = [(it, it.get_state()) for it in (torch.default_generator, *on_gpus)]
-    others, of_gpus = states(), [(it, it.initial_seed()) for it in on_gpus]
-    seeds = _before_loop = _current()
-
-    def seed(iteration: int) -> None:
-        # `Seeds.at` has 0 or 1 in the place of the 2.
-        Seeds(*(hash((it, 2, iteration)) for it in seeds)).apply()
-        for generator, own in of_gpus:
-            generator.manual_seed(hash((own, 2, iteration)))
-
+    of_torch, others = torch.get_rng_state(), states()
+    _before_loop = _current()
     try:
-        yield seed
+        yield _before_loop
     finally:
         _before_loop = None
+        torch.set_rng_state(of_torch)
         set_states(others)
-        for generator, state in saved:
-            generator.set_state(state)
 
 
 def _current() -> Seeds:

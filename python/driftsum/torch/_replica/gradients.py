@@ -90,7 +90,8 @@ class _Bucket:
             elif own == torch.sparse_coo or (own is None and sparse[index]):
                 parameter.grad = part.to_sparse(1)
             else:
-                parameter.grad = part
+                # Not `part` itself, which `Module.to` would give other memory than the bucket's.
+                parameter.grad = part.detach()
 
 
 class Gradients:
@@ -117,15 +118,19 @@ class Gradients:
         self._in_iteration = self._awaits_end = self._finished = False
         self._is_trained: list[bool] = []
         # `Module.to` swaps a sharded parameter's tensor for a new one, which has none of the hooks.
-        # Only the parameter's `__dict__` shows that for certain, since it is swapped too.
-        self._hooked: list[tuple[nn.Parameter, object]] = []
+        # Only the parameter's `__dict__` shows that for certain, since it is swapped too. A plain
+        # parameter keeps its hooks, but may no longer fit its bucket.
+        self._hooked: list[tuple[nn.Parameter, object, object]] = []
         self._buckets: list[_Bucket] = []
         self._hooks: list[RemovableHandle] = []
         # Backward has a thread for each device, and each runs the hooks of its own parameters.
         self._lock = threading.Lock()
 
     def begin(self) -> None:
-        if self._is_trained != [it.requires_grad for it in self._parameters] or self._is_swapped():
+        if (
+            self._is_trained != [it.requires_grad for it in self._parameters]
+            or self._is_converted()
+        ):
             self._lay_out()
         self._works, self._in_iteration = [], True
         self._awaits_end = self._finished = False
@@ -136,7 +141,7 @@ class Gradients:
         """Sends the buckets that are left, and puts the averages in the parameters' `grad`."""
         if self._finished:
             return
-        if self._in_iteration and self._is_swapped():
+        if self._in_iteration and self._is_converted():
             raise ConfigError(
                 "the body has converted the model, so backward() may have returned before its "
                 "gradients were averaged. Call to() between two loops, or in on_commit"
@@ -156,8 +161,8 @@ class Gradients:
     def end(self) -> None:
         self._in_iteration = False
 
-    def _is_swapped(self) -> bool:
-        return any(vars(it) is not attributes for it, attributes in self._hooked)
+    def _is_converted(self) -> bool:
+        return any(vars(it) is not own or _form(it) != form for it, own, form in self._hooked)
 
     def _lay_out(self) -> None:
         for handle in self._hooks:
@@ -169,8 +174,10 @@ class Gradients:
             for bucket in self._buckets
             for parameter in bucket.parameters
         ]
-        self._hooked = [(it, vars(it)) for bucket in self._buckets for it in bucket.parameters]
-        for parameter, _ in self._hooked:
+        self._hooked = [
+            (it, vars(it), _form(it)) for bucket in self._buckets for it in bucket.parameters
+        ]
+        for parameter, *_ in self._hooked:
             # PyTorch binds the table of hooks to the tensor only when the table is set.
             parameter._post_accumulate_grad_hooks = parameter._post_accumulate_grad_hooks
 
@@ -226,6 +233,12 @@ def _keep_for(stream: torch.cuda.Stream, gradient: torch.Tensor) -> None:
     """Or the stream that made the gradient could reuse its memory before `stream` has read it."""
     for part in (gradient._indices(), gradient._values()) if gradient.is_sparse else (gradient,):
         part.record_stream(stream)
+
+
+def _form(parameter: torch.Tensor) -> object:
+    """All that decides where, and as what, its gradient lies in a bucket."""
+    shard = parameter._local_tensor if isinstance(parameter, DTensor) else parameter
+    return _gradient_type(parameter), shard.device, shard.shape, shard.stride()
 
 
 def _gradient_type(parameter: torch.Tensor) -> torch.dtype:

@@ -1,4 +1,4 @@
-"""Checks that the replicas hold one state, and that a heal would keep it so."""
+"""Describes the state that replicas share, and checks that a heal or an abort would keep it."""
 
 import contextlib
 from collections.abc import Iterator, Sequence
@@ -10,9 +10,6 @@ import driftsum
 from driftsum.torch._state import digest
 from driftsum.torch._state.carried import SharedState, Stateful
 from driftsum.torch._state.digest import Facts
-
-# A heal is checked in its own attempt. State that it left behind shows only after the next update.
-_COMPARED_AFTER_CHANGE = 2
 
 
 class Guard:
@@ -26,43 +23,22 @@ class Guard:
         model: nn.Module,
         optimizer: Optimizer,
         state: Sequence[Stateful],
-        comparison: digest.Comparison,
         settings: Facts,
     ) -> None:
         """`settings` are those of `Replica` that must be the same on all ranks."""
-        self._model, self._optimizer, self._comparison = model, optimizer, comparison
+        self._model, self._optimizer = model, optimizer
         # FSDP2 swaps a module's parameters while it computes. These are the ones that last.
         self._parameters = dict(model.named_parameters())
         self._state = {f"state[{index}]": part for index, part in enumerate(state)}
         self._settings = settings
-        self._epoch, self._updates_in_epoch = -1, 0
 
-    def is_unsettled(self, epoch: int) -> bool:
-        """Whether the job has just begun, or a rank may just have been healed.
-
-        All ranks of an attempt get the same answer: each of them has voted in each of its view's
-        commits, and any heal needs a new view.
-        """
-        if epoch != self._epoch:
-            self._epoch, self._updates_in_epoch = epoch, 0
-        return self._updates_in_epoch < _COMPARED_AFTER_CHANGE
-
-    @property
-    def is_view_new(self) -> bool:
-        """Whether no update has been made since the change that `is_unsettled` last saw."""
-        return not self._updates_in_epoch
-
-    def note_update(self) -> None:
-        self._updates_in_epoch += 1
-
-    def difference(self, first_replica: int, is_start: bool) -> str | None:
+    def facts(self, is_start: bool) -> Facts:
         """At the start, weights have yet to be copied from the first replica, and so may differ."""
         facts = self._settings | digest.of_parameters(self._parameters, values=not is_start)
         if is_start:
             buffers = self._model.named_buffers()
             facts |= {f"buffer {name}": digest.shape_of(it) for name, it in buffers}
-        facts |= digest.of_optimizer(self._optimizer, self._parameters) | self.state_facts()
-        return self._comparison.difference(facts, first_replica)
+        return facts | digest.of_optimizer(self._optimizer, self._parameters) | self.state_facts()
 
     def state_facts(self) -> Facts:
         return {key: fact for part in self._by_part().values() for key, fact in part.items()}

@@ -4,9 +4,8 @@ A script may read pretrained weights on that replica alone. So the job waits for
 leaves its weights alone.
 """
 
-import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 import torch
@@ -15,14 +14,17 @@ from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
 
 import driftsum
-from driftsum._iteration import Agree
+from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._state.carried import local
 
 
 class InitialWeights:
-    def __init__(self, comm: driftsum.Communicator, model: nn.Module, agree: Agree | None) -> None:
-        self._comm, self._model, self._agree = comm, model, agree
-        self.are_spread = isinstance(model, DistributedDataParallel)
+    def __init__(self, attempts: Attempts, model: nn.Module) -> None:
+        self._attempts, self._comm, self._model = attempts, attempts.comm, model
+        is_alone = self._comm.world_size == self._comm.replica_size
+        self.are_spread = (
+            is_alone or attempts.number > 1 or isinstance(model, DistributedDataParallel)
+        )
         """Whether this rank has the weights that the job starts from. DDP spreads them itself."""
         self._deadline: float | None = None
         self._are_in_doubt = self._are_lost = self._are_overdue = False
@@ -49,23 +51,16 @@ class InitialWeights:
                 # The script may have skipped the lines that read them, on this replica or on all.
                 self._are_in_doubt |= not torch.equal(local(tensor).cpu(), own[name])
 
-    def are_awaited(self, present: Sequence[int]) -> bool:
+    def are_awaited(self) -> bool:
         """All ranks of an attempt at iteration 0 ask. If so, the attempt runs no body."""
         self._deadline = self._deadline or time.monotonic() + self._comm._native.timeout_s()
         is_late, self._are_overdue = time.monotonic() > self._deadline, False
         flags = np.array([not self.are_spread, is_late, self._are_in_doubt], np.uint8)
-        has_heard = np.zeros(1, np.int64)
-        with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost):
-            self._comm.all_reduce(flags, op="max")
-            has_heard[0] = True
-        if self._agree:
-            self._agree(has_heard)
-        if not has_heard[0]:
-            return present[0] != 0
+        self._attempts.together(lambda: self._comm.all_reduce(flags, op="max"))
         are_needed, is_late, self._are_lost = map(bool, flags)
         if self._are_lost:
             return True
-        if not are_needed or present[0] == 0:
+        if not are_needed or self._attempts.present[0] == 0:
             return False
         self._are_overdue = is_late
         return True

@@ -4,7 +4,7 @@ import copy
 import io
 import warnings
 import weakref
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -54,6 +54,12 @@ def has_values(part: Tensor) -> bool:
     """FSDP2 and offloading free a tensor's memory, and keep its shape."""
     is_plain = type(part) is Tensor and part.layout == torch.strided and not part.is_meta
     return is_plain and part.untyped_storage().nbytes() > 0
+
+
+def memory_of(tensors: Iterable[Tensor]) -> set[int]:
+    """The addresses of their storages, which views and `detach()` share."""
+    parts = (local(it) for it in tensors if not it.is_sparse)
+    return {part.untyped_storage().data_ptr() for part in parts if has_values(part)}
 
 
 def gpus_of(model: nn.Module) -> list[torch.device]:

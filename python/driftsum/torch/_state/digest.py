@@ -1,8 +1,8 @@
-"""Describes a rank's state in a few bytes a tensor, and compares that between replicas."""
+"""Describes a rank's state in a few bytes a tensor, so that replicas can compare it."""
 
 import hashlib
 import json
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -78,33 +78,14 @@ def first_difference(ours: Facts, theirs: Facts) -> str | None:
     return next((name for name in ours | theirs if ours.get(name) != theirs.get(name)), None)
 
 
-class Comparison:
-    """Compares facts between the ranks that hold one shard, and tells the whole job the outcome."""
+def number_of(facts: object) -> int:
+    """A hash of anything that JSON can hold, whose negative also fits in 64 bits."""
+    return int.from_bytes(_hash(json.dumps(facts, sort_keys=True).encode()), "little") >> 1
 
-    def __init__(self, comm: driftsum.Communicator, peers: Sequence[int]) -> None:
-        self._peers = comm.group(peers, name="replica's digests")
-        self._world = comm.group(range(comm.world_size), name="replica's verdicts")
 
-    def difference(self, facts: Facts, first_replica: int) -> str | None:
-        """Says how some rank differs from its peer in the first replica. Every rank gets the same.
-
-        All ranks of an attempt call it. While they agree, it takes two steps of a few bytes.
-        """
-        own = int.from_bytes(_hash(json.dumps(facts, sort_keys=True).encode()), "little") >> 1
-        self._peers.all_reduce(bounds := np.array([own, -own], np.int64), op="max")
-        text = ""
-        if bounds[0] != -bounds[1]:
-            theirs = json.loads(spread(self._peers, json.dumps(facts), first_replica))
-            if name := first_difference(facts, theirs):
-                text = (
-                    f"{name} is ({facts.get(name, 'missing')}) on rank {self._world.rank}, but "
-                    f"({theirs.get(name, 'missing')}) on rank {self._peers.ranks[first_replica]}"
-                )
-        nobody = self._world.world_size
-        least = np.array([self._world.rank if text else nobody], np.int64)
-        self._world.all_reduce(least, op="min")
-        teller = int(least[0])
-        return None if teller == nobody else spread(self._world, text, teller)
+def without_values(facts: Facts) -> Facts:
+    """All that doesn't depend on what the tensors and arrays hold."""
+    return {name: fact.partition("digest ")[0] for name, fact in facts.items()}
 
 
 def spread(group: driftsum.Group, text: str, root: int) -> str:

@@ -28,7 +28,8 @@ import driftsum
 from driftsum.torch._backend.inside import ReplicaStore
 from driftsum.torch._checkpoint.folder import cancel_saves, reader_of, version_of
 from driftsum.torch._checkpoint.save import write_aside
-from driftsum.torch._replica.replica import Commit, Replica
+from driftsum.torch._replica.replica import Replica
+from driftsum.torch._replica.training import Commit
 from driftsum.torch._state.carried import unpickle
 from driftsum.torch.titan import _refusals
 from driftsum.torch.titan._loader import ReplicaLoader, pickle
@@ -108,7 +109,7 @@ class _Engine(TrainingEngine):
             check_loader=False,
             comm=comm,
         )
-        self.replica._updates.value = self.num_completed_steps
+        self.replica._attempts.updates.value = self.num_completed_steps
         # Every replica has built or loaded the same.
         self.replica._initial.are_spread = True
         self.peers, self._loader = _Peers(comm, self.config.replica_size), loader
@@ -297,7 +298,7 @@ class ReplicaTrainer(Trainer):
             self._log_step(step, *figures, extra_metrics=extra)
         is_due = config.checkpointer and engine.checkpointer._should_save(step)
         if is_due and step < config.training.steps:
-            engine.replica._turns.take(
+            engine.replica._saving.turns.take(
                 commit.replicas, lambda: True, lambda _: engine.save_checkpoint()
             )
         if config.validator and self.validator.should_validate(step):

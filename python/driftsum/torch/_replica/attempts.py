@@ -1,0 +1,252 @@
+"""What every kind of loop does round its own work: enter, find the others, vote, and conclude."""
+
+import contextlib
+import hashlib
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+import numpy as np
+import torch.distributed as dist
+
+import driftsum
+from driftsum._iteration import Agree
+from driftsum.torch._backend import inside
+from driftsum.torch._backend.policy import Phase, Policy
+from driftsum.torch._replica import layout, pipelines
+from driftsum.torch._replica.fsdp import ShardedModules
+from driftsum.torch._replica.position import USE_STOP, WAIT, Position, followed_failure
+
+_Result = TypeVar("_Result")
+_JOIN_SLOTS = 10
+IDLE_S = 0.05
+"""How long a loop that only waits for other ranks sleeps between its attempts."""
+
+
+class Count:
+    """The number of the model's updates. A checkpoint makes that more than the job's commits."""
+
+    value = 0
+
+    def state_dict(self) -> int:
+        return self.value
+
+    def load_state_dict(self, value: int) -> None:
+        self.value = value
+
+
+class Raised(BaseException):
+    """Tells the loop that the body of `run` has raised."""
+
+    def __init__(self, error: BaseException) -> None:
+        self.error = error
+
+
+class _Resigned(Exception):
+    """Raised in place of an update. The library then gives this rank's state up."""
+
+
+class Attempts:
+    """Drives one `Replica`'s loops::
+
+        with attempts.loop(...):
+            while attempts.go_on():
+                with attempts.enter():
+                    attempts.join()
+                    ...  # the loop's work, which calls `at_commit`
+                attempts.conclude()
+
+    An attempt for which nobody calls `at_commit` commits *empty*. That is how the ranks make sure
+    that all have heard a piece of news, and that a heal has taken effect.
+    """
+
+    def __init__(
+        self,
+        comm: driftsum.Communicator,
+        policy: Policy,
+        position: Position,
+        sharded: ShardedModules,
+        group: dist.ProcessGroup | None,
+        agree: Agree | None,
+    ) -> None:
+        """`group` is this replica's ranks. They have `agree` if they use another library."""
+        self.comm, self.policy, self.position, self.sharded = comm, policy, position, sharded
+        self._group, self.agree = group, agree
+        self.number = len(position.models) + 1
+        """Of the `Replica` in its process."""
+        self.updates = Count()
+        self.present = list(range(comm.world_size // (comm.replica_size or 1)))
+        self.current: driftsum.Iteration | None = None
+        """The open attempt, or the last."""
+        self.is_cut_off = False
+        """Once entering has failed, as for lack of a quorum, no replica can count on another."""
+        self.dropped: Exception | None = None
+        """An error of the script's that a fault may have caused, since the last `stay_in_step`."""
+        self._at_commit: list[Callable[[], object]] = []
+        self._epoch = -1
+        self._is_split = False
+
+    @property
+    def is_aborted(self) -> bool:
+        """Whether the attempt is known not to commit, so that its results may be stand-ins."""
+        return self.current is None or self.current._attempt.is_aborted()
+
+    @property
+    def has_committed(self) -> bool:
+        return self.current is not None and self.current.committed
+
+    @property
+    def epoch(self) -> int:
+        """Changes whenever a rank comes or goes."""
+        return self._epoch
+
+    @contextlib.contextmanager
+    def loop(
+        self, kind: str, name: str = "", count: int = 0, body: object = None
+    ) -> Iterator[None]:
+        position = self.position
+        position.open(self.number, kind, name, count, self.updates.value, body)
+        try:
+            is_astray = kind != WAIT and position.history.follows_a_failure
+            if is_astray and layout.may_heal(self.comm, self.policy):
+                raise followed_failure()
+            yield
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            position.fail(error.error if isinstance(error, Raised) else error, body)
+            raise
+        if (iteration := position.passed_at(self.updates.value)) is not None:
+            self.updates.value, self.policy.phase = iteration, Phase.BEHIND
+            position.note_passed(iteration)
+        elif position.has_state and not position.refusal:
+            self.end_loop()
+
+    def end_loop(self) -> None:
+        self.position.end(self.updates.value)
+
+    def go_on(self) -> bool:
+        return self._is_split or not self.position.is_over(self.updates.value)
+
+    @contextlib.contextmanager
+    def enter(self) -> Iterator[driftsum.Iteration]:
+        if self.number < len(self.position.models):
+            layout.check_earlier_replica(self.comm, self.policy)
+        self.sharded.reset()
+        self._at_commit = []
+        try:
+            with self.comm.iteration(self._update, agree=self.agree) as attempt:
+                self.current, self.present, self.is_cut_off = attempt, attempt.replicas, False
+                self.policy.absent = frozenset(attempt.missing)
+                if attempt._attempt.epoch != self._epoch and not self.agree:
+                    pipelines.begin_again()
+                self._epoch = attempt._attempt.epoch
+                yield attempt
+        except _Resigned:
+            pass
+        except driftsum.Error as error:
+            self.is_cut_off = True
+            if isinstance(error, driftsum.Closed | driftsum.StateLost):
+                self.position.job = None
+            raise
+        finally:
+            self.policy.phase = Phase.BEHIND if self.position.job else Phase.BETWEEN
+
+    def at_commit(self, action: Callable[[], object]) -> None:
+        self._at_commit.append(action)
+
+    def resign(self) -> None:
+        """For `at_commit`. The job then counts this rank as crashed, and heals it at its return."""
+        raise _Resigned
+
+    def join(self, **own: int) -> dict[str, tuple[int, int]]:
+        """The first call of every attempt, so no commit joins ranks that are in different loops.
+
+        Gives the least and the greatest that any rank has passed for each of `own`.
+        """
+        position, history = self.position, self.position.history
+        digest = hashlib.sha1(repr(position.here).encode(), usedforsecurity=False).digest()
+        mark = int.from_bytes(digest[:7], "little")
+        own |= {"loop": mark, "abandoned": history.abandoned, "hearsay": history.is_hearsay}
+        # Ranks that are in different kinds of loop must still make the same call.
+        values = np.zeros((2, _JOIN_SLOTS), np.int64)
+        names = list(reversed(own))
+        values[:, : len(own)] = [[-own[it] for it in names], [own[it] for it in names]]
+
+        def ask() -> None:
+            position.check_reachable()
+            if position.job or position.is_over(self.updates.value):
+                raise driftsum.Aborted("this rank was in a loop that the job has left")
+            # A rank that no state was sent to has joined a job that has yet to commit.
+            position.has_state = True
+            position.world.all_reduce(values, op="max")
+
+        self.together(ask)
+        bounds = {it: (-int(values[0, at]), int(values[1, at])) for at, it in enumerate(names)}
+        self._check_together(bounds)
+        return bounds
+
+    def _check_together(self, bounds: dict[str, tuple[int, int]]) -> None:
+        history = self.position.history
+        least, most = bounds["abandoned"]
+        if history.abandoned > least:
+            raise driftsum.ConfigError(
+                f"this rank has left a loop early, and others have stayed. {USE_STOP}"
+            )
+        if least != most:
+            raise driftsum.Aborted("another rank has left this loop alone")
+        if len(set(bounds["loop"])) > 1:
+            raise driftsum.ConfigError(
+                f"this rank is in {self.position.here}, and others are in another loop"
+            )
+        if bounds["hearsay"][0]:
+            self.position.refusal = driftsum.ConfigError(
+                "the ranks that ended the last loop early have all failed since, so that may have "
+                f"been an exception, and not a `break`. {USE_STOP}"
+            )
+            raise self.position.refusal
+        history.is_hearsay = False
+
+    def together(self, calls: Callable[[], _Result]) -> _Result:
+        """Makes calls of our own. If an abort cuts them short, it does so in the whole replica.
+
+        Otherwise its ranks could go different ways, and make different calls in another library.
+        """
+        try:
+            result = calls()
+        except (driftsum.Aborted, driftsum.AgentLost):
+            if self.agree:
+                self.agree(np.zeros(1, np.int64))
+            raise
+        if self.agree:
+            self.agree(have_all_heard := np.ones(1, np.int64))
+            if not have_all_heard[0]:
+                raise driftsum.Aborted("another rank of this replica has seen an abort")
+        return result
+
+    def drop(self, error: Exception) -> None:
+        """The script's code has raised, perhaps only because of a fault."""
+        self.dropped = error
+        self.sharded.reset()
+
+    def stay_in_step(self) -> None:
+        """Follows all of the script's code whose errors may have been dropped."""
+        error, self.dropped = self.dropped, None
+        if self.agree and self._group:
+            inside.check_in_step(self._group, error)
+
+    def conclude(self) -> bool:
+        """Whether this rank has applied the attempt. With another library: all of its replica.
+
+        A rank that is dropped just after its vote doesn't apply it. Should the others go on to
+        `on_commit`, or leave the loop, their collectives in that library would meet the wrong ones.
+        """
+        self.stay_in_step()
+        if not self.agree:
+            return self.has_committed
+        self.agree(bounds := np.array([self.has_committed, -self.has_committed], np.int64))
+        self._is_split = bool(bounds[0] != -bounds[1])
+        return bool(bounds[0])
+
+    def _update(self) -> None:
+        for action in self._at_commit:
+            action()

@@ -1,0 +1,63 @@
+"""What a donor sends, and how a rank that was away takes it."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from driftsum.torch._backend.channel import as_bytes
+from driftsum.torch._replica.attempts import Attempts
+from driftsum.torch._replica.initial_weights import InitialWeights
+from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write
+
+
+class Healing:
+    def __init__(
+        self,
+        attempts: Attempts,
+        shared: SharedState,
+        initial: InitialWeights,
+        parts: Sequence[Stateful],
+    ) -> None:
+        """`parts` are the model and the script's `state`."""
+        self._attempts, self._position = attempts, attempts.position
+        self._shared, self._initial = shared, initial
+        self._modules = [it for it in parts if isinstance(it, nn.Module)]
+
+    def save(self) -> list[Any]:
+        assert self._position.has_state, "the library chooses a donor that has committed"
+        are_spread = self._initial.are_spread or self._attempts.updates.value > 0
+        # The script may still use what earlier `Replica`s have trained, and this one lacks.
+        known = {id(it) for module in self._modules for _, it in _tensors_of(module)}
+        earlier = {
+            key: as_bytes(local(it).cpu().contiguous())
+            for key, it in self._of_all_models()
+            if id(it) not in known and has_values(local(it))
+        }
+        commits = self._attempts.comm.committed
+        return [self._position.state_dict(), commits, are_spread, self._shared.save(), earlier]
+
+    def load(self, saved: list[Any]) -> None:
+        """A process that is behind loads what it can, for its script to read. It has no state."""
+        place, commits, are_spread, state, earlier = saved
+        position = self._position
+        position.has_state = False
+        position.load_state_dict(place)
+        position.heals, position.healed_at = position.heals + 1, commits
+        for key, tensor in self._of_all_models():
+            if (data := earlier.get(key)) is not None and data.size:
+                part = local(tensor)
+                write(tensor, torch.from_numpy(data).view(part.dtype).view(part.shape))
+        if (position.job or position.here).replica == self._attempts.number:
+            self._initial.heal(lambda: self._shared.load(state), are_spread)
+        position.has_state = position.job is None
+
+    def _of_all_models(self) -> Iterator[tuple[str, Tensor]]:
+        for number, model in enumerate(self._position.models):
+            for name, tensor in _tensors_of(model()):
+                yield f"{number} {name}", tensor
+
+
+def _tensors_of(model: nn.Module | None) -> list[tuple[str, Tensor]]:
+    return [] if model is None else [*model.named_parameters(), *model.named_buffers()]

@@ -1,0 +1,178 @@
+"""The training loop: in each attempt a body, and after each commit an update and `on_commit`."""
+
+import time
+import warnings
+from collections.abc import Callable, Generator
+from dataclasses import dataclass
+
+from torch import nn
+from torch.optim import Optimizer
+
+import driftsum
+from driftsum.torch._backend.policy import Phase
+from driftsum.torch._replica import leaving
+from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
+from driftsum.torch._replica.body import Body
+from driftsum.torch._replica.checks import Checks
+from driftsum.torch._replica.comparison import Comparison
+from driftsum.torch._replica.initial_weights import InitialWeights
+from driftsum.torch._replica.position import TRAIN
+from driftsum.torch._replica.saving import Saving
+from driftsum.torch._replica.seeding import BODIES, Seeding
+from driftsum.torch._state.carried import Modes, Undo
+
+_FAULTS = (driftsum.Incomplete, driftsum.Aborted, driftsum.AgentLost)
+# How many of a loop's first bodies the costly checks watch, besides those that are compared.
+_WATCHED = 2
+
+
+@dataclass(frozen=True)
+class Commit:
+    """An iteration that has committed, and that this rank has applied."""
+
+    iteration: int
+    """The number that `Replica.iterations` gave for it."""
+    replicas: list[int]
+    """The replicas whose gradients are in it, ascending."""
+
+
+@dataclass(kw_only=True)
+class Training:
+    attempts: Attempts
+    model: nn.Module
+    optimizer: Optimizer
+    update: Callable[[], object]
+    on_commit: Callable[[Commit], object] | None
+    begin: Callable[[], Undo]
+    """Notes all that an aborted body must leave as it was."""
+    fence: Callable[[], None]
+    """Waits for the collectives that the script has started."""
+    body: Body
+    checks: Checks
+    comparison: Comparison
+    initial: InitialWeights
+    saving: Saving
+    seeding: Seeding
+
+    def loop(self, count: int, name: str, function: object) -> Generator[int, None, None]:
+        """`function` is the body that `run` calls, or None for a `for` loop."""
+        attempts, policy = self.attempts, self.attempts.policy
+        with (
+            attempts.loop(TRAIN, name, count, function),
+            self.checks.habits.loop(lambda: attempts.updates.value),
+            self.seeding.loop(),
+        ):
+            exits, updates, policy.is_in_loop = leaving.Leaving(attempts), 0, True
+            try:
+                while attempts.go_on() and not attempts.position.refusal:
+                    updates += yield from self._attempt(count, updates, exits)
+            except BaseException as error:
+                # The script has gone from the loop, and can't be given an exception any more.
+                if not exits.has_left:
+                    raise
+                exits.give_up(error)
+                if not isinstance(error, Exception):
+                    raise
+            finally:
+                policy.is_in_loop = False
+            # A replacement has none either. A step after the loop would apply them again.
+            self.optimizer.zero_grad()
+
+    def _attempt(
+        self, count: int, updates: int, exits: leaving.Leaving
+    ) -> Generator[int, None, bool]:
+        """Says whether it has updated the model. `updates` counts those of this loop."""
+        attempts, position = self.attempts, self.attempts.position
+        undo = raised = None
+        is_whole = wanted_stop = False
+        try:
+            with attempts.enter():
+                is_last = attempts.updates.value == count - 1
+                if (is_watched := self._agree_on_a_body(is_last, updates, exits)) is not None:
+                    undo, wanted_stop = self.begin(), position.history.wants_stop
+                    self.seeding.seed(BODIES, attempts.updates.value)
+                    exits.note_body()
+                    checks = self.checks.round_body(is_watched)
+                    try:
+                        with self.saving.body(), self.body.run(undo, is_last, checks):
+                            yield attempts.updates.value
+                    except GeneratorExit:
+                        exits.leave()
+                    except Raised as error:
+                        raised = error
+                        leaving.leave_by(error.error, attempts)
+                    else:
+                        self.checks.habits.check_optimized()
+                        attempts.at_commit(self._apply)
+                        is_whole = True
+        finally:
+            if undo and not (is_whole and attempts.has_committed):
+                undo.restore()
+                position.history.wants_stop = wanted_stop
+        if raised:
+            raise raised
+        self.comparison.raise_if_diverged()
+        if attempts.has_committed:
+            self.initial.raise_if_lost()
+        self.saving.after_attempt()
+        if attempts.conclude() and is_whole:
+            self.checks.after_update()
+            self._call_on_commit()
+            attempts.stay_in_step()
+        if is_whole and attempts.has_committed:
+            self.seeding.keep_broadcast_seed()
+        return is_whole and attempts.has_committed
+
+    def _agree_on_a_body(self, is_last: bool, updates: int, exits: leaving.Leaving) -> bool | None:
+        """Says whether the costly checks watch the attempt's body, or None if it has no body."""
+        attempts = self.attempts
+        bounds = attempts.join(
+            stops=attempts.position.history.wants_stop,
+            updates=updates,
+            **exits.votes(),
+            **self.seeding.votes(),
+        )
+        self.seeding.hear(bounds)
+        if exits.decide(bounds):
+            return None
+        self.checks.habits.check_optimized()
+        self.checks.habits.check_model()
+        stops, (fewest, most) = bounds["stops"][1], bounds["updates"]
+        # A loop's last iteration is compared, unless the loop has no other.
+        is_due = self.comparison.is_due() or bool(stops or (is_last and most))
+        if is_due and self.comparison.differs():
+            return None
+        if stops:
+            attempts.at_commit(attempts.end_loop)
+            return None
+        self.saving.before_body()
+        if attempts.updates.value == 0 and self.initial.are_awaited():
+            time.sleep(IDLE_S)
+            return None
+        return is_due or fewest < _WATCHED
+
+    def _apply(self) -> None:
+        self.attempts.sharded.reshard()
+        with self.checks.round_update():
+            self.update()
+        self.attempts.updates.value += 1
+        self.saving.note_modes()
+
+    def _call_on_commit(self) -> None:
+        if not self.on_commit:
+            return
+        attempts, policy, modes = self.attempts, self.attempts.policy, Modes(self.model)
+        policy.phase, policy.disturbed = Phase.ON_COMMIT, False
+        try:
+            with self.checks.habits.on_commit():
+                self.on_commit(Commit(attempts.updates.value - 1, attempts.present))
+            self.fence()
+        except Exception as error:
+            is_fault = isinstance(error, _FAULTS) and not isinstance(error, driftsum.ConfigError)
+            if not (is_fault or policy.disturbed):
+                raise
+            warnings.warn(f"a lost rank has cut on_commit short: {error!r}", stacklevel=1)
+            modes.restore()
+            attempts.drop(error)
+        finally:
+            policy.phase = Phase.BETWEEN

@@ -1,0 +1,172 @@
+"""A kill in the iteration of a `break` neither ends the job, nor cuts its training short."""
+
+import pytest
+from launching import environment
+
+torch = pytest.importorskip("torch")
+
+import subprocess  # noqa: E402
+
+import torch.distributed as dist  # noqa: E402
+from harness import HANG_SECONDS, MEMORY, until  # noqa: E402
+from scripts import assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
+from torch import nn, optim  # noqa: E402
+from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.fsdp import fully_shard  # noqa: E402
+
+from driftsum.torch import Replica  # noqa: E402
+
+LAYOUTS = {
+    "two": {"ranks": 2},
+    "three": {"ranks": 3},
+    "sharded": {"ranks": 4, "replica_size": 2},
+}
+
+
+def network():
+    torch.manual_seed(0)
+    model = nn.Linear(8, 8)
+    if MEMORY.comm.replica_size > 1:
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+        fully_shard(model, mesh=mesh)
+    return model, Replica(model, optim.SGD(model.parameters(), lr=0.1))
+
+
+def breaks_and_evaluates():
+    model, replica = network()
+    for i in replica.iterations(9):
+        point(f"before backward {i}")
+        loss(model, i).backward()
+        if i == 3:
+            # Every rank has had its real gradients.
+            (MEMORY.folder / f"has computed {dist.get_rank()}").touch()
+            if not replica.aborted:
+                until(lambda: len(list(MEMORY.folder.glob("has *"))) == dist.get_world_size())
+            point("break")
+            break
+    point("after the loop")
+    with torch.no_grad():
+        mean(loss(model, 99))
+    return finish(replica, model)
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("where", ["before backward 3", "break", "after the loop"])
+@pytest.mark.parametrize("victim", [0, 1])
+def test_the_job_outlives_a_kill_at_a_break(launch, tmp_path, layout, where, victim):
+    kills = [(victim, where)]
+    assert_same_with_kills(launch, tmp_path, breaks_and_evaluates, kills, **LAYOUTS[layout])
+
+
+def test_survivors_whose_results_were_real_need_no_restart(launch, tmp_path):
+    kills = [(2, "break")]
+    outcome = run(launch, tmp_path / "job", alone_to_the_end, 3, kills, 0, max_missing=1)
+    assert outcome.results == [(3, 0.5), (3, 0.5), None] and not outcome.errors
+
+
+def alone_to_the_end():
+    replica = linear()[1]
+    for i in replica.iterations(9):
+        if i == 3:
+            (MEMORY.folder / f"has come {replica.index}").touch()
+            until(lambda: len(list(MEMORY.folder.glob("has *"))) == 3)
+            point("break")
+            break
+    return replica.iteration, mean(torch.tensor(float(replica.index)))
+
+
+def breaks_on_a_stand_in(test):
+    """No real result passes the test."""
+    model, replica = network()
+    for i in replica.iterations(8):
+        point(f"body {i}")
+        (own := loss(model, i)).backward()
+        if test == "a large mean":
+            is_small = mean_of_many(own) < 1e-6
+        elif test == "the gradients":
+            is_small = nn.utils.get_total_norm([it.grad for it in model.parameters()]) < 1e-6
+        else:
+            is_small = mean(own) < 1e-6
+        if is_small:
+            break
+    return finish(replica, model)
+
+
+def mean_of_many(value):
+    dist.all_reduce(values := value.detach().repeat(100_000), dist.ReduceOp.AVG)
+    return values[0]
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("test", ["the mean loss", "a large mean", "the gradients"])
+def test_a_stand_in_never_ends_the_training(launch, tmp_path, layout, test):
+    script, kills = lambda: breaks_on_a_stand_in(test), [(1, "body 3")]
+    outcome = assert_same_with_kills(launch, tmp_path, script, kills, **LAYOUTS[layout])
+    assert outcome.results[0][0] == 8
+
+
+def test_survivors_pass_their_state_on_when_an_abort_raises_in_a_for_loop(launch, tmp_path):
+    def script():
+        model, replica = linear()
+        for i in replica.iterations(6):
+            point(f"body {i}")
+            MEMORY.comm.barrier()
+            loss(model, i).backward()
+        return finish(replica, model)
+
+    outcome = assert_same_with_kills(launch, tmp_path, script, [(1, "body 3")])
+    assert [it.partition(":")[0] for it in outcome.errors] == ["Aborted"]
+
+
+def test_one_ranks_break_is_not_the_jobs(launch, tmp_path):
+    def script():
+        model, replica = linear()
+        for i in replica.iterations(6):
+            if (i, replica.index) == (3, 0) and not MEMORY.comm.joined_late:
+                break
+            loss(model, i).backward()
+        return finish(replica, model)
+
+    outcome = run(launch, tmp_path / "job", script)
+    assert outcome.results == [outcome.results[0]] * 2 and outcome.results[0][0] == 6
+    assert len(outcome.errors) == 1 and "others have stayed" in outcome.errors[0]
+
+
+def test_a_survivors_own_exception_at_a_kill_does_not_pass_for_a_break(launch, tmp_path):
+    def script():
+        model, replica = linear()
+        for i in replica.iterations(6):
+            if i == 3:
+                if replica.index == 1:
+                    until((MEMORY.folder / "has come").exists)
+                    point("body")
+                (MEMORY.folder / "has come").touch()
+                raise MemoryError
+        return finish(replica, model)
+
+    outcome = run(launch, tmp_path / "job", script, 2, [(1, "body")], 1)
+    assert outcome.results == [None] * 2
+    assert any("may have been an exception" in it for it in outcome.errors)
+
+
+ENDS_AT_ONCE = """
+import os, sys, torch, driftsum.torch
+comm = driftsum.torch.init_process_group(replica_size=1, max_missing=1)
+model = torch.nn.Linear(1, 1)
+replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters()))
+steps = [replica.iterations(8)]
+for i in steps[0] if sys.argv[1] == "kept" else steps.pop():
+    if (i, comm.rank) == (3, 1):
+        os.kill(os.getpid(), 9)
+    model(torch.ones(1)).sum().backward()
+    if model.bias.grad.abs() < 1e-6:
+        break
+"""
+
+
+@pytest.mark.parametrize("iterator", ["kept", "dropped"])
+def test_a_script_that_makes_no_call_after_such_a_break_still_fails(iterator):
+    command = ["driftsum", "run", "-n2", "--", "python", "-c", ENDS_AT_ONCE, iterator]
+    options = {"capture_output": True, "text": True, "timeout": HANG_SECONDS}
+    done = subprocess.run(command, env=environment(), **options)
+    assert done.returncode and "a fault had aborted" in done.stdout + done.stderr, done

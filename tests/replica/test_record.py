@@ -1,0 +1,151 @@
+"""`Replica.record` gives all ranks, and any replacement, one result of a function between loops."""
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+from harness import MEMORY  # noqa: E402
+from scripts import assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
+from torch import nn, optim  # noqa: E402
+from torch_jobs import started  # noqa: E402
+
+import driftsum  # noqa: E402
+from driftsum.torch import Replica  # noqa: E402
+
+
+def stops_early(records=True):
+    """Trains towards another target than it evaluates with, so the loss first falls, then rises."""
+
+    def evaluate():
+        point(f"evaluation {epoch} begins")
+        held_out = mean(loss(model, 99, target=0.5))
+        point(f"evaluation {epoch} ends")
+        return held_out
+
+    (model, replica), losses = linear(), [float("inf")]
+    for epoch in range(1, 50):
+        for i in replica.iterations(5 * epoch):
+            point(f"body {i}")
+            loss(model, i, target=1.0).backward()
+        point(f"epoch {epoch}")
+        losses.append(replica.record(evaluate) if records else evaluate())
+        point(f"recorded {epoch}")
+        if losses[-1] >= losses[-2]:
+            break
+    return finish(replica, model), losses
+
+
+@pytest.mark.parametrize(
+    "kill",
+    [
+        (1, "body 2"),
+        (0, "body 17"),
+        (1, "epoch 3"),
+        (0, "evaluation 3 begins"),
+        (0, "evaluation 3 ends"),
+        (1, "evaluation 3 ends"),
+        (1, "recorded 3"),
+    ],
+    ids=str,
+)
+def test_early_stopping_between_loops_survives_a_kill(launch, tmp_path, kill):
+    outcome = assert_same_with_kills(launch, tmp_path, stops_early, [kill])
+    assert 5 < len(outcome.results[0][1]) < 50 and not outcome.errors
+
+
+def test_the_others_record_without_a_replica_that_is_out(launch, tmp_path):
+    kills = [(0, "evaluation 2 begins")]
+    outcome = run(launch, tmp_path / "job", stops_early, 3, kills, max_missing=1)
+    assert None not in outcome.results and outcome.results == [outcome.results[1]] * 3
+
+
+def test_without_record_a_replacement_that_stops_too_soon_is_refused(launch, tmp_path):
+    kills = [(1, "body 17")]
+    outcome = run(launch, tmp_path / "job", lambda: stops_early(False), 2, kills, 1, timeout=15)
+    assert outcome.results == [None] * 2
+    assert "never was there" in outcome.errors[0] and "replica.record" in outcome.errors[0]
+
+
+def test_a_replacement_with_no_state_gets_what_was_recorded_before_training(launch, tmp_path):
+    """The job has resumed from a checkpoint, which a replacement doesn't read."""
+
+    def train_and_save():
+        model, replica = linear()
+        replica.run(3, lambda i: loss(model, i).backward())
+        return replica.save_checkpoint(tmp_path / "saved")
+
+    def resume():
+        model, replica = linear()
+        replica.load_checkpoint(tmp_path / "saved")
+        was_late = replica.record(lambda: MEMORY.comm.joined_late)
+        for i in replica.iterations(replica.iteration + 3):
+            point(f"body {i}")
+            loss(model, i).backward()
+        return was_late, finish(replica, model)[0]
+
+    assert run(launch, tmp_path / "first", train_and_save).results == [True, False]
+    assert run(launch, tmp_path / "second", resume, 2, [(1, "body 4")]).results == [(False, 6)] * 2
+
+
+def test_what_a_function_changes_is_changed_once(launch, tmp_path):
+    def script():
+        def evaluate():
+            model.eval()
+            plateau.step(1.0)
+            point("stepped")
+            mean(loss(model, 99))
+            model.train()
+
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Linear(8, 8), nn.Dropout())
+        plateau = optim.lr_scheduler.ReduceLROnPlateau(optimizer := optim.SGD(model.parameters()))
+        replica = Replica(model, optimizer, state=[plateau])
+        for count in (2, 4):
+            replica.run(count, lambda i: loss(model, i).backward())
+            assert replica.record(evaluate) is None
+        assert plateau.last_epoch == 2
+        return finish(replica, model)
+
+    assert_same_with_kills(launch, tmp_path, script, [(1, "stepped")])
+
+
+def test_all_ranks_get_the_first_result_that_is_not_none(launch):
+    def script(_):
+        rank, replica = dist.get_rank(), linear()[1]
+        value = {"loss": torch.ones(2, requires_grad=True) * rank, "rest": (np.arange(2), "é", 0)}
+        got = replica.record(lambda: value if rank else None)
+        return got["loss"].tolist(), got["rest"][0].tolist(), *got["rest"][1:]
+
+    assert started(launch).run(script) == [([1, 1], [0, 1], "é", 0)] * 3
+
+
+def test_a_result_that_cannot_be_kept_is_an_error_on_all_ranks(launch):
+    def script(_):
+        replica = linear()[1]
+        for value, text in (torch.ones(1 << 20), "has 41"), (object(), "another kind"):
+            with pytest.raises(driftsum.InvalidArgument, match=text):
+                replica.record(lambda value=value: None if replica.index else value)
+        return replica.record(lambda: 7)
+
+    assert started(launch).run(script) == [7] * 3
+
+
+@pytest.mark.parametrize("place", ["for", "run", "on_commit", "record"])
+def test_record_belongs_between_loops(launch, place):
+    def script(_):
+        def nested(*_):
+            replica.record(lambda: 1)
+
+        replica = linear(on_commit=nested if place == "on_commit" else None)[1]
+        with pytest.raises(driftsum.ConfigError, match="belong between loops"):
+            if place == "record":
+                replica.record(nested)
+            elif place == "for":
+                for _ in replica.iterations(3):
+                    nested()
+            else:
+                replica.run(3, nested if place == "run" else lambda _: None)
+
+    started(launch, [[0, 1]]).run(script)
