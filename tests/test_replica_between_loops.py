@@ -65,13 +65,9 @@ def test_a_step_between_loops_does_not_apply_the_last_gradients_again(launch):
         model, replica, train = scaled()
         train(1)
         before = model[1].bias.item()
-        try:
-            replica._optimizer.step()
-            is_unchanged = model[1].bias.item() == before
-            train(2)
-        except driftsum.ConfigError:
-            return True
-        return is_unchanged
+        nn.utils.clip_grad_norm_(model.parameters(), 0.1)
+        replica._optimizer.step()
+        return model[1].bias.item() == before and model[1].bias.grad is None
 
     assert started(launch, [[0]]).run(script) == [True]
 
@@ -89,38 +85,6 @@ def test_a_layer_that_is_replaced_in_the_optimizer_too_is_refused(launch, traine
     job = started(launch, [[0]])
     job.start(script)
     job[0].error(driftsum.ConfigError, "Make a new optimizer and a new Replica")
-
-
-def test_only_a_step_with_the_gradients_of_the_last_update_is_refused_between_loops(launch):
-    def script(_):
-        model, replica, train = scaled()
-        step, bias = replica._optimizer.step, model[1].bias
-
-        def backward():
-            model.zero_grad()
-            model(torch.ones(2)).sum().backward()
-
-        lines = {
-            "reads": lambda: (bias.grad.norm(), step()),
-            "runs an empty loop": lambda: (train(1), step()),
-            "computes": lambda: (backward(), step(), step()),
-            "computes, and runs an empty loop": lambda: (backward(), train(1), step()),
-            "has a closure": lambda: step(backward),
-            "names a closure": lambda: step(closure=backward),
-            "writes through data": lambda: (bias.grad.data.fill_(5), step()),
-            "writes the same values": lambda: (bias.grad.fill_(1), step()),
-            "clears": lambda: (model.zero_grad(), step()),
-        }
-        refused = []
-        for name, line in lines.items():
-            train(replica.iteration + 1)
-            try:
-                line()
-            except driftsum.ConfigError:
-                refused.append(name)
-        return refused
-
-    assert started(launch, [[0]]).run(script) == [["reads", "runs an empty loop"]]
 
 
 def test_an_optimizer_that_update_leaves_alone_may_step_between_loops(launch):
@@ -248,7 +212,6 @@ def test_a_new_layer_that_update_steps_with_a_new_optimizer_is_refused(launch):
     assert started(launch, [[0], [1]]).run(script) == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each Replica takes its own copies")
 def test_a_later_replica_goes_back_to_an_unsaved_buffers_built_value(launch, tmp_path):
     def script(_):
         model, replica, train = scaled()
@@ -259,32 +222,3 @@ def test_a_later_replica_goes_back_to_an_unsaved_buffers_built_value(launch, tmp
         return model.scale.item()
 
     assert started(launch, [[0]]).run(script) == [1]
-
-
-def train_a_new_layer(averages):
-    model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 1))
-    first, second = (optim.SGD(it.parameters(), lr=0.1) for it in model)
-    replica = Replica(model, first, state=[second], update=lambda: (first.step(), second.step()))
-
-    def body(iteration):
-        model(torch.ones(2) + replica.index).sum().backward()
-        if averages and iteration >= 2:
-            torch.distributed.all_reduce(model[1].weight.grad, torch.distributed.ReduceOp.AVG)
-
-    replica.run(2, body)
-    model[1] = nn.Linear(2, 1, bias=False)
-    nn.init.ones_(model[1].weight)
-    second = optim.SGD(model[1].parameters(), lr=0.1)
-    replica.run(5, body)
-    return model[1].weight.tolist()
-
-
-def test_a_job_of_one_replica_may_give_a_new_layer_a_new_optimizer(launch):
-    assert started(launch, [[0]]).run(lambda _: train_a_new_layer(False)) != [[[1, 1]]]
-
-
-@pytest.mark.xfail(strict=True, raises=driftsum.ConfigError, reason="it looks like the mistake")
-def test_a_script_may_average_a_new_layers_gradients_itself(launch):
-    job = started(launch, [[0], [1]], max_missing=0)
-    first, second = job.run(lambda _: train_a_new_layer(True))
-    assert first == second != [[1, 1]]

@@ -1,15 +1,18 @@
 """Every rank leaves a `Replica`'s loop with `break`, and then makes a collective call."""
 
+import contextlib
 import time
 
 import pytest
-from harness import MEMORY, until
+from harness import HANG_SECONDS, MEMORY, until
+from ports import free_port
 
 import driftsum
 
 torch = pytest.importorskip("torch")
 
-from torch_jobs import die, replace, started, started_warm  # noqa: E402
+from test_status import status  # noqa: E402
+from torch_jobs import die, replace, start, started, started_warm  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 
@@ -80,7 +83,6 @@ def test_a_sharded_model_is_evaluated_after_a_break(launch):
     assert results == [(results[0][1],) * 2] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=driftsum.Aborted, reason="the error may be one rank's own")
 def test_a_collective_works_after_an_error_has_ended_the_loop_on_all_ranks(launch):
     def stop_early(_):
         model = torch.nn.Linear(1, 1)
@@ -90,26 +92,6 @@ def test_a_collective_works_after_an_error_has_ended_the_loop_on_all_ranks(launc
         return average_of_ranks()
 
     assert started(launch, [[0, 1]]).run(stop_early) == [0.5] * 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves the collective out")
-def test_a_replacement_that_comes_just_after_a_break_takes_part_in_the_collective(launch):
-    def script(_):
-        model = torch.nn.Linear(1, 1)
-        replica = Replica(model, torch.optim.SGD(model.parameters()))
-        for i in replica.iterations(9):
-            if i == 2:
-                break
-            model(torch.ones(1)).sum().backward()
-        die(1)
-        assert average_of_ranks() == 0.5
-        return replica.wait_for_all(60), replica.iteration
-
-    job = started(launch, [[0], [1]])
-    job.start(script)
-    replace(job, 1)
-    job[1].start(script)
-    assert job.results([1, 0]) == [([], 2)] * 2
 
 
 def test_a_rank_that_is_dropped_after_a_break_finds_the_job_in_the_same_loop(launch, tmp_path):
@@ -129,7 +111,9 @@ def test_a_rank_that_is_dropped_after_a_break_finds_the_job_in_the_same_loop(lau
                 has_stopped = True
                 if replica.index == 2:
                     until((tmp_path / "again").exists)
-                average_of_ranks()
+                # A rank that has been dropped is told so, as between any two loops.
+                with contextlib.suppress(driftsum.Incomplete):
+                    average_of_ranks()
         return replica.wait_for_all(60), replica.iteration
 
     job = started_warm(launch, [[0], [1], [2]], max_missing=1, patience=5)
@@ -201,25 +185,6 @@ def test_a_replacement_whose_donor_is_just_after_a_break_stays_in_the_next_loop(
     assert job[3].run(script) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves the collective out")
-def test_a_replacement_that_comes_just_after_a_break_in_a_later_replica_takes_part(launch):
-    def script(_):
-        model = torch.nn.Linear(1, 1)
-        for _ in range(2):
-            replica = Replica(model, torch.optim.SGD(model.parameters()))
-            replica.run(1, lambda _: model(torch.ones(1)).sum().backward())
-        for _ in replica.iterations(9):
-            break
-        die(1)
-        return average_of_ranks()
-
-    job = started(launch, [[0], [1]])
-    job.start(script)
-    replace(job, 1)
-    assert job[1].run(script) == 0.5
-    assert job[0].result() == 0.5
-
-
 def test_a_replacement_that_has_missed_a_break_adds_to_no_sum_that_its_flag_has_chosen(launch):
     def script(_):
         model, has_stopped = torch.nn.Linear(1, 1), False
@@ -230,15 +195,15 @@ def test_a_replacement_that_has_missed_a_break_adds_to_no_sum_that_its_flag_has_
         die(1)
         early, late = torch.tensor([100.0]), torch.tensor([1.0])
         torch.distributed.all_reduce(early if has_stopped else late)
-        return late.item()
+        replica.wait_for_all(60)
+        return early.item(), late.item()
 
     job = started(launch, [[0], [1]])
     job.start(script)
     replace(job, 1)
-    assert job[1].run(script) == 1.0
+    assert [job[1].run(script), job[0].result()] == [(100, 1)] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="no hook sees that pass begin")
 def test_a_donor_may_heal_after_a_break_in_a_pass_of_a_registered_method(launch):
     def script(_):
         from torch.distributed.device_mesh import init_device_mesh
@@ -272,3 +237,83 @@ def test_a_donor_may_heal_after_a_break_in_a_pass_of_a_registered_method(launch)
     job[3].start(script)
     # Rank 1 is the donor.
     assert job.results([1, 0, 2, 3]) == [[]] * 4
+
+
+def left_after_a_forward_pass(group):
+    """Gives a model whose root is still gathered, a teacher that is so in full, and the loss."""
+    from torch.distributed.device_mesh import DeviceMesh
+    from torch.distributed.fsdp import fully_shard
+
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
+    teacher = torch.nn.Linear(2, 2).requires_grad_(False)
+    for part in model[0], model, teacher:
+        fully_shard(part, mesh=DeviceMesh.from_group(group, "cpu"))
+    MEMORY.replica = Replica(model, torch.optim.SGD(model.parameters()))
+    for i in MEMORY.replica.iterations(9):
+        loss = model(teacher(torch.ones(2))).sum()
+        if i == 2:
+            break
+        loss.backward()
+    return model, teacher, loss
+
+
+@pytest.mark.parametrize("alone", ["the model", "the teacher"])
+def test_with_gloo_inside_one_rank_may_run_what_is_gathered_after_a_break(launch, alone):
+    def script(_):
+        group = torch.distributed.new_subgroups(2, backend="gloo")[0]
+        model, teacher, loss = left_after_a_forward_pass(group)
+        with torch.no_grad():
+            inputs = teacher(torch.ones(2))
+            if alone == "the model":
+                model.unshard()
+                model[0].unshard()
+            else:
+                assert model(inputs).sum() == loss
+            if torch.distributed.get_rank() == 0:
+                # A gather would wait for rank 1 for ever.
+                model.set_custom_all_gather(None)
+                teacher.set_custom_all_gather(None)
+                assert teacher(torch.ones(2)).equal(inputs)
+                assert alone != "the model" or model(inputs).sum() == loss
+
+    job = launch([[0, 1]], init=False, replica_size=2, patience=HANG_SECONDS)
+    store = f"127.0.0.1:{free_port()}"
+    for place in job:
+        place.settings |= {"replica_store": store}
+    start(job, range(2))
+    job.run(script)
+
+
+def test_a_model_that_is_gathered_by_hand_after_a_break_is_whole(launch):
+    def script(_):
+        model, *_ = left_after_a_forward_pass(torch.distributed.new_subgroups(2)[0])
+        model.unshard()
+        model[0].unshard()
+        return [type(it).__name__ for it in model.parameters()]
+
+    assert started(launch, [[0, 1]], replica_size=2).run(script) == [["Parameter"] * 4] * 2
+
+
+def test_a_rank_that_is_late_reaches_the_break_that_the_others_have_taken(launch):
+    def train(_):
+        model = torch.nn.Linear(1, 1)
+        MEMORY.replica = Replica(model, torch.optim.SGD(model.parameters()))
+        MEMORY.replica.run(2, lambda _: model(torch.ones(1)).sum().backward())
+
+    def stop(_):
+        for _ in MEMORY.replica.iterations(9):
+            break
+
+    def can_do_no_more():
+        now = status(job)
+        awaited = [step["waiting_for"] for step in now["steps"]]
+        return now["epoch"] > epoch or {"kind": "calls", "ranks": [1]} in awaited
+
+    job = started(launch, [[0, 1]])
+    job.run(train)
+    epoch = status(job)["epoch"]
+    job[0].start(stop)
+    until(can_do_no_more)
+    job[1].run(stop)
+    job[0].result()

@@ -1,7 +1,5 @@
 """The first replica's buffers when it is lost early, and buffers that a script deletes."""
 
-import itertools
-
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -9,7 +7,7 @@ torch = pytest.importorskip("torch")
 import torch.distributed as dist  # noqa: E402
 from test_replica_between_loops import scaled  # noqa: E402
 from torch import nn, optim  # noqa: E402
-from torch_jobs import die, started, wait_for_all, with_a_replacement  # noqa: E402  # noqa: E402
+from torch_jobs import die, started, wait_for_all, with_a_replacement  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 
@@ -34,22 +32,17 @@ def test_the_first_replica_s_buffers_outlive_it_as_its_weights_do(launch):
     assert job[1].result() == (1, 1, 1)
 
 
-@pytest.mark.parametrize("broadcasts", [0, 2])
-def test_the_first_replica_may_be_replaced_between_its_early_save_and_training(
-    launch, tmp_path, broadcasts
-):
-    """Iteration 0 sends the weights, the size of the buffers' copies, and then those."""
-
+def test_the_first_replica_may_be_replaced_between_its_early_save_and_training(launch, tmp_path):
     def script(_):
         model, replica = by_rank()
-        copy, made = replica._copy_from_first_replica, itertools.count()
+        copy = replica._body._copy_from_first_replica
 
         def copy_or_die(tensors):
-            if next(made) == broadcasts and replica.index == 0:
+            if replica.index == 0:
                 die(0)
             return copy(tensors)
 
-        replica._copy_from_first_replica = copy_or_die
+        replica._body._copy_from_first_replica = copy_or_die
         if replica.index == 0:
             replica.save_checkpoint(tmp_path)
         model.scale.fill_(3)

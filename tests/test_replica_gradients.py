@@ -20,7 +20,8 @@ from torch_jobs import (  # noqa: E402
 )
 
 import driftsum  # noqa: E402
-from driftsum.torch import Replica, _gradients  # noqa: E402
+from driftsum.torch import Replica  # noqa: E402
+from driftsum.torch._replica.gradients import _Bucket  # noqa: E402
 
 
 def assert_averaged(model, alone, backward, **options):
@@ -65,7 +66,7 @@ def test_a_second_thread_of_backward_sends_no_bucket_again(launch):
     """Backward has a thread for each device. Here one arrives while another fills a bucket."""
 
     def train(_):
-        collect, waiting = _gradients._Bucket.collect, []
+        collect, waiting = _Bucket.collect, []
 
         def collect_slowly(bucket):
             if waiting:
@@ -93,7 +94,7 @@ def test_a_second_thread_of_backward_sends_no_bucket_again(launch):
             end.register_hook(lambda _: thread.join())
             (last + end).backward()
 
-        _gradients._Bucket.collect = collect_slowly
+        _Bucket.collect = collect_slowly
         model, alone = layers(2)
         assert_averaged(model, alone, backward, bucket_bytes=256)
 

@@ -15,7 +15,7 @@ from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.utils.data import DataLoader, DistributedSampler  # noqa: E402
-from torch_jobs import (  # noqa: E402  # noqa: E402
+from torch_jobs import (  # noqa: E402
     PAIRS,
     batch,
     die,

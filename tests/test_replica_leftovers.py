@@ -14,7 +14,7 @@ from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.distributed.tensor import _random, parallel  # noqa: E402
-from torch_jobs import PAIRS, batch, die, replace, started, wait_for_all, with_a_replacement  # noqa: E402  # noqa: E402
+from torch_jobs import PAIRS, batch, die, started, wait_for_all, with_a_replacement  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 
@@ -431,87 +431,6 @@ def test_a_heal_fills_an_optimizer_s_views_of_a_larger_tensor(launch):
     assert with_a_replacement(started(launch, [[0], [1]]), 1, train) == [[[-sum(moments)]] * 2] * 2
 
 
-def test_ranks_that_were_seeded_apart_in_the_middle_of_a_run_stay_apart(launch):
-    def train(_):
-        model = nn.Linear(8, 8)
-        torch.manual_seed(0)
-        for iteration in Replica(model, optim.SGD(model.parameters())).iterations(6):
-            if iteration == 3:
-                torch.manual_seed(1 + dist.get_rank())
-            if iteration == 4:
-                dist.barrier()
-                die(1)
-            draws = torch.rand(4).tolist()
-        return draws
-
-    first, second = with_a_replacement(started(launch, [[0], [1]]), 1, train)
-    assert first != second
-
-
-@pytest.mark.parametrize(("seeded_in", "killed_in"), [("body", "on_commit"), ("on_commit", "body")])
-def test_a_seed_is_known_from_the_next_vote_or_body_on(launch, seeded_in, killed_in):
-    """Python's generator is seeded apart, and NumPy's alike. No comparison comes in between."""
-
-    def train(_):
-        model, rank, draws = nn.Linear(8, 8), dist.get_rank(), {}
-        random.seed(0)
-        np.random.seed(rank)
-
-        def act(place):
-            if replica.iteration == 4 and place == killed_in:
-                if place == "body":
-                    dist.barrier()
-                die(1)
-            if replica.iteration == (3 if place == "body" else 4) and place == seeded_in:
-                random.seed(1 + rank)
-                np.random.seed(7)
-
-        def body(iteration):
-            act("body")
-            draws[iteration] = random.random(), np.random.rand()
-
-        optimizer = optim.SGD(model.parameters())
-        replica = Replica(model, optimizer, on_commit=lambda _: act("on_commit"))
-        replica.run(7, body)
-        return draws[6]
-
-    first, second = with_a_replacement(started(launch, [[0], [1]]), 1, train)
-    assert first[0] != second[0] and first[1] == second[1]
-
-
-def test_replacements_stay_apart_though_a_replica_was_out_at_the_seeding(launch, tmp_path):
-    """Both replacements start from the script's first seed, and come back in one attempt."""
-
-    def train(_):
-        model, draws = nn.Linear(8, 8), {}
-        torch.manual_seed(0)
-        replica = Replica(model, optim.SGD(model.parameters()))
-
-        def body(iteration):
-            if iteration == 1:
-                die(2)
-            if iteration == 4:
-                torch.manual_seed(1 + replica.index)
-            if iteration == 5:
-                die(1)
-            draws[iteration] = torch.rand(4).tolist()
-
-        replica.run(6, body)
-        wait_for_all(replica, tmp_path / "waits")
-        replica.run(7, body)
-        return draws
-
-    job = started(launch, max_missing=2)
-    job.start(train)
-    until(lambda: (tmp_path / "waits").exists() or job[0].is_done())
-    for victim in (1, 2):
-        replace(job, victim)
-        job[victim].start(train)
-    survivor, *replacements = job.results()
-    first, second = (it[6] for it in replacements)
-    assert first != second and first not in survivor.values() and second not in survivor.values()
-
-
 def test_a_replica_that_first_takes_part_late_draws_as_those_that_were_seeded_like_it(
     launch, tmp_path
 ):
@@ -528,3 +447,29 @@ def test_a_replica_that_first_takes_part_late_draws_as_those_that_were_seeded_li
     job = started(launch, [[0], [1]], max_missing=1)
     first, second = with_a_replacement(job, 1, train, tmp_path / "waits")
     assert first == second
+
+
+@pytest.mark.parametrize("place", ["body", "on_commit"])
+def test_a_seed_that_is_set_in_a_loop_lasts_for_one_iteration(launch, place):
+    """So a replacement, which has missed that line, draws as an undisturbed rank does."""
+
+    def train(victim):
+        def reseed(now):
+            if now == place and replica.iteration == 2:
+                torch.manual_seed(9), random.seed(9), np.random.seed(9)
+
+        def body(iteration):
+            reseed("body")
+            if iteration == 4:
+                die(victim)
+            draws[iteration] = torch.rand(()).item(), random.random(), np.random.rand()
+
+        model, rank, draws = nn.Linear(8, 8), dist.get_rank(), {}
+        torch.manual_seed(rank), random.seed(rank), np.random.seed(rank)
+        optimizer = optim.SGD(model.parameters())
+        replica = Replica(model, optimizer, on_commit=lambda _: reseed("on_commit"))
+        replica.run(6, body)
+        return *draws[4], *draws[5]
+
+    first, second = assert_as_undisturbed(launch, [[0], [1]], 1, train)
+    assert len({*first, *second}) == 12

@@ -1,6 +1,5 @@
 """A replacement is at an earlier line of the script than the job, and has built its own tensors."""
 
-import copy
 import functools
 import threading
 from datetime import timedelta
@@ -16,7 +15,7 @@ from torch import nn, optim  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.distributed.tensor import parallel  # noqa: E402
-from torch_jobs import (  # noqa: E402  # noqa: E402
+from torch_jobs import (  # noqa: E402
     PAIRS,
     batch,
     die,
@@ -132,7 +131,7 @@ def test_a_replacement_joins_the_training_of_a_second_model(launch):
     job[1].run(two_models_in_a_row)
 
 
-def test_a_replacement_trains_a_third_model_but_cannot_use_those_that_it_has_missed(launch):
+def test_a_replacement_trains_a_third_model_and_has_those_that_it_has_missed(launch):
     """All three share their first layer. The first one's last layer is sharded."""
 
     def evaluate(head):
@@ -148,12 +147,7 @@ def test_a_replacement_trains_a_third_model_but_cannot_use_those_that_it_has_mis
                 if (phase, iteration) == (2, 1):
                     die(victim)
                 learn(model, iteration)
-        if victim == dist.get_rank():
-            for head in heads[:2]:
-                for use in (lambda it: copy.deepcopy(it.weight), nn.Module.state_dict, evaluate):
-                    with pytest.raises(driftsum.ConfigError, match="missed the training"):
-                        use(head)
-        return state_of(model)
+        return state_of(model), [evaluate(it).tolist() for it in heads]
 
     job = started(launch, [[0], [1]])
     first, second = with_a_replacement(job, 1, lambda _: script(1))

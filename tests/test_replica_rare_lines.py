@@ -8,7 +8,7 @@ torch = pytest.importorskip("torch")
 
 from test_replica_refusals import Box  # noqa: E402
 from torch import nn, optim  # noqa: E402
-from torch_jobs import batch, die, started, wait_for_all, with_a_replacement  # noqa: E402  # noqa: E402
+from torch_jobs import batch, die, started, wait_for_all, with_a_replacement  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402

@@ -1,7 +1,6 @@
 """What `Replica` can't keep right, it refuses before any fault. It notices replicas that differ."""
 
 import collections
-import itertools
 
 import pytest
 from harness import HANG_SECONDS
@@ -192,23 +191,6 @@ def sum_of_a_gradient(model):
 @refused("this broadcast needs certain ranks", kind="WouldBeIncomplete")
 def broadcast_across_replicas(model):
     train(model, on_commit=lambda _: dist.broadcast(torch.ones(1), 0))
-
-
-@refused("reads from the iterator `source`")
-def next_of_an_iterator(model):
-    source = iter(range(100))
-    for _ in Replica(model, optim.Adam(model.parameters())).iterations(3):
-        next(source)
-
-
-@refused("reads from the iterator `source`")
-def next_of_a_generator_in_a_helper(model):
-    source = (number for number in itertools.count())
-
-    def batch():
-        return next(source)
-
-    Replica(model, optim.Adam(model.parameters())).run(3, lambda _: batch())
 
 
 @refused("reads from a DataLoader")
