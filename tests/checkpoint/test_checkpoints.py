@@ -1,6 +1,6 @@
 """A checkpoint that is reported as written is whole, stays whole, and resumes the run exactly.
 
-`test_one_process.py` resumes every optimizer, type and layout.
+`test_as_one_process.py` resumes every optimizer, type and layout.
 """
 
 import copy

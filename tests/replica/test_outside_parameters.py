@@ -9,7 +9,7 @@ torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from test_conversions import sharded  # noqa: E402
-from test_replica_refusals import Box  # noqa: E402
+from test_refusals import Box  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch_jobs import batch  # noqa: E402
 

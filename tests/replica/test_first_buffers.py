@@ -5,7 +5,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from test_replica_between_loops import scaled  # noqa: E402
+from test_between_loops import scaled  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch_jobs import die, started, wait_for_all, with_a_replacement  # noqa: E402
 

@@ -6,7 +6,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from test_replica_refusals import Box  # noqa: E402
+from test_refusals import Box  # noqa: E402
 from torch import nn, optim  # noqa: E402
 from torch_jobs import batch, die, started, wait_for_all, with_a_replacement  # noqa: E402
 

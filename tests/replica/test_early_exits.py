@@ -8,7 +8,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from harness import HANG_SECONDS  # noqa: E402
-from test_replica_places import assert_as_undisturbed, learn, linear  # noqa: E402
+from test_replacements import assert_as_undisturbed, learn, linear  # noqa: E402
 from torch_jobs import die, started, state_of  # noqa: E402
 
 import driftsum  # noqa: E402
