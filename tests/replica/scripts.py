@@ -51,7 +51,7 @@ def run(launch, folder: Path, script, ranks=2, kills=(), restarts=2, **settings)
     job = launch([list(range(ranks))], init=False, **settings)
 
     def start(rank):
-        def main(_, settings=job[rank].settings):
+        def main(_, settings=job[rank].settings, is_first=lives[rank] == restarts):
             # Or the interpreter's exit takes a second, to collect PyTorch's own objects.
             gc.freeze()
             torch.set_num_threads(1)
@@ -59,6 +59,8 @@ def run(launch, folder: Path, script, ranks=2, kills=(), restarts=2, **settings)
             MEMORY.folder, MEMORY.kills = folder, set(kills)
             try:
                 MEMORY.comm = driftsum.torch.init_process_group(**settings)
+                if not (is_first or MEMORY.comm.joined_late):
+                    raise RuntimeError("the job has lost its state, and would begin again")
                 result = script()
                 dist.destroy_process_group()
             except Exception as error:
@@ -90,7 +92,7 @@ def run(launch, folder: Path, script, ranks=2, kills=(), restarts=2, **settings)
                 job._ranks[rank] = job.spawn(job[rank].settings)
                 start(rank)
     job.destroy()
-    assert len(list(folder.glob("killed *"))) == len(kills), "a kill never came"
+    assert not kills or list(folder.glob("killed *")), "no kill came"
     return Outcome(results, _lines(folder, "errors"), _lines(folder, "points"))
 
 

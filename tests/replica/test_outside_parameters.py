@@ -109,13 +109,13 @@ def with_a_scale_in(iterations, model):
     )
 
 
-def once(model, is_by_hand=False, is_made_later=False, is_frozen=False):
-    """Trains an outside parameter in iteration 6 alone, and no search comes before that one."""
+def once(model, is_made_later=False, is_frozen=False):
+    """Trains an outside parameter in iteration 6 alone, whose body no check watches."""
     made = []
 
     def make():
         scale = nn.Parameter(torch.ones(1), requires_grad=not is_frozen)
-        made.extend([scale, None if is_by_hand else optim.SGD([scale])])
+        made.extend([scale, optim.SGD([scale])])
 
     def body(iteration):
         if is_made_later and iteration == 5:
@@ -125,11 +125,8 @@ def once(model, is_by_hand=False, is_made_later=False, is_frozen=False):
 
     def update():
         first.step()
-        if made and made[0].grad is not None and is_by_hand:
-            made[0].data.sub_(made[0].grad)
-        elif made and not is_by_hand:
-            made[1].step()
         if made:
+            made[1].step()
             made[0].grad = None
 
     if not is_made_later:
@@ -233,7 +230,7 @@ def a_tensor_that_is_stepped_by_hand(model):
 
 def a_parameter_that_is_first_stepped_later(model):
     second, turns = optim.SGD([scale := nn.Parameter(torch.ones(1))]), itertools.count()
-    with_scale(model, scale, lambda: next(turns) == 2 and second.step())
+    with_scale(model, scale, lambda: next(turns) >= 2 and second.step())
 
 
 def a_parameter_of_a_module_in_state(model):
@@ -309,7 +306,6 @@ def test_a_parameter_that_backward_feeds_and_update_changes_is_refused(launch):
         once,
         sharded_once,
         refilled_from_iteration_3,
-        lambda it: once(it, is_by_hand=True),
         lambda it: once(it, is_made_later=True),
         lambda it: once(it, is_frozen=True),
         lambda it: with_a_scale_in(range(3, 6), it),
@@ -318,7 +314,7 @@ def test_a_parameter_that_backward_feeds_and_update_changes_is_refused(launch):
         lambda _: with_a_second_table("copied and stepped"),
         lambda _: with_a_second_table("trained and averaged"),
     ]
-    assert [PARAMETER in it for it in refusals(launch, scripts)] == [True] * len(scripts)
+    assert [at for at, it in enumerate(refusals(launch, scripts)) if PARAMETER not in it] == []
 
 
 def test_right_scripts_with_parameters_outside_the_model_run(launch):

@@ -1,4 +1,4 @@
-"""A rank whose values differ from most others' is healed. A script's own differences end the job."""
+"""A rank whose values differ from most others' is healed. A script's differences end the job."""
 
 import logging
 

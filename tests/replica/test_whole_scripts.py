@@ -1,4 +1,4 @@
-"""Ordinary scripts, which keep the contract, end as an undisturbed run does when a rank is killed."""
+"""Scripts that keep the contract end as an undisturbed run does when a rank is killed."""
 
 import copy
 import random

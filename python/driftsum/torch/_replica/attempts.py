@@ -110,8 +110,6 @@ class Attempts:
             if is_astray and layout.may_heal(self.comm, self.policy):
                 raise followed_failure()
             yield
-        except GeneratorExit:
-            raise
         except BaseException as error:
             position.fail(error.error if isinstance(error, Raised) else error, body)
             raise

@@ -38,7 +38,7 @@ class Checks:
         self.inputs = Inputs(attempts, model)
         is_default = isinstance(update, DefaultUpdate)
         self._trained = None if is_default else TrainedOutsiders(attempts, state)
-        self._teachers = Teachers(attempts, state, peers) if len(peers) > 1 else None
+        self.teachers = Teachers(attempts, state, peers) if len(peers) > 1 else None
         # A replacement skips the checks of the script alone, which that has passed already.
         self._is_founder = not attempts.comm._joined_late
         self._has_started = False
@@ -58,8 +58,8 @@ class Checks:
 
     def round_body(self, is_watched: bool) -> Iterator[Check]:
         """The costly checks run only if the body `is_watched`, which all ranks agree on."""
-        if is_watched and self._teachers:
-            yield self._teachers.body()
+        if self.teachers:
+            yield self.teachers.body(is_watched)
         yield self.habits.body()
         if self._is_founder and not self._updates:
             yield self.habits.first_body()
@@ -73,7 +73,7 @@ class Checks:
         if self._check_loader:
             yield self.inputs.body()
 
-    def round_update(self) -> Check:
+    def round_update(self) -> contextlib.AbstractContextManager[object]:
         self._updates += 1
         return self._trained.update() if self._trained else contextlib.nullcontext()
 

@@ -149,8 +149,8 @@ def is_idle(optimizer: Optimizer) -> bool:
     return not any(group.get("lr", 1) for group in groups_of(optimizer))
 
 
-def parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
-    return (it for its in optimizers for group in groups_of(its) for it in group["params"])
+def parameters_of(optimizer: Optimizer) -> Iterator[Tensor]:
+    return (it for group in groups_of(optimizer) for it in group["params"])
 
 
 @contextlib.contextmanager

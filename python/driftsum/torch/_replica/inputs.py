@@ -15,8 +15,8 @@ from driftsum.torch._state.digest import digest
 
 # Of each tensor. Nobody knows beforehand which attempt will be aborted, so all are sampled.
 _SAMPLED = 4096
-# A module's table of hooks gets the same key in every body, or `torch.compile` would compile again.
-_HOOK_ID = -1
+# Fixed, for the reason that `module_calls` gives, and another than the key there.
+_HOOK_ID = -2
 
 
 class Inputs:

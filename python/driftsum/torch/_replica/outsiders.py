@@ -2,21 +2,20 @@
 
 import contextlib
 import json
-import threading
-import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor, nn
-from torch.nn.modules.module import register_module_forward_pre_hook
+from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils._pytree import tree_leaves
+from torch.utils.hooks import RemovableHandle
 from torch.utils.weak import WeakIdKeyDictionary
 
 from driftsum import Aborted, AgentLost, ConfigError
+from driftsum.torch._replica import module_calls
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.habits import parameters_of
 from driftsum.torch._replica.layout import may_heal
@@ -34,7 +33,6 @@ def _registered(attempts: Attempts, state: Sequence[Stateful]) -> set[int]:
     """The memory of all that a heal brings."""
     models = filter(None, (it() for it in attempts.position.models))
     shared: list[Any] = [it for model in models for it in model.parameters()]
-    shared += parameters_of(*(it for it in state if isinstance(it, Optimizer)))
     shared += tree_leaves([it.state_dict() for it in state])
     return memory_of(it for it in shared if isinstance(it, Tensor))
 
@@ -42,20 +40,19 @@ def _registered(attempts: Attempts, state: Sequence[Stateful]) -> set[int]:
 class TrainedOutsiders:
     """Notices a parameter outside the model that backward feeds and a script's `update` changes.
 
-    To walk backward's graph costs time. So that is done only in the bodies that are watched anyway,
-    and after an optimizer has stepped a parameter for the first time.
+    To walk backward's graph costs time. So that is done only in the bodies that are watched anyway.
+    In between, an optimizer's hook sees a parameter get its first gradient.
     """
 
     def __init__(self, attempts: Attempts, state: Sequence[Stateful]) -> None:
         self._attempts, self._state = attempts, state
         self._fed: dict[Tensor, str] = {}
-        self._stepped: set[int] = set()
-        self._has_news = False
+        self._stepped, self._unfed = set[int](), set[int]()
 
     @contextlib.contextmanager
     def body(self, is_watched: bool) -> Iterator[None]:
         self._fed = {}
-        if not (is_watched or self._has_news):
+        if not is_watched:
             yield
             return
         leaves: set[Tensor] = set()
@@ -70,19 +67,21 @@ class TrainedOutsiders:
             yield
         finally:
             torch.autograd.backward = backward
-        known = _registered(self._attempts, self._state)
-        fed = (it for it in leaves if it.grad is not None and has_values(local(it)))
-        self._fed = {it: digest(it) for it in fed if known.isdisjoint(memory_of([it]))}
+        self._note_fed([it for it in leaves if it.grad is not None])
 
-    @contextlib.contextmanager
-    def update(self) -> Iterator[None]:
+    def update(self) -> RemovableHandle:
         def note(optimizer: Optimizer, *_: object) -> None:
-            self._stepped.update(id(it) for it in parameters_of(optimizer) if it.grad is not None)
+            new = [it for it in parameters_of(optimizer) if id(it) not in self._stepped]
+            self._stepped.update(id(it) for it in new if it.grad is not None)
+            if late := [it for it in new if it.grad is not None and id(it) in self._unfed]:
+                self._note_fed(late)
+            self._unfed.update(map(id, new))
 
-        before = len(self._stepped)
-        with register_optimizer_step_pre_hook(note):
-            yield
-        self._has_news = len(self._stepped) > before
+        return register_optimizer_step_pre_hook(note)
+
+    def _note_fed(self, parameters: list[Tensor]) -> None:
+        known = _registered(self._attempts, self._state)
+        self._fed |= {it: digest(it) for it in parameters if not memory_of([it]) <= known}
 
     def check_update(self) -> None:
         fed, self._fed = self._fed, {}
@@ -117,21 +116,12 @@ class Teachers:
         self._copies: set[str] = set()
 
     @contextlib.contextmanager
-    def body(self) -> Iterator[None]:
+    def body(self, is_watched: bool) -> Iterator[None]:
         """All ranks of an attempt watch its body, or none."""
-        called: list[nn.Module] = []
-        seen, thread = set[int](), threading.get_ident()
-
-        def note(module: nn.Module, _: object) -> None:
-            if torch.compiler.is_compiling() or threading.get_ident() != thread:
-                return
-            if id(module) not in seen:
-                called.append(module)
-                seen.update(map(id, module.modules()))
-
-        warnings.filterwarnings("ignore", r"Using `torch.compile\(module\)` when there are global")
-        with register_module_forward_pre_hook(note):
+        with module_calls.noted(is_watched) as called:
             yield
+        if not is_watched:
+            return
         attempts = self._attempts
         attempts.sharded.reshard()
         known, facts = _registered(attempts, self._state), dict[str, list[str]]()

@@ -40,6 +40,8 @@ from driftsum.torch._replica.update import DefaultUpdate
 from driftsum.torch._state.carried import SharedState, Stateful, Undo
 
 _Result = TypeVar("_Result")
+# How long `wait_for_all` waits at least for a rank that it has outvoted.
+_OUTVOTED_S = 10
 _NESTED = (
     "run(), iterations(), record() and wait_for_all() belong between loops, and not in a body, in "
     "on_commit or in a function that is being recorded"
@@ -270,7 +272,9 @@ class Replica:
             while attempts.go_on():
                 with attempts.enter() as attempt:
                     attempts.join()
-                    if compared_in == attempts.epoch or not self._comparison.differs():
+                    if compared_in != attempts.epoch and self._comparison.differs():
+                        deadline = max(deadline, time.monotonic() + _OUTVOTED_S)
+                    else:
                         compared_in = attempts.epoch
                         # Agreed on, so that all ranks leave after the same iteration.
                         is_over = np.array([time.monotonic() > deadline or not attempt.missing])

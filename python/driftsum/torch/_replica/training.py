@@ -1,5 +1,6 @@
 """The training loop: in each attempt a body, and after each commit an update and `on_commit`."""
 
+import contextlib
 import time
 import warnings
 from collections.abc import Callable, Generator
@@ -65,7 +66,9 @@ class Training:
             exits, updates, policy.is_in_loop = leaving.Leaving(attempts), 0, True
             try:
                 while attempts.go_on() and not attempts.position.refusal:
-                    updates += yield from self._attempt(count, updates, exits)
+                    # If the script has left a body, further attempts decide what follows.
+                    with contextlib.suppress(GeneratorExit):
+                        updates += yield from self._attempt(count, updates, exits)
             except BaseException as error:
                 # The script has gone from the loop, and can't be given an exception any more.
                 if not exits.has_left:

@@ -112,6 +112,8 @@ class _Engine(TrainingEngine):
         self.replica._attempts.updates.value = self.num_completed_steps
         # Every replica has built or loaded the same.
         self.replica._initial.are_spread = True
+        # There are none, and the check's hook would be compiled into every layer.
+        self.replica._checks.teachers = None
         self.peers, self._loader = _Peers(comm, self.config.replica_size), loader
         if hasattr(self, "checkpointer"):
             self._write, self.checkpointer.dcp_save = self.checkpointer.dcp_save, self._write_aside
