@@ -9,6 +9,7 @@ differs in it.
 from __future__ import annotations
 
 import hashlib
+import logging
 import os
 import sys
 import time
@@ -38,6 +39,8 @@ MOMENTS = {
 }
 # Each is a word of the name that the error must give.
 DIFFERENCES = ["lr", "bias", "momentum_buffer", "tally"]
+# These are a tensor's values, so the other replicas outvote the victim.
+OUTVOTED = ["bias", "momentum_buffer"]
 
 
 def draw(seed: int) -> dict:
@@ -90,6 +93,12 @@ def rank_main(job: dict, note: Callable) -> None:
         model(inputs).square().mean().backward()
         time.sleep(0.05)
 
+    def note_warning(record: logging.LogRecord) -> None:
+        if "is outvoted" in (text := record.getMessage()):
+            note("outvoted", updates=tally.values["updates"], text=text)
+
+    (handler := logging.Handler()).emit = note_warning
+    logging.getLogger("driftsum").addHandler(handler)
     differ_if_due()
     note("built", weights=digest())
     every = {"compare_every": 10} if job["moment"] == "every tenth" else {}
@@ -132,6 +141,14 @@ class Divergers(stories.Stories):
 JOB = Divergers
 
 
+def names_the_cause(event: dict, moment: str, difference: str, victim: int) -> bool:
+    # If another value differs for long, the weights come to differ too.
+    has_spread = difference != "tally" and event["updates"] > MOMENTS[moment][0]
+    names = [difference, *["weight", "bias"] * has_spread]
+    cause = event["text"].partition("Give all")[0]
+    return any(name in cause for name in names) and f"rank {victim}" in cause
+
+
 def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
     for start in (it for it in events if it["event"] == "launch"):
         moment, difference, victim, bystander = start["arguments"]
@@ -140,6 +157,18 @@ def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
         ranks = [rank for rank in range(HOSTS) if (moment, rank) != ("after a loss", bystander)]
         if sorted(it["rank"] for it in ends) != ranks or len({it["updates"] for it in ends}) != 1:
             yield f"{moment}: the ranks did not end alike: {ends}"
+        outvoted = [it for it in own if it["event"] == "outvoted"]
+        if difference in OUTVOTED and moment != "never":
+            is_right = [it["rank"] for it in outvoted] == [victim]
+            is_right = is_right and outvoted[0]["updates"] in MOMENTS[moment][1]
+            is_right = is_right and names_the_cause(outvoted[0], moment, difference, victim)
+            healed = {("none", "", ITERATIONS, it["weights"]) for it in ends[:1]}
+            endings = {(it["name"], it["text"], it["updates"], it["weights"]) for it in ends}
+            if not is_right or endings != healed:
+                yield f"{moment}, {difference} on rank {victim}: {outvoted}, and then {ends}"
+            continue
+        if outvoted:
+            yield f"{moment}, {difference} on rank {victim}: {outvoted}"
         for end in ends:
             before = [it for it in own if it["process"] == end["process"] and it is not end]
             if end["updates"] not in MOMENTS[moment][1] or end["weights"] != before[-1]["weights"]:
@@ -147,12 +176,8 @@ def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
             if moment == "never":
                 is_right = end["name"] == "none" and end["weights"] == ends[0]["weights"]
             else:
-                # If another value differs for long, the weights come to differ too.
-                has_spread = difference != "tally" and end["updates"] > MOMENTS[moment][0]
-                names = [difference, *["weight", "bias"] * has_spread]
-                cause = end["text"].partition("Give all")[0]
-                is_right = end["name"] == "Diverged" and any(name in cause for name in names)
-                is_right &= f"rank {victim}" in cause
+                is_right = end["name"] == "Diverged"
+                is_right &= names_the_cause(end, moment, difference, victim)
             if not is_right:
                 yield f"{moment}, {difference} on rank {victim}: {end}"
 
@@ -162,6 +187,8 @@ FORGERIES = [
     ("ended", "text", lambda _: "the replicas differ"),
     ("ended", "updates", lambda updates: updates + 1),
     ("ended", "weights", lambda _: "0"),
+    ("outvoted", "rank", lambda rank: rank + 1),
+    ("outvoted", "updates", lambda updates: updates + 5),
     ("ended", "number", lambda _: -1),
 ]
 
