@@ -61,6 +61,7 @@ nav:
       - PyTorch: docs/pytorch.md
       - Checkpoints: docs/checkpoints.md
       - Replica: docs/replica.md
+      - The contract: docs/contract.md
       - Training frameworks: docs/frameworks.md
       - C: docs/c.md
       - Launchers: docs/launchers.md
