@@ -201,11 +201,11 @@ def test_a_long_body_after_a_lone_save_costs_no_replica(launch, tmp_path):
     def script(_):
         replica, train = MEMORY.counter
         train(1)
-        epoch = replica._attempt._attempt.epoch
+        epoch = replica._attempts.epoch
         if replica.index == 0:
             replica.save_checkpoint(tmp_path)
         for _ in replica.iterations(2):
-            assert replica.present == [0, 1] and replica._attempt._attempt.epoch == epoch
+            assert replica.present == [0, 1] and replica._attempts.epoch == epoch
             (tmp_path / f"in body {replica.index}").touch()
             until((tmp_path / f"in body {1 - replica.index}").exists)
             deadline = time.monotonic() + 4 * patience
