@@ -1,11 +1,12 @@
 """A kill in the iteration of a `break` neither ends the job, nor cuts its training short."""
 
+import subprocess
+import sys
+
 import pytest
 from launching import environment
 
 torch = pytest.importorskip("torch")
-
-import subprocess  # noqa: E402
 
 import torch.distributed as dist  # noqa: E402
 from harness import HANG_SECONDS, MEMORY, until  # noqa: E402
@@ -103,6 +104,21 @@ def test_a_stand_in_never_ends_the_training(launch, tmp_path, layout, test):
     script, kills = lambda: breaks_on_a_stand_in(test), [(1, "body 3")]
     outcome = assert_same_with_kills(launch, tmp_path, script, kills, **LAYOUTS[layout])
     assert outcome.results[0][0] == 8
+
+
+def test_nor_does_it_end_the_script_from_the_body_of_run(launch, tmp_path):
+    def script():
+        def body(i):
+            point(f"body {i}")
+            loss(model, i).backward()
+            if not model.bias.grad.any():
+                sys.exit()
+
+        model, replica = linear()
+        replica.run(6, body)
+        return finish(replica, model)
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(1, "body 3")]).errors
 
 
 def test_survivors_pass_their_state_on_when_an_abort_raises_in_a_for_loop(launch, tmp_path):

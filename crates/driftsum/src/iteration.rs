@@ -233,6 +233,11 @@ impl Iteration {
         self.session().abort(self.block_id, cause);
     }
 
+    /// Ends the attempt, and gives this rank's state up, as a crash would. It loads the job's when it next enters.
+    pub fn resign(&self) {
+        self.session().resign(self.block_id);
+    }
+
     fn session(&self) -> &Session {
         self.comm.session()
     }

@@ -148,7 +148,7 @@ def _await_lent() -> None:
 os.register_at_fork(after_in_child=_lent.clear)
 
 
-def check_in_step(group: dist.ProcessGroup, dropped: Exception | None) -> None:
+def check_in_step(group: dist.ProcessGroup, dropped: BaseException | None) -> None:
     """Raises if a dropped error has made some ranks of a replica skip calls that others made.
 
     A call in the other library would then wait for ever, or meet a later one. Nothing can mend

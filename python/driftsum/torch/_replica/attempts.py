@@ -79,7 +79,7 @@ class Attempts:
         """The open attempt, or the last."""
         self.is_cut_off = False
         """Once entering has failed, as for lack of a quorum, no replica can count on another."""
-        self.dropped: Exception | None = None
+        self.dropped: BaseException | None = None
         """An error of the script's that a fault may have caused, since the last `stay_in_step`."""
         self._at_commit: list[Callable[[], object]] = []
         self._epoch = -1
@@ -171,6 +171,9 @@ class Attempts:
         values[:, : len(own)] = [[-own[it] for it in names], [own[it] for it in names]]
 
         def ask() -> None:
+            if position.job and self.current:
+                # The rest of the replay may change what it has loaded, so it needs another heal.
+                self.current._attempt.resign()
             position.check_reachable()
             if position.job or position.is_over(self.updates.value):
                 raise driftsum.Aborted("this rank was in a loop that the job has left")
@@ -221,7 +224,7 @@ class Attempts:
                 raise driftsum.Aborted("another rank of this replica has seen an abort")
         return result
 
-    def drop(self, error: Exception) -> None:
+    def drop(self, error: BaseException) -> None:
         """The script's code has raised, perhaps only because of a fault."""
         self.dropped = error
         self.sharded.reset()

@@ -217,7 +217,9 @@ class Replica:
                 try:
                     body(iteration)
                 except BaseException as error:
-                    if not (isinstance(error, Exception) and self.aborted):
+                    # A stand-in may also have led to `sys.exit(0)`.
+                    is_done = isinstance(error, SystemExit) and not error.code
+                    if not ((is_done or isinstance(error, Exception)) and self.aborted):
                         with contextlib.suppress(Raised):
                             loop.throw(Raised(error))
                         raise
