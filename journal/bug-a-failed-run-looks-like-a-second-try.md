@@ -1,6 +1,8 @@
 # A replacement trains with the body of a loop that the job has left by an exception
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md). A loop is known by its arguments, and one that an exception has led to is refused. An exception that leaves a `for` loop and is caught counts as a `break`. The tests are in `tests/replica/test_early_exits.py`.
 
 **How it showed.** All ranks ended `replica.run(5, first)` by an exception, and went on to `replica.run(5, second)`. A replacement ran `first`, and its gradients went into every average, with no error.
 

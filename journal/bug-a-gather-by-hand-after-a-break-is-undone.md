@@ -1,6 +1,8 @@
 # After a `break`, gathering an inner FSDP2 module reshards the root
 
-Status: open
+Status: fixed
+
+**Fixed** by [deciding at the `break`](a-kill-at-a-break.md). No collective reshards anything. The test is in `tests/replica/test_after_a_break.py`.
 
 **How it showed.** In an independent check with no fault, all ranks left a loop by `break` after a forward pass, and called `unshard` on the root and then on the inner module. Rank 0 then ran the model alone, and the job got `Timeout`.
 At 64d2354 the script failed too, with `Aborted`.

@@ -1,6 +1,8 @@
 # A donor fails if it heals after a `break`, in a pass of one of FSDP2's registered methods
 
-Status: open
+Status: fixed
+
+**Fixed** by [deciding at the `break`](a-kill-at-a-break.md). No heal runs inside a collective. The test is in `tests/replica/test_after_a_break.py`.
 
 **How it showed.** In an independent check, all ranks left a loop by `break` between the forward and the backward pass. One replica then called `model.generate`, which was
 registered with `register_fsdp_forward_method`. A replacement arrived just then, and its donor raised `aten.addmm.default got mixed torch.Tensor and DTensor`. With no fault the script is right.

@@ -1,6 +1,8 @@
 # Going back to a checkpoint under a later `Replica` keeps a buffer's later value
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md). A checkpoint has all unsaved buffers. The test is in `tests/replica/test_between_loops.py`.
 
 **How it showed.** A buffer with `persistent=False` was still as built at a save, and training changed it afterwards. An independent check then made a second `Replica` of the model, and loaded the checkpoint with that.
 The buffer kept its later value, with no error. A load with the first `Replica` is right, and so is one in a new job.

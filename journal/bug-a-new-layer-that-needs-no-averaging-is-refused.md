@@ -1,6 +1,8 @@
 # A new layer is refused even if `Replica` need not average its gradients
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md), which makes it the rule: no heal could carry a new layer, so it needs a new `Replica`.
 
 **How it showed.** An independent check replaced a layer between two loops of two replicas, had `update` step a new optimizer for it, and averaged its gradients in the body. It got `ConfigError`.
 Without the refusal, both replicas end with the same weights. A new layer that is in such an optimizer and never gets a gradient is refused too, unless it is frozen.

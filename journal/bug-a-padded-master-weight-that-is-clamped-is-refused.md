@@ -1,6 +1,8 @@
 # A master weight with a row of padding may be refused if the script changes what it copies
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md). No values are compared with the model's. A master weight that backward itself feeds must be in `state`. The tests are in `tests/replica/test_outside_parameters.py`.
 
 **How it showed.** In a job without heals, a right script stepped a master weight of an embedding with `padding_idx=0`, and gave the model a clamped, pruned or normalized copy. It ran before [the fix for rows of padding](bug-a-row-of-padding-passes-for-a-master-weight.md), and was refused after it.
 

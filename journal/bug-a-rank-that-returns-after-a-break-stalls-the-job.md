@@ -1,6 +1,8 @@
 # A rank that comes back around the first collective after a `break` stalls the job
 
-Status: open
+Status: fixed
+
+**Fixed** by [deciding at the `break`](a-kill-at-a-break.md). The others make the collective without it, as after any loop. The tests are in `tests/replica/test_breaks_and_kills.py`.
 
 **How it showed.** An independent check found three cases, the first two with a `max_missing` that allowed for the rank.
 

@@ -1,6 +1,8 @@
 # A replacement fails in the handler of an exception that has ended an earlier loop
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md). No exception is copied, and a loop that one has led to is refused before any fault. The tests are in `tests/replica/test_early_exits.py`.
 
 **How it showed.** In an independent check, all ranks left `replica.run` by an exception. The handler read the last entry of a list that the body fills, and a second loop followed. A rank was replaced in that loop. The replacement raised `IndexError` in the handler, and the job ended with `Timeout`. It also failed if the handler read a `Path` that the exception carried.
 Both scripts had been right, as long as the job was past the first loop's count: the replacement skipped the handler.

@@ -1,6 +1,8 @@
 # `Replica` may still refuse a moving average in a 16-bit type that gets gradients
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md), which makes it the rule: an average that gets gradients must be in `state`, in every type.
 
 **How it showed.** An independent check of [the fix for moving averages](bug-a-moving-average-is-taken-for-a-stray.md) kept a mean teacher in bfloat16, in a job without heals, and cleared its gradients unread. The script was right, and was refused. In a check of the rule alone, it missed some true averages in float16 too. A later check found 4 of 20 mean teachers in float32 or float64 refused. All four were in float32, with a decay of 0.999 or more. They had been refused before that fix too, and their cause was not traced.
 

@@ -1,6 +1,8 @@
 # After all ranks have left a `Replica`'s loop early, a collective raises `Aborted`
 
-Status: open
+Status: fixed
+
+**Fixed** by [deciding at the `break`](a-kill-at-a-break.md). The commit is made there, and not in a later call. The tests are in `tests/replica/test_after_a_break.py`.
 
 **How it showed.** An independent check ran random scripts of several loops. In one, all ranks stopped early by `break`, and then called `dist.all_reduce`. Every rank got `Aborted`, with no fault at all.
 The documents allow such a `break`, and say that collectives work between and after loops (P105).

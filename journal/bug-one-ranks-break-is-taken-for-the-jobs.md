@@ -1,6 +1,8 @@
 # A `break` of one rank alone makes a replacement leave the loop too
 
-Status: open
+Status: fixed
+
+**Fixed** by [deciding at the `break`](a-kill-at-a-break.md). A rank that leaves alone gets `ConfigError`. The tests are in `tests/replica/test_breaks_and_kills.py`.
 
 **How it showed.** In an independent check, rank 0 caught an error in its body, left by `break`, and trained on in a second loop that only it reached. Rank 1's replacement passed the first loop, and ended its training at iteration 3 of 5, with no error. Rank 0 got `Timeout`.
 

@@ -1,6 +1,8 @@
 # A table that is trained outside the model passes for a copy if its first row does
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md). Any outside parameter that backward feeds and `update` changes is refused. The tests are in `tests/replica/test_outside_parameters.py`.
 
 **How it showed.** In a job of two replicas without heals, `update` trained an `nn.Embedding` outside the model, and no batch had token 0. Three such scripts ran, and their tables differed between the replicas:
 

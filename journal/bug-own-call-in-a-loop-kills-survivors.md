@@ -1,6 +1,8 @@
 # In the body of `Replica.iterations`, an uncaught `Aborted` from a call of the library's own ends every survivor
 
-Status: open
+Status: fixed
+
+**Fixed** by [deciding at the `break`](a-kill-at-a-break.md). The survivors still fail, but pass their state on first, so where ranks are restarted the job goes on. The test is in `tests/replica/test_breaks_and_kills.py`.
 
 **How it showed.** With `Replica(comm=...)`, a script averaged its loss by `comm.all_reduce`. At the first kill that raised `Aborted` on all other ranks, out of
 the loop.

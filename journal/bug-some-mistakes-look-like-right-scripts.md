@@ -1,6 +1,8 @@
 # `Replica` accepts four mistakes that it can't tell from right scripts
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md). Zipped data is refused when a body is run again, and a step after a loop does nothing. The rest break the contract, and a check may miss them.
 
 **How it showed.** An independent check ran what [the watch for zipped data and outside parameters](bug-two-mistakes-go-unseen.md) and [that for a step between loops](bug-a-step-between-loops-is-accepted.md) leave. [Most of the first and third are now refused](bug-a-parameter-that-seldom-trains-goes-unseen.md). These are not:
 

@@ -1,6 +1,8 @@
 # The search for outside parameters can crash a process in which another thread trains
 
-Status: open
+Status: fixed
+
+**Fixed** by [the contract](a-contract-in-place-of-guesses.md). Nothing searches the heap.
 
 **How it showed.** One thread trained a model of 50 layers without pause, while the main thread made 15 `Replica`s with an `update` of its own, and ran each for 5 iterations. The process died of SIGSEGV.
 
