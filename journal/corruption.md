@@ -35,7 +35,19 @@ A write to a shared array in flight can't be told from a flip there. It is by fa
 
 ## The cost
 
-Ranges of three alternating runs, on a busy 32-core EPYC with AVX-512, with the development profile (`opt-level = 2`). They show sizes, and not small differences.
+On a quiet 32-core EPYC, with release builds of the commits just before and after the change, in five alternating runs: `driftsum bench` with 4 ranks on 2 hosts over
+loopback, where processors are the only limit.
+
+| call | before | after | medians |
+|---|---|---|---|
+| 4 KiB | 107 to 132 µs | 126 to 133 µs | 1.01 times |
+| 1 MiB | 1.69 to 1.90 ms | 2.03 to 2.47 ms | 1.26 times |
+| 280 MB | 110 to 122 ms | 128 to 139 ms | 1.22 times |
+| 280 MB, shared | 79 to 82 ms | 123 to 124 ms | 1.53 times |
+
+So a shared array has lost most of its lead over an ordinary one. That is the first thing for the data path's redesign to win back.
+
+The rest of this section has ranges of three alternating runs, on a busy 32-core EPYC with AVX-512, with the development profile (`opt-level = 2`). They show sizes, and not small differences.
 
 `driftsum bench`, with 4 ranks on 2 hosts over loopback, so that processors are the only limit:
 
