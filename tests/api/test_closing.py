@@ -1,8 +1,8 @@
 """Where something restarts ranks, only an exit code says that a rank has finished."""
 
 import pytest
+from launched import program, run
 from launching import run_on_hosts, run_together
-from test_launcher_verdicts import program, run
 
 FAILS_ONCE = """
     import atexit, threading

@@ -149,13 +149,9 @@ impl AgentSender {
         self.sender.push(&ToAgent::Expect(bytes));
     }
 
-    /// Sends a [`ToAgent::IfSilent`]. Only [`Silence::AskLauncher`] has an `exit_record`.
-    pub fn if_silent(&mut self, silence: Silence, exit_record: Option<OwnedFd>) {
-        let message = ToAgent::IfSilent(silence);
-        match exit_record {
-            Some(record) => self.sender.push_descriptor(&message, Arc::new(record)),
-            None => self.sender.push(&message),
-        }
+    /// Sends a [`ToAgent::IfSilent`].
+    pub fn if_silent(&mut self, silence: Silence) {
+        self.sender.push(&ToAgent::IfSilent(silence));
         self.flush();
     }
 
@@ -309,6 +305,11 @@ impl AgentReceiver {
             }
         }
         freed
+    }
+
+    /// Whether [`AgentReceiver::read_ahead`] has come to the end of the connection.
+    pub fn has_ended(&self) -> bool {
+        self.ahead.back().is_some_and(|it| it.is_err())
     }
 
     /// Whether a `Partial` that has yet to be taken lies in this segment. A `Done` can't, since its result is on loan.

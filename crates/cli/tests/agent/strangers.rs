@@ -112,8 +112,9 @@ fn knowing_the_local_sockets_name_is_not_enough() {
             settings,
             encrypts: false,
             closed_run: None,
-            former_run: None,
-            seeds: Vec::new(),
+            past: Default::default(),
+            timeout: options.timeout,
+            setup: [0; 32],
         })
         .unwrap();
     let answer: Answer = receiver.receive(None).unwrap().unwrap();

@@ -17,13 +17,17 @@ use serde::{Deserialize, Serialize};
 pub use self::gate::{Duty, Gate};
 pub use self::participant::{Participant, Stage};
 pub use crate::view::{Abort, Attempt, Ending, Heal, MAX_ATTEMPTS, MAX_CAUSE_BYTES, Replicas};
-use crate::{Fault, Ranks};
+use crate::{Fault, Ranks, StateName};
 
 /// What a rank needs to know about the attempt that it has entered.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// Which attempt.
     pub attempt: Attempt,
+    /// The state that it begins from, and the one that it leads to if it commits: see [`crate::Holding`].
+    pub from: StateName,
+    /// See `from`.
+    pub to: StateName,
     /// The ranks outside present replicas, which take no part.
     pub missing: Ranks,
     /// The state that this rank has to send or receive before the body runs.
@@ -35,6 +39,8 @@ pub struct Entry {
 pub enum Request {
     /// Answered once, by [`Notice::Entered`] or [`Notice::Denied`]. A rank that is no member thereby asks to be one.
     Enter,
+    /// The rank has loaded the state that its attempt begins from. If its donor dies now, it may be the last copy.
+    Loaded,
     /// All of the rank's calls in this attempt have succeeded.
     Vote,
     /// The rank can't vote, for this cause, and so asks for a view change. After a vote it asks for the same, and the
@@ -49,7 +55,8 @@ pub enum Notice {
     Entered(Entry),
     /// No rank will enter another iteration in this run, unless ranks that have left for good are replaced after all.
     Denied(Fault),
-    /// The attempt has committed.
+    /// The attempt has committed. A rank that connects with a vote gets this or `Aborted` unasked, after `Ready`, as soon
+    /// as the outcome is final. Either may come from a later run than the vote's.
     Committed,
     /// The attempt's view has ended, and the rank must forget the attempt. This comes unasked, and after the
     /// answers to all calls that the agent had taken.

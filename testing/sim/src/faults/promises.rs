@@ -54,6 +54,11 @@ impl Promises {
         }
     }
 
+    /// When a step was first called.
+    pub fn opened(&self, step: StepName) -> Time {
+        self.opened[&step]
+    }
+
     /// How many steps have completed or been skipped.
     pub fn steps(&self) -> u64 {
         self.outcomes.len() as u64
@@ -163,7 +168,8 @@ impl Promises {
             }
             Fault::OutOfMemory { rank, .. } => {
                 let failed = *self.starved.entry((call.step, *rank)).or_insert(world.now());
-                log.lacked_memory(world.home(*rank), &(self.opened[&call.step]..failed))
+                let during = self.opened[&call.step]..failed;
+                world.hosts_of(*rank).any(|host| log.lacked_memory(host, &during))
             }
             _ => false,
         }

@@ -19,7 +19,7 @@ const STEPS: u64 = 3;
 fn call(rank: u32, step: u64) -> Request<<Symbolic as driftsum_protocol::Memory>::Input> {
     let collective = Collective::AllReduce(Op::Sum);
     let signature = Signature::new(collective, DataType::F32, BYTES / 4);
-    let name = StepName { iteration: 0, epoch: None, group: 0, index: step };
+    let name = StepName { run: 0, iteration: 0, epoch: None, group: 0, index: step };
     let (incarnation, state) = (Incarnation(rank.into()), State::initial(0));
     let call = Call { rank, incarnation, step: name, signature, round: step, state };
     let (input, splits) = (Symbolic::input(call, BYTES), Default::default());
@@ -35,7 +35,14 @@ fn run(packet_us: [u32; HOSTS as usize]) -> (u64, Vec<(u64, u64)>) {
     let mut nodes = Loopback::<Symbolic>::new(HOSTS as usize, RAILS, &settings, patience);
     for rank in 0..HOSTS {
         nodes.with_node(rank as usize, |node, now| {
-            node.handle_rank_joined(now, rank, Incarnation(rank.into()), &settings).unwrap();
+            node.handle_rank_joined(
+                now,
+                rank,
+                Incarnation(rank.into()),
+                &settings,
+                Default::default(),
+            )
+            .unwrap();
         });
     }
     let (mut packets, mut clocks) = (VecDeque::new(), [Duration::ZERO; HOSTS as usize]);

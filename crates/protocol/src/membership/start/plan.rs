@@ -1,0 +1,193 @@
+//! A plan, and the facts from which the root of a formation makes one: who is absent, and for how long.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::planner::Planner;
+use super::roster::{Entry, Offer, Roster};
+use crate::membership::deaths::Deaths;
+use crate::view::{Layout, View};
+use crate::{
+    AgentId, Generation, Head, Launch, MAX_HOSTS, Need, PeerAddress, Seat, Seating, Settings,
+    Stall, Time, digest,
+};
+
+/// What all agents of a roster are asked to consent to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// A digest of all the rest. It names the run, if there is one.
+    pub id: u64,
+    pub generation: Generation,
+    /// The root that made it, which alone gives the word to start.
+    pub author: PeerAddress,
+    /// The agents, ascending, each with the version of the offer that the plan relies on.
+    pub offers: Vec<(AgentId, u64)>,
+    pub settings: Settings,
+    pub aim: Aim,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Aim {
+    /// A run begins, with this view.
+    Run(Arc<View>),
+    /// No state is kept. Launchers start the ranks of these places, and those then form a run from nothing.
+    Seat(Seating),
+}
+
+impl Plan {
+    /// An agent's position among the offers, and its offer's version.
+    pub fn find(&self, agent: AgentId) -> Option<(u32, u64)> {
+        let at = self.offers.binary_search_by_key(&agent, |offer| offer.0).ok()?;
+        Some((at as u32, self.offers[at].1))
+    }
+
+    /// Whether a plan from outside is sound.
+    pub fn fits(&self) -> bool {
+        let aim_fits = match &self.aim {
+            Aim::Run(view) => {
+                let is_first = view.epoch == view.origin.epoch && view.run == self.id;
+                is_first && view.origin.generation == self.generation && view.suits(&self.settings)
+            }
+            Aim::Seat(seating) => seating.seats.len() <= MAX_HOSTS as usize,
+        };
+        aim_fits && self.author.fits() && self.generation < Generation::MAX
+    }
+}
+
+/// The root's clocks. A new root starts them again, which only makes it wait longer.
+#[derive(Default)]
+pub struct Clocks {
+    /// Since when each seat has been absent, or has had ranks that are not accounted for.
+    pub lacking: BTreeMap<Seat, Time>,
+    /// A digest of the agents that have come, and since when they have been the same.
+    pub agents: (u64, Time),
+}
+
+/// What the root knows besides the offers.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub launch: Option<&'a Launch>,
+    /// Its own newest view and seating, which need not be the job's newest.
+    pub view: Option<&'a View>,
+    pub seating: Option<&'a Seating>,
+}
+
+/// The plan for these offers, or else what has to happen first. `promised` is the author's newest consent.
+pub fn decide(
+    now: Time,
+    roster: &Roster,
+    (author, promised): (&PeerAddress, Generation),
+    cx: Context,
+    clocks: &mut Clocks,
+) -> Result<Plan, Stall> {
+    let entries = roster.entries();
+    let offers = || entries.iter().map(|entry| &entry.offer);
+    let restarts = offers().filter_map(|offer| Some(offer.launch?.restarts)).max().unwrap_or(0);
+    let since_then = offers().filter(|offer| offer.launch.is_none_or(|it| it.restarts == restarts));
+    let head = since_then.fold(Head::default(), |head, offer| head.newer(offer.known));
+    let mut deaths = Deaths::default();
+    offers().for_each(|offer| _ = deaths.merge(&offer.deaths));
+    let layout = find_layout(roster, cx, head);
+    let absent = find_absent(entries, cx, head, layout.as_deref(), &deaths);
+    let unsettled = offers().filter(|offer| offer.is_unsettled).filter_map(|offer| offer.seat());
+    clocks.update(now, entries, absent.iter().copied().chain(unsettled).collect());
+
+    let is_done = |offer: &Offer| {
+        let slots = cx.launch.zip(offer.place).and_then(|(it, place)| it.slots.get(place as usize));
+        slots.is_some_and(|&slots| offer.finished.0.len() == slots as usize)
+    };
+    if head.state.is_none() && offers().any(is_done) {
+        return Err(Stall { need: Need::Nothing, absent });
+    }
+    let (Some(settings), Some(layout)) = (roster.settings(), layout) else {
+        return Err(Stall {
+            need: if absent.is_empty() { Need::Ranks } else { Need::AbsentHosts },
+            absent,
+        });
+    };
+    let newest = offers().map(|offer| offer.promised.max(offer.known.generation)).max();
+    let generation = newest.unwrap_or(0).max(promised).saturating_add(1);
+    let planner = Planner {
+        now,
+        cx,
+        entries,
+        clocks,
+        settings,
+        layout,
+        generation,
+        head,
+        restarts,
+        deaths,
+        absent,
+    };
+    let aim = planner.aim().map_err(|need| Stall { need, absent: planner.absent.clone() })?;
+    let offers = roster.versions();
+    let mut plan =
+        Plan { id: 0, generation, author: author.clone(), offers, settings: settings.clone(), aim };
+    plan.id = digest(&plan);
+    if let Aim::Run(view) = &mut plan.aim {
+        Arc::make_mut(view).name(plan.id);
+    }
+    Ok(plan)
+}
+
+/// Which ranks share a host: as the hostfile says, or the job's last view, or else the ranks themselves if all have come.
+fn find_layout(roster: &Roster, cx: Context, head: Head) -> Option<Arc<Layout>> {
+    let world_size = roster.settings()?.world_size as usize;
+    let layout = match (cx.launch, cx.view.filter(|_| head.state.is_some())) {
+        (Some(launch), _) => Arc::new(Layout::new(launch.layout())?),
+        (None, Some(view)) => view.layout.clone(),
+        (None, None) => {
+            let offers = || roster.entries().iter().map(|entry| &entry.offer.ranks);
+            (offers().map(Vec::len).sum::<usize>() == world_size).then_some(())?;
+            let hosts = offers().filter(|ranks| !ranks.is_empty());
+            Arc::new(Layout::new(hosts.map(|it| it.iter().map(|it| it.rank).collect()).collect())?)
+        }
+    };
+    (layout.hosts().iter().map(Vec::len).sum::<usize>() == world_size).then_some(layout)
+}
+
+/// The seats that may have a live agent which takes no part.
+fn find_absent(
+    entries: &[Arc<Entry>],
+    cx: Context,
+    head: Head,
+    layout: Option<&Layout>,
+    deaths: &Deaths,
+) -> Vec<Seat> {
+    let (seats, present): (usize, BTreeSet<Seat>) = match (cx.launch, layout) {
+        (Some(launch), _) => {
+            (launch.slots.len(), entries.iter().filter_map(|entry| entry.offer.seat()).collect())
+        }
+        (None, None) => return Vec::new(),
+        // Anybody may start a place's ranks anywhere. That the place's last agent is dead is known only to a new one which
+        // listens where that did, or to which its ranks have come.
+        (None, Some(layout)) => {
+            let succeeds = |entry: &Entry, last: &PeerAddress| {
+                entry.addr.rails.iter().any(|rail| last.rails.contains(rail))
+                    || entry.offer.place.is_none()
+                        && entry.offer.ranks.iter().any(|it| it.holding.known.generation > 0)
+            };
+            let present = entries.iter().filter_map(|entry| {
+                let place = entry.place_in(layout)?;
+                let last = cx.view.filter(|_| head.state.is_some()).and_then(|it| it.agent(place));
+                last.is_none_or(|last| succeeds(entry, last)).then_some(place)
+            });
+            (layout.hosts().len(), present.collect())
+        }
+    };
+    (0..seats as Seat).filter(|seat| !present.contains(seat) && !deaths.contains(*seat)).collect()
+}
+
+impl Clocks {
+    fn update(&mut self, now: Time, entries: &[Arc<Entry>], lacking: BTreeSet<Seat>) {
+        let since = |seat| (seat, self.lacking.get(&seat).copied().unwrap_or(now));
+        self.lacking = lacking.into_iter().map(since).collect();
+        let agents = digest(&Vec::from_iter(entries.iter().map(|entry| entry.addr.id)));
+        if self.agents.0 != agents {
+            self.agents = (agents, now);
+        }
+    }
+}
