@@ -69,6 +69,15 @@ def test_an_inner_launcher_of_one_rank_is_believed(tmp_path):
 
 
 @needs_torch
+def test_pytorch_takes_no_world_of_one_from_an_outer_launcher():
+    start = "import torch, driftsum.torch; torch.distributed.init_process_group('driftsum')"
+    pod = POD | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_ports(1)[0])}
+    command = ["python", "-c", f"{start}; print('has started')"]
+    assert REFUSED in output_of(*command, **pod, OMPI_COMM_WORLD_RANK="0", OMPI_COMM_WORLD_SIZE="3")
+    assert "has started" in output_of(*command, **pod)
+
+
+@needs_torch
 def test_torchrun_under_a_launcher_of_one_rank():
     torchrun = ["python", "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=3"]
     output = output_of("driftsum", "run", "--", *torchrun, "--no-python", "python", "-c", SUM)

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from datetime import timedelta
 from ipaddress import ip_address
+from pathlib import Path
 from typing import Any
 
 import torch.distributed as dist
@@ -37,6 +38,9 @@ def join(store: Store, rank: int, size: int, timeout: timedelta | None) -> drift
     """Joins the job that the launcher has started. `timeout` is for this call alone."""
     base, environment = layers(store)[-1], os.environ
     settings: dict[str, Any] = {"rank": rank, "world_size": size}
+    if size == 1 and _has_inherited_a_world_of_one():
+        # It may be an outer launcher's. Driftsum checks that if it reads the variables itself.
+        settings.clear()
     # PyTorch's start-up needs all ranks at once, so a restarted one can't come this way.
     settings["replacements"] = environment.get("DRIFTSUM_REPLACEMENTS") or False
     # With `init_method="tcp://..."`, only the store knows where a host of the job is.
@@ -46,6 +50,14 @@ def join(store: Store, rank: int, size: int, timeout: timedelta | None) -> drift
     is_named = environment.get("DRIFTSUM_JOB") or not isinstance(base, TCPStore | FileStore)
     with nullcontext() if is_named else _job_name(store, rank) as job:
         return _job.join(settings | {"job": job}, start_timeout=_seconds(timeout))
+
+
+def _has_inherited_a_world_of_one() -> bool:
+    with suppress(OSError):
+        inherited = set(Path("/proc/self/environ").read_bytes().split(b"\0"))
+        sizes = {os.environ.get(name) or "1" for name in ("WORLD_SIZE", "DRIFTSUM_WORLD_SIZE")}
+        return {b"RANK=0", b"WORLD_SIZE=1"} <= inherited and sizes == {"1"}
+    return False
 
 
 def join_beside(
