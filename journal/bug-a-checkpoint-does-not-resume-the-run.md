@@ -11,7 +11,7 @@ after a layer was unfrozen, or with a buffer that isn't persistent and changes. 
 It also holds the modes of the last update, and the buffers that have changed.
 
 **Test.** `test_every_case_resumes_from_a_checkpoint_as_if_it_had_trained_on` in `tests/test_one_process.py`, for every optimizer and type; and
-`test_each_rank_resumes_its_own_state_whatever_that_holds` in `tests/test_checkpoints.py`.
+`test_each_rank_resumes_its_own_state_whatever_that_holds` in `tests/checkpoint/test_checkpoints.py`.
 
 **Cost.** The format has changed. Older checkpoints still load, with whatever they had lost, but older code can't load the new. One with state by shard needs the same `replica_size`.
 In a replica of several ranks, a save hashes every tensor that isn't sharded. Each update notes every module's mode. Loading sets which parameters are frozen.

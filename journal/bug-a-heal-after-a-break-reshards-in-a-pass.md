@@ -17,5 +17,5 @@ By reading, the fix misses a pass that begins elsewhere than in the root's `forw
 
 **Attempts to break it.** An independent check ran seven scripts on a model of three parts, with and without a kill, and compared their values with one process's. After the `break` they evaluated twice, called an inner module first, gathered
 the `state_dict` or trained on; one broke after backward, and one had `reshard_after_forward=False`. All were right, but for [a registered method beside a heal](bug-a-heal-after-a-break-spoils-a-registered-method.md), which is open.
-A second check ran the test above on a compiled model (eager backend), and it passed. With no fault, such a model, and a backward pass after an evaluation, were right with Driftsum and with Gloo inside. `tests/test_sharded.py` and `tests/test_checkpoints.py` passed.
+A second check ran the test above on a compiled model (eager backend), and it passed. With no fault, such a model, and a backward pass after an evaluation, were right with Driftsum and with Gloo inside. `tests/test_sharded.py` and `tests/checkpoint/test_checkpoints.py` passed.
 One rank that ran a gathered model alone stalled. That [is fixed with Gloo inside](bug-a-pass-after-a-break-reshards-with-gloo-inside.md), and [open with Driftsum inside](bug-a-gather-by-hand-after-a-break-is-undone.md).

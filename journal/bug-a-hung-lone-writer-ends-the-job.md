@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A rank that waits for the writer in the save waits a second time if the job can spare the writer, and then takes over. A call of the script's own can't be made to wait longer. So until all have come to the save, the writer is excused for only half of `timeout`.
 
-**Test.** `test_a_writer_that_began_alone_and_hangs_costs_only_its_replica` in `tests/test_lone_saves.py`.
+**Test.** `test_a_writer_that_began_alone_and_hangs_costs_only_its_replica` in `tests/checkpoint/test_lone_saves.py`.
 
 **Cost.** A lone write that takes between `timeout / 2 + patience` and `timeout` used to be waited for. Now its replica is dropped if `max_missing` allows, finishes the writing, and comes back. The drop comes in time only if `patience` is well below half of `timeout`, as by default.
 

@@ -9,7 +9,7 @@ This came with [the fix for partial saves](bug-some-partial-saves-stop-the-job.m
 
 **Fix.** A rank refuses only once it has waited for half of `timeout`. The other half is left so that the ranks that do wait elsewhere don't time out.
 
-**Test.** `test_a_late_rank_with_an_asynchronous_call_is_not_refused` in `tests/test_partial_saves.py`.
+**Test.** `test_a_late_rank_with_an_asynchronous_call_is_not_refused` in `tests/checkpoint/test_partial_saves.py`.
 
 **Cost.** A script that does make the mistake stands for half of `timeout`, by default 5 minutes, before it is told. Such a late rank [now has half of `timeout`](bug-a-very-late-rank-is-taken-for-a-deserter.md), where it once had all of it.
 By reading, outside a body it can still make another replica write the checkpoint too, or warn.

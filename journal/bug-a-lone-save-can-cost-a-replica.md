@@ -10,7 +10,7 @@ This came with the fix for lone saves, and was in no release.
 **Fix.** The agents know a roll call by its group's name. A rank that stops waiting for one makes the group's next call too, and the hosts pass that on as they do any arrival. Nobody is late for a step from which all callers have withdrawn in this way
 (`stragglers/roll_calls.rs`). The calls stay bound, so a late rank still reads the outcome from them. While any caller still waits, an absent rank is dropped as before.
 
-**Test.** In `tests/test_lone_saves.py`: `test_a_long_body_after_a_lone_save_costs_no_replica`, and for the drop that must remain, `test_a_rank_that_holds_up_a_save_is_dropped_though_the_writer_has_gone_on`. The simulator makes no roll calls.
+**Test.** In `tests/checkpoint/test_lone_saves.py`: `test_a_long_body_after_a_lone_save_costs_no_replica`, and for the drop that must remain, `test_a_rank_that_holds_up_a_save_is_dropped_though_the_writer_has_gone_on`. The simulator makes no roll calls.
 
 **Cost.** The wire's version rises. A roll call has six small calls and not three, and waits for two of them in turn. Calls that are left behind still stay until one of their ranks leaves, so `close` may wait `patience` for them.
 

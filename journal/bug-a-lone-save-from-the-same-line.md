@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** Lines no longer count. Each replica compares its folder and iteration with the writer's, and if they differ it comes again for the writer's next save. It waits 3 s for that to begin, and otherwise warns.
 A round that some rank has left in this way is void, and the others hold another, so a later save still pairs up.
 
-**Test.** `test_a_save_by_all_may_follow_a_lone_one_from_the_same_line` in `tests/test_lone_saves.py`.
+**Test.** `test_a_save_by_all_may_follow_a_lone_one_from_the_same_line` in `tests/checkpoint/test_lone_saves.py`.
 
 **Cost.** A replica that names another folder than the writer's, or spells it differently, now waits 3 s at each save before it warns, and [leaves calls behind](bug-a-lone-save-can-cost-a-replica.md).
 If a save to a common folder follows before the next iteration, it may warn of that too. One call of the roll call has 8 bytes for each replica.

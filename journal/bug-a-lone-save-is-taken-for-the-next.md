@@ -11,7 +11,7 @@ If the writer was then lost, nobody wrote it. This came with [the fix for lone s
 They wait only 3 s for that one, and then warn, since a script may name other folders in other branches and have no further save. If only the folders differ, as in a loop over them, nobody can tell whether another save follows.
 The others then warn that they can't confirm theirs, and don't take over a later one. Saves in a body have no roll call, and are paired as before.
 
-**Test.** In `tests/test_lone_saves.py`: `test_a_lone_save_is_not_taken_for_the_next_one`, `test_a_save_after_a_lone_one_is_taken_over_from_a_lost_writer` and `test_a_replica_that_names_another_folder_than_the_writer_is_warned`.
+**Test.** In `tests/checkpoint/test_lone_saves.py`: `test_a_lone_save_is_not_taken_for_the_next_one`, `test_a_save_after_a_lone_one_is_taken_over_from_a_lost_writer` and `test_a_replica_that_names_another_folder_than_the_writer_is_warned`.
 
 **Cost.** One call of the roll call has 40 bytes, and not 1. A script whose replicas name different folders, or spell one differently, now gets that warning. If they also call from different lines, each save takes 3 s longer.
 

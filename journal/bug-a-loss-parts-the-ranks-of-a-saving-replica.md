@@ -9,7 +9,7 @@ This came with [the fix for partial saves](bug-some-partial-saves-stop-the-job.m
 
 **Fix.** The ranks of a replica always agree on their choice.
 
-**Test.** `test_a_replica_whose_ranks_see_a_loss_and_a_desertion_goes_one_way` in `tests/test_partial_saves.py`.
+**Test.** `test_a_replica_whose_ranks_see_a_loss_and_a_desertion_goes_one_way` in `tests/checkpoint/test_partial_saves.py`.
 
 **Cost.** One more small call in each sharded replica that doesn't write.
 

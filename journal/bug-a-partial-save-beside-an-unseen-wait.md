@@ -9,6 +9,6 @@ Status: open
 **Fix.** One was built, and undone. After half of `timeout` the caller wrote by itself if no earlier replica had come, and otherwise warned and returned.
 That [broke saves by all](bug-a-save-by-all-did-not-wait-for-a-very-late-replica.md) to which the first replica came late. Any limit below `timeout` does so, and at `timeout` the others' `recv` has failed too.
 
-**Test.** `test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it` in `tests/test_partial_saves.py`, which is expected to fail.
+**Test.** `test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it` in `tests/checkpoint/test_partial_saves.py`, which is expected to fail.
 
 **Cost.** None known.

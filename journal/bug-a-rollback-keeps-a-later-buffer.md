@@ -10,7 +10,7 @@ A new job that resumes was right, since it builds the buffer again.
 **Fix.** Each rank copies those buffers when training begins: once it has the first replica's, or else before its first load. A load puts back those that the checkpoint lacks, with their modules' plain attributes, and removes those that
 were registered later. The copies are part of the state that a heal carries, so a replacement has the job's, and not what it has built itself.
 
-**Test.** `test_going_back_restores_an_unsaved_buffer_that_first_changed_later` and `test_going_back_gives_every_rank_the_unsaved_buffers_that_the_job_began_with` in `tests/test_checkpoints.py`.
+**Test.** `test_going_back_restores_an_unsaved_buffer_that_first_changed_later` and `test_going_back_gives_every_rank_the_unsaved_buffers_that_the_job_began_with` in `tests/checkpoint/test_checkpoints.py`.
 
 **Cost.** A copy of the unsaved buffers in each rank's host memory, and in each heal. Checkpoints are as they were.
 

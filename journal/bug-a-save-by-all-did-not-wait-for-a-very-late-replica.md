@@ -9,7 +9,7 @@ Its `load_checkpoint` then gave it iteration 1, while the others got iteration 2
 
 **Fix.** That attempt was undone. The old bug is a clear error in a script that leaves the call out on some ranks, and this one was a wrong state in a right script.
 
-**Test.** `test_a_save_by_all_waits_for_a_first_replica_that_is_very_late` in `tests/test_partial_saves.py`.
+**Test.** `test_a_save_by_all_waits_for_a_first_replica_that_is_very_late` in `tests/checkpoint/test_partial_saves.py`.
 
 **Cost.** The old bug is open again.
 

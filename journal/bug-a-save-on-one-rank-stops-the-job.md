@@ -12,7 +12,7 @@ takes over if the writer was lost. So the 3 s decide only when the writing begin
 
 [Other partial saves](bug-some-partial-saves-stop-the-job.md) were fixed later.
 
-**Test.** `test_the_first_replica_alone_may_save` in `tests/test_checkpoints.py`, and `tests/test_lone_saves.py`. All tests of checkpoints also passed once with a writer that never waits.
+**Test.** `test_the_first_replica_alone_may_save` in `tests/checkpoint/test_checkpoints.py`, and `tests/checkpoint/test_lone_saves.py`. All tests of checkpoints also passed once with a writer that never waits.
 
 **Cost.** Three more small calls in each save, and a fourth in a sharded writer. After a loss, a replica that is over 3 s early for the save warns that it can't confirm it, and doesn't take over.
 

@@ -11,7 +11,7 @@ It needed no crash: a slow writer was dropped, another replica saved iteration 6
 so a writer that wakes can't. `python/driftsum/torch/_checkpoint_folder.py` has the argument. `driftsum.torch.titan` publishes TorchTitan's saves in the same way, since two replicas may write
 the last one. That is tested around PyTorch's `save` and `async_save`, and in TorchTitan itself by `./x frameworks`.
 
-**Test.** In `tests/test_checkpoints.py`: the folder is read before every file operation of a real save; two writers are paused at every pair of their operations; a real
+**Test.** In `tests/checkpoint/test_checkpoints.py`: the folder is read before every file operation of a real save; two writers are paused at every pair of their operations; a real
 writer is stopped, overtaken and woken; and the calls of `fsync` are checked against the rename. No power was cut, and no NFS or object store was tried.
 
 **Cost.** A folder that is used again needs room for two checkpoints. The data files are now in a subfolder, which PyTorch's own readers follow.

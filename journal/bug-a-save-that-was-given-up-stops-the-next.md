@@ -9,7 +9,7 @@ This came with [the fix for partial saves](bug-some-partial-saves-stop-the-job.m
 
 **Fix.** A rank's withdrawal says whether it left without an answer. Ranks that are about to take turns wait for the withdrawals, and if one says so they hold another round.
 
-**Test.** `test_a_save_by_all_may_follow_a_lone_one_that_was_given_up` in `tests/test_partial_saves.py`.
+**Test.** `test_a_save_by_all_may_follow_a_lone_one_that_was_given_up` in `tests/checkpoint/test_partial_saves.py`.
 
 **Cost.** A save by all waits for one more small call.
 

@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** If the job can't do without the writer, its thread says that the time is up, and all ranks raise. Announcing a save and writing it now share one `timeout`. A writer that can be dropped still is, after
 `patience` more, and the next one has its own `timeout`: it could not take over otherwise.
 
-**Test.** `test_the_others_give_up_once_a_writer_has_used_up_timeout` in `tests/test_checkpoints.py`.
+**Test.** `test_the_others_give_up_once_a_writer_has_used_up_timeout` in `tests/checkpoint/test_checkpoints.py`.
 
 **Cost.** In a job that can't spare the writer, a save that takes between once and twice `timeout` used to succeed, and now raises.
 

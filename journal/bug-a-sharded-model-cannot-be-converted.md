@@ -16,4 +16,4 @@ So a body that finds a parameter swapped first makes new buckets, and binds the 
 **Cost.** Two comparisons for each parameter in each iteration. This has not run on a GPU.
 
 **Attempts to break it.** An independent check trained two replicas of one rank each under FSDP2, HSDP and tensor parallelism, with Adam and clipping. It called `to("cpu")` between loops, in `on_commit`, and before saving and loading a checkpoint, and killed and healed one replica on the way.
-The weights were bit for bit those of a run with no conversion and no kill. `tests/test_checkpoints.py`, `tests/test_torch_faults.py` and the tests with TorchTitan passed too, as far as they run without a GPU.
+The weights were bit for bit those of a run with no conversion and no kill. `tests/checkpoint/test_checkpoints.py`, `tests/backend/test_torch_faults.py` and the tests with TorchTitan passed too, as far as they run without a GPU.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** They then pass those four messages as files in the save's subfolder: `python/driftsum/torch/_checkpoint_meeting.py`. With Gloo or NCCL inside a replica, they use Gloo as before.
 
-**Test.** `test_a_sharded_replica_saves_after_its_loop_was_cut_short` and `test_a_full_disk_is_reported_and_leaves_the_last_checkpoint` in `tests/test_checkpoints.py`.
+**Test.** `test_a_sharded_replica_saves_after_its_loop_was_cut_short` and `test_a_full_disk_is_reported_and_leaves_the_last_checkpoint` in `tests/checkpoint/test_checkpoints.py`.
 
 **Cost.** A rank that saves then, while another of its replica is dead or doesn't save, waits a minute before it returns false. Such a save unpickles files in the folder, as loading does. It has run on a local disk only.
 

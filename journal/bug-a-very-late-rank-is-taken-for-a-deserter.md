@@ -12,7 +12,7 @@ The refusal moves to the end of the body. By then the rank has made all its call
 It stays open for replicas of several ranks. The late rank may then hold a shard, so a rank that went on would lose the checkpoint. And to wait longer would let the other ranks of a mistaken script time out.
 The agents would have to tell each other which ranks are blocked, which changes the protocol and was not built. Start the collective on the same side of the save on all ranks, or raise `timeout`.
 
-**Test.** In `tests/test_partial_saves.py`: `test_a_very_late_rank_with_an_asynchronous_call_is_not_refused` and `test_a_very_late_rank_costs_a_body_no_checkpoint`.
+**Test.** In `tests/checkpoint/test_partial_saves.py`: `test_a_very_late_rank_with_an_asynchronous_call_is_not_refused` and `test_a_very_late_rank_costs_a_body_no_checkpoint`.
 `test_a_very_late_rank_of_a_sharded_replica_is_not_refused` is expected to fail. They cut the half of `timeout` to nothing, so that they need not wait.
 
 **Cost.** One more small call for a save in a body. With so late a rank, the other replicas warn that they can't confirm the save, and it can't replace a later iteration's checkpoint.

@@ -9,8 +9,8 @@ Status: open
 
 **Fix.** The call copies its lists, and takes its own views of its tensors.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_call_takes_its_arguments_as_they_are`. The check `takes_its_arguments_at_the_call` in
-`tests/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_call_takes_its_arguments_as_they_are`. The check `takes_its_arguments_at_the_call` in
+`tests/backend/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** A view for each tensor of a call.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** That thread's calls have an order of their own. While a `Replica`'s loop runs they are refused, in groups of several ranks, since each would fall into whichever attempt is open on its rank.
 
-**Test.** `test_async_save_does_not_share_the_order_of_the_trainings_calls` and `test_async_save_is_refused_while_a_replica_trains_and_works_after_that` in `tests/test_checkpoints.py`, on the CPU.
+**Test.** `test_async_save_does_not_share_the_order_of_the_trainings_calls` and `test_async_save_is_refused_while_a_replica_trains_and_works_after_that` in `tests/checkpoint/test_checkpoints.py`, on the CPU.
 
 **Cost.** The thread is known by the name that PyTorch gives it. The refusal also meets a script that waits for the save at once, which can call `save` instead. It comes from the save's future, and as a warning.
 A save that begins between two loops must end before the second.

@@ -10,7 +10,7 @@ child, a call hung with no timeout. `abort()` could hang too, if another thread 
 **Fix.** A call raises `Closed` if the communicator is closed or the process is a forked child. The pool has a lock, knows that it is
 closed, and never joins its own thread.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_call_after_a_fork_or_an_abort_raises`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_call_after_a_fork_or_an_abort_raises`.
 
 **Cost.** None known.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** The bytes carry the name of the tensor's type, and the call's signature has a hash of it.
 
-**Test.** `test_calls_that_only_copy_compare_their_tensors_types` in `tests/test_torch_faults.py`. It was run on the CPU only.
+**Test.** `test_calls_that_only_copy_compare_their_tensors_types` in `tests/backend/test_torch_faults.py`. It was run on the CPU only.
 
 **Cost.** A script that sends one type and receives another on purpose must pass views of one type. That holds for empty tensors too.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** The root borrows the result, and drops it.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_broadcast_only_reads_the_roots_tensor`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_broadcast_only_reads_the_roots_tensor`.
 
 **Cost.** None known.
 

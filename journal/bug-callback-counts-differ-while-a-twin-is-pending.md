@@ -14,7 +14,7 @@ Waiting doesn't tell them apart, since a pending callback may itself be waiting 
 
 A count of only the pending callbacks depends on timing, and would refuse programs that work today. Counting from the group's last step would help a rank that has rejoined, but would refuse ranks that attach on different sides of a call.
 
-**Test.** `test_one_rank_may_have_used_a_callback_more_often_while_its_twin_is_pending` in `tests/test_torch_callbacks.py`, which is expected to fail.
+**Test.** `test_one_rank_may_have_used_a_callback_more_often_while_its_twin_is_pending` in `tests/backend/test_torch_callbacks.py`, which is expected to fail.
 `test_twins_that_look_like_those_of_the_last_test_are_never_summed_with_each_other` is the second program, and must keep passing.
 
 **Cost.** None known.

@@ -13,7 +13,7 @@ The functions must agree if any rank has an earlier callback pending. The counts
 That is enough. Two twins' calls can share a step only if, in that step or an earlier one, some rank's call has overtaken a twin. That rank sets the flag, and the step is skipped. Nothing is refused that was accepted before.
 [With a twin pending](bug-callback-counts-differ-while-a-twin-is-pending.md), unequal counts are still refused.
 
-**Test.** In `tests/test_torch_callbacks.py`: `test_one_rank_may_have_used_a_callback_more_often_while_another_is_pending` and `test_a_rank_that_has_missed_steps_may_call_from_a_callback_again`.
+**Test.** In `tests/backend/test_torch_callbacks.py`: `test_one_rank_may_have_used_a_callback_more_often_while_another_is_pending` and `test_a_rank_that_has_missed_steps_may_call_from_a_callback_again`.
 `test_two_callbacks_of_one_function_are_never_summed_with_each_other` holds what must still be refused.
 
 **Cost.** The wire's version rises, and a frame whose call is from a callback has up to 3 bytes more. `Origin` has two new fields. Twins are numbered modulo 65,535.

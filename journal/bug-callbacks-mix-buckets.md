@@ -12,7 +12,7 @@ the main thread for the next step.
 stops that group. PyTorch's PowerSGD, quantization and ZeRO hooks get futures that are done already, so their callbacks run at once, and
 they work with any number of buckets. Any other hook gets the same by calling `wait()` before `get_future()`.
 
-**Test.** In `tests/test_torch_order.py`: `test_powersgd_gives_all_ranks_the_same_gradients` and
+**Test.** In `tests/backend/test_torch_order.py`: `test_powersgd_gives_all_ranks_the_same_gradients` and
 `test_a_callback_may_make_a_call_unless_later_ones_were_started`.
 
 **Cost.** Those three hooks don't overlap their sums with backward. For other hooks the refusal comes only when the race is lost.

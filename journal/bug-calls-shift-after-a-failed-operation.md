@@ -12,9 +12,9 @@ without making a call, until `rejoin()` or the next iteration. Errors that all r
 call, if `wait()` has raised it before another operation was started.
 In an iteration the failure also aborts the attempt, so that ranks which all catch it don't commit without the sum.
 
-**Test.** In `tests/test_torch_order.py`: `test_no_call_follows_an_operation_that_failed_before_making_its_own`,
+**Test.** In `tests/backend/test_torch_order.py`: `test_no_call_follows_an_operation_that_failed_before_making_its_own`,
 `test_no_message_follows_a_dropped_one_that_failed` and `test_an_operation_that_times_out_between_its_calls_holds_later_ones_back`. The
-check `stops_after_failing_to_stage` in `tests/cuda_checks.py` needs a GPU, and has not run on one yet.
+check `stops_after_failing_to_stage` in `tests/backend/cuda_checks.py` needs a GPU, and has not run on one yet.
 For the abort: `test_a_caught_failure_aborts_its_attempt_unless_the_operation_is_unsupported`.
 
 **Cost.** The group also stops if every rank made the same mistake with later operations under way, since no rank can tell that.

@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** All ranks wait in `save_checkpoint`, on small calls that a thread answers for each rank that writes. If the writer is lost, the next replica writes. If that is lost too, or the
 writing fails, every replica warns.
 
-**Test.** `test_a_checkpoint_is_written_whatever_befalls_its_first_writer` in `tests/test_checkpoints.py`, with a writer that is slow, killed or paused.
+**Test.** `test_a_checkpoint_is_written_whatever_befalls_its_first_writer` in `tests/checkpoint/test_checkpoints.py`, with a writer that is slow, killed or paused.
 
 **Cost.** [A save under `if rank == 0`](bug-a-save-on-one-rank-stops-the-job.md) now waits 3 s for the others. A writer whose disk hangs holds the job up for `timeout`, and not for
 `patience`. So `timeout` must cover a save. If writing itself kills a replica, as for lack of memory, it now kills two. Each save makes two or more small calls.

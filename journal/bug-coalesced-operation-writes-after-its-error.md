@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** Before an operation reports any error, it makes a wait of no length for each of its other calls. And its results go to temporaries,
 which are copied to the outputs once all calls have completed.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_wait`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_wait`.
 
 **Cost.** A coalesced `all_gather` or `reduce_scatter` of several tensors takes a temporary for each, on their device, and one more copy.
 

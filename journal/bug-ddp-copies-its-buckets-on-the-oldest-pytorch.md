@@ -9,6 +9,6 @@ But [the guide](../docs/pytorch.md#shared-memory) says that the agent reads DDP'
 
 **Fix.** None has been tried. It would take C++ that links against PyTorch. Use 2.16.
 
-**Test.** `test_ddps_buckets_are_shared_though_pytorch_has_no_backends_in_python` in `tests/test_torch_memory.py` is expected to fail.
+**Test.** `test_ddps_buckets_are_shared_though_pytorch_has_no_backends_in_python` in `tests/backend/test_torch_memory.py` is expected to fail.
 
 **Cost.** One more copy of each bucket. Its time was not measured.

@@ -10,7 +10,7 @@ gradients were 4 for 6, and nothing raised.
 **Fix.** The group's next wait raises the error of an earlier operation whose `Work` was dropped. Under DDP that is in the same
 `backward()`. An attempt at an iteration is aborted if an error of one of its operations has reached nobody.
 
-**Test.** In `tests/test_torch_order.py`: `test_an_error_goes_to_its_own_work_unless_that_was_dropped` and
+**Test.** In `tests/backend/test_torch_order.py`: `test_an_error_goes_to_its_own_work_unless_that_was_dropped` and
 `test_an_operation_that_fails_unseen_aborts_its_attempt_and_the_next_works`.
 
 **Cost.** A wait can raise another group's error. If `destroy_process_group()` raises one, the rank has left, and PyTorch forgets the group at a

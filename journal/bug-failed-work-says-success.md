@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** `is_completed()`, which it does call, raises the error.
 
-**Test.** In `tests/test_torch_order.py`: `test_polling_a_failed_operation_raises`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_polling_a_failed_operation_raises`.
 
 **Cost.** Gloo's `is_completed()` returns True there, so a script that polls must expect the error in another place.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** The hook writes its file without stacks, and the backend then writes it again with them, on its own thread.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks`.
 
 **Cost.** The file is written twice.
 

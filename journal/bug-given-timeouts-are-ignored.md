@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** It looks whether PyTorch's own function holds the default object or another, and passes a barrier's timeout on.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_timeout_of_thirty_minutes_and_a_barriers_own_count`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_timeout_of_thirty_minutes_and_a_barriers_own_count`.
 
 **Cost.** A framework that passes its own 30 minutes now overrides `DRIFTSUM_TIMEOUT`, as any other value did.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** An operation that ends from a pause always gets a new outcome.
 
-**Test.** In `tests/test_torch_order.py`: `test_an_operation_that_is_given_up_as_it_times_out_does_not_stay_bound`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_an_operation_that_is_given_up_as_it_times_out_does_not_stay_bound`.
 
 **Cost.** None known.
 

@@ -20,7 +20,7 @@ Two calls can conflict though each agrees with a third. Hosts therefore pass on 
 This orders a callback among the calls of the thread that attached it. Backward's threads count as the main one. A program's own threads must still not share a group,
 and a callback that calls the communicator itself is such a thread.
 
-**Test.** In `tests/test_torch_callbacks.py`: `test_a_callback_that_is_late_on_one_rank_is_never_summed_with_a_later_call`,
+**Test.** In `tests/backend/test_torch_callbacks.py`: `test_a_callback_that_is_late_on_one_rank_is_never_summed_with_a_later_call`,
 `test_a_callback_that_ran_at_once_is_never_summed_with_what_overtook_it_elsewhere` and `test_all_ranks_skip_a_step_though_one_agrees_with_both_of_the_others`.
 The other tests there are of programs that must not be refused.
 

@@ -9,7 +9,7 @@ lacked its result 37 to 40 times of 40.
 
 **Fix.** An operation succeeds only once the earlier ones of its group have ended.
 
-**Test.** In `tests/test_torch_order.py`: `test_an_earlier_result_is_in_place_when_a_later_operation_completes`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_an_earlier_result_is_in_place_when_a_later_operation_completes`.
 
 **Cost.** A small operation waits for the copy of a large one before it.
 

@@ -11,7 +11,7 @@ calls.
 **Fix.** Every close first waits until all operations have made their calls. A destroy also waits for the results of collectives, but leaves
 messages to `patience`.
 
-**Test.** In `tests/test_torch_order.py`: `test_leaving_waits_for_no_unmatched_receive` and
+**Test.** In `tests/backend/test_torch_order.py`: `test_leaving_waits_for_no_unmatched_receive` and
 `test_a_program_that_just_ends_makes_the_calls_that_it_has_started`.
 
 **Cost.** A message that is still unmatched `patience` after a destroy fails with `Closed` on the rank that has left.

@@ -11,7 +11,7 @@ Once that iteration has committed, nobody is on the way to those saves, and each
 
 Making the agent's scan linear in the number of groups had only moved the steep rise from about 550 saves to 700, so it was left out.
 
-**Test.** `test_the_calls_of_earlier_lone_saves_are_freed` and `test_no_call_of_any_partial_save_stays` in `tests/test_lone_saves_pile_up.py`.
+**Test.** `test_the_calls_of_earlier_lone_saves_are_freed` and `test_no_call_of_any_partial_save_stays` in `tests/checkpoint/test_lone_saves_pile_up.py`.
 
 **Cost.** Every job under `Replica` makes one more call of 8 bytes in every 16th iteration, and a few more if it finds something. The calls of a `Replica`'s last 16 iterations or fewer still stay until one of their ranks leaves.
 

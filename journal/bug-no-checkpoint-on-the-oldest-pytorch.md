@@ -9,10 +9,10 @@ Status: fixed
 
 **Fix.** In that case the metadata is read from the file that the writer has left.
 
-**Test.** `test_a_checkpoint_is_saved_though_pytorch_returns_only_part_of_its_metadata` in `tests/test_checkpoints.py`, which imitates 2.11.
+**Test.** `test_a_checkpoint_is_saved_though_pytorch_returns_only_part_of_its_metadata` in `tests/checkpoint/test_checkpoints.py`, which imitates 2.11.
 
 **Cost.** None known.
 
-**Attempts to break it.** A second check read the fix, and found nothing. On 2.11 itself, nine tests of `tests/test_checkpoints.py` were run, and passed.
-Of `tests/test_torch_order.py`, 24 passed there before a time limit ended the run in `test_a_rank_that_starts_over_in_its_process_must_rejoin_first`. In a second run, also
+**Attempts to break it.** A second check read the fix, and found nothing. On 2.11 itself, nine tests of `tests/checkpoint/test_checkpoints.py` were run, and passed.
+Of `tests/backend/test_torch_order.py`, 24 passed there before a time limit ended the run in `test_a_rank_that_starts_over_in_its_process_must_rejoin_first`. In a second run, also
 cut short, `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks` failed. Neither was looked into.

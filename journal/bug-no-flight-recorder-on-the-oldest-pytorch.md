@@ -10,7 +10,7 @@ That was found by reading, and by imitating the limit on 2.16. Which version in 
 **Fix.** Where PyTorch refuses such a `Backend`, and only there, the group keeps the record itself (`_recorder.py`). It has the last 2,000 operations, and no tensors. A process's first timeout writes them to the same file, in the same format.
 The test suite runs this on 2.16, with the limit imitated.
 
-**Test.** In `tests/test_torch_order.py`: `test_the_flight_recorder_writes_its_file_though_pytorch_has_no_backends_in_python`. `test_pytorchs_tool_finds_the_absent_rank_in_the_flight_recorders_files`
+**Test.** In `tests/backend/test_torch_order.py`: `test_the_flight_recorder_writes_its_file_though_pytorch_has_no_backends_in_python`. `test_pytorchs_tool_finds_the_absent_rank_in_the_flight_recorders_files`
 expects the same entries from both recorders, and has `torchfrtrace` name the rank that didn't call.
 
 **Cost.** About 30 µs for each operation on such a PyTorch, with a stack of 30 frames. `TORCH_FR_BUFFER_SIZE=0` turns it off. PyTorch's private `_dump_fr_trace` doesn't see this record, and the file has no `pg_status`.

@@ -12,9 +12,9 @@ with the error.
 it go on from there. That serves operations of several steps too. If nobody has heard of the timeout, the operation goes on by itself before
 a later one succeeds. An output that was resized meanwhile is refused.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_timed_out_operation_can_be_waited_for_again_and_later_ones_follow`,
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_timed_out_operation_can_be_waited_for_again_and_later_ones_follow`,
 `test_a_timeout_that_nobody_heard_of_loses_no_result` and `test_an_output_that_is_freed_after_a_timeout_is_never_written`. The check
-`resumes_after_a_timeout` in `tests/cuda_checks.py` needs a GPU, and has not run on one yet.
+`resumes_after_a_timeout` in `tests/backend/cuda_checks.py` needs a GPU, and has not run on one yet.
 
 **Cost.** A paused operation keeps its thread and its tensors until it is waited for, or until `rejoin()`, the next iteration or closing. A
 wait that begins after an unseen timeout may take a whole timeout more.

@@ -9,7 +9,7 @@ rounds gave [101, 101] for [2, 200].
 
 **Fix.** The communicator's calls and messages first wait until the default group's operations so far have made theirs.
 
-**Test.** In `tests/test_torch_order.py`: `test_the_communicators_own_calls_keep_their_place`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_the_communicators_own_calls_keep_their_place`.
 
 **Cost.** Such a call, even an asynchronous one, waits until the GPU has computed the inputs of the default group's earlier operations.
 

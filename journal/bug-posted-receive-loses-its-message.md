@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A message's timeout counts from the program's first wait or poll, or from the end of the iteration.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_receive_may_be_posted_long_before_its_message`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_receive_may_be_posted_long_before_its_message`.
 
 **Cost.** None known.
 

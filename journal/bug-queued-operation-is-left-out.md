@@ -9,7 +9,7 @@ group's last operation, the group went on, so that the program could make the ca
 
 **Fix.** Only a call that the program starts after it has heard of the sparse sum's timeout can be made again. One that was queued earlier stops the group until `rejoin()`.
 
-**Test.** `test_an_operation_that_was_queued_behind_such_a_one_is_never_left_out_in_silence`, in `tests/test_torch_order.py`.
+**Test.** `test_an_operation_that_was_queued_behind_such_a_one_is_never_left_out_in_silence`, in `tests/backend/test_torch_order.py`.
 
 **Cost.** Such an operation can't be waited for again, as one behind a dense sum can.
 

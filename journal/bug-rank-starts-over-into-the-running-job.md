@@ -10,7 +10,7 @@ state applied only to a process's first communicator.
 
 **Fix.** The guard applies to every communicator.
 
-**Test.** In `tests/test_torch_order.py`: `test_a_rank_that_starts_over_in_its_process_must_rejoin_first`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_a_rank_that_starts_over_in_its_process_must_rejoin_first`.
 
 **Cost.** Ranks that all abort and start over together get that `ConfigError` too if they find the old job still running, since none can
 tell that it is not alone. They must call `rejoin()`, or take a new `DRIFTSUM_JOB`.

@@ -12,7 +12,7 @@ only for `all_reduce`, and has no indexing for those integers.
 **Fix.** `PREMUL_SUM` takes only floats, the root is checked, complex numbers are viewed as pairs, and rows are reordered by `cat` and
 `stack`.
 
-**Test.** In `tests/test_torch_order.py`: `test_reductions_of_rare_types_are_right_or_refused`.
+**Test.** In `tests/backend/test_torch_order.py`: `test_reductions_of_rare_types_are_right_or_refused`.
 
 **Cost.** `all_reduce` of integers by `PREMUL_SUM`, which rounded through floats, is refused too.
 

@@ -12,7 +12,7 @@ before it had timed out between its calls. The script went on, as it can after a
 A synchronous call that raises with no `handle` was not made, and the script must make it again, as with [the library's own](../docs/errors.md#a-call-that-is-still-bound).
 One that leaves it out has made one call fewer than the other ranks.
 
-**Test.** `test_no_call_takes_the_step_of_an_asynchronous_one_that_timed_out_unmade` in `tests/test_torch_order.py`, with a stand-in for CUDA's event.
+**Test.** `test_no_call_takes_the_step_of_an_asynchronous_one_that_timed_out_unmade` in `tests/backend/test_torch_order.py`, with a stand-in for CUDA's event.
 
 **Cost.** That `rejoin()`.
 

@@ -18,7 +18,7 @@ A rank that is only late waits for nobody, so a save by all has no new time limi
 | the first alone, for a folder with a later iteration | it writes nothing, and warns |
 | some ranks in a body, or part of a replica | after half of `timeout` they raise `ConfigError`, keep their state, and can go on |
 
-**Test.** In `tests/test_lone_saves.py`: `test_a_replica_may_call_the_save_without_the_first`, `test_some_replicas_may_save_while_others_wait_in_a_barrier`, `test_a_sharded_replica_writes_what_the_first_does_not_call_for`,
+**Test.** In `tests/checkpoint/test_lone_saves.py`: `test_a_replica_may_call_the_save_without_the_first`, `test_some_replicas_may_save_while_others_wait_in_a_barrier`, `test_a_sharded_replica_writes_what_the_first_does_not_call_for`,
 `test_a_lone_save_gives_up_on_a_folder_that_holds_a_later_iteration`, `test_a_lone_save_in_a_body_is_refused_and_the_state_stays` and `test_a_save_by_part_of_a_replica_is_refused_and_the_state_stays`.
 
 **Cost.** A new fault on the wire, and one more small call for a save in a body or by a job's only replica. Such a save takes 2 to 3 s longer than one by all. Two replicas may write the same checkpoint at once, which the folder allows.

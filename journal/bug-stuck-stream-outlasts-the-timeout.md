@@ -9,8 +9,8 @@ watchdog would have ended it.
 
 **Fix.** Another thread does that, and the operation waits for that thread for its timeout. It then raises `Timeout`, having used no step.
 
-**Test.** In `tests/test_torch_order.py`: `test_inputs_that_the_gpu_never_computes_end_in_a_timeout`, with a stand-in for CUDA's event. The
-check `times_out_behind_a_stuck_stream` in `tests/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
+**Test.** In `tests/backend/test_torch_order.py`: `test_inputs_that_the_gpu_never_computes_end_in_a_timeout`, with a stand-in for CUDA's event. The
+check `times_out_behind_a_stuck_stream` in `tests/backend/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** A short-lived thread for each operation whose inputs aren't ready when its turn comes.
 

@@ -13,7 +13,7 @@ After `timeout` all ranks raise `Timeout`, and may try again. Going on can't be 
 saves its own initial weights as a checkpoint.
 
 **Test.** In `tests/test_replica_places.py`: `test_the_job_waits_for_a_first_replica_that_is_slow_to_read_its_weights` and `test_a_first_replica_is_restarted_before_it_has_spread_its_weights`.
-Also `test_a_job_never_starts_from_another_replicas_initial_weights` there, and `test_another_replicas_own_initial_weights_are_never_saved` in `tests/test_checkpoints.py`.
+Also `test_a_job_never_starts_from_another_replicas_initial_weights` there, and `test_another_replicas_own_initial_weights_are_never_saved` in `tests/checkpoint/test_checkpoints.py`.
 
 **Cost.** A job whose first replica dies for good before iteration 0 fails, whatever `max_missing` is, and even if all replicas have built the same weights, unless DDP has spread them or a checkpoint was loaded. It has trained nothing by then. That `StateLost` also ends an unseeded job that any weights would have served. One more small call in iteration 0.
 A heal's header has changed.

@@ -9,7 +9,7 @@ That fix brought the bug, so no earlier version has it.
 
 **Fix.** Only a `Future` is taken for one.
 
-**Test.** `test_a_frameworks_save_may_return_whatever_pytorchs_does` in `tests/test_checkpoints.py`, and `test_another_replica_writes_the_last_checkpoint_if_the_first_dies` in `./x frameworks`.
+**Test.** `test_a_frameworks_save_may_return_whatever_pytorchs_does` in `tests/checkpoint/test_checkpoints.py`, and `test_another_replica_writes_the_last_checkpoint_if_the_first_dies` in `./x frameworks`.
 
 **Cost.** None known.
 

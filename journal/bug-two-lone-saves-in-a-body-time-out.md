@@ -9,7 +9,7 @@ After [the fix for a very late rank](bug-a-very-late-rank-is-taken-for-a-deserte
 
 **Fix.** A save in a body first waits for the calls that earlier ones have left. If they stay deserted for 2 s, it goes on as those did, and the end of the body refuses them all.
 
-**Test.** `test_two_lone_saves_in_a_body_are_refused_and_the_state_stays` in `tests/test_partial_saves.py`.
+**Test.** `test_two_lone_saves_in_a_body_are_refused_and_the_state_stays` in `tests/checkpoint/test_partial_saves.py`.
 
 **Cost.** Each further lone save in that body still takes some 2 s of the other half.
 

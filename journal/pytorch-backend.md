@@ -28,12 +28,12 @@ stream is enough. Both faults were found by reading: we have had no GPU. The sta
 only on CPU tensors, with stand-ins for CUDA's calls, which says nothing of streams or pinning.
 
 **Stream checks that don't race, and have not run.** The first check of stream order started a kernel
-of half a second, and hoped that the call would return sooner. Those in `tests/cuda_checks.py` use a
+of half a second, and hoped that the call would return sooner. Those in `tests/backend/cuda_checks.py` use a
 kernel that spins until the test releases it, and hold up the producer, the copy out and the copy
 back in turn. We again got no GPU, so all that is known of them is that the kernel assembles. Reading
 PyTorch's futures showed one more fault: callbacks run on the completing thread's GPU, which was
 always the first. That fix is untested too, and needs two GPUs. The crashes of
-`tests/test_torch_faults.py` have run on CPU tensors only, with PyTorch 2.11 and 2.16.
+`tests/backend/test_torch_faults.py` have run on CPU tensors only, with PyTorch 2.11 and 2.16.
 
 **`Replica` has its own buckets.** The plan was DDP, the hook and a small wrapper. Reading DDP's
 source ended that, before any of it was built:

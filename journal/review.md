@@ -376,7 +376,7 @@ Each was by reading only.
 | docs/safety.md and agent.md: rejections by ICMP, two refusals, and an agent that stays for a restarted rank | Agreed | No promise is narrower. The costs are in the bugs' pages. |
 | Only a call made after a repair shows that the job is whole | Agreed | It closes the race of the row on `AgentLost`. |
 | Two tests of checkpoints call `dist.barrier()` before `break` | Agreed | The old tests were not wrong. They met [a bug of the library](bug-a-late-rank-misses-the-break.md) by chance, which now has a test of its own. |
-| The test of a save by the first replica alone has the usual `timeout`, and checks the checkpoint | Agreed | A rank that calls over 3 s late must still get a right outcome: see `tests/test_lone_saves.py`. |
+| The test of a save by the first replica alone has the usual `timeout`, and checks the checkpoint | Agreed | A rank that calls over 3 s late must still get a right outcome: see `tests/checkpoint/test_lone_saves.py`. |
 | The test of a late `break` starts the late rank once the other can do no more | Agreed | It doesn't force the order in which the late rank's first step is aborted. |
 | Four corrections to drafts of `watchers`, `compiled` and `hoarders`, [listed with their runs](promise-check.md#every-failed-run) | Agreed | None hides a bug. `hoarders` has a tighter bound than its draft, and still fails. The reader read the corrections, and not the whole workloads. |
 | The expected failure of a second launch is now one from another login, and the docs make a changed launch from the same shell a new job | Agreed | A repair from the same shell with other variables needs `DRIFTSUM_JOB`. |
