@@ -48,7 +48,11 @@ fn a_host_that_was_rejected_takes_part_in_later_changes() {
             then(4000, Kind::KillRank, 2, 500),
         ];
     })
-    .reach(&["too many agents are dead for a quorum", "a view drops a rank that has gone"]);
+    .reach(&[
+        "no majority answers",
+        "an agent that refused a connection is heard again",
+        "a view drops a rank that has gone",
+    ]);
 }
 
 #[test]
@@ -133,5 +137,5 @@ fn a_restarted_rank_outwaits_a_paused_host_that_has_a_replacement() {
             then(3000, Kind::Stray, 1, 10_000),
         ];
     })
-    .reach(&["a rank that is known to be restarted waits"]);
+    .reach(&["a rank is kept waiting"]);
 }

@@ -14,20 +14,28 @@ fn lose_the_other_voter(case: &mut Case, after: Option<Duration>) {
 
 #[test]
 fn a_replacement_is_told_when_a_job_without_a_quorum_ends() {
-    run_regression_from(FIRST_LOOP_SEED, &[Ending::QuorumLost], |case| {
-        lose_the_other_voter(case, ms(500));
+    run_regression_from(FIRST_LOOP_SEED, &[], |case| {
+        lose_the_other_voter(case, ms(1));
+        // The replacement comes during the last iteration, which ends sooner than a run can form.
+        lengthen_iterations(case);
+        case.cluster.launch_spread = Duration::from_millis(1);
+        case.program.cycle[0].calls.iter_mut().for_each(|call| call.signature.count = 1 << 16);
+        case.program.copy_bytes_per_s = 1e7;
+        case.program.copy_chunk_bytes = 1 << 20;
+        (case.schedule[1].trigger, case.schedule[1].delay) = (Trigger::LastRound, Duration::ZERO);
     })
-    .reach(&["the job has ended without a quorum"]);
+    .reach(&["a view evicts a dead host", "a rank is refused"]);
 }
 
 #[test]
-fn iterations_go_on_when_the_quorum_dies_with_a_member_of_an_absent_replica() {
-    run_regression_from(FIRST_LOOP_SEED, &[Ending::QuorumLost], |case| {
-        // Ranks ask whether their wait can end only in the last rounds, and the dead count only after 5 s.
-        lose_the_other_voter(case, ms(6000));
-        case.program.compute = Duration::from_millis(240);
-    })
-    .reach(&["too many agents are dead for a quorum", "the job has ended without a quorum"]);
+fn a_run_forms_to_let_a_replacement_in_while_iterations_go_on_without_a_quorum() {
+    for after in [ms(500), ms(6000)] {
+        run_regression_from(FIRST_LOOP_SEED, &[], |case| {
+            lose_the_other_voter(case, after);
+            case.program.compute = Duration::from_millis(240);
+        })
+        .reach(&["no majority answers", "a run goes on from the newest state"]);
+    }
 }
 
 /// The new seed knows only itself, so the others must find it. They are a majority, but house too few ranks to choose a view
