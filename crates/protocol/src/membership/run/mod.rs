@@ -271,9 +271,8 @@ impl Run {
         let Some(host) = self.view().host_of(agent) else { return };
         // An eviction can be undone, unless the job then lacks ranks that nobody replaces. So in that case a firewall gets
         // `patience` to go away, like any other fault of the network.
-        let is_final = (!local.expects_replacements || local.restarts_as_a_whole())
-            && !self.has_departed(host)
-            && !self.could_lose(host);
+        let is_final =
+            !local.expects_replacements && !self.has_departed(host) && !self.could_lose(host);
         let grace = if is_final { local.settings.patience } else { Duration::ZERO };
         self.dirty |= self.refusals.handle_refused(now, agent, grace);
     }
@@ -288,7 +287,10 @@ impl Run {
 
     /// Whether the view runs iterations, and every rank that takes part in them has left for good.
     pub fn has_finished(&self) -> bool {
-        let running = self.view().replicas.as_ref().filter(|it| !it.is_stalled());
+        // This is asked at every entry, so it must not look at each rank unless some rank has left.
+        let replicas =
+            self.view().replicas.as_ref().filter(|_| !self.departures.ranks().is_empty());
+        let running = replicas.filter(|it| !it.is_stalled());
         running.is_some_and(|it| it.present_ranks().minus(self.departures.ranks()).is_empty())
     }
 
