@@ -282,7 +282,9 @@ impl Membership {
                     post.place().into_iter().flat_map(|it| post.launch.ranks(it)).collect();
                 let is_behind =
                     |rank: &Rank| post.reached.get(rank).copied().unwrap_or(0) < committed;
-                let out = Ranks::from_iter(own.minus(departed).iter().filter(is_behind));
+                // A rank may have finished on a spare, while its old process here still hangs.
+                let out = own.iter().filter(|rank| !post.finished.contains(rank));
+                let out = Ranks::from_iter(out.filter(is_behind));
                 return Some(Verdict::Finished { committed, out });
             }
             let fault = view.replicas.as_ref().and_then(|replicas| replicas.fault(view.commits()));
