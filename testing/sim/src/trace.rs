@@ -28,7 +28,8 @@ pub type Marks = BTreeMap<String, u64>;
 thread_local! {
     static SCENE: Cell<(Time, Actor)> = const { Cell::new((Time::ZERO, Actor::Experiment)) };
     static PROTOCOL_LOGGED: Cell<bool> = const { Cell::new(false) };
-    static OWN_MARKS: RefCell<Marks> = RefCell::default();
+    static HAS_CONSENTED: Cell<bool> = const { Cell::new(false) };
+static OWN_MARKS: RefCell<Marks> = RefCell::default();
     static WARNINGS: RefCell<Vec<(Host, String)>> = RefCell::default();
     static MARKS: RefCell<HashMap<Identifier, (String, u64)>> = RefCell::default();
 }
@@ -41,6 +42,11 @@ pub fn enter(now: Time, actor: Actor) {
 /// Whether the protocol has logged anything above the level `trace` since the last call.
 pub fn take_protocol_logged() -> bool {
     PROTOCOL_LOGGED.replace(false)
+}
+
+/// Whether a node has logged its consent to a plan since the last call.
+pub fn take_consent() -> bool {
+    HAS_CONSENTED.replace(false)
 }
 
 /// Makes a mark for something that the simulator has seen itself.
@@ -66,6 +72,7 @@ pub fn say(line: impl fmt::Display) {
 /// Runs `work`, prints what it logs at `level` or above, and counts its marks.
 pub fn record<T>(level: Option<Level>, work: impl FnOnce() -> T) -> (T, Marks) {
     PROTOCOL_LOGGED.set(false);
+    HAS_CONSENTED.set(false);
     WARNINGS.take();
     enter(Time::ZERO, Actor::Experiment);
     let result = tracing::subscriber::with_default(Recorder { level }, work);
@@ -104,7 +111,10 @@ impl Subscriber for Recorder {
         if is_mark(metadata) {
             PROTOCOL_LOGGED.set(true);
             MARKS.with_borrow_mut(|marks| {
-                marks.entry(metadata.callsite()).or_insert_with(|| (mark_name(event), 0)).1 += 1;
+                let (name, count) =
+                    marks.entry(metadata.callsite()).or_insert_with(|| (mark_name(event), 0));
+                *count += 1;
+                HAS_CONSENTED.set(HAS_CONSENTED.get() || name.ends_with("consents to a plan"));
             });
         }
         if let (Level::WARN, (_, Actor::Agent(host))) = (*metadata.level(), SCENE.get()) {

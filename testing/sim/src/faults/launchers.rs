@@ -61,9 +61,77 @@ pub fn launch(case: &mut Case, launchers: Launchers) {
 
 /// A small job that meets up to four outages, each of which may be more than any view change can get over.
 pub fn outages(rng: &mut Rng) -> Case {
+    let mut case = small_job(rng, 8);
+    case.schedule.truncate(rng.pick(&[0, 0, 0, 1, 3]));
+    if case.program.training.is_none() || rng.chance(75) {
+        mix_in(&mut case, rng);
+    }
+    for number in 0..rng.within(1..=4) {
+        let outage = outage(rng, &case, number == 0);
+        case.schedule.extend(outage);
+    }
+    case
+}
+
+/// A job that can't do without a host that is away, so that spares form a new run. Faults strike as the agents consent, and
+/// often that host returns at the same moment.
+pub fn consents(rng: &mut Rng) -> Case {
+    use Kind::*;
+    let most_hosts = rng.pick(&[2, 2, 3, 4, 6]);
+    let mut case = small_job(rng, most_hosts);
+    let settings = &mut case.cluster.settings;
+    settings.max_missing = if rng.chance(80) { 0 } else { settings.max_missing };
+    let patience = settings.patience;
+    let launchers = Launchers {
+        spares: rng.within(1..=3),
+        host_timeout: patience + rng.micros(500_000, 2_000_000),
+        give_up_after: rng.micros(3_000_000, 8_000_000),
+        restarts_ranks: true,
+        restarts_job: rng.chance(90),
+    };
+    launch(&mut case, launchers);
+    let (hosts, places) = (case.cluster.host_count(), case.cluster.hosts.len());
+    case.schedule = match rng.chance(70) {
+        true => vec![PlannedFault {
+            kind: rng.pick(&[PauseHost, FullIsolation, Reject(Reach::Host)]),
+            trigger: Trigger::Round(rng.within(1..=5).into()),
+            delay: rng.micros(1, 200_000),
+            length: Some(Duration::from_secs(20)),
+            host: Some(rng.below(places)),
+            rank: None,
+        }],
+        false => outage(rng, &case, true),
+    };
+    let (mut count, delay_us) = (0, case.cluster.topology.delay.as_micros() as u64);
+    for _ in 0..rng.within(1..=4) {
+        count += rng.log_uniform(1, hosts.into()) as u32;
+        let kinds = [
+            FullIsolation,
+            Isolation,
+            DeadPath,
+            Partition,
+            PauseHost,
+            Reset,
+            KillAgent,
+            KillRank,
+            PowerCut,
+        ];
+        case.schedule.push(PlannedFault {
+            kind: rng.pick(&kinds),
+            trigger: Trigger::Consent { count, heals: rng.chance(60) },
+            delay: rng.micros(1, 2 * delay_us),
+            length: Some(rng.micros(100_000, 8_000_000)),
+            host: rng.chance(40).then(|| rng.below(hosts as usize)),
+            rank: None,
+        });
+    }
+    case
+}
+
+fn small_job(rng: &mut Rng, most_hosts: usize) -> Case {
     let is_small = |case: &Case| {
         let mut calls = case.program.cycle.iter().flat_map(|round| &round.calls);
-        case.cluster.hosts.len() <= 8
+        case.cluster.hosts.len() <= most_hosts
             && case.cluster.hosts.concat().is_sorted()
             && case.cluster.topology.rails <= 2
             && calls.all(|call| call.signature.count <= 2000 && call.mismatch.is_none())
@@ -74,14 +142,6 @@ pub fn outages(rng: &mut Rng) -> Case {
     let patience = rng.micros(500_000, 2_000_000);
     (case.cluster.settings.patience, case.cluster.settings.max_slowdown) = (patience, None);
     case.program.compute = rng.micros(20_000, 200_000);
-    case.schedule.truncate(rng.pick(&[0, 0, 0, 1, 3]));
-    if is_plain || rng.chance(75) {
-        mix_in(&mut case, rng);
-    }
-    for number in 0..rng.within(1..=4) {
-        let outage = outage(rng, &case, number == 0);
-        case.schedule.extend(outage);
-    }
     case
 }
 

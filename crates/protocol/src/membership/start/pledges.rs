@@ -68,6 +68,7 @@ impl Pledges {
     /// Consents to a plan that was made from this agent's present offer, unless it has consented to a newer one.
     pub fn consent(&mut self, plan: &Arc<Plan>) -> bool {
         if plan.generation > self.promised {
+            tracing::debug!(plan.generation, "consents to a plan");
             self.promised = plan.generation;
             self.open.push(plan.clone());
         } else if !self.is_bound_by(plan) {
