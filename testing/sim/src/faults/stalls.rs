@@ -83,8 +83,8 @@ impl Standstill<'_> {
         let member = |rank: Rank| view.members[rank as usize].expect("it takes part");
         let (reachable, lost): (BTreeSet<_>, BTreeSet<_>) =
             (0..view.members.len() as Rank).filter(takes_part).partition(|&rank| {
-                (world.member(view, rank).is_some() || world.is_closing(rank))
-                    && quorum.contains(&world.home(rank))
+                world.is_closing(rank)
+                    || world.member(view, rank).is_some() && quorum.contains(&world.home(rank))
             });
         let awaited = |rank: Rank| self.causes.awaited(member(rank), view);
         let idle =
