@@ -86,6 +86,12 @@ def test_a_rank_may_be_unlucky_twice_but_not_three_times(launch):
         rank.error(driftsum.Diverged, "outvoted and healed before, at iterations [4, 12]")
 
 
+def test_a_later_replica_has_other_iterations(launch):
+    job = started(launch)
+    results = job.run(lambda _: [train(flips([(1, 4)]))[0] for _ in range(2)])
+    assert results == [[job.run(lambda _: train())[0][0]] * 2] * 3
+
+
 def drifts(rank, iteration, weight, _):
     weight.data += 0.01 * (rank == 2 and iteration > 2)
 

@@ -27,7 +27,7 @@ class SeedBroadcast:
     """A process's first random operation on a DTensor on a GPU broadcasts a seed to the world.
 
     That may be as late as a dropout in a body. The job makes the call once, so a replacement must
-    know whether it has. Its own generator is then set by `Generators`.
+    know whether it has. Its own generator then gets the seed from the heal.
     """
 
     _MODULE = "torch.distributed.tensor._random"

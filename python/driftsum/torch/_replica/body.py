@@ -21,7 +21,8 @@ from driftsum.torch._replica.gradient_checks import Clearing, CountedCalls, Repl
 from driftsum.torch._replica.gradients import Gradients, runs
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.update import clear_scalers
-from driftsum.torch._state.carried import Stateful, Undo, local, write
+from driftsum.torch._state.carried import Stateful, local, write
+from driftsum.torch._state.undo import Undo
 
 
 class Body:

@@ -85,7 +85,8 @@ class Comparison:
                     f"({theirs.get(name, 'missing')}) on rank {self._peers.ranks[reference]}"
                 )
                 if earlier := self._attempts.position.history.outvoted.get(self._world.rank):
-                    text += f". That rank was outvoted and healed before, at iterations {earlier}"
+                    when = [iteration for _, iteration in earlier]
+                    text += f". That rank was outvoted and healed before, at iterations {when}"
         nobody = self._world.world_size
         teller = self._world.rank if text else nobody
         tellers = np.array([nobody if outvoted else teller, teller], np.int64)
@@ -118,14 +119,17 @@ class Comparison:
         return attempts.present[values.index(winner)], losers if is_accident else []
 
     def _is_repeated(self, rank: int) -> bool:
-        earlier = self._attempts.position.history.outvoted.get(rank, [])
-        is_soon = any(self._attempts.updates.value - it <= self._every for it in earlier)
+        attempts = self._attempts
+        earlier = attempts.position.history.outvoted.get(rank, [])
+        gaps = (attempts.updates.value - at for number, at in earlier if number == attempts.number)
+        is_soon = any(0 <= gap <= self._every for gap in gaps)
         return is_soon or len(earlier) >= _MOST_OUTVOTINGS
 
     def _outvote(self, ranks: list[int], text: str) -> None:
         attempts = self._attempts
+        now = attempts.number, attempts.updates.value
         for rank in ranks:
-            attempts.position.history.outvoted.setdefault(rank, []).append(attempts.updates.value)
+            attempts.position.history.outvoted.setdefault(rank, []).append(now)
         if self._world.rank in ranks:
             logging.getLogger("driftsum").warning(
                 "rank %d is outvoted after %d iterations, and takes another replica's state: %s. "

@@ -23,6 +23,7 @@ from driftsum.torch._replica.position import USE_STOP
 # How long a rank that leaves a body early waits for all others to do so, before it aborts. Any time
 # gives the right state. The wait only spares a slower rank the stand-ins of an abort.
 _LEAVING_S = 3.0
+_log = logging.getLogger("driftsum")
 
 
 class _Stance(enum.Enum):
@@ -42,6 +43,7 @@ class Leaving:
         self._heals = self._position.heals
         self._stance = _Stance.STAYS
         self._left_at, self._direct_calls, self._deadline = 0, 0, 0.0
+        self._is_waiting = False
 
     @property
     def has_left(self) -> bool:
@@ -99,8 +101,15 @@ class Leaving:
         may_wait = len(has_leaver) > 1 and comm._native.is_restarted()
         if self.has_left and not (is_needed and may_wait and time.monotonic() < self._deadline):
             attempts.at_commit(self._fail)
-        else:
-            time.sleep(IDLE_S)
+            return True
+        if self.has_left and not self._is_waiting:
+            self._is_waiting = True
+            _log.warning(
+                "rank %d has left its loop by `break` or an exception, which the job can't follow. "
+                "It waits until another replica has its state, and will then fail",
+                comm.rank,
+            )
+        time.sleep(IDLE_S)
         return True
 
     def give_up(self, error: BaseException) -> None:
@@ -116,7 +125,7 @@ class Leaving:
         self._position.history.is_hearsay = self._stance is not _Stance.HAS_LEFT
 
     def _fail(self) -> None:
-        logging.getLogger("driftsum").error("%s", self._refuse())
+        _log.error("%s", self._refuse())
         self._attempts.is_cut_off = True
         self._attempts.resign()
 

@@ -58,8 +58,8 @@ class History:
     """Whether an exception has led from one training loop to another."""
     is_hearsay: bool = False
     """Whether this rank knows of the last `break` only from others: see `leaving`."""
-    outvoted: dict[int, list[int]] = field(default_factory=dict)
-    """For each rank with this shard, the iterations at which its state has been outvoted."""
+    outvoted: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
+    """For each rank with this shard, each `Replica` and iteration at which it was outvoted."""
     teachers_differ: bool = False
     """Whether the script gives each replica frozen modules of its own: see `outsiders`."""
     gpu_seed: int | None = None

@@ -14,8 +14,9 @@ from driftsum.torch._backend.policy import Phase
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.position import RECORD
 from driftsum.torch._replica.seeding import RECORDS, Seeding
-from driftsum.torch._state.carried import Undo, unpickle
+from driftsum.torch._state.carried import unpickle
 from driftsum.torch._state.digest import spread
+from driftsum.torch._state.undo import Undo
 
 # The job keeps every result for good, and each heal carries all of them.
 _MOST_BYTES = 1 << 20

@@ -37,7 +37,8 @@ from driftsum.torch._replica.saving import Saving
 from driftsum.torch._replica.seeding import Seeding
 from driftsum.torch._replica.training import Commit, Training
 from driftsum.torch._replica.update import DefaultUpdate
-from driftsum.torch._state.carried import SharedState, Stateful, Undo
+from driftsum.torch._state.carried import SharedState, Stateful
+from driftsum.torch._state.undo import Undo
 
 _Result = TypeVar("_Result")
 # How long `wait_for_all` waits at least for a rank that it has outvoted.

@@ -20,7 +20,8 @@ from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.position import TRAIN
 from driftsum.torch._replica.saving import Saving
 from driftsum.torch._replica.seeding import BODIES, Seeding
-from driftsum.torch._state.carried import Modes, Undo
+from driftsum.torch._state.carried import Modes
+from driftsum.torch._state.undo import Undo
 
 _FAULTS = (driftsum.Incomplete, driftsum.Aborted, driftsum.AgentLost)
 # How many of a loop's first bodies the costly checks watch, besides those that are compared.

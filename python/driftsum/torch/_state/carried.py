@@ -1,10 +1,9 @@
 """The state of a model, its optimizer and the like, as Driftsum carries it to a newcomer."""
 
-import copy
 import io
 import warnings
 import weakref
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -12,9 +11,7 @@ import torch
 from torch import Tensor, nn
 from torch.distributed import tensor as dtensor
 from torch.distributed.tensor import DTensor, Placement, Replicate, Shard
-from torch.distributed.tensor import _random as dtensor_random
 from torch.optim import Optimizer
-from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map_only
 
 import driftsum
@@ -258,57 +255,6 @@ def _form(value: object) -> object:
     return type(value), value.device, value.dtype, value.shape, strides, placements
 
 
-class Undo:
-    """What a body may change besides gradients, so that an aborted one leaves no trace.
-
-    That is the model's buffers and modes, the optimizer's settings, and
-    `parts`, which are the user's state. One that most bodies leave alone may be changed by any.
-    """
-
-    def __init__(self, model: nn.Module, optimizer: Optimizer, parts: Sequence[Stateful]) -> None:
-        models = [model, *(it for it in parts if isinstance(it, nn.Module))]
-        self._modules = [module for it in models for module in it.modules()]
-        self.keep_buffers()
-        self._modes = [Modes(it) for it in models]
-        self._settings = [(group, dict(group)) for group in groups_of(optimizer)]
-        rates = (it for group in groups_of(optimizer) for it in group.values())
-        self._rates = [(it, local(it).clone()) for it in rates if isinstance(it, Tensor)]
-        self._parts = [(part, _copy_of(part.state_dict())) for part in parts]
-        # Making it broadcasts a seed, which all ranks must do again if some may not have.
-        self._dtensor_tracker = dtensor_random._rng_tracker
-
-    def keep_buffers(self) -> None:
-        """`restore` puts them back to what they are now."""
-        self._buffers = [_Snapshot(module) for module in self._modules]
-
-    def restore(self) -> None:
-        for snapshot in self._buffers:
-            snapshot.restore()
-        for modes in self._modes:
-            modes.restore()
-        for group, settings in self._settings:
-            group.update(settings)
-        for rate, before in self._rates:
-            local(rate).copy_(before)
-        for part, state in self._parts:
-            load_exactly(part, state)
-        dtensor_random._rng_tracker = self._dtensor_tracker
-
-
-def _copy_of(state: Any) -> Any:
-    with _CopyWithoutGraphs():
-        return copy.deepcopy(state)
-
-
-class _CopyWithoutGraphs(TorchFunctionMode):
-    """`deepcopy` alone refuses a tensor that autograd has computed, such as a loss."""
-
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if func is Tensor.__deepcopy__ and not args[0].is_leaf:
-            return args[0].detach().clone()
-        return func(*args, **(kwargs or {}))
-
-
 class Modes:
     """Which modules train and which parameters are frozen. A `state_dict` has neither."""
 
@@ -333,55 +279,6 @@ class Modes:
 def groups_of(optimizer: Optimizer) -> list[dict[str, Any]]:
     """A framework's wrapper of several optimizers may have no groups of its own."""
     return getattr(optimizer, "param_groups", [])
-
-
-class _Snapshot:
-    """A module as it was before a body, which may also give it its first buffer.
-
-    A module that caches a table in a buffer often keeps the table's length in an attribute. So if
-    its buffers are put back, its attributes must be too.
-    """
-
-    def __init__(self, module: nn.Module) -> None:
-        self._module = module
-        self._buffers = dict(module._buffers)
-        self._values = [(it, local(it).clone()) for it in self._buffers.values() if it is not None]
-        self._unsaved = set(module._non_persistent_buffers_set)
-        self._attributes = dict(vars(module))
-        # These include its hooks, since an attribute may say whether one has been registered.
-        # Most are empty, and a copy of each would cost a large model much time in every attempt.
-        self._entries = {name: dict(table) for name, table in self._tables() if table}
-        self._parameters = [it for it in module._parameters.values() if it is not None]
-        self._hooks = {id(it): set(keys) for it in self._parameters if (keys := it._backward_hooks)}
-
-    def _tables(self) -> Iterator[tuple[str, dict[Any, Any]]]:
-        for name, it in self._attributes.items():
-            # FSDP2 swaps its parameters, and keeps track of that itself.
-            if isinstance(it, dict) and name not in ("_parameters", "_modules"):
-                yield name, it
-
-    def restore(self) -> None:
-        """If the buffers are as they were, the module's attributes are its own business."""
-        is_same = _are_identical(self._buffers, self._module._buffers)
-        if is_same and all(_are_equal(local(it), before) for it, before in self._values):
-            return
-        for buffer, before in self._values:
-            if local(buffer).shape == before.shape:
-                write(buffer, before)
-            else:
-                buffer.data = before
-        tables = [(table, self._entries.get(name, {})) for name, table in self._tables()]
-        for table, entries in [(vars(self._module), self._attributes), *tables]:
-            if not _are_identical(table, entries):
-                table.clear()
-                for key, entry in entries.items():
-                    table[key] = entry
-        # `del` also makes a module forget that the buffer isn't persistent.
-        self._module._non_persistent_buffers_set.update(self._unsaved)
-        for parameter in self._parameters:
-            hooks = parameter._backward_hooks or {}
-            for key in hooks.keys() - self._hooks.get(id(parameter), set()):
-                del hooks[key]
 
 
 Buffers = dict[tuple[str, str], Tensor | None]
@@ -468,14 +365,6 @@ def _is_plain(value: object) -> bool:
     if type(value) is tuple:
         return all(map(_is_plain, value))
     return type(value) in _PLAIN or isinstance(value, np.number)
-
-
-def _are_identical(first: dict[Any, Any], second: dict[Any, Any]) -> bool:
-    return first.keys() == second.keys() and all(first[key] is second[key] for key in first)
-
-
-def _are_equal(first: Tensor, second: Tensor) -> bool:
-    return first.layout == torch.strided and not first.is_meta and torch.equal(first, second)
 
 
 def write(tensor: Tensor, value: Tensor) -> None:
