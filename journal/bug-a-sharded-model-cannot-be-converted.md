@@ -4,7 +4,7 @@ Status: fixed
 
 **How it showed.** An independent check called `model.to(torch.float64)` on an FSDP2 model after training, and got "Couldn't swap" from PyTorch. Without `Replica` that works.
 
-**Cause.** PyTorch converts a sharded parameter by `swap_tensors`, which refuses a tensor that has a weak reference. `Replica` had those, to know which parameters [a later `Replica`](../python/driftsum/torch/_place.py) leaves behind, and which gradients it has applied.
+**Cause.** PyTorch converts a sharded parameter by `swap_tensors`, which refuses a tensor that has a weak reference. `Replica` had those, to know which parameters a later `Replica` leaves behind, and which gradients it has applied.
 
 **Fix.** The weak references now lead to a list of the parameters, which their `Replica` keeps alive, and to each gradient's storage.
 

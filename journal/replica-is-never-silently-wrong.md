@@ -18,7 +18,7 @@ and of the optimizer's life, so it meets every habit that PyTorch allows. Our te
 | A replacement read its data again from the start | no support for loaders |
 
 **The choice** is one rule: *what a fault would refuse is refused in a healthy run, and all else works with the replicas that are present.* Three guards back it: a comparison
-and a trial heal at the start, digests later, and [a test](../tests/test_one_process.py) whose oracle is one process. Listing that test's cases brought out more faults, which nobody had reported. `SparseAdam` got dense
+and a trial heal at the start, digests later, and [a test](../tests/replica/test_as_one_process.py) whose oracle is one process. Listing that test's cases brought out more faults, which nobody had reported. `SparseAdam` got dense
 gradients, complex ones could not be averaged, and a parameter that no replica had used got zeros, so that weight decay moved it.
 
 ## Sums across replicas
