@@ -237,13 +237,16 @@ class ReplicaTrainer(Trainer):
         replica, per_step = engine.replica, self.gradient_accumulation_steps
         # A step's figures are final only once it has committed.
         self._log_step, metrics.log = metrics.log, self._prepare_report
+
+        def step(completed: int) -> None:
+            structured_logger.set_step(completed + 1)
+            self._report = None
+            batches = self.dataloader.batches(per_step * self.num_pp_microbatches)
+            self.train_step(self.microbatch_generator(batches))
+
         engine.start_profiler()
         try:
-            for completed in replica.iterations(config.training.steps):
-                structured_logger.set_step(completed + 1)
-                self._report = None
-                batches = self.dataloader.batches(per_step * self.num_pp_microbatches)
-                self.train_step(self.microbatch_generator(batches))
+            replica.run(config.training.steps, step)
         finally:
             metrics.log = self._log_step
             engine.close_profiler()
