@@ -28,6 +28,7 @@ const _: () = assert!(2 * INVITE_EVERY.as_millis() < start::SETTLE.as_millis());
 impl Membership {
     /// Begins or ends this agent's part in a formation, as its run's condition demands.
     pub(super) fn review_formation(&mut self, now: Time) {
+        self.out.is_broken = self.local.post.as_ref().is_some_and(|post| post.is_broken);
         let is_wanted = self.pledges.is_bound()
             || self
                 .run
@@ -192,6 +193,9 @@ impl Membership {
         }
         let Some(run) = &mut self.run else { return true };
         if theirs.run == ours.run || theirs.generation > ours.generation {
+            if let Some(post) = self.local.post.as_mut().filter(|_| theirs.run == ours.run) {
+                post.is_broken |= hello.is_broken;
+            }
             run.handle_invitation(now, from);
             self.review_at = now;
         } else if theirs.run.is_none() || theirs.generation < ours.generation {
@@ -221,7 +225,7 @@ impl Membership {
             self.ask_at = now + ASK_GAP;
             let settings = self.local.knows_settings.then(|| self.local.settings.clone());
             let (root, standing) = (self.local.me.id, self.out.standing);
-            let hello = Hello { settings, root, answer: false, standing };
+            let hello = Hello { settings, root, answer: false, is_broken: false, standing };
             self.out.send_start(agent, start::Message::Hello(hello));
         }
     }

@@ -45,9 +45,7 @@ impl Run {
                 let is_troubled = !is_quorum
                     || voter.is_blocked()
                     || lacks_a_host && (is_invited || waiting != Waiting::No);
-                // A plain job's other hosts may know better that its ranks can't be replaced.
-                let is_told = is_invited && !local.is_transactional() && self.lacks_too_many();
-                self.watch.set_troubled(now, is_troubled) || is_told
+                self.watch.set_troubled(now, is_troubled)
             }
         };
         let restarts_job = local.post.as_ref().is_some_and(|post| post.launch.restarts_job);

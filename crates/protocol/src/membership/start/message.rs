@@ -52,6 +52,8 @@ pub struct Hello {
     pub root: AgentId,
     /// The receiver is asked to introduce itself in return.
     pub answer: bool,
+    /// The sender's run is of a plain job, some of whose ranks will start again only when all do.
+    pub is_broken: bool,
     pub standing: Standing,
 }
 
