@@ -153,7 +153,10 @@ impl Membership {
         let unheard = self.silent(now).0;
         let is_unheard =
             view.and_then(|view| place(view)).is_some_and(|place| unheard.contains(&place));
-        let is_outside = view.is_some() && agent.is_none() && self.start.is_none();
+        let is_outside = self.run.as_ref().is_some_and(|run| run.votes())
+            && agent.is_none()
+            && self.start.is_none()
+            && !self.spares().contains(&seat);
         if Some(seat) == self.own_seat() || !(is_absent || is_unheard || is_outside) {
             return match self.local.deaths.contains(seat) {
                 true => Ok(()),

@@ -71,8 +71,7 @@ impl Local {
 
     /// Whether this is a plain job that starts all ranks again once it lacks too many.
     pub fn restarts_as_a_whole(&self) -> bool {
-        let is_meant = |post: &Post| post.launch.restarts_job || !self.expects_replacements;
-        !self.is_transactional() && self.post.as_ref().is_some_and(is_meant)
+        !self.is_transactional() && self.post.is_some() && !self.expects_replacements
     }
 
     /// Whether a rank that dies has left for good.

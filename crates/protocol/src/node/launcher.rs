@@ -12,9 +12,15 @@ impl<M: Memory> Node<M> {
     pub fn orders(&self) -> Orders {
         let (now, job) = (self.now, snapshot!(self));
         let hung = self.stragglers.hung(now, &job);
-        // A hung rank's other holders may hang too, and be killed by their own launchers at the same moment.
+        // A hung rank is killed alone, so a holder on this host will do. But that must be known to be at work, or it may
+        // be killed at the same moment.
         let precious = hung.iter().filter(|it| it.is_last_copy).map(|it| it.rank);
-        let last_copies = precious.chain(job.last_copies(now).0).collect();
+        let others = job
+            .last_copies(now)
+            .0
+            .into_iter()
+            .filter(|&rank| hung.iter().all(|it| it.rank != rank));
+        let last_copies = precious.chain(others).collect();
         Orders { hung, last_copies, ..self.membership.orders() }
     }
 

@@ -65,6 +65,10 @@ impl Run {
             out.send_to(view, neighbours.row.iter().copied(), Body::SpareSeen(seat, false));
             out.send_to(view, neighbours.across.iter().copied(), Body::SpareSeen(seat, true));
         }
+        // No step waits for a host that has no members, so its silence would go unnoticed.
+        let is_idle = !self.voters.all.minus(&self.voters.working).is_empty();
+        self.voter().into_iter().filter(|_| is_idle).for_each(|voter| voter.look_around(now));
+        let Role::Voter(voter) = &self.role else { return };
         // Spares take different places, since a view change may need all of them.
         let joins = voter.joins();
         let own = joins.iter().find(|(_, agent)| agent.id == from.id).map(|(&host, _)| host);

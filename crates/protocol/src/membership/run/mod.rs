@@ -271,9 +271,8 @@ impl Run {
         let Some(host) = self.view().host_of(agent) else { return };
         // An eviction can be undone, unless the job then lacks ranks that nobody replaces. So in that case a firewall gets
         // `patience` to go away, like any other fault of the network.
-        let is_final = (!local.expects_replacements || local.restarts_as_a_whole())
-            && !self.has_departed(host)
-            && !self.could_lose(host);
+        let is_final =
+            !local.expects_replacements && !self.has_departed(host) && !self.could_lose(host);
         let grace = if is_final { local.settings.patience } else { Duration::ZERO };
         self.dirty |= self.refusals.handle_refused(now, agent, grace);
     }

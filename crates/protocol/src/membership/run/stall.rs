@@ -64,14 +64,15 @@ impl Run {
     /// Whether a plain job's ranks have to start again.
     fn is_broken(&self, now: Time, is_quorum: bool, local: &mut Local) -> bool {
         let is_lost = self.view().cuts[&GroupId::WORLD].lost;
-        let is_short = local.restarts_as_a_whole() && self.lacks_too_many();
+        let is_whole = local.restarts_as_a_whole();
+        let is_short = is_whole && self.lacks_too_many();
         let Some(post) = &mut local.post else { return false };
         post.is_broken |= is_lost || is_short;
         // Silence is not kept as a fact, so the job goes on if the host returns before a spare has its place.
         let silent = self.watch.empty_for(now, local.settings.patience).and(&self.voters.all);
         let is_needed =
             !is_quorum || !self.voters.can_afford(&self.voters.missing_without(&silent));
-        post.is_broken || post.launch.restarts_job && !silent.is_empty() && is_needed
+        post.is_broken || is_whole && post.launch.restarts_job && !silent.is_empty() && is_needed
     }
 
     /// Whether the view lacks more ranks than `max_missing` allows.

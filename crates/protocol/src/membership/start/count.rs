@@ -25,6 +25,10 @@ impl Count {
         Count { to_commit: fewest_with(needed.max(unit)), to_change_a_view: smallest_view / 2 + 1 }
     }
 
+    pub fn are_too_few_to_change_a_view(&self, hosts: usize) -> bool {
+        hosts < self.to_change_a_view
+    }
+
     /// Whether so many absent hosts can do nothing by themselves, whatever run they are in.
     pub fn outnumbers(&self, absent: usize) -> bool {
         absent < self.to_commit.min(self.to_change_a_view)

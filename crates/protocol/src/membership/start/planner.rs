@@ -58,7 +58,7 @@ impl<'a> Planner<'a> {
         require(count.outnumbers(self.absent.len()), Need::AbsentHosts)?;
         match (self.head.state, self.settings.replica_size) {
             (None, _) => self.begin(),
-            (Some(_), None) => self.end_plain_run(),
+            (Some(_), None) => self.end_plain_run(&count),
             (Some(newest), Some(shards)) => self.go_on(newest, shards, &count),
         }
     }
@@ -88,12 +88,14 @@ impl<'a> Planner<'a> {
     }
 
     /// A plain job has no state to offer, so the only way on is to start all ranks again.
-    fn end_plain_run(&self) -> Result<Aim, Need> {
+    fn end_plain_run(&self, count: &Count) -> Result<Aim, Need> {
         let launch = self.cx.launch.ok_or(Need::Ranks)?;
         let is_broken = self.current().any(|entry| entry.offer.is_broken);
         let votes = |entry: &Option<&Entry>| entry.is_some_and(|entry| entry.offer.votes);
         if !is_broken {
-            require(self.have_lacked_all_for(launch.give_up_after), Need::State)?;
+            let voters = self.current().filter(|entry| entry.offer.votes).count();
+            let is_past_help = count.are_too_few_to_change_a_view(voters + self.absent.len());
+            require(is_past_help || self.have_lacked_all_for(launch.give_up_after), Need::State)?;
             let could_recover = self.seat_holders(None).iter().all(votes);
             require(!could_recover && self.has_been_calm_for(RECOVERY), Need::Time)?;
         }
