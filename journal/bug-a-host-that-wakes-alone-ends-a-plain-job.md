@@ -1,6 +1,8 @@
 # A host that wakes alone ends a plain job that spares have begun
 
-Status: open
+Status: fixed
+
+**Fixed** by [formations](formations.md). There are no trials: only a view change or a formation gives a spare a place.
 
 **How it showed.** An independent check killed one of a plain job's three hosts, and paused another. Two spares took their places, and after `timeout` the job began again.
 When the paused host woke, both spares lost their places, one of them to the dead host. The working job ended with `NoQuorum`, and began at step 0 once more.

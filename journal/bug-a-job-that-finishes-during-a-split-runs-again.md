@@ -1,6 +1,8 @@
 # With `--restart-job` and spares, a job that finishes during a split may be trained again
 
-Status: open
+Status: fixed
+
+**Fixed** by [formations](formations.md). Those who finished are absent, and were enough to commit, so no run forms. The test is `test_a_job_that_finishes_during_a_split_is_not_trained_again`.
 
 **How it showed.** An independent check cut two of three working hosts off from the third and from two spares. The two finished the job, and their launchers exited with 0. When the split healed, the third host's rank got `NoQuorum`, and
 that side trained the job again from 0. It did so in both of two runs, and also on 64d2354. If the side has too few hosts for a new run, it ends with an error instead. No sum is wrong.

@@ -1,6 +1,8 @@
 # A plain job's spare can pass its trial before it hears of the others
 
-Status: open
+Status: fixed
+
+**Fixed** by [formations](formations.md). There are no trials: only a view change or a formation gives a spare a place.
 
 **How it showed.** An independent check cut one of three hosts and both spares off for 32 s, with the default `--host-timeout` and a `timeout` of 8 s. That side began a second job.
 When the split healed, the other two hosts killed their ranks, which had reached step 313. Every launcher exited with 0, and no sum was wrong. So [that bug's fix](bug-a-plain-jobs-spares-pass-their-trial-in-a-new-job.md) is incomplete.

@@ -1,6 +1,8 @@
 # The side of a split that has the spares can take the job for lost
 
-Status: open
+Status: fixed
+
+**Fixed** by [formations](formations.md). There is one electorate, and no run forms while the absent hosts could commit. The test is `test_spares_that_are_most_of_the_hosts_and_are_cut_off_harm_nothing`.
 
 **How it showed.** In the launchers' simulation, as what is left of [spares replacing the side that trains](bug-spares-replace-the-side-that-trains.md). One side of a split has most of the hostfile's hosts,
 but no more than half of the working ones. It starts the job again, or ends it, if

@@ -1,6 +1,8 @@
 # A launcher that is cut off as the whole job starts again gives up after 50 s
 
-Status: open
+Status: fixed
+
+**Fixed** by [formations](formations.md). A launcher has no limit of its own. One whose ranks hold no state waits for `timeout`.
 
 **How it showed.** In the launchers' simulation. It finds the others silent after 20 s, and waits for 30 s more. At other times it waits for 10 minutes. If the job has no spare, the other hosts end too.
 

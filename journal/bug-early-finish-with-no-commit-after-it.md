@@ -1,6 +1,8 @@
 # A rank that exits with 0 early is taken for the job's end, unless a commit follows
 
-Status: open
+Status: fixed
+
+**Fixed**, as far as it can be decided, by [formations](formations.md). In a transactional job, spares stay until every rank that takes part has finished. What is left is a stated limit: for two commits after a rank has finished, the job doesn't go back, and a plain job's spares leave with its first place.
 
 **How it showed.** By reading, as [the case that is fixed](bug-early-finish-sends-the-spares-away.md) was written. In a plain job the spares still leave at
 the first success. In a transactional one they stay, but replace no host that dies before the next commit, unless the rest can make that commit without it.

@@ -1,6 +1,8 @@
 # With `replacements` off, a firewall that resets connections for half a second makes a live rank count as gone
 
-Status: open
+Status: fixed
+
+**Fixed**, as far as it can be decided, by [formations](formations.md). Resets must now last for `patience` before a job without replacements loses a rank that it needs. That is a stated limit: longer ones look like a death.
 
 **How it showed.** An independent check turned `replacements` off in the simulator, which never does so by itself. In one seed that was traced, a
 transactional job ended 0.2 s after a firewall began to reject a host that it needed. The simulated program closes when it gets `TooManyMissing`.

@@ -1,6 +1,8 @@
 # A launcher that was down when its job ended restarts its ranks up to the limit
 
-Status: open
+Status: fixed
+
+**Fixed**, as far as it can be decided, by [formations](formations.md). The launcher waits once, for `timeout`, restarts nothing and exits with an error. That is a stated limit: it can't tell a job that is over from one that has yet to start. The test is `test_a_launcher_that_was_down_at_the_end_waits_once_and_fails`.
 
 **How it showed.** A host was killed, the others finished, and its launcher was started again. Its rank waited for `timeout` in each life: 110 minutes
 in all, by default.

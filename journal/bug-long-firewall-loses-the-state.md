@@ -1,6 +1,8 @@
 # A firewall that resets a shard's last holder's connections for longer than `patience` loses the state
 
-Status: open
+Status: fixed
+
+**Fixed** by [formations](formations.md). Resets only evict, and `StateLost` comes only from a formation, which waits for the holder. The test is `test_resets_round_the_only_holder_of_a_shard_cost_only_time`.
 
 **How it showed.** In the simulator, three hosts held one copy of the state, and one was rejected by the others for four times `patience`. The job ended
 in `StateLost`, though no rank had died.

@@ -1,6 +1,8 @@
 # Hosts that are killed before they say that they have finished stop the rest
 
-Status: open
+Status: fixed
+
+**Fixed**, as far as it can be decided, by [formations](formations.md). It is a crash of most hosts, and a stated limit: the run stalls, and says which hosts it waits for.
 
 **How it showed.** In a test of membership alone, four agents of six die within a moment, and none has announced a departure. The other two stay wedged.
 
