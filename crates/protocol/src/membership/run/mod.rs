@@ -287,7 +287,10 @@ impl Run {
 
     /// Whether the view runs iterations, and every rank that takes part in them has left for good.
     pub fn has_finished(&self) -> bool {
-        let running = self.view().replicas.as_ref().filter(|it| !it.is_stalled());
+        // This is asked at every entry, so it must not look at each rank unless some rank has left.
+        let replicas =
+            self.view().replicas.as_ref().filter(|_| !self.departures.ranks().is_empty());
+        let running = replicas.filter(|it| !it.is_stalled());
         running.is_some_and(|it| it.present_ranks().minus(self.departures.ranks()).is_empty())
     }
 
