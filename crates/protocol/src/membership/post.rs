@@ -92,7 +92,12 @@ impl Post {
     }
 
     /// Says whether the launcher has to end the ranks that it runs.
-    pub fn assign(&mut self, new: Assignment) -> bool {
+    pub fn assign(&mut self, mut new: Assignment) -> bool {
+        let Seating { seats, .. } = &mut new.seating;
+        let is_seat = |&seat: &u32| (seat as usize) < self.launch.slots.len();
+        if seats.len() != self.launch.places as usize || !seats.iter().all(is_seat) {
+            *seats = (0..self.launch.places).collect();
+        }
         let differs = |old: Assignment| {
             (old.place, old.seating.restarts) != (new.place, new.seating.restarts)
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Launch, PeerAddress};
+use crate::{Fault, Launch, MAX_RANKS, PeerAddress};
 
 /// The settings on which all ranks of a job must agree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,14 @@ pub struct Settings {
 impl Eq for Settings {}
 
 impl Settings {
+    /// Whether settings from another host are sound enough to take over.
+    pub(crate) fn fit(&self) -> bool {
+        self.check().is_ok()
+            && self.world_size <= MAX_RANKS
+            && self.patience <= Duration::MAX / 1024
+            && !self.max_slowdown.is_some_and(f64::is_nan)
+    }
+
     /// Fails if no job could run with these settings.
     pub fn check(&self) -> Result<(), Fault> {
         match self.replica_size {

@@ -52,7 +52,7 @@ impl Plan {
             }
             Aim::Seat(seating) => seating.seats.len() <= MAX_HOSTS as usize,
         };
-        aim_fits && self.author.fits() && self.generation < Generation::MAX
+        aim_fits && self.settings.fit() && self.author.fits() && self.generation < Generation::MAX
     }
 }
 
@@ -130,7 +130,8 @@ pub fn decide(
     if let Aim::Run(view) = &mut plan.aim {
         Arc::make_mut(view).name(plan.id);
     }
-    Ok(plan)
+    // The offers are the word of other processes, and the author must not carry out what the rest would refuse.
+    if plan.fits() { Ok(plan) } else { Err(Stall { need: Need::Ranks, absent: planner.absent }) }
 }
 
 /// Which ranks share a host: as the hostfile says, or the job's last view, or else the ranks themselves if all have come.

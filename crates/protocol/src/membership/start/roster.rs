@@ -8,8 +8,8 @@ use crate::membership::deaths::Deaths;
 use crate::types::Bits;
 use crate::view::Layout;
 use crate::{
-    AgentId, Epoch, Fault, Generation, Head, Holding, Host, Incarnation, MAX_HOSTS, MAX_RANKS,
-    PeerAddress, Rank, Ranks, Seat, Settings, Step,
+    AgentId, Epoch, Fault, Generation, Head, Holding, Host, Incarnation, MAX_HOSTS, PeerAddress,
+    Rank, Ranks, Seat, Settings, Step,
 };
 
 /// What one agent says of itself.
@@ -99,7 +99,7 @@ impl Entry {
         let Offer { ranks, settings, .. } = &self.offer;
         let world_size = settings.as_ref().map_or(0, |settings| settings.world_size);
         self.addr.fits()
-            && settings.iter().all(|it| it.check().is_ok() && it.world_size <= MAX_RANKS)
+            && settings.iter().all(Settings::fit)
             && ranks.is_sorted_by(|a, b| a.rank < b.rank)
             && ranks.last().is_none_or(|last| last.rank < world_size)
     }
