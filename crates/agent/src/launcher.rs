@@ -55,6 +55,8 @@ pub struct Launcher {
     pub has_left: bool,
     /// The agent should exit at once, since another takes its seat.
     pub must_give_way: bool,
+    /// A rank has joined or left. Should this agent die, the next must know that the job had come so far.
+    is_urgent: bool,
     next_report: Time,
     wake_at: Option<Time>,
 }
@@ -97,6 +99,7 @@ impl Launcher {
             is_superseded: false,
             has_left: false,
             must_give_way: false,
+            is_urgent: false,
             next_report: Time::ZERO,
             wake_at: Some(Time::ZERO),
         })))
@@ -146,13 +149,13 @@ impl Launcher {
     pub fn handle_notice(&mut self, rank: Rank, notice: &Notice<Buffer>) {
         if let Notice::Ready { .. } = notice {
             self.joined.insert(rank);
-            // If the agent and the rank both died before the next report, the job would begin again from nothing.
-            self.next_report = Time::ZERO;
+            self.is_urgent = true;
         }
     }
 
     /// Returns whether the node should hear of the request. If not, it should count the rank as lost.
     pub fn handle_request(&mut self, rank: Rank, request: &Request<Input>) -> bool {
+        self.is_urgent |= matches!(request, Request::Close | Request::Closing);
         match request {
             Request::TiedToReplica => self.tied_replica_size = self.replica_size,
             Request::Closing if !self.is_stopping => drop(self.closing.insert(rank)),
@@ -229,7 +232,8 @@ impl Launcher {
 
     /// Tells the launcher what has changed. It never waits for a launcher that doesn't read.
     pub fn report(&mut self, now: Time, node: &Node<HostMemory>, is_last: bool) {
-        if !is_last && (now < self.next_report || !self.flush()) {
+        let is_urgent = std::mem::take(&mut self.is_urgent) || is_last;
+        if !is_urgent && (now < self.next_report || !self.flush()) {
             self.wake_at = Some(now + REPORT_GAP);
             return;
         }

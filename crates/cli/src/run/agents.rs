@@ -26,7 +26,7 @@ use super::ranks::Ranks;
 use super::say;
 
 /// Keeps an agent that dies at once from spinning.
-const START_GAP: Duration = Duration::from_secs(1);
+const START_GAP: Duration = Duration::from_millis(250);
 
 /// Any user can call, so only this many are kept waiting for their proof.
 const MOST_CALLERS: usize = 16;
@@ -90,6 +90,8 @@ pub struct Agents {
     /// The agent to start, unless one calls first.
     wanted: Option<Options>,
     next_start: Instant,
+    /// An agent has died in a run with other hosts, and no other has found a run since.
+    has_lost_touch: bool,
     assignment: Option<Assignment>,
     /// For the next agent of each job, and for the first of any other.
     records: BTreeMap<String, Record>,
@@ -126,6 +128,7 @@ impl Agents {
             callers: VecDeque::new(),
             agents: Vec::new(),
             next_start: Instant::now(),
+            has_lost_touch: false,
             assignment: None,
             records: BTreeMap::new(),
             next_record: Record::default(),
@@ -152,9 +155,10 @@ impl Agents {
         self.agents.is_empty() && self.wanted.is_none()
     }
 
-    /// Has an agent started that looks for the launch's next job, unless one runs.
+    /// Replaces the agents with one that looks for the launch's next job.
     pub fn look_again(&mut self) {
-        self.wanted.get_or_insert_with(|| self.plan.guess.clone());
+        self.tell(&FromLauncher::Dismissed);
+        self.wanted = Some(self.plan.guess.clone());
     }
 
     pub fn tell(&mut self, message: &FromLauncher) {
@@ -207,13 +211,20 @@ impl Agents {
     }
 
     /// Tells the agents that the ranks have ended, and waits a moment for them to exit.
-    pub fn leave(&mut self) {
+    pub fn leave(&mut self, relays: &mut Relays) -> io::Result<()> {
+        // If the agent has just died, its successor has to find the other hosts first.
+        let began = Instant::now();
+        while self.has_lost_touch && began.elapsed() < LEAVE_WITHIN {
+            relays.copy_until(self.sockets(), Some(START_GAP))?;
+            self.poll(None, relays)?;
+        }
         self.tell(&FromLauncher::Leaving);
         let deadline = Instant::now() + LEAVE_WITHIN;
         for Agent { socket, .. } in &mut self.agents {
             let left = || Some(deadline.saturating_duration_since(Instant::now()));
             while let Ok(Some(_)) = socket.receiver.receive::<ToLauncher>(left()) {}
         }
+        Ok(())
     }
 
     fn accept(&mut self) {
@@ -353,6 +364,7 @@ impl Agents {
             self.follow(index, new);
         }
         self.events.push_back(Event::Joined(job.clone(), report.joined));
+        self.has_lost_touch &= report.run.is_none();
         self.next_record = orders.record.for_next_job();
         let ending = match &orders.verdict {
             Some(Verdict::Finished { committed, .. }) => {
@@ -397,6 +409,7 @@ impl Agents {
             Some(Verdict::Finished { .. } | Verdict::Lost(_))
         );
         if !agent.is_retiring && !has_ended && self.is_empty() {
+            self.has_lost_touch |= agent.report.run.is_some() && self.plan.seeds.len() > 1;
             self.wanted = Some(agent.options);
         }
     }

@@ -53,6 +53,8 @@ enum State {
     Asking(Instant),
     /// The rank has failed, and waits for the job to end or to start again as a whole.
     Idle,
+    /// The rank has failed, and its job can't take it back.
+    Failed,
     /// The rank has failed more often than `--max-restarts` allows.
     GivenUp,
     Ended,
@@ -138,7 +140,9 @@ impl Ranks {
 
     /// Whether no process runs, or is about to.
     pub fn have_ended(&self) -> bool {
-        self.ranks.iter().all(|it| matches!(it.state, State::Idle | State::GivenUp | State::Ended))
+        self.ranks.iter().all(|it| {
+            matches!(it.state, State::Idle | State::Failed | State::GivenUp | State::Ended)
+        })
     }
 
     /// Whether some rank waits for the job to end, or to start again.
@@ -146,8 +150,9 @@ impl Ranks {
         self.ranks.iter().any(|it| matches!(it.state, State::Idle))
     }
 
-    pub fn has_given_up(&self) -> bool {
-        self.ranks.iter().any(|it| matches!(it.state, State::GivenUp))
+    /// The exit code of the first rank that has used up its restarts.
+    pub fn given_up(&self) -> Option<u8> {
+        self.ranks.iter().filter(|it| matches!(it.state, State::GivenUp)).find_map(Rank::failure)
     }
 
     pub fn has_succeeded(&self) -> bool {
@@ -245,7 +250,7 @@ impl Ranks {
     /// Does with a rank that has exited what the agent says, as far as `--max-restarts` allows.
     pub fn settle(&mut self, number: Number, fate: Fate) {
         // While a rank is missing for good, the others would time out and start again for ever.
-        let may_be_free = !self.has_given_up();
+        let may_be_free = self.given_up().is_none();
         let is_asking =
             |it: &&mut Rank| it.number == number && matches!(it.state, State::Asking(_));
         let Some(rank) = self.ranks.iter_mut().find(is_asking) else { return };
@@ -256,6 +261,7 @@ impl Ranks {
         let next;
         (rank.state, next) = match fate {
             Fate::Leave => (State::Idle, ""),
+            Fate::Fail => (State::Failed, "; it is too late to start it again"),
             _ if is_free || rank.budget.spend(self.began.elapsed()) => {
                 (State::Due(Instant::now() + RESTART_DELAY), "; starting it again")
             }
@@ -272,7 +278,9 @@ impl Ranks {
     pub fn revive(&mut self) {
         for rank in &mut self.ranks {
             rank.was_out = false;
-            if matches!(rank.state, State::Idle) && rank.budget.spend(self.began.elapsed()) {
+            if matches!(rank.state, State::Idle | State::Failed)
+                && rank.budget.spend(self.began.elapsed())
+            {
                 say(&format!("starting rank {} again, for the next job", rank.number));
                 rank.state = State::Due(Instant::now());
             }

@@ -33,9 +33,9 @@ impl Membership {
         let Some(post) = &self.local.post else {
             return Orders { assignment: self.last_assignment.clone(), ..Orders::default() };
         };
-        // The launcher is told of changes, and the count of commits changes too often.
         let placed = self.run.as_ref().filter(|_| post.place().is_some());
-        let known = placed.map_or(self.local.known, |run| run.view().head());
+        let known =
+            placed.map_or(self.local.known, |run| run.view().head().newer(self.local.known));
         let record = Record {
             assignment: post.assignment.clone(),
             known,
@@ -121,6 +121,13 @@ impl Membership {
 
     /// The launcher has gone. Unless the job is over for this host, the others are told that its seat is dead.
     pub fn handle_launcher_left(&mut self, now: Time) {
+        // Only this agent knows that its ranks had closed. With no member left, a spare would train the job again.
+        if self.run.as_ref().is_some_and(|run| run.view().member_ranks().is_empty()) {
+            let closed = self.local.post.iter().flat_map(|post| &post.failed_after_closing);
+            for rank in Vec::from_iter(closed.copied()) {
+                self.handle_rank_departed(now, rank);
+            }
+        }
         let Some(post) = &mut self.local.post else { return };
         let is_through = post.is_done()
             || matches!(post.verdict, Some(Verdict::Finished { .. } | Verdict::Lost(_)));
@@ -277,8 +284,10 @@ impl Membership {
             if has_finished {
                 let own: Bits =
                     post.place().into_iter().flat_map(|it| post.launch.ranks(it)).collect();
+                // A rank that only an earlier agent knew may have had all that the record has, and one commit more.
+                let before_us = post.launch.record.known.state.map_or(0, |state| state.count + 1);
                 let is_behind =
-                    |rank: &Rank| post.reached.get(rank).copied().unwrap_or(0) < committed;
+                    |rank: &Rank| post.reached.get(rank).copied().unwrap_or(before_us) < committed;
                 let out = Ranks::from_iter(own.minus(departed).iter().filter(is_behind));
                 return Some(Verdict::Finished { committed, out });
             }
