@@ -119,6 +119,14 @@ class Hosts:
             assert is_running and time.monotonic() < deadline, self.logs()
             time.sleep(0.1)
 
+    def first_to_say(self, words, *hosts):
+        """Waits for one of these hosts, and returns it and the others."""
+        deadline = time.monotonic() + LIMIT_S
+        while not any(words in self.log(host) for host in hosts):
+            assert time.monotonic() < deadline, self.logs()
+            time.sleep(0.1)
+        return sorted(hosts, key=lambda host: words not in self.log(host))
+
     def until_again(self, host, words):
         self.until(host, words, self.log(host).count(words) + 3)
 

@@ -64,7 +64,9 @@ def until(condition: Callable[[], Any], seconds: float = WAIT_S) -> Any:
 class Network:
     """Hosts of one rank and two NICs each, which run `counting_rank.py`."""
 
-    def build(self, count: int, *options: str, iterations: int = 60, **settings: Any) -> None:
+    def build(
+        self, count: int, *options: str, iterations: int = 60, program: str = "", **settings: Any
+    ) -> None:
         """`options` are the launcher's, and `settings` become DRIFTSUM_ variables."""
         settings = {"job": "first", **settings}
         os.environ.update({f"DRIFTSUM_{name.upper()}": str(it) for name, it in settings.items()})
@@ -73,7 +75,10 @@ class Network:
         make_switches()
         shell("; ".join(f"ip link add other{rail} up type bridge" for rail in range(RAILS)))
         command = ["driftsum", "run", "--hostfile=hosts", *options, "--"]
-        command += [sys.executable, str(HERE / "counting_rank.py")]
+        command += [
+            sys.executable,
+            *(["-c", program] if program else [str(HERE / "counting_rank.py")]),
+        ]
         self.hosts = [Host(number, command, Path()) for number in range(count)]
         Path("hosts").write_text("".join(f"{host.address}\n" for host in self.hosts))
 

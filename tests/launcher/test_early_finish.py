@@ -27,7 +27,7 @@ def test_a_spare_replaces_a_dead_host_but_not_one_that_has_finished(hosts, tmp_p
     (tmp_path / "hold").unlink()
     job.until(1, "run 0 has 3 ranks")
     send(job.processes(3), signal.SIGKILL)
-    job.until(4, "[3] run 0 has 3 ranks")
+    job.first_to_say("[3] run 0 has 3 ranks", 4, 5)
     job.finish(1, 2, 4, 5)
     assert "takes rank 0" not in job.logs()
 

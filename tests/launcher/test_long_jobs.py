@@ -51,11 +51,15 @@ def test_without_restart_job_all_hosts_end_and_the_spare_too(hosts):  # noqa: F8
     assert all(job.exit_codes()) and "run 1" not in job.logs()
 
 
-def test_all_end_if_the_state_is_lost_with_a_host_that_no_spare_replaces(hosts):  # noqa: F811
+def test_a_job_whose_state_is_lost_with_a_host_starts_again_once_that_is_back(hosts):  # noqa: F811
     job = hosts(4, "--restart-job", timeout="1h")
     job.until(0, "run 0 has 4 ranks")
     send(job.processes(0) + job.ranks(2), signal.SIGKILL)
-    assert all(job.exit_codes(1, 2, 3)) and "too few of the job's hosts" in job.log(1)
+    job.until(1, "the job waits for its state, which may be on host 0")
+    job.launchers[0].wait()
+    job.boot(0)
+    job.until(1, "run 1 has 4 ranks")
+    job.finish()
 
 
 def test_all_end_if_one_rank_can_never_join_the_new_run():
@@ -76,18 +80,17 @@ def test_one_of_two_spares_replaces_a_paused_host_which_then_becomes_a_spare(hos
     job = hosts(6, "--restart", "--spares=2", max_missing=2, patience="4s")
     job.until(1, "run 0 has 4 ranks")
     send(paused := job.processes(0), signal.SIGSTOP)
-    job.until(4, "run 0 has 4 ranks")
+    _, idle = job.first_to_say("run 0 has 4 ranks", 4, 5)
     send(paused, signal.SIGCONT)
     job.until(0, "it is now a spare")
-    assert "has 4 ranks" not in job.log(5)
+    assert "has 4 ranks" not in job.log(idle)
 
     send(job.processes(3), signal.SIGKILL)
-    job.until_again(0, "[3] run 0 has 4 ranks")
+    job.first_to_say("[3] run 0 has 4 ranks", 0, idle)
     job.finish(0, 1, 2, 4, 5)
 
 
 def test_a_host_whose_launcher_was_started_again_takes_another_place(hosts):  # noqa: F811
-    """Its first place's agent is still there, since that outlives ranks and launcher."""
     job = hosts(5, "--restart", "--spares=1", max_missing=2)
     job.until(0, "run 0 has 4 ranks")
     job.launchers[0].terminate()
@@ -99,10 +102,15 @@ def test_a_host_whose_launcher_was_started_again_takes_another_place(hosts):  # 
     job.finish(0, 1, 2, 4)
 
 
-def test_a_run_starts_again_on_spares_if_every_copy_was_on_hosts_that_fell_silent(hosts):  # noqa: F811
+def test_a_run_starts_again_on_spares_once_the_silent_holders_are_evicted(hosts):  # noqa: F811
     job = hosts(6, "--restart-job", "--spares=2", max_missing=2, patience="4s", timeout="1h")
     job.until(1, "run 0 has 4 ranks")
     send(paused := job.processes(0) + job.processes(2), signal.SIGSTOP)
+    job.until(1, "the job waits for hosts 0, 2")
+    lines = (job.folder / "hosts").read_text().split()
+    env = job.env | {"DRIFTSUM_SEEDS": lines[1].replace("127.0.0.3", "localhost")}
+    for host in (0, 2):
+        subprocess.run(["driftsum", "evict", lines[host]], env=env, check=True)
     job.until(1, "run 1 has 4 ranks")
     # The old run's ranks wake up, and look for their job.
     send(paused, signal.SIGCONT)

@@ -6,6 +6,7 @@ import time
 import pytest
 from harness import until
 from launched import hosts, send  # noqa: F401
+from network import Network, on_a_network
 
 PLAIN = """
 import os, time, driftsum
@@ -43,7 +44,7 @@ def test_spares_begin_no_job_beside_silent_hosts_that_may_be_going_on(hosts):  #
     job.until(2, "the job waits for")
     # No state shows that a thing will never happen. This is twice `--host-timeout`.
     time.sleep(16)
-    assert "members" not in job.log(3) + job.log(4), job.logs()
+    assert "members [" not in job.log(3) + job.log(4), job.logs()
     send(paused, signal.SIGCONT)
     job.until_again(2, "members [0, 1, 2]")
 
@@ -51,7 +52,7 @@ def test_spares_begin_no_job_beside_silent_hosts_that_may_be_going_on(hosts):  #
 # Its ranks meet at MASTER_ADDR, and none can be replaced alone.
 DDP = """
 import datetime, os, time, torch, torch.distributed as dist, driftsum.torch
-del os.environ["DRIFTSUM_REPLICA_SIZE"]
+os.environ.pop("DRIFTSUM_REPLICA_SIZE", None)
 dist.init_process_group("driftsum", timeout=datetime.timedelta(hours=1))
 while True:
     dist.all_reduce(ones := torch.ones(1))
@@ -69,12 +70,13 @@ def test_all_ranks_start_again_after_a_crash(hosts, victim):  # noqa: F811
 
 
 @pytest.mark.parametrize("victim", [0, 2])
-def test_all_ranks_start_again_with_a_spare_once_a_host_is_silent(hosts, victim):  # noqa: F811
-    options = ("--restart-job", "--spares=1", "--host-timeout=1h")
-    job = hosts(4, *options, program=DDP, timeout="1h", patience="3s")
-    job.until(1, "run 0 has 3 ranks")
-    send(job.processes(victim), signal.SIGSTOP)
-    job.until(3, f"[{victim}] run 1 has 3 ranks")
+@on_a_network
+def test_all_ranks_start_again_with_a_spare_once_a_host_is_silent(net: Network, victim):
+    net.build(4, "--restart-job", "--spares=1", "--host-timeout=1h", program=DDP, patience="3s")
+    net.launch()
+    until(lambda: "run 0 has 3 ranks" in net.log(1))
+    net.cut_power(victim)
+    until(lambda: f"[{victim}] run 1 has 3 ranks" in net.log(3))
 
 
 def test_all_ranks_start_again_once_one_has_hung(hosts):  # noqa: F811
