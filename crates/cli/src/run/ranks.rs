@@ -288,7 +288,8 @@ impl Ranks {
     }
 
     /// The ranks `gone` have failed, or `have_moved` to another host. Those that would wait for them in another library
-    /// have to start again too. After a move, so do those that may be waiting for PyTorch's store on the old host.
+    /// have to start again too. After a move, so do those that are starting, and may look for a store on the old host: a
+    /// store is always with a lower rank.
     pub fn doom_mates(&mut self, gone: &Range<Number>, have_moved: bool) {
         let replicas = |size| gone.start / size..=(gone.end - 1) / size;
         for Rank { number, state, .. } in &mut self.ranks {
@@ -296,7 +297,12 @@ impl Ranks {
                 .tied_replica_size
                 .is_some_and(|size| replicas(size).contains(&(*number / size)));
             if let State::Running(process) = state {
-                process.is_doomed |= if process.jobs.is_empty() { have_moved } else { is_mate };
+                let is_lost = have_moved && gone.start < *number;
+                if !process.is_doomed && if process.jobs.is_empty() { is_lost } else { is_mate } {
+                    let gone = Numbers(gone.clone().collect());
+                    say(&format!("rank {number} has to start again, to meet the new {gone}"));
+                    process.is_doomed = true;
+                }
             }
         }
     }
