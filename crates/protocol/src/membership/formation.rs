@@ -173,7 +173,11 @@ impl Membership {
             self.out.send_start(from, start::Message::Unbound(word));
         }
         let is_stranger = |run: &Run| run.view().host_of(from.id).is_none();
-        if self.run.as_deref().is_some_and(is_stranger) && !self.is_open(now) {
+        // A launcher gives its record of this run only to the successor of an agent that died in it.
+        let is_successor = self.local.post.is_some()
+            && theirs.run.is_none()
+            && theirs.generation == ours.generation;
+        if self.run.as_deref().is_some_and(is_stranger) && !self.is_open(now) && !is_successor {
             return false;
         }
         let own = self.local.knows_settings.then_some(&self.local.settings);
