@@ -253,7 +253,7 @@ impl Launcher {
         self.wake_at = waiting.map(|hung| hung.since + limit).min();
         let report = Report {
             orders,
-            run: node.view().map(|view| view.run),
+            run: node.run_number(),
             has_served: self.has_served,
             joined: self.joined.iter().copied().collect(),
             tied_replica_size: self.tied_replica_size,

@@ -189,6 +189,11 @@ impl Membership {
         self.local.may_have_state()
     }
 
+    /// The number of the newest run that this agent knows of.
+    pub fn run_number(&self) -> Option<u64> {
+        self.run.as_ref().map(|run| run.view().run)
+    }
+
     /// The spares that answer and have no place, as far as this agent knows.
     pub fn spares(&self) -> Vec<Seat> {
         self.run.as_ref().map_or(Vec::new(), |run| run.spares(&self.local))

@@ -36,6 +36,11 @@ impl<M: Memory> Node<M> {
         self.follow_membership();
     }
 
+    /// The number of the newest run that this agent knows of. A spare knows one, though it has no [`Node::view`].
+    pub fn run_number(&self) -> Option<u64> {
+        self.membership.run_number()
+    }
+
     /// The first rank has another `timeout` than the launcher had guessed.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.config.timeout = timeout;
