@@ -9,6 +9,7 @@ import ctypes
 import os
 import random
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -50,14 +51,18 @@ def flip(pid, addresses):
             os.pwrite(memory.fileno(), bytes([byte ^ 1]), address)
 
 
-def flip_in_the_middle(pid, value, shared, share=0.5):
-    found = places(pid, value, shared)
-    flip(pid, [found[int(len(found) * share)]])
+def settled_places(pid, value, shared):
+    """The same, once there are some and no more come."""
+    found = [[]]
+    while not found[-1] or found[-3:] != found[-1:] * 3:
+        time.sleep(0.2)
+        found.append(places(pid, value, shared))
+    return found[-1]
 
 
 @pytest.fixture
 def start(launch, tmp_path):
-    """Like `launch`, but rank 0 adopts its agent, and so can learn how that ends."""
+    """Like `launch`, but the rank that starts the first host's agent can learn how that ends."""
 
     def adopt(_):
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
@@ -65,12 +70,8 @@ def start(launch, tmp_path):
 
     def start(layout, **settings):
         job = launch(layout, init=False, **settings)
-        job[0].run(adopt)
-        # Any rank of the host would start the agent, if it came first.
-        job[0].start_init()
-        until(lambda: len(job.agents()) > 0)
-        job.init(rank for ranks in layout for rank in ranks if rank)
-        job[0].result()
+        job.run(adopt, layout[0])
+        job.init()
         return job
 
     return start
@@ -78,8 +79,12 @@ def start(launch, tmp_path):
 
 @pytest.fixture
 def assert_ended(tmp_path):
+    def exit_code(agent):
+        with contextlib.suppress(ChildProcessError):
+            return os.waitstatus_to_exitcode(os.waitpid(agent, 0)[1])
+
     def assert_ended(job, agent, code, text):
-        assert job[0].run(lambda _: os.waitstatus_to_exitcode(os.waitpid(agent, 0)[1])) == code
+        assert code in job.run(lambda _: exit_code(agent), job.layout[0])
         assert text in (tmp_path / "log").read_text()
 
     return assert_ended
@@ -122,15 +127,14 @@ COLLECTIVES = ["all_reduce", "reduce_scatter", "all_gather", "all_to_all", "gath
 
 
 @pytest.mark.parametrize("collective", [*COLLECTIVES, "broadcast", "send"])
-def test_a_flip_in_the_copy_of_an_input_fails_the_call_everywhere(start, assert_ended, collective):
+def test_a_flip_in_the_copy_of_an_input_fails_all_who_need_it(start, assert_ended, collective):
     job = start([[0], [1]], timeout=10)
     pause(agent := job.agent(0))
     job.run(lambda comm: begin(comm, collective))
-    # Rank 1 may rightly get its part of a reduce_scatter if the flip is in the other.
-    share = 0.75 if collective == "reduce_scatter" else 0.5
-    flip_in_the_middle(job[0].process.pid, VALUES[0], shared=True, share=share)
+    # The end of the input goes to rank 1, unless the call gathers at rank 0.
+    flip(job[0].process.pid, places(job[0].process.pid, VALUES[0], shared=True)[-1:])
     os.kill(agent, signal.SIGCONT)
-    assert job.run(fail)[0][0] is driftsum.AgentLost
+    assert job.run(fail, [0] if collective == "gather" else [0, 1])[0][0] is driftsum.AgentLost
     assert_ended(job, agent, CORRUPT, "memory is corrupt: the copy of a rank's input")
 
 
@@ -170,12 +174,23 @@ def test_a_flip_in_an_operand_that_waits_for_a_late_rank(
     agent = job.agent(0)
     job.run(begin, [0, *layout[2]])
     # A flip before a frame's check would only have it sent again. So wait until all have come.
-    sizes = [0]
-    while not sizes[-1] or len(set(sizes[-3:])) > 1:
-        time.sleep(0.2)
-        sizes.append(len(places(agent, operand, shared=False)))
-    flip(agent, places(agent, operand, shared=False))
+    flip(agent, settled_places(agent, operand, shared=False))
     job[1].run(begin)
+    assert job.run(fail)[0][0] is driftsum.AgentLost
+    assert_ended(job, agent, CORRUPT, "memory is corrupt: a sum or a frame that the agent holds")
+
+
+@pytest.mark.parametrize("encrypt", [False, True])
+def test_a_sum_that_its_receiver_refuses_is_not_sent_for_ever(start, assert_ended, encrypt):
+    job = start([[0], [1], [2]], timeout=15, encrypt=encrypt)
+    agent, receiver = job.agent(0), job.agent(2)
+    job.run(begin, [0, 2])
+    settled_places(agent, VALUES[2], shared=False)
+    # The first frames fill the lane's window, and the other finished sums wait behind them.
+    pause(receiver)
+    job[1].run(begin)
+    flip(agent, settled_places(agent, sum(VALUES[:3]), shared=True))
+    os.kill(receiver, signal.SIGCONT)
     assert job.run(fail)[0][0] is driftsum.AgentLost
     assert_ended(job, agent, CORRUPT, "memory is corrupt: a sum or a frame that the agent holds")
 
@@ -206,7 +221,8 @@ def test_a_flip_in_a_result_is_never_returned_and_the_rank_can_go_on(
     job[0].pause()
     job[1].run(begin_in_a_pair)
     job[1].run(lambda _: MEMORY.handle.wait().step)
-    flip_in_the_middle(agent, value, shared=True)
+    found = places(agent, value, shared=True)
+    flip(agent, [found[len(found) // 2]])
     job[0].resume()
     kind, text = job[0].run(fail)
     assert kind is driftsum.AgentLost and "memory is corrupt" in text
@@ -220,6 +236,41 @@ def test_a_flip_in_a_result_is_never_returned_and_the_rank_can_go_on(
     job[0].start(lambda comm: (comm.rejoin(), sum_with_everyone(comm))[1])
     job.start(sum_with_everyone, [1, 2])
     assert job.results() == [[3, 3, 3]] * 3
+
+
+def test_a_state_that_changes_on_its_way_to_a_newcomer_is_not_loaded(launch):
+    def iterate(comm):
+        state, saves, loads = np.zeros(8 * SIZE, np.int64), [], []
+
+        def disturb():
+            while len(saves) == 1:
+                state[-1] += 1
+
+        def save():
+            saves.append(threading.Thread(target=disturb, daemon=True))
+            saves[-1].start()
+            if len(saves) > 1:
+                saves[0].join()
+                state[-1] = -1
+            return [state]
+
+        comm.share_state(save, lambda parts: loads.append(np.frombuffer(parts[0], np.int64)[-1]))
+        while True:
+            with comm.iteration(lambda: None) as attempt:
+                comm.barrier()
+            if attempt.committed and not attempt.missing:
+                return len(saves), loads
+
+    def go_on_alone(comm):
+        while not comm.committed:
+            with comm.iteration(lambda: None):
+                comm.barrier()
+
+    job = launch([[0, 1]], replica_size=1, max_missing=1)
+    job[1].kill()
+    job[0].run(go_on_alone)
+    job.restart(1)
+    assert job.run(iterate) == [(2, []), (0, [-1])]
 
 
 @pytest.mark.parametrize("encrypt", [False, True])
