@@ -1,5 +1,7 @@
 # A launcher that lasts
 
+**Superseded** by [a launcher that has no opinion of its own](a-launcher-without-opinions.md).
+
 A newcomer's trial of f7d8a68 found three reasons why `driftsum run` would not last a month.
 
 - After `StateLost`, one of six launchers quit. The other five restarted their ranks, which waited the whole `timeout` for it, ten times each: 100 minutes by default.

@@ -4,7 +4,7 @@
 and acted on it against their own agents. An independent check of 2e0c33d lost a healthy job's state in five ways: a pause of 30 s beside spares, a log that nobody read, an emptied
 /tmp, one hung rank, and spares that were cut off. One dead cable used up every spare. In each case the agents had done right.
 
-Now a launcher tells its agent how ranks have exited, and does what the agent says. `crates/cli` went from 6,145 lines to about CLI_LINES, though `--via` and `evict` were added.
+Now a launcher tells its agent how ranks have exited, and does what the agent says. `crates/cli` went from 6,145 lines to about 5,200, though `--via` and `evict` were added.
 
 ## Who starts the agent
 A launcher needs an agent before any rank exists: a spare has no ranks, and a repaired host must learn that its place is taken. But a program may pass any setting to `init`,
