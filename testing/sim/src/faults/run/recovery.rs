@@ -116,7 +116,9 @@ impl Runner {
         };
         let is_sure = self.history.newest_lives(&self.world)
             && (self.log.intervals(has_booted).len() as u32) < to_commit;
-        if is_sure || self.world.program.training.is_none() {
+        // A plain job that replaces its ranks one by one waits for a silent host which could give it a quorum again.
+        let is_plain = self.world.program.training.is_none();
+        if is_sure || is_plain && (!launchers.restarts_ranks || endings::has_quorum(&self.world)) {
             mark("the job must get over its dead hosts by itself".into());
             return true;
         }
