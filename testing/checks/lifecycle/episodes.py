@@ -208,8 +208,8 @@ class Episodes:
             # The job finishes without one host and the spares, which must not train it again.
             side = [host for host in self.everyone if host == victim.host or host not in working]
             with self.during(faults.split(site, side, rng.choice(["split", "resets"]), 0)):
-                stop.touch()
                 self.owe("a split at the end")
+                stop.touch()
                 rest = [host for host in working if host not in side]
                 site.wait(ALLOWANCE, until=lambda: not any(h in site.launchers for h in rest))
                 site.wait(rng.choice([1, min(job.give_up_after, 20) + 3]))

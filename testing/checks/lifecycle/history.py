@@ -10,7 +10,7 @@ from .job import Job
 from .record import Event, fold
 
 
-@dataclass
+@dataclass(eq=False)
 class Life:
     """One process of a rank."""
 

@@ -99,7 +99,7 @@ class Site:
 
     def evict(self, hosts: list[int], asked: int) -> None:
         command = [DRIFTSUM, "evict", f"--ask={address(asked)}", *map(address, hosts)]
-        self.note("evicting", hosts=hosts)
+        self.note("evicting", hosts=hosts, asked=asked)
         are_dead = all(self.machines[host].scrapped for host in hosts)
         self.note(
             "evicted", hosts=hosts, are_dead=are_dead, code=self._start(asked, command).wait()

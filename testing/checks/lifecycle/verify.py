@@ -149,6 +149,12 @@ def may_be_repeated(history: History, commit: Commit, at: float) -> bool:
     return all(life.pid in killed or life.host in silent for life in commit.witnesses)
 
 
+def have_all_died(history: History, tip: Commit, at: float) -> bool:
+    """Without launchers, nothing then tells the next processes from a new job."""
+    killed = history.harmed("kills", at)
+    return all(life.pid in killed for life in tip.senders)
+
+
 def forks(history: History, counts: Counter[str]) -> Findings:
     """Each commit follows the last, unless the job had to go back. It never returns from that."""
     line: list[Commit] = []
@@ -173,6 +179,8 @@ def forks(history: History, counts: Counter[str]) -> Findings:
             abandoned |= {it.after for it in lost}
             if len(lost) == 1 and may_be_repeated(history, tip, commit.sent):
                 counts["repeated one"] += 1
+            elif not history.job.launcher and have_all_died(history, tip, commit.sent):
+                counts["began anew"] += 1
             elif history.job.launcher == "--restart-job" and lost_shards(history, tip, commit.sent):
                 counts["went back"] += 1
             else:
@@ -189,11 +197,10 @@ def runs_after_the_end(history: History) -> Findings:
 
 
 def stalls(history: History) -> Findings:
-    is_lost = any(it["code"] == JOB_IS_LOST for it in history.notes["exited"]) or any(
-        (failure := life.first("failed")) and failure["name"] in ("StateLost", "GroupLost")
-        for life in history.lives.values()
-        if not history.job.launcher
-    )
+    verdicts = [it["at"] for it in history.notes["exited"] if it["code"] == JOB_IS_LOST]
+    for life in [] if history.job.launcher else history.lives.values():
+        if (failure := life.first("failed")) and failure["name"] in ("StateLost", "GroupLost"):
+            verdicts.append(failure["at"])
     for it in history.notes["owed"]:
         has_gone_on = any(
             it["since"] < commit.began and commit.seen < it["at"]
@@ -201,7 +208,7 @@ def stalls(history: History) -> Findings:
             if all(commit.tickets) or not it["whole"]
         )
         # Whether the job was rightly lost is judged with its errors and exit codes.
-        if not has_gone_on and not (is_lost and history.notes["swept"]):
+        if not has_gone_on and not any(at < it["at"] for at in verdicts):
             what = "was not whole" if it["whole"] else "had not gone on"
             yield f"stuck: the job {what} {it['at'] - it['since']:.0f} s after {it['reason']}"
     if not history.notes["end"]:
@@ -244,13 +251,15 @@ def wrong_deaths(history: History) -> Findings:
 
 
 def lost_its_place(history: History, life: Life) -> bool:
-    """Whether its host was away for so long that a spare may have its place."""
-    away = [
-        it
-        for it in history.faults_before(life.gone)
-        if life.host in it.get("silences", []) + it.get("ends", [])
-    ]
-    return bool(history.job.spares and away) and life.gone - away[0]["at"] > HOST_TIMEOUT - SLACK
+    """Whether its host was away, and it held nothing or a spare's rank has committed since."""
+    was_away = any(
+        life.host in it.get("silences", []) + it.get("ends", [])
+        for it in history.faults
+        if life.born < it["until"] and it["at"] < life.gone - HOST_TIMEOUT + SLACK
+    )
+    own = [commit.sent for commit in history.commits if life in commit.senders]
+    is_outdated = not own or any(own[-1] < it.sent < life.gone for it in history.commits)
+    return bool(history.job.spares) and was_away and is_outdated
 
 
 def wrong_exits(history: History) -> Findings:
@@ -266,7 +275,11 @@ def wrong_exits(history: History) -> Findings:
         if any(host in fault.get("boots", []) for fault in since):
             is_true = code != 0
         elif code == JOB_IS_LOST:
-            is_true = job.launcher == "--restart" and may_be_lost(history, loss_of(history, at))
+            # After a rank has finished, even --restart-job forms no new run.
+            is_final = job.launcher == "--restart" or (last is not None and last.sent < at)
+            is_true = is_final and (
+                may_be_lost(history, at) or may_be_lost(history, loss_of(history, at))
+            )
         elif last is None or at < last.sent:
             # It may have found no job, or have been one of a lost job's.
             is_true = code != 0 and may_be_lost(history, loss_of(history, at))
