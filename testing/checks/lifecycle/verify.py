@@ -152,7 +152,7 @@ def may_be_repeated(history: History, commit: Commit, at: float) -> bool:
 def have_all_died(history: History, tip: Commit, at: float) -> bool:
     """Without launchers, nothing then tells the next processes from a new job."""
     killed = history.harmed("kills", at)
-    return all(life.pid in killed for life in tip.senders)
+    return not history.job.launcher and all(life.pid in killed for life in tip.senders)
 
 
 def forks(history: History, counts: Counter[str]) -> Findings:
@@ -166,6 +166,8 @@ def forks(history: History, counts: Counter[str]) -> Findings:
         elif not history.job.replica_size:
             if commit.senders[0].run < tip.senders[0].run:
                 yield f"two runs: step {commit.number} of an old run completed after a new run's"
+            elif commit.number == 0 and have_all_died(history, tip, commit.sent):
+                counts["began anew"] += 1
             elif commit.number <= tip.number:
                 counts["started again"] += 1
                 if not may_start_again(history, commit.began):
@@ -179,7 +181,7 @@ def forks(history: History, counts: Counter[str]) -> Findings:
             abandoned |= {it.after for it in lost}
             if len(lost) == 1 and may_be_repeated(history, tip, commit.sent):
                 counts["repeated one"] += 1
-            elif not history.job.launcher and have_all_died(history, tip, commit.sent):
+            elif commit.number == 0 and have_all_died(history, tip, commit.sent):
                 counts["began anew"] += 1
             elif history.job.launcher == "--restart-job" and lost_shards(history, tip, commit.sent):
                 counts["went back"] += 1
