@@ -33,6 +33,8 @@ class Episodes:
         site, rng = self.site, self.rng
         for host in rng.sample(self.everyone, len(self.everyone)):
             site.boot(host)
+        if self.job.replica_size and rng.random() < 0.3:
+            self.false_start()
         try:
             self.owe("the start", whole=True)
             end = time.time() + seconds
@@ -88,6 +90,19 @@ class Episodes:
         rng = self.rng
         around = [rng.uniform(0.8, 1.3) * limit for limit in (PATIENCE, HOST_TIMEOUT)]
         return rng.choice([rng.uniform(0, 1), *around, *around, rng.uniform(6, 13)])
+
+    def false_start(self) -> None:
+        """A fault while the job's first run forms."""
+        site, job, rng = self.site, self.job, self.rng
+        side = self.some(self.everyone, job.hosts // 2)
+        choices = [
+            faults.split(site, side, rng.choice(["split", "resets"]), self.duration()),
+            faults.pause(site, side, "host", self.duration()),
+            faults.kill_agents(site, self.some(self.everyone, job.hosts)),
+        ]
+        if job.replica_size <= job.world // 2 and job.replica_size % job.slots == 0:
+            choices.append(faults.power_cut(site, side[:1], self.duration()))
+        faults.play(site, [(rng.uniform(0, 0.7), rng.choice(choices))])
 
     def storm(self) -> None:
         """Several faults that overlap. Most storms leave a copy of each shard alive."""
