@@ -234,6 +234,10 @@ class Endings(Series):
     def run_one(self, number: int) -> None:
         kinds = ["finished", "StateLost", "finished", "TooManyAborts", "finished", "StateLost"]
         ending = kinds[number % len(kinds)]
+        # Where every rank holds the one shard, the rank that outlives the others has all the state.
+        has_one_survivor = ending == "StateLost" and (number % 6 == 5 or self.size == 1)
+        if has_one_survivor and self.size == 1:
+            ending = "finished"
         plan = {"iterations": self.ITERATIONS} if ending == "finished" else {}
         if ending == "TooManyAborts":
             bad_ranks = self.rng.sample(range(self.world), self.rng.choice([1, 1, self.world]))
@@ -242,11 +246,10 @@ class Endings(Series):
         self.log("plan", ending=ending, **plan)
         if not self.start_all():
             return
-        if ending == "StateLost":
-            # Where every rank holds the one shard, no rank would be left to be told.
-            self.play(
-                [self.lose_all() if number % 6 == 5 or self.size == 1 else self.lose_shard()], [0]
-            )
+        if has_one_survivor:
+            self.play([self.lose_all()], [0])
+        elif ending == "StateLost":
+            self.play([self.lose_shard()], [0])
         else:
             self.play([self.at_the_end(host) for host in self.victims()[:1]], [0])
         deadline = time.time() + self.SECONDS

@@ -46,7 +46,7 @@ MISHAPS = {
     "killed for good": Mishap(1, {"replacements": False}, "TooManyMissing", AT_ONCE),
     "host killed for good": Mishap(1, {"replacements": False}, "TooManyMissing", AT_ONCE),
     "half frozen": Mishap(3, {"timeout": SHORT}, "NoQuorum", AT_TIMEOUT, False),
-    "half of the hosts killed": Mishap(3, {}, "NoQuorum", (0, 6), False),
+    "half of the hosts killed": Mishap(3, {"timeout": SHORT}, "NoQuorum", AT_TIMEOUT, False),
     "other patience": Mishap(1, {}, "Mismatch", (0, 5), False, {"patience": 3}),
     "other max_missing": Mishap(1, {}, "Mismatch", (0, 5), False, {"max_missing": 1}),
     "one rank twice": Mishap(1, {}, "ConfigError", (0, 5), False, {"rank": 0}),
