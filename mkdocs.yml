@@ -59,7 +59,9 @@ nav:
   - Using it:
       - The API: docs/api.md
       - PyTorch: docs/pytorch.md
+      - Checkpoints: docs/checkpoints.md
       - Replica: docs/replica.md
+      - The contract: docs/contract.md
       - Training frameworks: docs/frameworks.md
       - C: docs/c.md
       - Launchers: docs/launchers.md

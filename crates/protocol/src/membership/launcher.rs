@@ -33,9 +33,9 @@ impl Membership {
         let Some(post) = &self.local.post else {
             return Orders { assignment: self.last_assignment.clone(), ..Orders::default() };
         };
-        // The launcher is told of changes, and the count of commits changes too often.
         let placed = self.run.as_ref().filter(|_| post.place().is_some());
-        let known = placed.map_or(self.local.known, |run| run.view().head());
+        let known =
+            placed.map_or(self.local.known, |run| run.view().head().newer(self.local.known));
         let record = Record {
             assignment: post.assignment.clone(),
             known,
@@ -121,6 +121,13 @@ impl Membership {
 
     /// The launcher has gone. Unless the job is over for this host, the others are told that its seat is dead.
     pub fn handle_launcher_left(&mut self, now: Time) {
+        // Only this agent knows that its ranks had closed. With no member left, a spare would train the job again.
+        if self.run.as_ref().is_some_and(|run| run.view().member_ranks().is_empty()) {
+            let closed = self.local.post.iter().flat_map(|post| &post.failed_after_closing);
+            for rank in Vec::from_iter(closed.copied()) {
+                self.handle_rank_departed(now, rank);
+            }
+        }
         let Some(post) = &mut self.local.post else { return };
         let is_through = post.is_done()
             || matches!(post.verdict, Some(Verdict::Finished { .. } | Verdict::Lost(_)));
@@ -153,7 +160,10 @@ impl Membership {
         let unheard = self.silent(now).0;
         let is_unheard =
             view.and_then(|view| place(view)).is_some_and(|place| unheard.contains(&place));
-        let is_outside = view.is_some() && agent.is_none() && self.start.is_none();
+        let is_outside = self.run.as_ref().is_some_and(|run| run.votes())
+            && agent.is_none()
+            && self.start.is_none()
+            && !self.spares().contains(&seat);
         if Some(seat) == self.own_seat() || !(is_absent || is_unheard || is_outside) {
             return match self.local.deaths.contains(seat) {
                 true => Ok(()),
@@ -180,6 +190,11 @@ impl Membership {
     /// Whether the job is transactional, or not yet known to be plain.
     pub fn may_have_state(&self) -> bool {
         self.local.may_have_state()
+    }
+
+    /// The number of the newest run that this agent knows of.
+    pub fn run_number(&self) -> Option<u64> {
+        self.run.as_ref().map(|run| run.view().run)
     }
 
     /// The spares that answer and have no place, as far as this agent knows.
@@ -277,9 +292,13 @@ impl Membership {
             if has_finished {
                 let own: Bits =
                     post.place().into_iter().flat_map(|it| post.launch.ranks(it)).collect();
+                // A rank that only an earlier agent knew may have had all that the record has, and one commit more.
+                let before_us = post.launch.record.known.state.map_or(0, |state| state.count + 1);
                 let is_behind =
-                    |rank: &Rank| post.reached.get(rank).copied().unwrap_or(0) < committed;
-                let out = Ranks::from_iter(own.minus(departed).iter().filter(is_behind));
+                    |rank: &Rank| post.reached.get(rank).copied().unwrap_or(before_us) < committed;
+                // A rank may have finished on a spare, while its old process here still hangs.
+                let out = own.iter().filter(|rank| !post.finished.contains(rank));
+                let out = Ranks::from_iter(out.filter(is_behind));
                 return Some(Verdict::Finished { committed, out });
             }
             let fault = view.replicas.as_ref().and_then(|replicas| replicas.fault(view.commits()));
