@@ -13,5 +13,6 @@
 
 **What went wrong.** The first tests asked 127.0.0.2 and found no agent, since a job on loopback listens on 127.0.0.1 alone. `status` now knows that. And a pause of 7 s made all seven other
 hosts log that they had no spare. That line now waits for `patience`.
+The first `evict` asked only the job whether a host answers. An independent check then evicted a live host through a spare whose view was a second old. It now also dials the host itself.
 
 **What can't be checked.** That the host is dead. `evict` refuses one that answers, but a host that is only cut off may train on beside the rest.

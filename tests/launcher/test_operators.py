@@ -10,6 +10,7 @@ import pytest
 from harness import step, until
 from launched import Hosts, hosts, send  # noqa: F401
 from launching import LIMIT_S, environment, free_ports
+from network import Network, on_a_network, shell
 from test_monitoring import page
 
 
@@ -148,3 +149,21 @@ def test_the_metrics_go_on_across_restarts_of_the_job_and_count_them(hosts):  # 
         if run < 2:
             send(job.ranks(1), signal.SIGKILL)
     job.finish()
+
+
+@on_a_network
+def test_evict_refuses_a_host_that_the_job_cannot_hear_but_the_operator_can(net: Network) -> None:
+    net.build(2, "--restart", iterations=10**9, replica_size=1, max_missing=1, patience=1)
+    shell("ip address add 10.0.0.99/24 dev rail0")
+    net.launch()
+    net.train()
+    chain = "chain in { type filter hook input priority 0; ip saddr { 10.0.0.1, 10.1.0.1 } drop; }"
+    net.hosts[1].run(f"echo 'table inet wall {{ {chain}; }}' | nft -f -")
+    env, evict = dict(os.environ), ["evict", "--ask=10.0.0.1", "10.0.0.2"]
+    until(lambda: "driftsum evict 10.0.0.2" in command(env, "status", "10.0.0.1")[1])
+    code, text = command(env, *evict)
+    assert code == 1 and "answers, so it is not dead" in text, text
+    net.cut_power(1)
+    assert command(env, *evict)[0] == 0
+    net.end_soon()
+    net.judge(may_repeat=1)

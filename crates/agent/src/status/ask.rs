@@ -56,6 +56,8 @@ impl From<io::Error> for AskError {
 /// An agent that has answered.
 pub struct Contact {
     address: SocketAddr,
+    /// `DRIFTSUM_PORT`.
+    port: Option<u16>,
     token: Token,
 }
 
@@ -66,15 +68,9 @@ impl Contact {
         port: Option<u16>,
         token: &Token,
     ) -> Result<(Contact, Status), AskError> {
-        let (host, given) = seeds::split(place).ok_or(AskError::BadAddress)?;
-        let addresses = (host, 0).to_socket_addrs()?;
-        let ip = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(AskError::BadAddress)?.ip();
-        // An agent whose seeds are all loopback addresses listens on only the first of those.
-        let ip = if ip.is_ipv4() && ip.is_loopback() { Ipv4Addr::LOCALHOST.into() } else { ip };
-        let defaults = DEFAULT_PORT..=DEFAULT_PORT + FALLBACK_PORTS - 1;
         let mut failure = AskError::NoAgent;
-        for port in given.or(port).map_or(defaults, |port| port..=port) {
-            let contact = Contact { address: (ip, port).into(), token: token.clone() };
+        for address in addresses(place, port)? {
+            let contact = Contact { address, port, token: token.clone() };
             match ask(contact.address, token, Scope::Job) {
                 Err(AskError::NoAgent) => {}
                 Err(
@@ -89,6 +85,24 @@ impl Contact {
         Err(failure)
     }
 
+    /// Whether this seat's agent answers at `addr[:port]`. The agent that was asked for `status` may be cut off from it, or
+    /// have an old view.
+    pub fn hears(&self, place: &str, seat: Seat, status: &Status) -> bool {
+        for address in addresses(place, self.port).into_iter().flatten() {
+            match request::<Report>(address, &self.token, Purpose::Status(Scope::Host)) {
+                Ok(report) if report.hostfile == status.hostfile => {
+                    let in_view = || Some(Status::from(report.census).hosts.first()?.seat);
+                    if report.seat.or_else(in_view) == Some(seat) {
+                        return true;
+                    }
+                }
+                Err(AskError::Silent | AskError::Io(_)) => break,
+                _ => {}
+            }
+        }
+        false
+    }
+
     /// Tells the job that the host on this seat is dead.
     pub fn evict(&self, seat: Seat) -> Result<(), AskError> {
         let outcome: Result<(), String> = request(self.address, &self.token, Purpose::Evict(seat))?;
@@ -96,9 +110,21 @@ impl Contact {
     }
 }
 
+/// Where the agent at `addr[:port]` may listen.
+fn addresses(place: &str, port: Option<u16>) -> Result<Vec<SocketAddr>, AskError> {
+    let (host, given) = seeds::split(place).ok_or(AskError::BadAddress)?;
+    let addresses = (host, 0).to_socket_addrs()?;
+    let ip = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(AskError::BadAddress)?.ip();
+    // An agent whose seeds are all loopback addresses listens on only the first of those.
+    let ip = if ip.is_ipv4() && ip.is_loopback() { Ipv4Addr::LOCALHOST.into() } else { ip };
+    let defaults = DEFAULT_PORT..=DEFAULT_PORT + FALLBACK_PORTS - 1;
+    let ports = given.or(port).map_or(defaults, |port| port..=port);
+    Ok(ports.map(|port| (ip, port).into()).collect())
+}
+
 /// Asks the agent at this address.
 pub fn ask(address: SocketAddr, token: &Token, scope: Scope) -> Result<Status, AskError> {
-    let Report { census, hostfile } = request(address, token, Purpose::Status(scope))?;
+    let Report { census, hostfile, .. } = request(address, token, Purpose::Status(scope))?;
     Ok(Status { hostfile, ..census.into() })
 }
 

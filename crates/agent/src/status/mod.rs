@@ -30,6 +30,8 @@ pub(crate) struct Report {
     census: Census,
     /// See [`driftsum_protocol::health::Status::hostfile`].
     hostfile: Vec<String>,
+    /// The line of the agent that answers, if it has a launcher.
+    seat: Option<Seat>,
 }
 
 /// An authenticated client that waits for its answer.
@@ -41,12 +43,13 @@ pub(crate) struct StatusClient {
 /// The clients that wait for the other hosts' reports. One round of collection serves them all.
 pub(crate) struct StatusRequests {
     hostfile: Vec<String>,
+    seat: Option<Seat>,
     waiting: Vec<StatusClient>,
 }
 
 impl StatusRequests {
-    pub fn new(hostfile: Vec<String>) -> StatusRequests {
-        StatusRequests { hostfile, waiting: Vec::new() }
+    pub fn new(hostfile: Vec<String>, seat: Option<Seat>) -> StatusRequests {
+        StatusRequests { hostfile, seat, waiting: Vec::new() }
     }
 
     pub fn take(
@@ -73,7 +76,7 @@ impl StatusRequests {
     }
 
     fn report(&self, census: Census) -> Report {
-        Report { census, hostfile: self.hostfile.clone() }
+        Report { census, hostfile: self.hostfile.clone(), seat: self.seat }
     }
 }
 

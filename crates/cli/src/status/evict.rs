@@ -5,9 +5,10 @@
 
 use std::net::{IpAddr, ToSocketAddrs};
 use std::process::ExitCode;
+use std::thread;
 
 use anyhow::{Context, bail, ensure};
-use driftsum_agent::status::split_address;
+use driftsum_agent::status::{Contact, split_address};
 use driftsum_protocol::Seat;
 use driftsum_protocol::health::{HostStatus, Status};
 
@@ -31,18 +32,36 @@ pub struct Args {
 /// Fails, and evicts nobody, if any of the hosts is unknown or answers.
 pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
     let (agent, status) = finder::find(args.ask.as_deref(), true)?;
-    let seats = args.hosts.iter().map(|host| {
-        let seat = seat_of(host, &status)?;
-        let answers = status.hosts.iter().any(|it| it.seat == seat && it.name.is_some())
-            || status.spares.contains(&seat);
-        ensure!(!answers, "{host} answers, so it is not dead. To take it out, end its launcher");
-        Ok((host, seat))
-    });
-    for (host, seat) in seats.collect::<anyhow::Result<Vec<_>>>()? {
+    let seats = args.hosts.iter().map(|host| seat_of(host, &status));
+    let seats = seats.collect::<anyhow::Result<Vec<_>>>()?;
+    // A dead host takes seconds not to answer, so all are tried at once.
+    thread::scope(|scope| {
+        let (agent, status) = (&agent, &status);
+        let tries = seats.iter().map(|&seat| scope.spawn(move || answers(seat, agent, status)));
+        for (host, answers) in args.hosts.iter().zip(Vec::from_iter(tries)) {
+            let answers = answers.join().expect("no panic");
+            ensure!(
+                !answers,
+                "{host} answers, so it is not dead. To take it out, end its launcher"
+            );
+        }
+        Ok(())
+    })?;
+    for (host, seat) in args.hosts.iter().zip(seats) {
         agent.evict(seat).with_context(|| format!("cannot evict {host}"))?;
         crate::warn(format_args!("driftsum: the job now takes {host} for dead"));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Whether the job hears this seat's agent, or this process does.
+fn answers(seat: Seat, agent: &Contact, status: &Status) -> bool {
+    let host = status.hosts.iter().find(|it| it.seat == seat);
+    let line = status.hostfile.get(seat as usize).cloned();
+    let address = line.or_else(|| Some(host?.last_address?.to_string()));
+    host.is_some_and(|it| it.name.is_some())
+        || status.spares.contains(&seat)
+        || address.is_some_and(|it| agent.hears(&it, seat, status))
 }
 
 fn seat_of(host: &str, status: &Status) -> anyhow::Result<Seat> {
