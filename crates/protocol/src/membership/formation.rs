@@ -280,7 +280,7 @@ impl Membership {
             self.run
                 .iter_mut()
                 .filter(|_| is_stalled)
-                .for_each(|run| run.handle_invitation(now, from));
+                .for_each(|run| run.is_said_to_be_stalled = true);
             self.conclude(now, None);
         }
     }

@@ -53,6 +53,8 @@ pub(super) struct Run {
     pub contact: Option<PeerAddress>,
     contact_at: Time,
     found_at: Time,
+    /// The agent that told this one of the run was offering, and no voter has been heard since.
+    pub is_said_to_be_stalled: bool,
     /// The change that led to the view.
     change: Option<Arc<Change>>,
     refusals: Refusals,
@@ -94,6 +96,7 @@ impl Run {
             contact: None,
             contact_at: now,
             found_at: now,
+            is_said_to_be_stalled: false,
             change: None,
             refusals: Refusals::default(),
             misses_dead: false,
@@ -305,6 +308,10 @@ impl Run {
         self.handle_heard(now, from.id);
         let view = self.view().clone();
         let ahead = i64::from(tag.epoch) - i64::from(view.epoch);
+        if self.is_said_to_be_stalled && view.host_of(from.id).is_some() {
+            self.is_said_to_be_stalled = false;
+            self.watch.handle_invitation(now);
+        }
         // Learners that hear only each other have no sign that the job still runs.
         if self.admitted || ahead > 0 || view.host_of(from.id).is_some() {
             (self.contact, self.contact_at) = (Some(from.clone()), now);

@@ -39,7 +39,9 @@ impl Run {
 
         let is_invited = self.watch.is_invited(now);
         let is_stalled = match &self.role {
-            Role::Learner(learner) => is_invited || learner.is_ignored(),
+            Role::Learner(learner) => {
+                is_invited || self.is_said_to_be_stalled || learner.is_ignored()
+            }
             Role::Voter(voter) => {
                 let lacks_a_host = !voter.detector.silent().and(&self.voters.working).is_empty();
                 let is_troubled = !is_quorum
