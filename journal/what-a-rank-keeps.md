@@ -16,3 +16,12 @@ agent that it connects to. The client, the simulator and the model all drive tha
 The third row was missing from the first version, and was found by reading: the agent would have taken a half-updated state for current. `test_a_state_that_was_offered_and_then_spoilt_is_not_used` has it.
 
 A process that joined late has loaded no checkpoint. So it always says that it knows of a job, and refuses to found one: it would begin from weights that nobody had loaded.
+
+**What the older tests found** once the rule was in, each on real processes:
+
+| symptom | cause | fix |
+|---|---|---|
+| a job trained from iteration 0 again, with no error | its agent and its rank died within 20 ms of the start, before the agent's first report, so the launcher knew of no run | the agent reports before any rank hears that the job runs |
+| a rank failed in the last iteration, the others finished, and its launcher exited with 1 | an agent without members takes no part in commits, so it didn't know that the rank had missed one | news of departures carries the count of commits |
+
+By reading: torchrun's workers refuse a run that they didn't found, and would have refused their own job's next one. They now know it by the run that named its state.
