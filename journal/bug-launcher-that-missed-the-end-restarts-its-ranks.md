@@ -12,7 +12,7 @@ in all, by default.
 **Fix.** None is possible. Take two executions. In both, host 2 is killed, the others finish and exit, and the
 command is started on host 2 again. In the first, that was meant as a repair, and nobody else will come. In the second it is the next launch, and the
 other hosts follow after more than one `timeout`, as pods that wait for a node do. Until then host 2 has the same files and hears the same silence in
-both. The second must go on restarting, as [documented](../docs/launchers.md#how-launchers-talk), so the first does too. A note of the old job on host 2 is
+both. The second must go on restarting, as [documented](../docs/launchers.md#restarts), so the first does too. A note of the old job on host 2 is
 the same in both, and the others can't stay to tell it, since it may be down for any time. A store that outlives the job would say "finished" in both. It would help
 only if no launch ever reused a name. Nor can the launcher give up sooner just because its note says that its predecessor was killed: so it says when all hosts
 lost power, and come back one by one. Lower `--max-restarts` to bound the wait.
