@@ -63,6 +63,14 @@ impl Membership {
         }
     }
 
+    /// A process is kept waiting, since [`Membership::welcomes`] said no. Called again and again while it waits.
+    pub fn handle_kept_waiting(&mut self, now: Time) {
+        // A transactional job can form again without this agent, but a plain one ends with its quorum.
+        let is_needed = |run: &Run| !self.local.is_transactional() && run.needs_its_vote(now);
+        let is_needed = self.run.as_deref().is_some_and(is_needed);
+        self.local.linger.handle_kept_waiting(now, is_needed);
+    }
+
     /// Takes back [`Action::Exit`] if there has been news of a rank since, and says whether it did.
     pub fn stays(&mut self, now: Time) -> bool {
         !self.has_quit && self.local.linger.is_wanted(now) && std::mem::take(&mut self.leaving)

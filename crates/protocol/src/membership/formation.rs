@@ -36,6 +36,7 @@ impl Membership {
                 .is_none_or(|run| run.condition != Condition::Well && self.is_open(now));
         if !is_wanted && self.start.take().is_some() {
             tracing::debug!("stops offering");
+            self.stalled_at = Some(now);
             self.entry =
                 Arc::new(Entry { version: self.entry.version + 1, ..(*self.entry).clone() });
         } else if is_wanted && self.start.is_none() && self.failure.is_none() {
@@ -179,6 +180,7 @@ impl Membership {
             && theirs.run.is_none()
             && theirs.generation == ours.generation;
         if self.run.as_deref().is_some_and(is_stranger) && !self.is_open(now) && !is_successor {
+            self.local.linger.handle_newcomer(now);
             return false;
         }
         let own = self.local.knows_settings.then_some(&self.local.settings);

@@ -90,8 +90,8 @@ impl<M: Memory> Snapshot<'_, M> {
     }
 
     fn has_other_holder(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
-        // While its run is stalled, the agent can't tell what the next will need.
-        let view = self.collectives.view().filter(|_| !self.membership.is_offering());
+        // While its run is stalled, the agent can't tell what the next will need, and just afterwards its news is stale.
+        let view = self.collectives.view().filter(|_| !self.membership.has_offered_lately(now));
         let Some((view, replicas)) = view.and_then(|view| Some((view, view.replicas.as_ref()?)))
         else {
             return false;

@@ -23,6 +23,7 @@ impl Run {
         }
         local.has_news_of_deaths |= seat.is_some_and(|it| local.deaths.handle_alive(it, from.id));
         self.watch.handle_guest(now, from);
+        local.linger.handle_newcomer(now);
         // A launcher starts an agent only once its last one has died, so that one's refusals come from no firewall.
         if let Some(last) = view.agent(host).filter(|it| self.refusals.has_refused(it.id))
             && seat == Some(view.seating.seats[host as usize])

@@ -420,6 +420,15 @@ impl Run {
         self.voters.is_majority(&self.voters.all.minus(&unheard))
     }
 
+    /// Whether the silent hosts may be only paused or cut off, and would then be no majority without those on this side.
+    pub fn needs_its_vote(&self, now: Time) -> bool {
+        let dead = self.dead_hosts();
+        let silent = Bits::from_iter(self.silent(now).0).minus(&dead);
+        self.own_place().is_some_and(|me| !self.has_departed(me))
+            && self.voters.is_majority(&self.voters.all.minus(&dead))
+            && !self.voters.is_majority(&silent)
+    }
+
     pub fn quorum_lost_with(&self, now: Time) -> Option<Bits> {
         let gone: Bits =
             self.silent(now).0.into_iter().filter(|&it| self.has_departed(it)).collect();
