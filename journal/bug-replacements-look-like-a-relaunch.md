@@ -1,8 +1,8 @@
 # A crash while half of the hosts are paused ends the job if those are replaced too, and the rank is restarted by hand
 
-Status: fixed
+Status: open
 
-**Fixed** by [formations](formations.md). No relaunch has the same name, so nothing guesses at one. An agent that ends for lack of ranks no longer takes a transactional job with it: the others form a new run.
+[Formations](formations.md) close this for transactional jobs, which form a new run, and under `driftsum run --restart`, whose agents stay. It is left for a plain job whose ranks are restarted by hand.
 
 **How it showed.** In a test of membership alone, one host of two is paused, and a new agent is started for it elsewhere. The other host's rank has crashed, and is restarted.
 Its agent exits after a minute, with a vote that the job would need if the first host woke.

@@ -40,8 +40,9 @@ fn still_open_a_report_of_over_a_gibibyte_is_ignored() {
 /// A relaunch after a power cut looks just the same, and the agent must make way for that. An agent that `driftsum run`
 /// has started stays, and a transactional job forms again.
 #[test]
-fn still_open_a_plain_job_without_launchers_ends_if_half_crash_while_the_rest_pause_for_a_minute() {
+fn still_open_a_crash_during_a_long_pause_ends_the_job_if_the_paused_host_is_replaced_too() {
     let mut world = crashes_while_half_are(State::Paused, 2);
+    world.launch(2, [1]);
     assert_eq!(ask_for(&mut world, 0..1, 65), 0, "the fault no longer shows");
 }
 
