@@ -53,6 +53,8 @@ pub(super) struct Run {
     pub contact: Option<PeerAddress>,
     contact_at: Time,
     found_at: Time,
+    /// The agent that told this one of the run was offering, and no voter has been heard since.
+    pub is_said_to_be_stalled: bool,
     /// The change that led to the view.
     change: Option<Arc<Change>>,
     refusals: Refusals,
@@ -94,6 +96,7 @@ impl Run {
             contact: None,
             contact_at: now,
             found_at: now,
+            is_said_to_be_stalled: false,
             change: None,
             refusals: Refusals::default(),
             misses_dead: false,
@@ -305,6 +308,10 @@ impl Run {
         self.handle_heard(now, from.id);
         let view = self.view().clone();
         let ahead = i64::from(tag.epoch) - i64::from(view.epoch);
+        if self.is_said_to_be_stalled && view.host_of(from.id).is_some() {
+            self.is_said_to_be_stalled = false;
+            self.watch.handle_invitation(now);
+        }
         // Learners that hear only each other have no sign that the job still runs.
         if self.admitted || ahead > 0 || view.host_of(from.id).is_some() {
             (self.contact, self.contact_at) = (Some(from.clone()), now);
@@ -411,6 +418,15 @@ impl Run {
     pub fn has_majority(&self, now: Time) -> bool {
         let unheard = self.silent(now).0.into_iter().collect();
         self.voters.is_majority(&self.voters.all.minus(&unheard))
+    }
+
+    /// Whether the silent hosts may be only paused or cut off, and would then be no majority without those on this side.
+    pub fn needs_its_vote(&self, now: Time) -> bool {
+        let dead = self.dead_hosts();
+        let silent = Bits::from_iter(self.silent(now).0).minus(&dead);
+        self.own_place().is_some_and(|me| !self.has_departed(me))
+            && self.voters.is_majority(&self.voters.all.minus(&dead))
+            && !self.voters.is_majority(&silent)
     }
 
     pub fn quorum_lost_with(&self, now: Time) -> Option<Bits> {
