@@ -6,13 +6,16 @@ use std::time::Duration;
 use driftsum_protocol::local::Notice;
 use driftsum_protocol::wire::Packet;
 use driftsum_protocol::{
-    AgentId, Config, LaneId, Memory, Node, Output, PeerAddress, Rack, Rail, Rank, Settings, Time,
+    AgentId, Config, LaneId, Launch, Memory, Node, Output, PeerAddress, Rack, Rail, Rank, Settings,
+    Time,
 };
 
 /// One node for each host. Host 0 is the seed.
 pub struct Loopback<M: Memory> {
     pub now: Time,
     addresses: Vec<PeerAddress>,
+    settings: Settings,
+    timeout: Duration,
     /// `None` once a node has exited.
     nodes: Vec<Option<Node<M>>>,
     /// By lane id: the host that dialled, and the one that accepted. `None` once the lane has closed.
@@ -48,18 +51,35 @@ impl<M: Memory + Default> Loopback<M> {
         timeout: Duration,
     ) -> Self {
         let addresses = racks.iter().enumerate().map(|(host, &rack)| address(host, rack, rails));
-        let addresses = Vec::from_iter(addresses);
-        let node = |me: &PeerAddress| {
-            let (me, seeds) = (me.clone(), vec![addresses[0].rails[0]]);
-            let config = Config { launch: None, me, seeds, settings: settings.clone(), timeout };
-            Some(Node::new(Time::ZERO, config, M::default()))
-        };
-        Loopback {
+        let mut loopback = Loopback {
             now: Time::ZERO,
-            nodes: addresses.iter().map(node).collect(),
-            addresses,
+            nodes: Vec::new(),
+            addresses: addresses.collect(),
+            settings: settings.clone(),
+            timeout,
             lanes: Vec::new(),
+        };
+        loopback.nodes = (0..racks.len()).map(|host| Some(loopback.new_node(host, None))).collect();
+        loopback
+    }
+
+    fn new_node(&self, host: usize, launch: Option<Launch>) -> Node<M> {
+        let (me, seeds) = (self.addresses[host].clone(), vec![self.addresses[0].rails[0]]);
+        let config =
+            Config { me, seeds, settings: self.settings.clone(), launch, timeout: self.timeout };
+        Node::new(self.now, config, M::default())
+    }
+
+    /// Kills a host's agent, if it has one, and starts another at the same address.
+    pub fn restart(&mut self, host: usize, launch: Option<Launch>) {
+        self.nodes[host] = None;
+        for lane in (0..self.lanes.len() as u64).map(LaneId) {
+            if self.ends(lane).is_some_and(|ends| ends.contains(&host)) {
+                self.close(lane);
+            }
         }
+        self.addresses[host].id.0 += self.addresses.len() as u64;
+        self.nodes[host] = Some(self.new_node(host, launch));
     }
 
     /// Calls `input` on a host's node, unless it has exited.
@@ -120,9 +140,10 @@ impl<M: Memory + Default> Loopback<M> {
     }
 
     fn dial(&mut self, host: usize, peer: AgentId, rail: Rail) {
-        let to = peer.0 as usize;
+        let to = (peer.0 % self.addresses.len() as u64) as usize;
         if rail >= self.addresses[host].rails.len()
             || to == host
+            || self.addresses[to].id != peer
             || !matches!(self.nodes.get(to), Some(Some(_)))
         {
             self.with_node(host, |node, now| node.handle_dial_failed(now, peer, rail, true));

@@ -32,10 +32,12 @@ pub struct InFlight {
 }
 
 pub struct Job {
-    hosts: usize,
+    pub hosts: usize,
     pub ranks: u32,
     settings: Settings,
     nodes: Loopback<HostMemory>,
+    /// Whether each host has a launcher. Only hosts of one rank can, since a place's ranks are consecutive.
+    is_launched: bool,
     /// The latest incarnation that was given out.
     serial: u64,
     /// Each rank that is there, and its next step in each group.
@@ -52,7 +54,12 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(max_missing: u32, replica_size: Option<u32>, in_racks: bool) -> Job {
+    pub fn new(
+        max_missing: u32,
+        replica_size: Option<u32>,
+        in_racks: bool,
+        is_launched: bool,
+    ) -> Job {
         let (hosts, ranks) = if in_racks { IN_RACKS } else { FLAT };
         let patience = Duration::from_millis(500);
         let settings = Settings {
@@ -71,6 +78,7 @@ impl Job {
             ranks,
             settings,
             nodes,
+            is_launched: is_launched && in_racks,
             serial: 0,
             steps,
             in_flight,
@@ -80,16 +88,56 @@ impl Job {
             entries,
             commits: 0,
         };
-        (0..ranks).for_each(|rank| job.start(rank));
+        if job.is_launched {
+            (0..hosts).for_each(|host| job.restart_agent(host, false));
+        }
+        (0..ranks).for_each(|rank| job.start(rank, Past::default()));
         job
     }
 
-    pub fn start(&mut self, rank: Rank) {
+    /// Kills a host's agent and starts another. A launcher that has `survived` passes on the last agent's record.
+    pub fn restart_agent(&mut self, host: usize, survived: bool) {
+        let (host, hosts) = (host % self.hosts, self.hosts);
+        let record =
+            self.nodes.with_node(host, |node, _| node.orders().record).filter(|_| survived);
+        let survivors = self
+            .steps
+            .extract_if(.., |&rank, _| rank as usize % hosts == host)
+            .map(|(rank, _)| rank);
+        let launch = Launch {
+            seat: host as Seat,
+            slots: vec![1; hosts],
+            places: hosts as u32,
+            host_timeout: 2 * self.settings.patience,
+            give_up_after: 4 * self.settings.patience,
+            restarts_job: true,
+            record: record.unwrap_or_default(),
+            survivors: Ranks::from_iter(survivors),
+        };
+        self.nodes.restart(host, self.is_launched.then_some(launch));
+        self.wait(Duration::ZERO);
+    }
+
+    /// A launcher says that a rank has exited, which may be untrue.
+    pub fn report_exit(&mut self, rank: Rank, succeeded: bool) {
+        self.crash(rank);
+        self.tell(self.home(rank), |node, now| _ = node.handle_rank_exited(now, rank, succeeded));
+    }
+
+    /// Gives a host's node an input, and reads its orders as a launcher would.
+    pub fn tell(&mut self, host: usize, input: impl FnOnce(&mut Node<HostMemory>, Time)) {
+        let host = host % self.hosts;
+        self.nodes.with_node(host, input);
+        self.drive(host);
+        self.nodes.with_node(host, |node, _| (node.orders(), node.stall()));
+    }
+
+    pub fn start(&mut self, rank: Rank, past: Past) {
         self.serial += 1;
         let incarnation = Incarnation(self.serial);
         let has_joined = self.nodes.with_node(self.home(rank), |node, now| {
             node.welcomes(now, rank, Time::ZERO)
-                && node.handle_rank_joined(now, rank, incarnation, &self.settings, Default::default()).is_ok()
+                && node.handle_rank_joined(now, rank, incarnation, &self.settings, past).is_ok()
         });
         if has_joined == Some(true) {
             self.steps.insert(rank, BTreeMap::new());
@@ -180,7 +228,7 @@ impl Job {
         }
     }
 
-    fn home(&self, rank: Rank) -> usize {
+    pub fn home(&self, rank: Rank) -> usize {
         rank as usize % self.hosts
     }
 

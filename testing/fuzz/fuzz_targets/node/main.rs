@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use driftsum_ipc::Span;
 use driftsum_protocol::local::Request;
-use driftsum_protocol::{Collective, DataType, Group, GroupId, Op, Signature};
+use driftsum_protocol::{Collective, DataType, Group, GroupId, Holding, Node, Op, Past, Signature};
 use iterations::Round;
 use job::Job;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
@@ -50,8 +50,27 @@ enum Move<'a> {
     Crash {
         rank: u8,
     },
+    /// The process claims whatever past these bytes decode to, or else none.
     Restart {
         rank: u8,
+        past: &'a [u8],
+    },
+    /// These hosts get new agents. Their ranks come back with the state of their last attempt, and perhaps a vote for it.
+    RestartAgents {
+        mask: u8,
+        survived: bool,
+        voted: u8,
+    },
+    Exit {
+        rank: u8,
+        succeeded: bool,
+    },
+    LauncherLeaves {
+        host: u8,
+    },
+    Evict {
+        at: u8,
+        seat: u8,
     },
     Deliver {
         packets: u8,
@@ -111,7 +130,15 @@ fn play(job: &mut Job, step: Move) {
             request.into_iter().for_each(|request| job.request(rank(who), request));
         }
         Move::Crash { rank: who } => job.crash(rank(who)),
-        Move::Restart { rank: who } => job.start(rank(who)),
+        Move::Restart { rank: who, past } => {
+            job.start(rank(who), postcard::from_bytes(past).unwrap_or_default())
+        }
+        Move::RestartAgents { mask, survived, voted } => restart_agents(job, mask, survived, voted),
+        Move::Exit { rank: who, succeeded } => job.report_exit(rank(who), succeeded),
+        Move::LauncherLeaves { host } => job.tell(host.into(), Node::handle_launcher_left),
+        Move::Evict { at, seat } => {
+            job.tell(at.into(), |node, now| _ = node.evict(now, seat.into()))
+        }
         Move::Deliver { packets } => job.deliver(packets.into()),
         Move::DeliverMany => job.deliver(300),
         Move::Wait { millis } => job.wait(Duration::from_millis((millis % 2048).into())),
@@ -133,6 +160,36 @@ fn play(job: &mut Job, step: Move) {
         }
         Move::Swamp { host } => job.swamped = Some(usize::from(host % 8)),
     }
+}
+
+fn restart_agents(job: &mut Job, mask: u8, survived: bool, voted: u8) {
+    let hosts = Vec::from_iter((0..job.hosts).filter(|host| mask >> host & 1 == 1));
+    hosts.iter().for_each(|&host| job.restart_agent(host, survived));
+    for rank in 0..job.ranks {
+        let mut holding = Holding::default();
+        if let Some(entry) = job.entries.get(&rank) {
+            holding.enter(entry.from, entry.to);
+            holding.vote(entry.from, entry.to);
+            if voted >> rank & 1 == 0 {
+                holding.settle(true);
+            }
+        }
+        if hosts.contains(&job.home(rank)) {
+            job.start(rank, Past { holding, restarts: 0 });
+        }
+    }
+}
+
+/// Leaves the job in its second run. Also shows that this harness can reach one.
+fn form_again(job: &mut Job) {
+    restart_agents(job, u8::MAX, true, 0b0101);
+    for _ in 0..20 {
+        job.deliver(300);
+        job.wait(Duration::from_millis(200));
+    }
+    let mut generation = None;
+    job.tell(0, |node, _| generation = node.view().map(|view| view.origin.generation));
+    assert!(generation > Some(1), "the job is in run {generation:?}");
 }
 
 /// Also shows that this harness can complete a step, without which it would test little.
@@ -167,14 +224,17 @@ fn move_top_rows(job: &mut Job) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: (u8, u8, bool, bool, Vec<Move>)| {
-    let (max_missing, replica_size, has_started, in_racks, moves) = input;
+libfuzzer_sys::fuzz_target!(|input: (u8, u8, [bool; 4], Vec<Move>)| {
+    let (max_missing, replica_size, [has_started, in_racks, is_launched, has_formed_again], moves) =
+        input;
     let replica_size = [None, Some(1), Some(2)][usize::from(replica_size % 3)];
-    let mut job = Job::new(u32::from(max_missing % 3), replica_size, in_racks);
+    let mut job = Job::new(u32::from(max_missing % 3), replica_size, in_racks, is_launched);
     if has_started {
         warm_up(&mut job);
         replica_size.inspect(|_| iterations::commit_one(&mut job));
-        if in_racks {
+        if has_formed_again && replica_size.is_some() {
+            form_again(&mut job);
+        } else if in_racks {
             move_top_rows(&mut job);
         }
     }
