@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::view::{Ending, View};
-use driftsum_protocol::{Rank, StateName, Step, Time};
+use driftsum_protocol::{GroupId, Rank, StateName, Step, Time};
+
+use driftsum_simnet::Impairment;
 
 use super::causes::Causes;
 use super::iterations::{Context, Iterations};
-use super::log::FaultLog;
+use super::log::{FaultLog, Interval, length};
 use super::promises::Promises;
 use super::views::Views;
 use super::{Rule, Verdict, require};
@@ -155,6 +157,11 @@ impl History {
     fn check_start(&mut self, facts: Facts, previous: u64, view: &View) -> Verdict {
         let (world, origin) = (facts.world, view.origin);
         let Some(replicas) = &view.replicas else {
+            require(
+                may_start_again(facts, self.find(previous).expect("it was seen")),
+                Rule::Cause,
+                || "a plain job starts again for no reason".into(),
+            )?;
             mark("a plain job starts again".into());
             self.has_gone_back = true;
             return Ok(());
@@ -200,7 +207,9 @@ impl History {
         )?;
         // Hosts that have all just booted can't know of the job. They wait only `--host-timeout` for one that does.
         let wait = world.cluster.launchers.as_ref().filter(|_| !origin.went_back);
-        self.check_loss(facts, previous, count, wait.map(|it| it.host_timeout))?;
+        // The iteration in flight may have committed for others, unseen by those who still have their votes for it.
+        let kept = count + Step::from(is_newest_known);
+        self.check_loss(facts, previous, kept, wait.map(|it| it.host_timeout))?;
         mark(format!(
             "a run goes back to {}",
             if count == 0 { "nothing" } else { "an older state" }
@@ -300,6 +309,44 @@ impl History {
         let (size, holders) = (of.folds(name.count).len() as Rank, Vec::from_iter(copies));
         (0..size).all(|shard| holders.iter().any(|(rank, _)| rank % size == shard))
     }
+}
+
+/// Whether a plain job has lost a run beyond repair, or has been kept from its hosts for as long as it must wait.
+fn may_start_again(Facts { world, log }: Facts, record: &Record) -> bool {
+    use InjectedFault::*;
+    let (settings, views) = (&world.cluster.settings, record.views.since(0));
+    let last = views.last().expect("a run has a view");
+    let agents = last.agents.iter().flatten();
+    let dead = agents.clone().filter(|it| !world.is_running(it) || log.has_ended(it.id));
+    let is_lost = last.cuts[&GroupId::WORLD].lost || 2 * dead.clone().count() >= agents.count();
+    let Some(launchers) = &world.cluster.launchers else { return is_lost };
+
+    let since = |it: &Interval| it.start.max(record.formed)..it.end.min(world.now());
+    let silences = log.intervals(|it| {
+        matches!(
+            it,
+            Network(Impairment::Cut { .. }) | Reject(_) | PauseHost(_) | KillHost { .. } | Drain(_)
+        )
+    });
+    let silence: Duration = silences.iter().map(|it| length(&since(it))).sum();
+    if launchers.restarts_ranks {
+        return is_lost || silence >= launchers.give_up_after.mul_f64(0.75);
+    }
+    // Each view's drops have a cause of their own, and a rank that crashes need not wait for the view that drops it.
+    let has_crashed = |rank| {
+        let crashes = log.intervals(|it| match *it {
+            KillRank(it) | CloseRank(it) | HangRank(it) | PauseRank(it) => it == rank,
+            KillHost { host, .. } | Drain(host) | KillAgent(host) => {
+                world.hosts_of(rank).any(|it| it == host)
+            }
+            _ => false,
+        });
+        crashes.iter().any(|it| it.end >= record.formed)
+    };
+    let is_out = |&rank: &Rank| has_crashed(rank) || views.iter().any(|view| !view.has(rank));
+    is_lost
+        || (0..settings.world_size).filter(is_out).count() > settings.max_missing as usize
+        || silence >= settings.patience.mul_f64(0.75)
 }
 
 /// A pending vote for a state that has committed is as good as that state.

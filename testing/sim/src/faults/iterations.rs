@@ -121,6 +121,13 @@ impl Iterations {
         self.last_commit().map(|it| it.last_vote)
     }
 
+    /// Whether a rank voted for one of the run's last two commits. Before the first, every founder counts.
+    pub fn is_among_the_last_voters(&self, rank: Rank) -> bool {
+        let mut last = (0..self.commits()).rev().zip(self.log.iter().rev()).take(2);
+        self.commits() == 0
+            || last.any(|(number, &epoch)| self.attempts[&(number, epoch)].votes.contains(&rank))
+    }
+
     pub fn last_voters(&self) -> impl Iterator<Item = Rank> {
         self.last_commit().into_iter().flat_map(|it| it.votes.iter().copied())
     }

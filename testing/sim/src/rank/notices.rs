@@ -42,10 +42,7 @@ impl<M: Simulated> Process<M> {
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
 
-            Notice::Refused(fault) => {
-                self.activity = Activity::Denied;
-                self.observe(Observation::Refused { rank, fault })
-            }
+            Notice::Refused(_) => self.activity = Activity::Denied,
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.
             _ if self.activity == Activity::Rejoining => {}

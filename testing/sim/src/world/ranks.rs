@@ -30,6 +30,8 @@ pub struct Slot<M: Simulated> {
     /// When the process was started, and when its launcher will next look whether it hangs.
     pub started: Time,
     pub review_at: Time,
+    /// The `DRIFTSUM_RUN` of the last process that connected.
+    pub restarts: u32,
     /// A process has come to the end of the program.
     pub finished: bool,
     /// No process may be started: the last one has finished, or its launcher has yet to learn its fate.
@@ -179,7 +181,7 @@ impl<M: Simulated> World<M> {
         trace::enter(self.now(), Actor::Rank(rank));
         let restarts = self.machines[host as usize].restarts;
         let slot = self.slot_mut(site);
-        (slot.number, slot.agent) = (slot.number + 1, agent);
+        (slot.number, slot.agent, slot.restarts) = (slot.number + 1, agent, restarts);
         let (number, process) = (slot.number, slot.process.as_ref().expect("it runs"));
         let (incarnation, past) =
             (process.incarnation, Past { holding: process.holding(), restarts });
@@ -261,6 +263,7 @@ impl<M: Simulated> Slot<M> {
             finished: false,
             started: Time::ZERO,
             review_at: Time::ZERO,
+            restarts: 0,
             has_left: false,
             hangs: false,
             is_closing: false,

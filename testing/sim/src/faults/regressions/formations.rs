@@ -169,6 +169,20 @@ fn no_run_forms_while_the_absent_are_enough_to_change_a_view() {
     .reach(&["a view evicts a dead host", SPARE]);
 }
 
+/// Host 1 has consented to a run with the spare, and is cut off from that just as host 0 wakes.
+#[test]
+fn a_host_that_has_consented_does_not_return_while_the_plan_may_start() {
+    run_transactional(|case| {
+        hosts(case, 2, 1, 0);
+        with_spares(case, 1);
+        case.cluster.topology.delay = Duration::from_millis(2);
+        let (trigger, delay) = (Trigger::Consent { count: 1, heals: true }, some_time(case, 4));
+        let split = PlannedFault { trigger, delay, ..at_once(Kind::Split(0b011), 1, ms(8000)) };
+        case.schedule = vec![at_once(Kind::PauseHost, 0, ms(20_000)), split];
+    })
+    .reach(&[NEWEST, SPARE]);
+}
+
 /// Hosts 0 and 1 commit without host 2. Then host 0 forgets that, and host 1 is out of reach.
 #[test]
 fn a_host_that_has_booted_does_not_vouch_for_an_old_state() {
