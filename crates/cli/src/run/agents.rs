@@ -28,6 +28,9 @@ use super::say;
 /// Keeps an agent that dies at once from spinning.
 const START_GAP: Duration = Duration::from_millis(250);
 
+/// The agents of a job that has ended stay for about this long.
+const LINGER: Duration = Duration::from_millis(1500);
+
 /// Any user can call, so only this many are kept waiting for their proof.
 const MOST_CALLERS: usize = 16;
 
@@ -158,7 +161,7 @@ impl Agents {
     /// Replaces the agents with one that looks for the launch's next job.
     pub fn look_again(&mut self) {
         self.tell(&FromLauncher::Dismissed);
-        self.wanted = Some(self.plan.guess.clone());
+        (self.wanted, self.next_start) = (Some(self.plan.guess.clone()), Instant::now() + LINGER);
     }
 
     pub fn tell(&mut self, message: &FromLauncher) {
