@@ -37,6 +37,7 @@ class Episodes:
             self.false_start()
         try:
             self.owe("the start", whole=True)
+            site.note("episode", name="calm")  # Where forgeries go, since nothing excuses them.
             end = time.time() + seconds
             while time.time() < end and not site.is_lost:
                 site.wait(rng.uniform(0.1, 1))

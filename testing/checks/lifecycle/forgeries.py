@@ -44,7 +44,7 @@ def rival(job: Job, events: list[Event], commit: Commit, at: float) -> list[Even
 
 def forgeries(job: Job, events: list[Event]) -> Iterator[Forgery]:
     history = History(job, events)
-    first, start = history.commits[0], history.notes["episode"][0]["at"]
+    first, start = history.commits[0], history.notes["episode"][1]["at"]
     calm = [commit for commit in history.commits if commit.seen < start]
 
     yield "a damaged sum", "wrong sum", changed(events, "commit", "tickets", lambda _: None)
@@ -60,7 +60,7 @@ def forgeries(job: Job, events: list[Event]) -> Iterator[Forgery]:
         "wrong sum",
         changed(events, "sent", "number", lambda old: old + 1),
     )
-    yield "a job that went back", "lost state", rival(job, events, first, calm[-1].sent + 1e-6)
+    yield "a job that went back", "lost state", rival(job, events, first, start - 1e-5)
     if job.replica_size:
         mixed = changed(events, "commit", "shares", lambda old: [old[0] + 2, *old[1:]])
         yield "two attempts mixed", "wrong sum", mixed
@@ -81,7 +81,7 @@ def forgeries(job: Job, events: list[Event]) -> Iterator[Forgery]:
         yield "a second training", "ran again", rival(job, events, first, events[-1]["at"])
     yield "a stall", "stuck", changed(events, "owed", "since", lambda _: start)
     note = {"at": start - 1e-6, "process": "faults"}
-    victim = first.senders[0]
+    victim = calm[-1].senders[0]
     rest = [it for it in events if it["event"] not in ("finished", "failed")]
     yield "a needless kill", "wrong kill", [*rest, note | {"event": "gone", "pid": victim.pid}]
     for code in (0, 1, 86) if job.launcher else ():

@@ -248,8 +248,20 @@ def wrong_deaths(history: History) -> Findings:
             is_passing = failure["name"] in ("AgentLost", "Timeout", "TooManyMissing", "NoQuorum")
             if not (is_starting and is_passing and history.faults_before(at)) and not was_killed:
                 yield f"wrong error: {life.name} got {failure['name']}: {failure['text']}"
-        elif not (was_killed or has_hung(history, life, at) or lost_its_place(history, life)):
+        elif not (
+            was_killed
+            or has_hung(history, life, at)
+            or lost_its_place(history, life)
+            or must_meet_a_spare(history, life)
+        ):
             yield f"wrong kill: {life.name} on host {life.host} was killed for no reason"
+
+
+def must_meet_a_spare(history: History, life: Life) -> bool:
+    """Whether it was still starting, with the old address of a lower rank that has moved."""
+    lower = [it for it in history.lives.values() if it.rank < life.rank]
+    has_moved = len({(it.rank, it.host) for it in lower}) > len({it.rank for it in lower})
+    return has_moved and not life.first("sent")
 
 
 def lost_its_place(history: History, life: Life) -> bool:
