@@ -68,7 +68,10 @@ class Site:
         env = self._env | variables | {"HOST_NUMBER": str(host), "TMPDIR": home, "HOME": home}
         with (self.folder / f"host-{host}.log").open("a") as log:
             command = [*self.machines[host]._enter, *command]
-            process = subprocess.Popen(command, env=env, stdout=log, stderr=log)
+            # In a shared group, a stopped process could draw SIGHUP as the check's caller exits.
+            process = subprocess.Popen(
+                command, env=env, stdout=log, stderr=log, start_new_session=True
+            )
         # Faults find a host's processes by their namespace, and would miss one still outside.
         while process.poll() is None and network_of(process.pid) == network_of("self"):
             time.sleep(0.002)
