@@ -1,6 +1,6 @@
 //! Telling operators how the job is doing, and taking their word that a host is dead.
 //!
-//! A question is a handshake on the agent's usual port, so it needs the token. The answer is one [`Report`],
+//! A question is a handshake on the agent's usual port, so it needs the token. The answer is one `Report`,
 //! always encrypted, and then its tag. The client turns that into a report, which keeps the work out of the agent.
 
 mod ask;
