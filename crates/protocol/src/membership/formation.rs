@@ -78,6 +78,8 @@ impl Membership {
 
     /// Brings the offer up to date. That must come before any consent, which vouches for it.
     pub(super) fn update_offer(&mut self, now: Time) {
+        // If the other agents of its plan have died, nobody can free this one, and its run must not be left to recover.
+        let may_return = self.bound_since.is_none_or(|since| now < since + start::SILENCE);
         let Membership { start: Some(start), run, local, pledges, .. } = self else { return };
         let (post, view) = (local.post.as_ref(), run.as_ref().map(|run| run.view()));
         let offered = |(&rank, &incarnation)| {
@@ -96,7 +98,7 @@ impl Membership {
             known: local.known,
             epoch: entered.map(|holding| holding.epoch).chain(view.map(|view| view.epoch)).max(),
             promised: pledges.announced().max(view.map_or(0, |view| view.origin.generation)),
-            votes: run.as_ref().is_some_and(|run| run.votes()),
+            votes: run.as_ref().is_some_and(|run| run.votes()) && may_return,
             anchor: run.as_ref().and_then(|run| run.anchor()),
             remembers: local.remembers,
             is_unsettled: local.is_unsettled(),
@@ -307,6 +309,7 @@ impl Membership {
             }
         }
         let (run, is_bound) = (self.run.as_ref().map(|run| run.view()), self.pledges.is_bound());
+        self.bound_since = is_bound.then(|| self.bound_since.unwrap_or(now));
         let generation = run.map_or(self.pledges.floor(), |view| view.origin.generation);
         let standing = Standing { generation, run: run.map(|view| view.run), is_bound };
         let before = std::mem::replace(&mut self.out.standing, standing);

@@ -71,9 +71,10 @@ impl Run {
         self.voter().into_iter().filter(|_| is_idle).for_each(|voter| voter.look_around(now));
         let Role::Voter(voter) = &self.role else { return };
         // Spares take different places, since a view change may need all of them.
-        let joins = voter.joins();
-        let own = joins.iter().find(|(_, agent)| agent.id == from.id).map(|(&host, _)| host);
-        let free = || self.vacancies(now, local).minus(&joins.keys().copied().collect());
+        // A claim stands until the view changes, even if the place's own host has returned. Then the spare is free again.
+        let (joins, vacancies) = (voter.joins(), self.vacancies(now, local));
+        let own = vacancies.iter().find(|host| joins.get(host).is_some_and(|it| it.id == from.id));
+        let free = || vacancies.minus(&joins.keys().copied().collect());
         self.tell_guest(
             from,
             Body::Vacant(own.map_or_else(free, |it| [it].into_iter().collect()), local.known),
