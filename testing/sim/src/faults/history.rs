@@ -37,6 +37,13 @@ pub struct Record {
     pub iterations: Iterations,
 }
 
+impl Record {
+    fn has_kept_failing(&self) -> bool {
+        let ending = self.views.latest().and_then(|view| view.replicas.as_ref()?.ending());
+        matches!(ending, Some(Ending::KeepsFailing(_)))
+    }
+}
+
 /// Every run of a job.
 #[derive(Default)]
 pub struct History {
@@ -69,6 +76,11 @@ impl History {
     pub fn record(&mut self, run: u64) -> &mut Record {
         let record = self.records.iter_mut().rfind(|it| it.first.run == run);
         record.expect("a rank hears of a run only after its agent has installed a view")
+    }
+
+    /// How many runs that formed after this time have ended since an iteration kept failing.
+    pub fn failures_since(&self, time: Time) -> usize {
+        self.records.iter().filter(|it| it.formed > time && it.has_kept_failing()).count()
     }
 
     /// The newest run.
@@ -233,10 +245,9 @@ impl History {
         kept: Step,
         wait: Option<Duration>,
     ) -> Verdict {
-        let Record { iterations, views, .. } = self.find(run).expect("it was seen");
+        let record @ Record { iterations, .. } = self.find(run).expect("it was seen");
         // The program itself has given up on an iteration that keeps failing.
-        let ending = views.latest().and_then(|view| view.replicas.as_ref()?.ending());
-        if self.abandoned == Some(run) || matches!(ending, Some(Ending::KeepsFailing(_))) {
+        if self.abandoned == Some(run) || record.has_kept_failing() {
             return Ok(());
         }
         let is_living =

@@ -172,8 +172,12 @@ impl Runner {
         let (cluster, dead, holders) =
             (&self.world.cluster, self.dead_hosts(), self.world.holders());
         let vacant = (0..).zip(holders).filter(|(_, host)| dead.contains(host));
-        let free =
-            (0..cluster.host_count()).filter(|it| !dead.contains(it) && !holders.contains(it));
+        // A host that has lost its place keeps its ranks until it sees a later commit, and the job may be too short for one.
+        let keeps_state = |host| {
+            self.world.processes().any(|(site, it)| site.0 == host && it.copy().name.is_some())
+        };
+        let free = (0..cluster.host_count())
+            .filter(|it| !dead.contains(it) && !holders.contains(it) && !keeps_state(*it));
         let mut needs = Vec::from_iter(vacant.map(|(place, _)| cluster.slots(place)));
         let mut offers = Vec::from_iter(free.map(|host| cluster.slots(host)));
         [&mut needs, &mut offers].into_iter().for_each(|it| it.sort_unstable_by(|a, b| b.cmp(a)));
