@@ -163,3 +163,19 @@ fn address(key: &str) -> SocketAddrUnix {
     let name = format!("driftsum-run-{}", &digest.to_hex()[..32]);
     SocketAddrUnix::new_abstract_name(name.as_bytes()).expect("the name is short")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proof_holds_only_for_its_key_its_challenge_and_its_side() {
+        let (challenge, nonce) = (random(), random());
+        let agents = Proof { nonce, proof: prove("key", Side::Agent, &challenge, &nonce).into() };
+        let launchers = agents.check("key", &challenge).unwrap();
+        assert!(prove("key", Side::Launcher, &challenge, &nonce) == launchers.proof);
+        assert!(agents.check("another", &challenge).is_none());
+        assert!(agents.check("key", &random()).is_none());
+        assert!(launchers.check("key", &challenge).is_none());
+    }
+}
