@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::LazyLock;
 
 use driftsum_agent::memory::HostMemory;
+use driftsum_agent::memory::corruption::Damage;
 use driftsum_agent::ranks::RankConnection;
 use driftsum_ipc::{Segment, split};
 use driftsum_protocol::Memory;
@@ -28,6 +29,13 @@ fn socket_pair() -> (OwnedFd, OwnedFd) {
 }
 
 libfuzzer_sys::fuzz_target!(|datagrams: Vec<(bool, u8, &[u8])>| {
+    // A wrong checksum, or a rank's word that its result is bad, rightly ends the agent.
+    if let Err(cause) = std::panic::catch_unwind(|| feed(datagrams)) {
+        assert!(cause.is::<Damage>());
+    }
+});
+
+fn feed(datagrams: Vec<(bool, u8, &[u8])>) {
     let (rank, agent) = socket_pair();
     let (mut connection, mut memory) = (RankConnection::new(agent), HostMemory::default());
     for (with_length, descriptor, bytes) in datagrams {
@@ -52,4 +60,4 @@ libfuzzer_sys::fuzz_target!(|datagrams: Vec<(bool, u8, &[u8])>| {
             }
         }
     }
-});
+}

@@ -45,6 +45,10 @@ pub fn stop(damage: Damage) -> ! {
     if cfg!(test) {
         panic!("damaged: {damage:?}");
     }
+    if cfg!(fuzzing) {
+        // Unlike a panic, this is no finding.
+        std::panic::resume_unwind(Box::new(damage));
+    }
     let corrupt = |what| {
         tracing::error!(
             "memory is corrupt: {what} no longer has its checksum. The agent ends, so that no rank \
