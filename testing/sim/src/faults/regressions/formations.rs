@@ -112,6 +112,20 @@ fn ranks_crash_on_half_of_the_hosts_while_the_rest_are_paused() {
     .reach(&["a rank's fate is Restart", "no majority answers"]);
 }
 
+/// No view has recorded the commits since those ranks closed, and the only agent that knew of them dies.
+#[test]
+fn a_job_has_not_finished_just_because_some_replicas_closed_long_ago() {
+    run_transactional(|case| {
+        hosts(case, 3, 1, 2);
+        case.schedule = vec![
+            at_once(Kind::CloseRank, 1, ms(6000)),
+            then(0, Kind::CloseRank, 2, ms(6000)),
+            then(1000, Kind::KillAgent, 0, ms(1)),
+        ];
+    })
+    .reach(&[NEWEST]);
+}
+
 /// A dead agent's machine gives the same answers as the firewall.
 #[test]
 fn the_only_holder_of_a_shard_outlasts_a_long_firewall() {
