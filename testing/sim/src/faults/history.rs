@@ -347,6 +347,7 @@ fn may_start_again(Facts { world, log }: Facts, record: &Record) -> bool {
     let has_crashed = |rank| {
         let crashes = log.intervals(|it| match *it {
             KillRank(it) | CloseRank(it) | HangRank(it) | PauseRank(it) => it == rank,
+            Late(ref it) => it.ranks.contains(&rank),
             KillHost { host, .. } | Drain(host) | KillAgent(host) => {
                 world.hosts_of(rank).any(|it| it == host)
             }
