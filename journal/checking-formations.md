@@ -32,6 +32,11 @@ No seed gave a wrong sum, a fork or two runs that both commit.
 | A spare never got the place of a dead host that had no members. | 1 in 8,000 | It does. |
 | A plain job that had lost every agent waited `--give-up-after` for a dead spare. | 3 in 8,000 | It starts again at once. |
 | A launcher never ended, since its rank still hung after a spare had finished for it. | 1 in 8,000 | The verdict names that rank. |
+| Some replicas had closed, the rest trained on, and then their agents died. The next view said `Finished`, the newest state was given up, and the pending votes were never answered. | 1 in 1,000 of `exchanges`, and in no other family | A view that doesn't know the count of commits leaves the end to a formation. |
+| A rank was killed as hung just after a split had healed, before the news that its other holder had died. | 1 in 5,000 | No kill just after a stall. |
+| A plain job waited for ever for its run to recover, while a voter was bound by a plan whose other agents had died. | 1 in 1,500 of `consents` | After 3 s bound, its offer no longer counts as a vote. |
+| A spare stayed with its claim to a place whose host had returned, so another place stayed empty. | 1 in 8,000 | It chooses again. |
+| Without launchers, new agents kept leaving the formation of the one agent that remembered the job. | 1 in 8,000 | They stay until a voter answers. |
 | A host that was evicted while it was only cut off made the view change ten times a second. | by a mistake of the simulated operator | It refutes its death. |
 
 An independent check on real processes found the second, third and several others at the same time.
@@ -46,3 +51,6 @@ An independent check on real processes found the second, third and several other
 - Random faults seldom hit a plan between its first consent and its last: 3 of 400 `outages` seeds had an agent return to its run. The family `consents` strikes
   at that moment, and ends the earlier faults just then. 75 of 1,500 reach it.
 - A case that killed all agents 0 to 4 ms after the first vote never left a vote pending, since all hosts heard the last one together. It needs 20 ms of jitter.
+- Four mutations seemed caught, all by one seed that also failed without them. Their own cases had stopped catching them, since the job now got by in another way, mostly by a formation. Those cases now demand that no run forms, or
+  that the job goes on during the pause. A search must start from seeds that pass.
+- An independent check found four of the new checks too lax. The worst let a plain job start again with no cause at all.
