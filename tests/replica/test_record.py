@@ -1,5 +1,7 @@
 """`Replica.record` gives all ranks, and any replacement, one result of a function between loops."""
 
+import functools
+
 import numpy as np
 import pytest
 
@@ -61,6 +63,47 @@ def test_the_others_record_without_a_replica_that_is_out(launch, tmp_path):
     assert None not in outcome.results and outcome.results == [outcome.results[1]] * 3
 
 
+def gathers(catches=False):
+    def evaluate():
+        point(f"evaluation {count}")
+        try:
+            dist.all_gather_object(ranks := [None] * dist.get_world_size(), dist.get_rank())
+        except driftsum.Incomplete:
+            if catches:
+                return "left out"
+            raise
+        dist.broadcast(last := torch.tensor(dist.get_rank()), dist.get_world_size() - 1)
+        return ranks, last.item()
+
+    (model, replica), results = linear(), []
+    for count in (2, 4):
+        for i in replica.iterations(count):
+            point(f"body {i}")
+            loss(model, i).backward()
+        try:
+            results.append(replica.record(evaluate))
+        except driftsum.Incomplete as error:
+            results.append(error.ranks)
+    replica.run(6, lambda i: loss(model, i).backward())
+    return results, replica.wait_for_all(0 if results[-1] in ([2], "left out") else 60)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("where", ["body 1", "evaluation 2", "evaluation 4"])
+def test_a_function_that_gathers_waits_for_a_replica_that_is_out(launch, tmp_path, where, size):
+    settings = {"replica_size": size, "max_missing": size}
+    outcome = run(launch, tmp_path / "job", gathers, 3 * size, [(0, where)], **settings)
+    ranks = list(range(3 * size))
+    assert outcome.results == [([(ranks, ranks[-1])] * 2, [])] * len(ranks) and not outcome.errors
+
+
+@pytest.mark.parametrize(("catches", "result"), [(True, "left out"), (False, [2])])
+def test_the_job_goes_on_if_that_replica_never_comes_back(launch, tmp_path, catches, result):
+    script, kills = lambda: gathers(catches), [(2, "body 3")]
+    outcome = run(launch, tmp_path / "job", script, 3, kills, 0, max_missing=1, timeout=10)
+    assert outcome.results == [([([0, 1, 2], 2), result], [2])] * 2 + [None]
+
+
 def test_without_record_a_replacement_that_stops_too_soon_is_refused(launch, tmp_path):
     kills = [(1, "body 17")]
     outcome = run(launch, tmp_path / "job", lambda: stops_early(False), 2, kills, 1, timeout=15)
@@ -87,6 +130,71 @@ def test_a_replacement_with_no_state_gets_what_was_recorded_before_training(laun
 
     assert run(launch, tmp_path / "first", train_and_save).results == [True, False]
     assert run(launch, tmp_path / "second", resume, 2, [(1, "body 4")]).results == [(False, 6)] * 2
+
+
+def resumable(folder, kind, cut_at=()):
+    """It saves, and ends, at the first of these iterations that it comes to."""
+
+    def on_commit(_):
+        if (kind, replica.iteration) == ("stopped", 2):
+            replica.stop()
+        if replica.iteration in cut_at:
+            replica.save_checkpoint(folder)
+            raise InterruptedError
+
+    def body(target, i):
+        point(f"body {i}")
+        loss(model, i, target).backward()
+
+    (model, replica), losses = linear(on_commit=on_commit), [float("inf")]
+    if folder.exists():
+        replica.load_checkpoint(folder)
+    try:
+        if kind == "stopped":
+            replica.run(20, lambda i: body(0.0, i))
+            replica.run(20, lambda i: body(1.0, i))
+        while kind == "evaluated" and losses[-1] == min(losses) and losses.count(losses[-1]) == 1:
+            replica.run(5 * len(losses), lambda i: body(1.0, i))
+            losses.append(replica.record(lambda: mean(loss(model, 99, target=0.5))))
+    except InterruptedError:
+        return replica.iteration
+    return finish(replica, model), losses
+
+
+@pytest.mark.parametrize("kind", ["evaluated", "stopped"])
+def test_a_job_that_resumes_twice_takes_the_same_way(launch, tmp_path, kind):
+    whole = run(launch, tmp_path / "whole", lambda: resumable(tmp_path / "none", kind))
+    for cut in (12, 15):
+        script = functools.partial(resumable, tmp_path / "saved", kind, [cut])
+        assert run(launch, tmp_path / str(cut), script).results == [cut] * 2
+    script = functools.partial(resumable, tmp_path / "saved", kind)
+    rest = run(launch, tmp_path / "rest", script, kills=[(1, "body 17")])
+    assert rest.results == whole.results and not rest.errors
+
+
+def test_another_script_is_told_if_a_checkpoint_makes_it_skip_its_only_loop(launch, tmp_path):
+    def other(name):
+        model, replica = linear()
+        replica.load_checkpoint(tmp_path / "saved")
+        replica.run(20, lambda i: loss(model, i).backward(), name=name)
+        return replica.iteration
+
+    run(launch, tmp_path / "first", lambda: resumable(tmp_path / "saved", "stopped", [12]))
+    assert "was skipped" in run(launch, tmp_path / "a", lambda: other(None), restarts=0).errors[0]
+    assert run(launch, tmp_path / "b", lambda: other("new")).results == [20] * 2
+
+
+def test_a_loop_that_was_stopped_for_a_save_goes_on(launch, tmp_path):
+    def script(stops_at):
+        model, replica = linear()
+        if (tmp_path / "saved").exists():
+            replica.load_checkpoint(tmp_path / "saved")
+        replica.run(9, lambda i: (loss(model, i).backward(), i == stops_at and replica.stop()))
+        replica.save_checkpoint(tmp_path / "saved")
+        return replica.iteration
+
+    assert run(launch, tmp_path / "a", lambda: script(3)).results == [4] * 2
+    assert run(launch, tmp_path / "b", lambda: script(None)).results == [9] * 2
 
 
 def test_what_a_function_changes_is_changed_once(launch, tmp_path):

@@ -58,6 +58,8 @@ class Policy:
         self.phase = Phase.SET_UP if self.transactional else Phase.BARE
         self.is_in_loop = False
         """Whether a `Replica`'s loop is running. Unlike `phase`, another thread can rely on it."""
+        self.is_recording = False
+        """Whether the body is a function of `Replica.record`, which can wait for all replicas."""
         self.partial_sums = False
         """The user has said that a sum over the rest is right too, whatever it is used for."""
         self.absent: frozenset[int] = frozenset()
@@ -117,6 +119,9 @@ class Policy:
         elif spans and self.may_lose_replicas and need is not Need.ANY:
             if self.phase is not Phase.BODY:
                 self._check_outside_a_body(name, need, ranks)
+            elif self.is_recording:
+                if need is not Need.SUM and not is_batch_norm():
+                    self._check_present(name, ranks)
             elif need is Need.ALL or (need is Need.GATHER and not is_batch_norm()):
                 raise _needs_all(name)
             elif not (self.partial_sums or is_batch_norm()):
@@ -131,6 +136,9 @@ class Policy:
         elif need is Need.ALL or len(ranks) < self._comm.world_size:
             # A failure must end `on_commit` on every rank, or the rest would wait in later calls.
             raise _needs_all(name)
+        self._check_present(name, ranks)
+
+    def _check_present(self, name: str, ranks: Sequence[int]) -> None:
         if self.absent and (absent := sorted(self.absent.intersection(ranks))):
             self.disturbed = True
             raise driftsum.Incomplete(
@@ -157,6 +165,7 @@ def _needs_all(name: str) -> Exception:
     return WouldBeIncomplete(
         f"this {name} needs certain ranks of other replicas, so it would fail whenever one is out. "
         "Use all_reduce, a group within the replica such as replica.group, or "
-        "replica.save_checkpoint(). on_commit may gather from all ranks, and any call may follow "
-        "wait_for_all(). The stages of a pipeline belong within a replica"
+        "replica.save_checkpoint(). on_commit may gather from all ranks, and any call may be in "
+        "replica.record(), or follow wait_for_all(). The stages of a pipeline belong within a "
+        "replica"
     )

@@ -74,6 +74,8 @@ class Contents:
     ) -> None:
         self._shard, self._size, self._shared = comm.shard, comm.replica_size or 1, shared
         self._model, self._optimizer, self._others = model, optimizer, others
+        self.loops = "[]"
+        """What the caller knows of the script's loops. A save stores it, and a load replaces it."""
         self._modules = dict(_unwrapped(model))
         hashes: dict[nn.Module, dict[str, bytes]]
         hashes = {it: {} for it in self._modules.values() if it not in _FIRST_HASHES}
@@ -185,6 +187,7 @@ class Contents:
             "built": {at: it for at, it in buffers.items() if at not in changed},
             "attributes": {path: {"changed": it} for path, it in attributes.items()},
             "modes": self._modes,
+            "loops": self.loops,
         }
 
     def _has_changed(self, at: tuple[str, str], buffer: Tensor | None) -> bool:
@@ -207,6 +210,7 @@ class Contents:
                 )
 
     def _set(self, tree: dict[str, Any], now: dict[str, Any]) -> None:
+        self.loops = tree.get("loops", "[]")
         now["model"].update(tree["model"])
         set_model_state_dict(self._model, now["model"])
         if _is_usual(moments := tree["optimizer"]):

@@ -5,6 +5,7 @@ arguments. The job records how each has ended. A process that is behind runs the
 which the loops on that record return at once, and takes part from the loop that the job is in.
 """
 
+import json
 import sys
 import weakref
 from collections import Counter
@@ -92,6 +93,8 @@ class Position:
         """Whether `break`, or an exception that no generator can see, has ended `here`."""
         self._opened = Counter[tuple[Any, ...]]()
         self._trained_to: dict[int, int] = {}
+        # The last training loop, if only a checkpoint has said that it ended before its count.
+        self._skipped: Loop | None = None
         # What may be tried again, if an exception has ended `here`: a body, or None for any.
         self._retry: tuple[object] | None = None
 
@@ -117,12 +120,16 @@ class Position:
         self._opened[self.here[:4]] += 1
         if self.has_state and kind == TRAIN:
             self.history.starts.setdefault(replica, iteration)
+        if kind == TRAIN:
+            is_skipped = self.has_state and self.here in self.history.ended and iteration < count
+            self._skipped = self.here if is_skipped else None
 
     def end(self, iteration: int, *, is_abandoned: bool = False) -> None:
         history = self.history
         history.abandoned += is_abandoned and self.here not in history.ended
-        history.ended[tuple(self.here)], history.wants_stop = iteration, False
-        self.note_passed(iteration)
+        history.wants_stop = False
+        # A checkpoint may have brought an earlier end.
+        self.note_passed(history.ended.setdefault(tuple(self.here), iteration))
 
     def note_passed(self, iteration: int) -> None:
         if self.here.kind == TRAIN:
@@ -165,12 +172,44 @@ class Position:
 
     def why_unfinished(self) -> Exception | None:
         self.end_open_loop()
+        if self._skipped and not self.refusal:
+            return driftsum.ConfigError(
+                f"{self._skipped} was skipped, since the run that wrote the checkpoint had ended "
+                "it early, and gone on to another. This script has none. Give the loop a new name="
+            )
         if self.refusal or not self.job:
             return self.refusal
         return driftsum.ConfigError(
             f"this rank's script has ended, but the job is in {self.job}, so its state is not the "
             f"job's. {_NEXT_LOOP}"
         )
+
+    def past(self, replica: int, iteration: int) -> str:
+        """For a checkpoint: the loops that a resumed script must not go through again.
+
+        A loop that has ended at this very iteration goes on, so a job can stop, save and resume.
+        What was recorded before any training is computed anew, since it may concern the load.
+        """
+        entries = [
+            (*loop, end, self.history.results.get(loop))
+            for loop, end in ((Loop(*key), end) for key, end in self.history.ended.items())
+            if loop.replica == replica
+            and (
+                (loop.kind == TRAIN and end < iteration)
+                or (loop.kind == RECORD and _BEFORE_TRAINING < loop.until <= iteration)
+            )
+        ]
+        return json.dumps(entries)
+
+    def resume(self, replica: int, past: str) -> None:
+        """A `Replica` that has trained already is going back, and keeps its own history."""
+        if replica in self.history.starts:
+            return
+        for *loop, end, result in json.loads(past):
+            if Loop(*loop).replica == replica:
+                self.history.ended[tuple(loop)] = end
+                if result is not None:
+                    self.history.results[tuple(loop)] = result
 
     def state_dict(self) -> list[Any]:
         return [tuple(self.here), vars(self.history)]

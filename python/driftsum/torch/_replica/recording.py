@@ -1,7 +1,10 @@
 """`Replica.record`: code between two loops whose result a replacement needs, but can't compute."""
 
-import functools
 import io
+import json
+import logging
+import math
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -11,7 +14,7 @@ from torch.utils._pytree import tree_map_only
 
 import driftsum
 from driftsum.torch._backend.policy import Phase
-from driftsum.torch._replica.attempts import Attempts
+from driftsum.torch._replica.attempts import IDLE_S, Attempts
 from driftsum.torch._replica.position import RECORD
 from driftsum.torch._replica.seeding import RECORDS, Seeding
 from driftsum.torch._state.carried import unpickle
@@ -20,72 +23,118 @@ from driftsum.torch._state.undo import Undo
 
 # The job keeps every result for good, and each heal carries all of them.
 _MOST_BYTES = 1 << 20
-_VALUE, _ERROR = "=", "!"
+# The first character of a result says what it is.
+_VALUE, _UNFIT, _INCOMPLETE = "=", "!", "?"
 
 
-def record(
-    attempts: Attempts,
-    seeding: Seeding,
-    begin: Callable[[], Undo],
-    fence: Callable[[], None],
-    function: Callable[[], Any],
-) -> Any:
-    """The function runs in an attempt, as a body does, whose commit adds the result to the history.
+class Recording:
+    """One call. The function runs in an attempt, whose commit adds the result to the history.
 
-    So after a fault either all ranks have the result, or all run the function again.
+    So after a fault either all ranks have the result, or all run the function again. If it needs a
+    replica that is out, as a gather does, they first wait for that.
     """
-    position, policy = attempts.position, attempts.policy
 
-    def keep(result: str) -> None:
-        position.history.results[tuple(position.here)] = result
-        attempts.end_loop()
+    def __init__(
+        self,
+        attempts: Attempts,
+        seeding: Seeding,
+        begin: Callable[[], Undo],
+        fence: Callable[[], None],
+        function: Callable[[], Any],
+    ) -> None:
+        self._attempts, self._seeding, self._function = attempts, seeding, function
+        self._begin, self._fence = begin, fence
+        # Set once the function is known to need all replicas.
+        self._deadline: float | None = None
 
-    with attempts.loop(RECORD, body=function), seeding.loop():
-        while attempts.go_on():
-            undo = None
-            try:
-                with attempts.enter():
-                    attempts.join()
-                    undo = begin()
-                    seeding.seed(RECORDS, attempts.updates.value)
-                    # No gradient depends on a sum here.
-                    policy.phase, policy.on_counted = Phase.BODY, lambda name, tensors: None
-                    own = _result_of(function, attempts)
-                    fence()
-                    policy.phase = Phase.BARE
-                    attempts.at_commit(functools.partial(keep, _first_of_all(position.world, own)))
-                    attempts.at_commit(seeding.keep_broadcast_seed)
-            finally:
-                if undo and not attempts.has_committed:
-                    undo.restore()
-            attempts.conclude()
-    result = position.history.results[position.here]
-    if result.startswith(_ERROR):
-        raise driftsum.InvalidArgument(
-            f"record() keeps at most {_MOST_BYTES} bytes of plain tensors, NumPy arrays, numbers "
-            f"and strings, in dicts, lists and tuples. The function's result {result[1:]}"
+    def result(self) -> Any:
+        attempts = self._attempts
+        with attempts.loop(RECORD, body=self._function), self._seeding.loop():
+            while attempts.go_on():
+                self._attempt()
+                attempts.conclude()
+        result = attempts.position.history.results[attempts.position.here]
+        kind, rest = result[:1], result[1:]
+        if kind == _UNFIT:
+            raise driftsum.InvalidArgument(
+                f"record() keeps at most {_MOST_BYTES} bytes of plain tensors, NumPy arrays, "
+                f"numbers and strings, in dicts, lists and tuples. The function's result {rest}"
+            )
+        if kind == _INCOMPLETE:
+            raise driftsum.Incomplete(
+                f"the recorded function needs all replicas, and ranks {rest} have stayed out for "
+                "`timeout`. Catch driftsum.Incomplete in that function to go on at once",
+                ranks=json.loads(rest),
+            )
+        return unpickle(rest.encode("latin-1")) if result else None
+
+    def _attempt(self) -> None:
+        attempts, undo = self._attempts, None
+        try:
+            with attempts.enter() as attempt:
+                is_late = time.monotonic() > (self._deadline or math.inf)
+                bounds = attempts.join(needs_all=self._deadline is not None, is_late=is_late)
+                if bounds["needs_all"][1] and attempt.missing:
+                    self._need_all()
+                    if bounds["is_late"][1]:
+                        self._keep(_INCOMPLETE + json.dumps(attempt.missing))
+                    time.sleep(IDLE_S)
+                    return
+                undo = self._begin()
+                self._seeding.seed(RECORDS, attempts.updates.value)
+                self._keep(_first_of_all(attempts.position.world, _as_text(self._call())))
+                attempts.at_commit(self._seeding.keep_broadcast_seed)
+        finally:
+            if undo and not attempts.has_committed:
+                undo.restore()
+
+    def _call(self) -> Any:
+        attempts, policy = self._attempts, self._attempts.policy
+        policy.phase, policy.is_recording = Phase.BODY, True
+        try:
+            value = self._function()
+            self._fence()
+        except Exception as error:
+            if isinstance(error, driftsum.Incomplete) and policy.absent.intersection(error.ranks):
+                self._need_all()
+            elif not attempts.is_aborted:
+                raise
+            attempts.drop(error)
+            # Ranks in other groups may have got no error, and be in later calls.
+            raise driftsum.Aborted(repr(error)) from error
+        finally:
+            policy.phase, policy.is_recording = Phase.BARE, False
+        return value
+
+    def _need_all(self) -> None:
+        comm = self._attempts.comm
+        if self._deadline is None:
+            self._deadline = time.monotonic() + comm._native.timeout_s()
+            if comm.rank == self._attempts.present[0] * (comm.replica_size or 1):
+                logging.getLogger("driftsum").warning(
+                    "record() waits for ranks %s, since its function needs all replicas",
+                    sorted(self._attempts.policy.absent),
+                )
+
+    def _keep(self, result: str) -> None:
+        position = self._attempts.position
+        self._attempts.at_commit(
+            lambda: position.history.results.update({tuple(position.here): result})
         )
-    return unpickle(result[1:].encode("latin-1")) if result else None
+        self._attempts.at_commit(self._attempts.end_loop)
 
 
-def _result_of(function: Callable[[], Any], attempts: Attempts) -> str:
-    """As text, which is empty for None."""
-    try:
-        value = function()
-    except Exception as error:
-        if not attempts.is_aborted:
-            raise
-        attempts.drop(error)
-        return ""
+def _as_text(value: Any) -> str:
+    """It is empty for None."""
     if value is None:
         return ""
     try:
         torch.save(tree_map_only(torch.Tensor, _plain_copy, value), file := io.BytesIO())
         if len(data := file.getvalue()) > _MOST_BYTES:
-            return f"{_ERROR}has {len(data)} bytes"
+            return f"{_UNFIT}has {len(data)} bytes"
         unpickle(data)
     except Exception as error:
-        return f"{_ERROR}is of another kind: {error!r}"
+        return f"{_UNFIT}is of another kind: {error!r}"
     return _VALUE + data.decode("latin-1")
 
 

@@ -23,7 +23,7 @@ from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.registration import context
 from driftsum.torch._checkpoint.contents import Contents
 from driftsum.torch._checkpoint.folder import Folder
-from driftsum.torch._replica import layout, recording
+from driftsum.torch._replica import layout
 from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
@@ -33,6 +33,7 @@ from driftsum.torch._replica.guard import Guard
 from driftsum.torch._replica.healing import Healing
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.position import WAIT, position_in
+from driftsum.torch._replica.recording import Recording
 from driftsum.torch._replica.saving import Saving
 from driftsum.torch._replica.seeding import Seeding
 from driftsum.torch._replica.training import Commit, Training
@@ -240,7 +241,8 @@ class Replica:
 
         All ranks call it, and get the result of the first whose own is not None. The job keeps
         that. A replacement that comes later gets it without running the function, and so takes the
-        same way through the script. After a fault the function is run again, as a body is.
+        same way through the script. After a fault the function is run again, as a body is. If it
+        needs a replica that is out, as a gather does, the job waits for that, up to `timeout`.
 
         The result may hold tensors, which arrive on the CPU, NumPy arrays, numbers and strings, in
         dicts, lists and tuples.
@@ -248,9 +250,9 @@ class Replica:
         self._begin_loop()
         training = self._training
         with self._calling():
-            result = recording.record(
+            result = Recording(
                 self._attempts, self._seeding, training.begin, training.fence, function
-            )
+            ).result()
         return cast(_Result, result)
 
     def average_gradients(self) -> None:

@@ -36,6 +36,7 @@ class Saving:
         attempts, policy, iteration = self._attempts, self._attempts.policy, self._attempts.updates
         if not attempts.position.has_state:
             return False
+        self._contents.loops = attempts.position.past(attempts.number, iteration.value)
         phase, policy.phase = policy.phase, Phase.BETWEEN
         try:
             if phase is not Phase.BODY:
@@ -57,6 +58,7 @@ class Saving:
         if self._attempts.position.has_state:
             self._attempts.sharded.reshard()
             self._contents.load(folder)
+            self._attempts.position.resume(self._attempts.number, self._contents.loops)
             self._initial.are_spread = True
 
     def note_modes(self) -> None:
