@@ -55,11 +55,9 @@ def forgeries(job: Job, events: list[Event]) -> Iterator[Forgery]:
         "wrong sum",
         changed(events, "commit", "members", lambda old: old[1:]),
     )
-    yield (
-        "another step's array",
-        "wrong sum",
-        changed(events, "sent", "number", lambda old: old + 1),
-    )
+    send = history.sends[max(first.tickets)]
+    later = [it | {"number": it["number"] + 1} if it is send else it for it in events]
+    yield "another step's array", "wrong sum", later
     yield "a job that went back", "lost state", rival(job, events, first, start - 1e-5)
     if job.replica_size:
         mixed = changed(events, "commit", "shares", lambda old: [old[0] + 2, *old[1:]])
