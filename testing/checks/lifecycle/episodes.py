@@ -159,7 +159,6 @@ class Episodes:
         ranks = [it.rank for it in site.members if it.host in gone]
         has_spares = len(gone) <= job.spares
         has_enough = has_spares or job.can_commit_without(ranks)
-        # A plain job goes on only in its run, or else starts again.
         may_go_on = job.may_pass_over(len(gone))
         how = rng.choice(["power_cut"] * 3 + ["split", "resets", "pause"])
         if how == "power_cut":
@@ -173,8 +172,8 @@ class Episodes:
                 self.owe(f"{how} of {gone}", whole=has_spares, delay=job.give_up_after)
                 return None
             site.wait(HOST_TIMEOUT + 2)
-            if how == "power_cut" and job.replica_size:
-                site.evict(gone, asked=rng.choice(kept))
+            if how == "power_cut" and (job.replica_size or job.launcher):
+                site.evict(gone, asked=rng.choice([host for host in working if host not in gone]))
                 if has_enough:
                     self.owe(f"the eviction of {gone}", whole=has_spares)
         return None

@@ -48,7 +48,9 @@ def forgeries(job: Job, events: list[Event]) -> Iterator[Forgery]:
     calm = [commit for commit in history.commits if commit.seen < start]
 
     yield "a damaged sum", "wrong sum", changed(events, "commit", "tickets", lambda _: None)
-    twice = changed(events, "commit", "tickets", lambda old: [*old[:-1], 2 * old[-1]])
+    twice = changed(
+        events, "commit", "tickets", lambda old: [2 * it if it == max(old) else it for it in old]
+    )
     yield "an array counted twice", "wrong sum", twice
     yield (
         "an unreported member",

@@ -58,7 +58,8 @@ class Job:
 
     def may_pass_over(self, absent: int) -> bool:
         """Whether the rest may go on although so many silent hosts could be alive."""
-        if 2 * absent < self.places:
+        # The run itself can replace a minority. Without replacements, a new one must form.
+        if self.replacements and 2 * absent < self.places:
             return True
         too_few_to_change_a_view = absent < (self.places // 2 + 1) // 2 + 1
         return too_few_to_change_a_view and absent < self.hosts_to_commit()

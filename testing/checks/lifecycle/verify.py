@@ -252,16 +252,17 @@ def wrong_deaths(history: History) -> Findings:
             was_killed
             or has_hung(history, life, at)
             or lost_its_place(history, life)
-            or must_meet_a_spare(history, life)
+            or started_out_of_date(history, life)
         ):
             yield f"wrong kill: {life.name} on host {life.host} was killed for no reason"
 
 
-def must_meet_a_spare(history: History, life: Life) -> bool:
-    """Whether it was still starting, with the old address of a lower rank that has moved."""
+def started_out_of_date(history: History, life: Life) -> bool:
+    """Whether it was still starting, with an old run's number or a lower rank's old address."""
     lower = [it for it in history.lives.values() if it.rank < life.rank]
     has_moved = len({(it.rank, it.host) for it in lower}) > len({it.rank for it in lower})
-    return has_moved and not life.first("sent")
+    is_behind = any(it.run > life.run and it.born < life.gone for it in history.lives.values())
+    return (has_moved or is_behind) and not life.first("sent")
 
 
 def lost_its_place(history: History, life: Life) -> bool:
