@@ -1,5 +1,7 @@
 # Every promise, checked against records
 
+**Superseded in part:** [a later check](checking-whole-jobs.md#verdicts) has newer verdicts on lost hosts, spares and restarts. Many of the bugs that are named here have since been fixed, as their pages say.
+
 Someone who wrote none of the library checked [the list of promises](../docs/promises.md) against records of real processes under faults.
 In the kept workloads, with the first fixes in, **one record had a wrong sum**, whose cause is [since fixed](bug-queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code.
 Records show [a stall](#a-stall-that-is-left), [a seed with too many peers](bug-most-hosts-turn-to-one-after-faults.md), [a needless abort](bug-an-outsiders-wait-aborts-an-attempt.md)
