@@ -48,18 +48,18 @@ def forgeries(job: Job, events: list[Event]) -> Iterator[Forgery]:
     calm = [commit for commit in history.commits if commit.seen < start]
 
     yield "a damaged sum", "wrong sum", changed(events, "commit", "tickets", lambda _: None)
-    twice = changed(events, "commit", "tickets", lambda old: [*old[:-1], 2 * old[-1]])
+    twice = changed(
+        events, "commit", "tickets", lambda old: [2 * it if it == max(old) else it for it in old]
+    )
     yield "an array counted twice", "wrong sum", twice
     yield (
         "an unreported member",
         "wrong sum",
         changed(events, "commit", "members", lambda old: old[1:]),
     )
-    yield (
-        "another step's array",
-        "wrong sum",
-        changed(events, "sent", "number", lambda old: old + 1),
-    )
+    send = history.sends[max(first.tickets)]
+    later = [it | {"number": it["number"] + 1} if it is send else it for it in events]
+    yield "another step's array", "wrong sum", later
     yield "a job that went back", "lost state", rival(job, events, first, start - 1e-5)
     if job.replica_size:
         mixed = changed(events, "commit", "shares", lambda old: [old[0] + 2, *old[1:]])
