@@ -60,3 +60,6 @@ Of the first 60 seeds of `outages`, 58 passed. The bugs in the code were all in 
 - A dead spare counts as absent until it is evicted, since it might have taken a place unseen. Four hosts allow one absent, so a dead spare and a dead host together stop a formation. View changes are not affected.
 - Without launchers, a replacement at another address proves nothing of the last agent, so the operator has to evict that.
 - The root holds every offer, and plans again at each change. That was not measured above the simulator's sizes.
+- A host whose place a spare has taken keeps its ranks until a later commit. So a job that is stalled for another place can't use it.
+- A rank that is paused or cut off until its job has finished now waits for `timeout`. An earlier check wanted its error within seconds, which rested on taking refused connections for the job's end.
+  A firewall round a live job gives the same signs, so that deadline went with the others.
