@@ -1,7 +1,7 @@
 //! The agent's end of the socket to its launcher: see [`driftsum_ipc::launcher`]. The node decides what the launcher should
 //! do. This passes that on, and gives the node the one thing that only the launcher sees: how each rank has exited.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::io::ErrorKind::{BrokenPipe, UnexpectedEof};
 use std::os::fd::OwnedFd;
@@ -11,7 +11,7 @@ use driftsum_ipc::auth::Hello;
 use driftsum_ipc::launcher::{self, Briefing, FromLauncher, Report, ToLauncher};
 use driftsum_ipc::{Options, Receiver, Sender};
 use driftsum_protocol::local::{Notice, Request};
-use driftsum_protocol::{Duty, Fate, Fault, Launch, Node, Rank, Time, Verdict};
+use driftsum_protocol::{Duty, Fate, Fault, Launch, Node, Rank, Step, Time, Verdict, iteration};
 
 use crate::memory::{Buffer, HostMemory, Input};
 use crate::poller::{Interest, Poller, Source};
@@ -29,6 +29,18 @@ pub enum Reception {
     HungUp,
 }
 
+/// How far a rank's processes have come.
+#[derive(Default)]
+struct Progress {
+    /// The count of commits that its last attempt would lead to, and that of the last commit it was in.
+    attempted: Step,
+    committed: Step,
+    /// A process has failed since that commit.
+    has_failed: bool,
+    /// See [`Report::too_late`].
+    is_too_late: bool,
+}
+
 pub struct Launcher {
     sender: Sender,
     receiver: Receiver,
@@ -44,6 +56,7 @@ pub struct Launcher {
     fates: Vec<(Rank, Fate)>,
     has_served: bool,
     joined: BTreeSet<Rank>,
+    progress: BTreeMap<Rank, Progress>,
     tied_replica_size: Option<u32>,
     replica_size: Option<u32>,
     /// The ranks whose last word was `Closing`, and those of them that have since failed.
@@ -91,6 +104,7 @@ impl Launcher {
             fates: Vec::new(),
             has_served: false,
             joined: BTreeSet::new(),
+            progress: BTreeMap::new(),
             tied_replica_size: None,
             replica_size: None,
             closing: BTreeSet::new(),
@@ -147,9 +161,25 @@ impl Launcher {
     }
 
     pub fn handle_notice(&mut self, rank: Rank, notice: &Notice<Buffer>) {
-        if let Notice::Ready { .. } = notice {
-            self.joined.insert(rank);
-            self.is_urgent = true;
+        match notice {
+            Notice::Ready { .. } => {
+                self.joined.insert(rank);
+                self.is_urgent = true;
+            }
+            Notice::Iteration(iteration::Notice::Entered(entry)) => {
+                self.progress.entry(rank).or_default().attempted = entry.to.count
+            }
+            Notice::Iteration(iteration::Notice::Committed) => {
+                let progress = self.progress.entry(rank).or_default();
+                (progress.committed, progress.has_failed) = (progress.attempted, false);
+            }
+            Notice::Iteration(iteration::Notice::Denied(Fault::Finished { committed })) => {
+                if let Some(progress) = self.progress.get_mut(&rank) {
+                    progress.is_too_late = progress.has_failed && progress.committed >= *committed;
+                    self.is_urgent |= progress.is_too_late;
+                }
+            }
+            _ => {}
         }
     }
 
@@ -220,6 +250,7 @@ impl Launcher {
         succeeded: bool,
     ) -> Fate {
         self.joined.remove(&rank);
+        self.progress.entry(rank).or_default().has_failed |= !succeeded;
         if self.closing.remove(&rank) && !succeeded {
             if self.is_superseded {
                 node.handle_rank_exited(now, rank, true);
@@ -245,7 +276,8 @@ impl Launcher {
             && old.duty() != new.duty()
         {
             (self.has_served, self.tied_replica_size, self.is_superseded) = (false, None, false);
-            (self.joined, self.closing, self.failed_after_closing) = Default::default();
+            (self.joined, self.progress, self.closing, self.failed_after_closing) =
+                Default::default();
         }
         // At half of `timeout`, the ranks that wait have time left to see the replacement start.
         let limit = self.hang_timeout.unwrap_or(self.timeout / 2);
@@ -256,6 +288,7 @@ impl Launcher {
             run: node.run_number(),
             has_served: self.has_served,
             joined: self.joined.iter().copied().collect(),
+            too_late: self.progress.iter().filter(|it| it.1.is_too_late).map(|it| *it.0).collect(),
             tied_replica_size: self.tied_replica_size,
         };
         if report != self.sent {

@@ -117,6 +117,8 @@ pub struct Report {
     pub has_served: bool,
     /// The local ranks that are in the job.
     pub joined: Ranks,
+    /// Those of them that replace a process which failed after the job's last commit, and came too late to take the state.
+    pub too_late: Ranks,
     /// The size of a replica, if its ranks also wait for each other in another library.
     pub tied_replica_size: Option<u32>,
 }

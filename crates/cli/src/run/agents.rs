@@ -42,8 +42,12 @@ pub enum Event {
     /// The agents want other ranks, or the same with other peers.
     Assigned(Assignment),
     Fate(Rank, Fate),
-    /// These ranks are in the job of this name.
-    Joined(String, driftsum_protocol::Ranks),
+    /// These ranks are in the job of this name. See [`Report::too_late`] for the others.
+    Joined {
+        job: String,
+        ranks: driftsum_protocol::Ranks,
+        too_late: driftsum_protocol::Ranks,
+    },
     /// An agent has come that knows of no exit so far. With `is_next_job`, a rank has started it for another job.
     Briefed {
         is_next_job: bool,
@@ -366,7 +370,11 @@ impl Agents {
         {
             self.follow(index, new);
         }
-        self.events.push_back(Event::Joined(job.clone(), report.joined));
+        self.events.push_back(Event::Joined {
+            job: job.clone(),
+            ranks: report.joined,
+            too_late: report.too_late,
+        });
         self.has_lost_touch &= report.run.is_none();
         self.next_record = orders.record.for_next_job();
         let ending = match &orders.verdict {

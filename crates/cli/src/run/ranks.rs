@@ -40,6 +40,8 @@ struct Process {
     lifeline: Lifeline,
     /// The names of the jobs that it has been in.
     jobs: BTreeSet<String>,
+    /// See [`Report::too_late`].
+    is_too_late: bool,
     /// When it was asked for its stack, if it has been hung ever since.
     hung_since: Option<Instant>,
     /// It is to be killed for another rank's sake, as soon as it has no last copy of a shard.
@@ -65,7 +67,7 @@ struct Rank {
     state: State,
     /// The exit status of each of the rank's processes, oldest first.
     exits: Vec<ExitStatus>,
-    /// How the last process that was in a job has failed. A later one that joins none doesn't make up for that.
+    /// How the last process that was in a job has failed. A later one that takes part in none doesn't make up for that.
     failure_in_job: Option<ExitStatus>,
     budget: Budget,
     /// The last exit was not the rank's own fault.
@@ -229,7 +231,14 @@ impl Ranks {
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let (lifeline, jobs) = (Lifeline::attach(&mut command)?, BTreeSet::new());
-        Ok(Process { child: command.spawn()?, lifeline, jobs, hung_since: None, is_doomed: false })
+        Ok(Process {
+            child: command.spawn()?,
+            lifeline,
+            jobs,
+            is_too_late: false,
+            hung_since: None,
+            is_doomed: false,
+        })
     }
 
     /// If this was a rank's process, and the rank might be started again, returns its number. [`Ranks::settle`] must follow.
@@ -238,8 +247,9 @@ impl Ranks {
         let rank = self.ranks.iter_mut().find(|rank| rank.process().is_some_and(is_it))?;
         let process = rank.process()?;
         process.lifeline.handle_exit(&process.child, status);
+        let took_part = rank.has_joined() && !process.is_too_late;
         rank.is_excused = process.is_doomed;
-        if rank.has_joined() {
+        if took_part {
             rank.failure_in_job = Some(status).filter(|it| !it.success());
         }
         rank.exits.push(status);
@@ -307,10 +317,11 @@ impl Ranks {
         }
     }
 
-    pub fn handle_joined(&mut self, job: &str, joined: &Numbers) {
+    pub fn handle_joined(&mut self, job: &str, joined: &Numbers, too_late: &Numbers) {
         for rank in self.ranks.iter_mut().filter(|it| joined.0.contains(&it.number)) {
             if let State::Running(process) = &mut rank.state {
                 process.jobs.insert(job.to_owned());
+                process.is_too_late = too_late.0.contains(&rank.number);
             }
         }
     }
