@@ -49,3 +49,10 @@ That is tested only with a CPU generator in the GPU's place (`tests/replica/test
 ## `Module.to`
 `parameter.grad` was the bucket's own view, and `to()` gives that very tensor new storage. From then on the bucket was summed without the gradient, for up to 200 iterations.
 Each parameter now gets an alias, and the buckets are laid out again if a parameter's type, device or strides change. `tests/replica/test_conversions.py` tries ten such changes in three places.
+
+## What a first user found
+- **A checkpoint lacked the history.** A resumed script ran its past evaluations again on one set of weights, stopped early, and exited with 0. A checkpoint now has the loops that ended before its last update, and their results.
+  One that `stop()` ended at that very iteration goes on, since stop, save and resume is how a job handles pre-emption.
+- **A gather was refused in `record`,** as in a body. Now the job waits for the replica that is out, and runs the function again.
+- **A batch norm's statistics were each replica's own,** so a moving average in `state`, which copies them, raised `Diverged` with no fault. They are now the first present replica's after each body, at the cost of one small broadcast.
+  Other buffers are left alone: a cache may have another shape in each replica, and a queue of samples is meant to differ.

@@ -317,6 +317,20 @@ def test_a_parameter_that_backward_feeds_and_update_changes_is_refused(launch):
     assert [at for at, it in enumerate(refusals(launch, scripts)) if PARAMETER not in it] == []
 
 
+def test_a_second_optimizer_must_be_in_state_if_ranks_may_be_replaced(launch, monkeypatch):
+    monkeypatch.setenv("TORCHELASTIC_MAX_RESTARTS", "1")
+    scripts = [
+        lambda it: with_two(it, optim.Adam([it.bias]), []),
+        a_second_optimizer_in_state,
+        a_second_optimizer_inside_a_part_of_state,
+        a_second_optimizer_without_state,
+        a_copy_that_is_stepped_for_its_parameter,
+        a_probe_that_is_trained_to_evaluate,
+    ]
+    outside, *right = refusals(launch, scripts)
+    assert "second optimizer (Adam)" in outside and right == [""] * 5
+
+
 def test_right_scripts_with_parameters_outside_the_model_run(launch):
     scripts = [
         a_parameter_of_a_module_in_state,

@@ -144,6 +144,28 @@ def test_a_kill_changes_nothing(launch, tmp_path, script):
     assert not assert_same_with_kills(launch, tmp_path, script, [(1, "body 4")]).errors
 
 
+@pytest.mark.parametrize("victim", [0, 1])
+@pytest.mark.parametrize("is_ddp", [False, True])
+def test_a_batch_norms_statistics_are_alike_in_all_replicas(launch, tmp_path, is_ddp, victim):
+    """So a moving average may copy them, and an evaluation is an undisturbed run's."""
+
+    def script():
+        def update():
+            optimizer.step()
+            average.update_parameters(inner)
+
+        torch.manual_seed(0)
+        inner = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8))
+        model = nn.parallel.DistributedDataParallel(inner) if is_ddp else inner
+        average, optimizer = optim.swa_utils.AveragedModel(inner), optim.SGD(model.parameters())
+        replica = Replica(model, optimizer, update=update, state=[average])
+        replica.run(6, lambda i: learn(model, i))
+        return finish(replica, inner, average), inner[1].running_mean.tolist()
+
+    outcome = assert_same_with_kills(launch, tmp_path, script, [(victim, "body 4")])
+    assert outcome.results[0] == outcome.results[1] and any(outcome.results[0][1])
+
+
 def test_hsdp_with_accumulation_an_average_and_checkpoints(launch, tmp_path):
     def script():
         torch.manual_seed(0)

@@ -8,6 +8,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
+from torch.nn.modules.batchnorm import _NormBase
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
@@ -45,6 +46,7 @@ class Body:
         self._bucket_bytes = bucket_bytes
         size = context.comm.replica_size or 1
         self._shares_buffers = self._take_over_ddp(size)
+        self._norms = [it for it in model.modules() if isinstance(it, _NormBase) and len(peers) > 1]
         parameters = list(model.parameters())
         averaged = [it for it in parameters if not layout.spans_replicas(it, size)]
         self._clearing, self._replays = Clearing(model), Replays(averaged)
@@ -84,6 +86,7 @@ class Body:
                 if is_whole():
                     self._counted.end()
                 self.gradients.finish()
+                self._copy_from_first_replica(self._running_statistics())
                 self._context.fence()
         finally:
             self.gradients.end()
@@ -102,6 +105,13 @@ class Body:
                 undo.keep_buffers()
         elif self._shares_buffers:
             self._copy_from_first_replica(model.buffers())
+
+    def _running_statistics(self) -> list[Tensor]:
+        """No gradient depends on them, but evaluations and copies in `state` do.
+
+        Other buffers stay each replica's own, since they may be caches of any shape.
+        """
+        return [it for norm in self._norms for it in norm.buffers(recurse=False)]
 
     def _copy_from_first_replica(self, tensors: Iterable[Tensor]) -> bool:
         """False after an abort. Each tensor then holds some replica's value until the next try."""

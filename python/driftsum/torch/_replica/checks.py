@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from torch import nn
 from torch.optim import Optimizer
 
+from driftsum import ConfigError
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.guard import Guard
 from driftsum.torch._replica.habits import Habits
@@ -32,7 +33,7 @@ class Checks:
         check_loader: bool,
     ) -> None:
         self._attempts, self._guard, self._shared = attempts, guard, shared
-        self._check_loader = check_loader
+        self._optimizer, self._check_loader = optimizer, check_loader
         stepped = update.schedulers if isinstance(update, DefaultUpdate) else []
         self.habits = Habits(model, optimizer, state, attempts.policy, stepped, check_loader)
         self.inputs = Inputs(attempts, model)
@@ -83,3 +84,14 @@ class Checks:
             self._guard.try_heal(self._shared)
         if self._trained:
             self._trained.check_update()
+            self._check_carried(self._trained.new_optimizers)
+
+    def _check_carried(self, optimizers: list[Optimizer]) -> None:
+        if not may_heal(self._attempts.comm, self._attempts.policy):
+            return
+        for it in optimizers:
+            if it is not self._optimizer and not self._guard.carries(it):
+                raise ConfigError(
+                    f"`update` steps a second optimizer ({type(it).__name__}), whose state a "
+                    "replacement would lack. Pass it in Replica's `state`"
+                )

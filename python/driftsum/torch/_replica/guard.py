@@ -3,8 +3,9 @@
 import contextlib
 from collections.abc import Iterator, Sequence
 
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.utils._pytree import tree_leaves
 
 import driftsum
 from driftsum.torch._state import digest
@@ -15,7 +16,7 @@ from driftsum.torch._state.digest import Facts
 class Guard:
     """Knows what all replicas must share: parameters, the optimizer, and the user's `state`.
 
-    Buffers are each replica's own, as the running means of a batch norm are.
+    Buffers aren't among those, since most are each replica's own.
     """
 
     def __init__(
@@ -61,6 +62,13 @@ class Guard:
                 f"a replacement would get another state: {name} is ({before.get(name)}), but "
                 f"after saving and loading ({after.get(name)})"
             )
+
+    def carries(self, optimizer: Optimizer) -> bool:
+        """Whether a heal would bring this one's state. A wrapper may save copies of its tensors."""
+        tensors = tree_leaves(list(optimizer.state.values()))
+        digests = {digest.digest(it) for it in tensors if isinstance(it, Tensor)}
+        facts = self._own_facts().values() if digests else ()
+        return digests <= {it.rpartition("digest ")[2] for it in facts}
 
     @contextlib.contextmanager
     def keeping_weights(self) -> Iterator[None]:

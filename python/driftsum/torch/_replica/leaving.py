@@ -131,7 +131,10 @@ class Leaving:
 
     def _refuse(self) -> Exception:
         if self._stance is _Stance.HAS_LEFT:
-            text = "this rank has left a loop early, and others have stayed"
+            text = (
+                "this rank has left a loop early, and others have stayed. To try a body again "
+                "after an error of this rank's own, use replica.run()"
+            )
         else:
             text = (
                 "this rank has left its loop from a body that a fault had aborted, perhaps because "

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import weakref
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -48,6 +49,9 @@ class TrainedOutsiders:
         self._attempts, self._state = attempts, state
         self._fed: dict[Tensor, str] = {}
         self._stepped, self._unfed = set[int](), set[int]()
+        self._optimizers = weakref.WeakSet[Optimizer]()
+        self.new_optimizers: list[Optimizer] = []
+        """Those that the last update has stepped for the first time."""
 
     @contextlib.contextmanager
     def body(self, is_watched: bool) -> Iterator[None]:
@@ -71,12 +75,16 @@ class TrainedOutsiders:
 
     def update(self) -> RemovableHandle:
         def note(optimizer: Optimizer, *_: object) -> None:
+            if optimizer not in self._optimizers:
+                self._optimizers.add(optimizer)
+                self.new_optimizers.append(optimizer)
             new = [it for it in parameters_of(optimizer) if id(it) not in self._stepped]
             self._stepped.update(id(it) for it in new if it.grad is not None)
             if late := [it for it in new if it.grad is not None and id(it) in self._unfed]:
                 self._note_fed(late)
             self._unfed.update(map(id, new))
 
+        self.new_optimizers = []
         return register_optimizer_step_pre_hook(note)
 
     def _note_fed(self, parameters: list[Tensor]) -> None:
