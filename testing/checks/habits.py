@@ -274,7 +274,7 @@ def was_harmed(job: dict, events: list[dict], error: dict) -> bool:
 
 
 def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
-    commits, batches = defaultdict(list), {}
+    commits, batches, failed_gathers = defaultdict(list), {}, Counter()
     for it in events:
         if it["event"] == "commit":
             commits[it["key"]].append(it)
@@ -290,6 +290,11 @@ def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
             owed = [[it["place"], it["number"], "x" * rank] for rank in range(len(shares))]
             if it["objects"] not in ([], owed):
                 yield f"objects from another place, or another rank: {it}"
+            # Only a fault between the two calls can fail a gather that follows a mean of all.
+            if it["place"] == "commit" and all(shares) and not it["objects"]:
+                failed_gathers[it["rank"]] += 1
+    if max(failed_gathers.values(), default=0) > sum(it["event"] == "fault" for it in events):
+        yield f"gathers fail while every replica is present: {failed_gathers}"
     if sorted(commits) != list(range(len(commits))):
         yield "an iteration was skipped"
         return

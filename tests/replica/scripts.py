@@ -92,7 +92,7 @@ def run(launch, folder: Path, script, ranks=2, kills=(), restarts=2, **settings)
                 job._ranks[rank] = job.spawn(job[rank].settings)
                 start(rank)
     job.destroy()
-    assert not kills or list(folder.glob("killed *")), "no kill came"
+    assert len(list(folder.glob("killed *"))) == len(kills), ("a kill never came", kills)
     return Outcome(results, _lines(folder, "errors"), _lines(folder, "points"))
 
 
