@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from launched import RANK, hosts, program, run, send  # noqa: F401
+from launched import RANK, having, hosts, program, run, send  # noqa: F401
 
 # Rank 0 leaves the first run after three iterations. While "hold" exists, the rest make no fourth.
 LEAVES = RANK.replace(
@@ -123,3 +123,28 @@ def test_a_job_that_fails_after_closing_is_not_trained_again_if_an_early_rank_ne
     """
     code, output = run(tmp_path, "-n2 --restart-job --max-restarts=1 --host-timeout=4s", script)
     assert code and output.count("began at 0") == 1, output
+
+
+def test_the_job_outlives_all_of_its_agents_after_an_early_finish(hosts):  # noqa: F811
+    job = hosts(3, "--restart", program=LEAVES, replica_size=1, max_missing=1)
+    assert job.exit_codes(0) == [0]
+    job.until_again(1, "run 0 has 2 ranks")
+    agents = set(having("cmdline", b"\0agent\0")) & {*job.processes(1), *job.processes(2)}
+    assert len(agents) == 2
+    send(agents, signal.SIGSTOP)
+    send(agents, signal.SIGKILL)
+    for _ in range(10):
+        job.until_again(1, "run 0 has 2 ranks")
+    job.finish(1, 2)
+
+
+def test_a_spare_does_not_fail_because_most_hosts_have_finished_early(hosts):  # noqa: F811
+    script = """
+        with driftsum.init() as comm:
+            train(comm, 3 if comm.rank < 3 else 300, lambda it: time.sleep(0.05))
+    """
+    settings = {"replica_size": 1, "max_missing": 3, "timeout": "10s", "patience": "2s"}
+    options = ("--restart", "--spares=1", "--host-timeout=3s")
+    job = hosts(5, *options, program=program(script), **settings)
+    assert job.exit_codes() == [0] * 5, job.logs()
+    assert "takes rank" not in job.logs()

@@ -154,6 +154,75 @@ def test_another_name_stays_out_of_a_job_that_lacks_a_host_and_its_own_repairs_i
     assert (sums(first[0], repaired), sums(second)) == ({"2"}, set())
 
 
+# It makes five sums. Then it writes its model, for as long as the file "hold RANK" exists.
+SHORT_RANK = """
+import os, time, numpy, driftsum
+print("is starting")
+with driftsum.init() as comm:
+    for _ in range(5):
+        array = numpy.full(1, float(os.environ["VALUE"]))
+        if comm.replica_size:
+            with comm.iteration(lambda: None):
+                comm.all_reduce(array)
+        else:
+            comm.all_reduce(array)
+        print(f"got {array[0]:.0f}.")
+    while os.path.exists(f"hold {comm.rank}"):
+        time.sleep(0.05)
+"""
+
+
+def use_fixed_ports(cluster: Cluster) -> None:
+    lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(free_ports(2))]
+    (cluster.folder / "hosts").write_text("".join(lines))
+
+
+@pytest.mark.parametrize("option", ["", "--restart"])
+def test_one_command_twice_in_turn(cluster, option):
+    """Host 1 goes on to the second launch while host 0 is still writing the first one's model."""
+
+    def start(host, name, value):
+        line = f"driftsum run --hostfile hosts --host-index {host} {option} -- python rank.py"
+        size = {"DRIFTSUM_REPLICA_SIZE": "1"} if option else {}
+        return cluster.type(line, DRIFTSUM_JOB=name, VALUE=value, **size)
+
+    # Only a launcher that restarts ranks waits for the last launch's port.
+    if option:
+        use_fixed_ports(cluster)
+    (cluster.folder / "rank.py").write_text(SHORT_RANK)
+    (hold := cluster.folder / "hold 0").touch()
+    first = [start(host, "a", "1") for host in range(2)]
+    assert first[1].wait(LIMIT_S) == 0, first[1].log()
+    second = [start(1, "b", "100")]
+    # An agent itself waits only 5 s for its port.
+    with pytest.raises(subprocess.TimeoutExpired):
+        second[0].wait(8)
+    hold.unlink()
+    assert first[0].wait(LIMIT_S) == 0, first[0].log()
+    second.append(start(0, "b", "100"))
+    cluster.finish(second)
+    assert [it.log().count("got 2.") for it in first] == [5, 5]
+    assert [it.log().count("got 200.") for it in second] == [5, 5]
+
+
+def test_a_drained_host_comes_back_though_its_rank_has_exited_with_0(cluster):
+    (cluster.folder / "rank.py").write_text("""if True:
+        import signal, sys, time, driftsum
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+        with driftsum.init() as comm:
+            print("joined late" if comm.joined_late else "has joined")
+            time.sleep(3600)
+    """)
+    use_fixed_ports(cluster)
+    line = "DRIFTSUM_JOB=a driftsum run --hostfile hosts --host-index %d -- python rank.py"
+    launchers = [cluster.type(line % host) for host in range(2)]
+    for launcher in launchers:
+        launcher.until("has joined")
+    launchers[1].terminate()
+    assert launchers[1].wait(LIMIT_S) == 143
+    cluster.type(line % 1).until("joined late")
+
+
 def test_a_second_launcher_of_one_launch_is_refused_before_any_rank_starts(cluster):
     first = cluster.start(0, DRIFTSUM_JOB="a")
     first.until("is starting")

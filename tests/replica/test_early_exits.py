@@ -9,7 +9,7 @@ torch = pytest.importorskip("torch")
 
 from harness import HANG_SECONDS  # noqa: E402
 from test_replacements import assert_as_undisturbed, learn, linear  # noqa: E402
-from torch_jobs import die, started, state_of  # noqa: E402
+from torch_jobs import die, replace, started, state_of  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
@@ -164,3 +164,29 @@ def test_ranks_in_different_loops_commit_nothing(launch):
         return replica.iteration
 
     assert started(launch, [[0], [1]]).run(script) == [0, 0]
+
+
+def test_a_replacement_that_skips_a_loop_which_only_an_error_led_to_is_refused(launch):
+    """It has not had the error. It must not take its untrained model for the job's."""
+
+    def script(_):
+        model, has_failed = linear(), False
+        replica = Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+        try:
+            for iteration in replica.iterations(5):
+                if iteration == 2:
+                    raise Converged
+                learn(model, iteration)
+        except Converged:
+            has_failed = True
+        for iteration in replica.iterations(5) if has_failed else ():
+            if iteration == 3:
+                die(1)
+            learn(model, iteration, target=1.0)
+        return replica.wait_for_all(HANG_SECONDS)
+
+    job = started(launch, [[0], [1]])
+    job.start(script)
+    replace(job, 1)
+    job[1].start(script)
+    job[1].error(driftsum.ConfigError, "never was there")

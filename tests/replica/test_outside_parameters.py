@@ -1,7 +1,9 @@
 """`update` may not train a parameter that no heal brings. Right scripts that look alike run."""
 
 import copy
+import gc
 import itertools
+import weakref
 
 import pytest
 
@@ -74,6 +76,42 @@ def with_a_sharded_teacher(model):
     teacher, optimizer = sharded(), optim.SGD(model.parameters())
     Replica(model, optimizer, update=optimizer.step).run(3, body)
     teacher.to("cpu")
+
+
+def with_a_teacher_that_is_swapped_and_deleted(model):
+    """No check may spoil its hooks, or keep it alive."""
+
+    def body(iteration):
+        if iteration == 3:
+            for it in teachers[0].parameters():
+                torch.utils.swap_tensors(it, nn.Parameter(it.detach().clone()))
+            teachers[0].bias.register_post_accumulate_grad_hook(heard.append)
+            teachers[0].bias.sum().backward()
+            assert heard.pop() is teachers[0].bias
+        if iteration == 6:
+            weight = weakref.ref(teachers.pop().weight)
+            gc.collect()
+            assert weight() is None
+        with torch.no_grad():
+            target = sum(it(batch(iteration, 0)) for it in teachers)
+        (model(batch(iteration, 0)) - target).sum().backward()
+
+    heard, teachers, optimizer = [], [nn.Linear(8, 1)], optim.SGD(model.parameters())
+    Replica(model, optimizer, update=optimizer.step).run(7, body)
+
+
+def with_a_second_replica(model):
+    """Each body gives both models gradients. Where no rank is healed, they may train by turns."""
+
+    def body(iteration):
+        critic(model(batch(iteration, 0))).sum().backward()
+
+    critic = nn.Linear(1, 1)
+    pairs = [(it, optim.Adam(it.parameters())) for it in (model, critic)]
+    replicas = [Replica(it, optimizer, update=optimizer.step) for it, optimizer in pairs]
+    for count in range(1, 8):
+        for replica in replicas:
+            replica.run(count, body)
 
 
 def with_a_padded_master(change, is_fed_by_backward=False):
@@ -342,6 +380,8 @@ def test_right_scripts_with_parameters_outside_the_model_run(launch):
         a_probe_that_is_trained_to_evaluate,
         with_masters,
         with_a_sharded_teacher,
+        with_a_teacher_that_is_swapped_and_deleted,
+        with_a_second_replica,
         lambda it: with_masters(it, is_flat=True),
         lambda it: with_masters(it, copies_in_body=False),
         lambda _: with_a_padded_master(nn.functional.hardtanh),
