@@ -433,3 +433,45 @@ The reader wrote no library code, and ran the changed tests unless a row says ot
 | So two tests of that addition are now expected to fail, and that of a sharded donor loses its mark | Agreed | The last checks the value too, but evaluates only in the donor's replica. With every replica evaluating, the job [still stalls](bug-a-rank-that-returns-after-a-break-stalls-the-job.md). |
 | The mark is off a trained table that passes for a copy | Refused | Its test passed, but the fix refused some of the reader's 96 right scripts. [It was dropped](bug-only-a-tables-first-values-are-compared.md), and the mark stays. |
 | Three commits changed imports of tests, or the description of `hoarders`, along with their fixes | Agreed, after the fact | None. |
+
+## Second readings after 2e0c33d
+
+These cover the contract, formations and the check for corruption. **Every reading was made after its commit had landed.** The reader wrote no library code.
+It compared every Python test and helper, and every Rust test, of 2e0c33d with today's by name and body, and read the differences of the checkers and promises. It ran only the tests that it
+restored. It did not run the mutations, and took the late updates' tests, whose mechanism is gone, by their names. A star marks a commit whose title should have asked for a reader, and didn't.
+
+### Objections
+
+| commit | objection | what came of it |
+|---|---|---|
+| 60e14bd Bring membership's tests up to formations | A pause of 500 s became one of 50 s, and an open test grew wider. The test was right: a minute's silence had come to end a plain job without launchers. | The behaviour is back, and so is the limit (7f75713 Test a plain job's long pause as strictly as before). The rest is agreed. |
+| 2cacb3f Check formations, spares and launchers in the simulator | Launchers were mixed into 40% of the pinned seeds, which then ran other cases. A plain job could start again with no cause. | Both mended by b3715e6 Demand a cause before a plain job starts again. |
+| 4575f3e Let the simulated operator wait, and count the slots of spares | Any refusal with `StateLost` passed if there were launchers. | Mended by b3715e6. |
+| c5d4ead Accept a finish that no view records, if a rank of each shard has left | One early finisher excused "finished" at any later time. | Mended by b3715e6. Soon after, the simulator found a false "finished" that lost the state (8f818c5). |
+| de98f15 Test Replica by its contract | A second optimizer outside `state` was refused in the first iteration. Now the job ran until its first kill, and ended in `Diverged`. One rank that opened its `for` loop again after an error of its own was told to use `stop()`, which doesn't help. | The optimizer is refused again. The error now advises `run`, which is also an upgrade step. |
+| | Tests of lasting outcomes went with their mechanisms: wrapped and zipped loops that are right, an attempt that is aborted after its vote, a teacher that is swapped and deleted, two `Replica`s by turns, and a replacement that skips a loop. | Written again, and they pass. The other deletions are agreed. |
+| a984f88 Test launches by their names | Two outcomes last: one command twice in turn, and a drained host that comes back. | Written again. They pass, but for two cases. Under `--restart`, which the old test lacked, draining one of a plain job's two hosts starts all ranks again. With fixed ports and no `--restart`, the second launch gets "port is in use" where it waited. Both are upgrade steps. |
+| c3bca3e Rebuild the launcher round one socket to its agent | The simulator gives early finishers no launchers, and nothing ran spares of different sizes on real processes, so some of the gossip's tests had no heir. | Three are written on real processes, and pass. |
+| \*3ff1dbc Decide a break after an abort, and keep Replica's hooks from recompiling a model | "Every planned kill came" became "some kill came". Two mistakes that last one iteration left the list of refusals. | The first is strict again. The second is agreed: a check may miss a mistake. |
+| 72ffd95 Expect an error where a gather gave copies | The check passed if every gather failed. | It now allows a failure among all replicas only once for each fault. |
+
+### Agreed
+
+| commit | remark |
+|---|---|
+| b711354 Test the wait for a vote and closing by their new rules; f82948d Keep the tests of failing after a close as they were | The outcomes are stricter: the state may no longer be lost. Two losses have upgrade steps: a wait between `close()` and the exit, and `close()` in `finally` under a shell loop. |
+| e4bedb4 Judge a failing Rust rank by what its peer is told; f62cad3 Fit two workloads to a vote that asks for an abort; 4845149 Let a withdrawn vote that commits run its update in the model | Only an iteration's first try is disturbed now. A test of its own has a rank that is always late. |
+| 7d5de3a Expect state to outlive its agents in the tests of ranks; 23c953d Expect no early verdict, and no loss with one survivor, in two workloads | Stricter on state, and later on errors, by design. **A rank that has voted, and wakes after its job has ended, now waits until it is stopped.** It used to get `NoQuorum`. |
+| 751e3e7 Test the launcher against lost hosts, hangs and its own troubles; 6b44033 Fit the launcher's tests to stalls and verdicts; 8a7befa Expect the launcher's new exit codes | No rank writes to the launcher's folder, and there are no datagrams to forge. A job whose silent hosts could commit now needs an operator, where spares started it again. |
+| e1cd724 Restate the launcher's promises; caaa5b7 Promise that a job outlives its run, in place of two deadlines; 70d580c Expect a rank whose values differ to be outvoted | P107 is weaker, as the contract says. The check of outvoting names the victim and the iteration. |
+| \*785e486 Describe formations, and argue that they are safe; \*3eab708 Say in the manual that state outlives agents and quorums; \*5b620a4, \*715a3a3 and \*8f641c3 (a line of safety.md each) | They state what is given up. |
+| 4022396 Follow the new verdicts in the simulator's checks; 07515c3 Allow no StateLost in the simulator while the newest state is whole | The second takes back the first one's excuse for hosts that have booted. |
+| b5d0ec1 Let the simulated launcher exit with its last rank; fe16e5e Refine the simulator's excuses under launchers; 2488aa3 Expect no progress of a view whose agents have left it for a plan; f40f430 Excuse three more ends in the simulator; 5523149 Catch four mutations that formations had made harmless | Each excuse checks its condition, and the deadline for recovery still holds. fe16e5e also raises `timeout` to three times `--host-timeout`, as the manual advises. |
+| b3715e6 Demand a cause before a plain job starts again; ac37950 Bound how many seeds go back, apart from how many lose their job | The shares are measured, not derived. `cuts` and `firewalls` now let some jobs start again, where almost none did. |
+| f4b277d Follow formations in the regression cases; bacf5e0 Let the cases without a quorum expect a formation; \*e94fe8d Add regression cases for formations; 8a96f46 Refresh the mutations, and add some for formations | Cases that could end without a quorum must now finish. |
+| \*75a08d5 Boot no host of a job that is known to be lost; \*ff71f7f Mend the check of whole jobs where it misread the documents; \*9a22c5e Let a plain job without launchers begin anew once all its ranks have died; \*3d008a7 Allow the restart of a starting rank whose peer has moved; \*27d3faa Mend the check where it misread a plain job's restart | The new check's own author, following the manual and the count of absent hosts. The excuse for a starting rank doesn't ask when its peer moved, but covers only one that has sent nothing. |
+| \*7a58f7d Forge an array that was summed, and not one of an aborted attempt; 424b6e0 Harm some whole jobs while their first run forms; cb678e4 Start each launcher of the check in a session of its own | They accept nothing new. |
+| 0698117 Flip the part of an input that the peer needs; \*d927883 Test a refused sum and a state that changes during a heal; 91b14cc Expect the CRC in an encrypted frame's length; 27887fa Let the fuzzer of a rank's messages go on after a wrong checksum | A merge kept 0698117's side of test_corruption.py, and dropped 7d5de3a's mending of the same two faults. It lost nothing. |
+| 59e312c Break out of loops with no barrier in the checkpoints' tests; 3f0163f Count the job's restarts in the metrics of a real job; bd732a4 Fork the ranks of PyTorch's tests from a warm process; 0a30fb3 Run the check of whole jobs with the other families | As strict, or more. |
+
+The other commits that take lines out of tests only move them, or follow a name. The reader's own two changes to checks only add conditions, and have had no other reader.
