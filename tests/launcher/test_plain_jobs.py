@@ -49,6 +49,17 @@ def test_spares_begin_no_job_beside_silent_hosts_that_may_be_going_on(hosts):  #
     job.until_again(2, "members [0, 1, 2]")
 
 
+def test_one_of_two_hosts_is_drained_and_comes_back_into_its_job(hosts):  # noqa: F811
+    """The other host is no quorum, so the job needs the drained host's agent to stay."""
+    job = hosts(2, "--restart", program=PLAIN)
+    job.until(0, "members [0, 1]")
+    job.launchers[1].terminate()
+    assert job.exit_codes(1) == [143]
+    job.boot(1)
+    job.until_again(1, "members [0, 1]")
+    assert "again" not in job.logs(), job.logs()
+
+
 # Its ranks meet at MASTER_ADDR, and none can be replaced alone.
 DDP = """
 import datetime, os, time, torch, torch.distributed as dist, driftsum.torch
