@@ -139,10 +139,15 @@ impl Iterations {
             - (end - self.base())
     }
 
-    /// How many attempts at this iteration some rank has asked to abort.
+    /// How many attempts at this iteration some rank has asked to abort. A withdrawal that came too late to stop the commit
+    /// before it counts too, since a view's report doesn't say which attempt an abort was for.
     pub fn given_up(&self, number: Step) -> usize {
         let attempts = self.attempts.range((number, 0)..(number + 1, 0));
-        attempts.filter(|(_, record)| record.given_up).count()
+        attempts
+            .map(|(_, record)| record)
+            .chain(self.last_commit())
+            .filter(|it| it.given_up)
+            .count()
     }
 
     pub fn reached(&mut self, cx: Context, rank: Rank, milestone: &Milestone) -> Verdict {

@@ -111,8 +111,15 @@ impl Runner {
         if absent >= to_commit.min(cluster.hosts_to_change_a_view()) {
             return self.world.view().is_some() && self.can_do_without_the_dead();
         }
-        let has_booted = |fault: &InjectedFault| {
-            matches!(fault, InjectedFault::KillHost { .. } | InjectedFault::Drain(_))
+        // A host also forgets if it loses both its agent and a rank.
+        let has_lost_a_rank = |host: Host| {
+            let is_its = |it: &InjectedFault| matches!(*it, InjectedFault::KillRank(rank) | InjectedFault::CloseRank(rank) if self.world.hosts_of(rank).any(|it| it == host));
+            !self.log.intervals(is_its).is_empty()
+        };
+        let has_booted = |fault: &InjectedFault| match *fault {
+            InjectedFault::KillHost { .. } | InjectedFault::Drain(_) => true,
+            InjectedFault::KillAgent(host) => has_lost_a_rank(host),
+            _ => false,
         };
         let is_sure = self.history.newest_lives(&self.world)
             && (self.log.intervals(has_booted).len() as u32) < to_commit;
