@@ -361,11 +361,13 @@ fn may_start_again(Facts { world, log }: Facts, record: &Record) -> bool {
         || silence >= settings.patience.mul_f64(0.75)
 }
 
-/// A pending vote for a state that has committed is as good as that state.
+/// A pending vote for a state that has committed is as good as that state, and its `update` will overwrite the one before.
 fn is_copy_of(iterations: &Iterations, name: StateName, rank: Rank, copy: Copy) -> bool {
     let folds = iterations.folds(name.count);
-    copy.vote == Some(name)
-        || copy.name == Some(name) && copy.state == folds[rank as usize % folds.len()]
+    match copy.vote.filter(|&vote| iterations.has(vote)) {
+        Some(committed) => committed == name,
+        None => copy.name == Some(name) && copy.state == folds[rank as usize % folds.len()],
+    }
 }
 
 /// Whether some fault has lately kept a living rank from making its offer.
