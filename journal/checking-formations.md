@@ -21,7 +21,8 @@ on forks and losses, and 503 got stuck, mostly since no launcher got any orders.
 
 ## What it found
 
-No seed gave a wrong sum, a fork or two runs that both commit.
+The sweeps came to over 100,000 seeds, on a protocol that was still changing. The last had 21,300 fresh ones, of which one failed, since the check counted a state
+that a running `update` was overwriting. That is short of the 200,000 that were wanted. No seed gave a wrong sum, a fork or two runs that both commit.
 
 | fault | how often | fix |
 |---|---|---|
@@ -37,6 +38,7 @@ No seed gave a wrong sum, a fork or two runs that both commit.
 | A plain job waited for ever for its run to recover, while a voter was bound by a plan whose other agents had died. | 1 in 1,500 of `consents` | After 3 s bound, its offer no longer counts as a vote. |
 | A spare stayed with its claim to a place whose host had returned, so another place stayed empty. | 1 in 8,000 | It chooses again. |
 | Without launchers, new agents kept leaving the formation of the one agent that remembered the job. | 1 in 8,000 | They stay until a voter answers. |
+| A spare on the smaller side of a split claimed a place, and the claim evicted a sound host once the split had healed. | 1 in 8,000 | Only a voter that hears a majority names vacant places. |
 | A host that was evicted while it was only cut off made the view change ten times a second. | by a mistake of the simulated operator | It refutes its death. |
 
 An independent check on real processes found the second, third and several others at the same time.
