@@ -258,8 +258,8 @@ def wrong_deaths(history: History) -> Findings:
 
 
 def started_out_of_date(history: History, life: Life) -> bool:
-    """Whether it was still starting, with an old run's number or a lower rank's old address."""
-    lower = [it for it in history.lives.values() if it.rank < life.rank]
+    """Whether it was still starting, in an old run or while its place or a lower one moved."""
+    lower = [it for it in history.lives.values() if it.rank <= life.rank]
     has_moved = len({(it.rank, it.host) for it in lower}) > len({it.rank for it in lower})
     is_behind = any(it.run > life.run and it.born < life.gone for it in history.lives.values())
     return (has_moved or is_behind) and not life.first("sent")
