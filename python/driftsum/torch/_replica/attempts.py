@@ -14,7 +14,7 @@ from driftsum.torch._backend import inside
 from driftsum.torch._backend.policy import Phase, Policy
 from driftsum.torch._replica import layout, pipelines
 from driftsum.torch._replica.fsdp import ShardedModules
-from driftsum.torch._replica.position import USE_STOP, WAIT, Position, followed_failure
+from driftsum.torch._replica.position import USE_STOP, WAIT, Loop, Position, followed_failure
 
 _Result = TypeVar("_Result")
 _JOIN_SLOTS = 10
@@ -81,6 +81,7 @@ class Attempts:
         """Once entering has failed, as for lack of a quorum, no replica can count on another."""
         self.dropped: BaseException | None = None
         """An error of the script's that a fault may have caused, since the last `stay_in_step`."""
+        self.on_open: Callable[[Loop], None] = lambda _: None
         self._at_commit: list[Callable[[], object]] = []
         self._epoch = -1
         self._is_split = False
@@ -106,6 +107,7 @@ class Attempts:
         position = self.position
         position.open(self.number, kind, name, count, self.updates.value, body)
         try:
+            self.on_open(position.here)
             is_astray = kind != WAIT and position.history.follows_a_failure
             if is_astray and layout.may_heal(self.comm, self.policy):
                 raise followed_failure()

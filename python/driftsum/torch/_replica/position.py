@@ -201,15 +201,20 @@ class Position:
         ]
         return json.dumps(entries)
 
-    def resume(self, replica: int, past: str) -> None:
-        """A `Replica` that has trained already is going back, and keeps its own history."""
+    def resume(self, replica: int, past: str) -> dict[Loop, int]:
+        """Gives the loops that it has taken over, with their ends.
+
+        A `Replica` that has trained already is going back, and keeps its own history.
+        """
         if replica in self.history.starts:
-            return
+            return {}
+        taken = {}
         for *loop, end, result in json.loads(past):
             if Loop(*loop).replica == replica:
-                self.history.ended[tuple(loop)] = end
+                self.history.ended[tuple(loop)] = taken[Loop(*loop)] = end
                 if result is not None:
                     self.history.results[tuple(loop)] = result
+        return taken
 
     def state_dict(self) -> list[Any]:
         return [tuple(self.here), vars(self.history)]

@@ -34,6 +34,7 @@ from driftsum.torch._replica.healing import Healing
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.position import WAIT, position_in
 from driftsum.torch._replica.recording import Recording
+from driftsum.torch._replica.resuming import Resuming
 from driftsum.torch._replica.saving import Saving
 from driftsum.torch._replica.seeding import Seeding
 from driftsum.torch._replica.training import Commit, Training
@@ -134,7 +135,9 @@ class Replica:
         self._body = Body(backend, attempts, model, optimizer, state, initial, peers, bucket_bytes)
         shared = SharedState(model, [optimizer, attempts.updates, *state, policy.seed_broadcast])
         contents = Contents(comm, shared, model, optimizer, [attempts.updates, *state])
-        self._saving = Saving(attempts, self.group, contents, initial)
+        self._resuming = Resuming(shared, sharded)
+        attempts.on_open = self._resuming.open
+        self._saving = Saving(attempts, self.group, contents, initial, self._resuming)
         settings = {"bucket_bytes": str(bucket_bytes), "compare_every": str(compare_every)}
         guard = Guard(model, optimizer, state, settings)
         self._comparison = Comparison(attempts, guard, peers, compare_every)
@@ -164,8 +167,9 @@ class Replica:
 
     @property
     def iteration(self) -> int:
-        """How many updates the model has had."""
-        return self._attempts.updates.value
+        """How many updates the model has had. After a loop that is only replayed: had then."""
+        then = self._resuming.iteration
+        return self._attempts.updates.value if then is None else then
 
     @property
     def present(self) -> list[int]:

@@ -14,6 +14,7 @@ from driftsum.torch._checkpoint.save import Checkpoints
 from driftsum.torch._checkpoint.turns import Turns
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.initial_weights import InitialWeights
+from driftsum.torch._replica.resuming import Resuming
 
 
 class Saving:
@@ -23,8 +24,10 @@ class Saving:
         group: dist.ProcessGroup | None,
         contents: Contents,
         initial: InitialWeights,
+        resuming: Resuming,
     ) -> None:
         self._attempts, self._contents, self._initial = attempts, contents, initial
+        self._resuming = resuming
         comm, agree, number = attempts.comm, attempts.agree, attempts.number
         self.turns = Turns(comm, agree, number)
         self._leftovers = Leftovers(comm)
@@ -34,7 +37,7 @@ class Saving:
 
     def save(self, folder: Folder) -> bool:
         attempts, policy, iteration = self._attempts, self._attempts.policy, self._attempts.updates
-        if not attempts.position.has_state:
+        if not attempts.position.has_state or self._resuming.is_replaying:
             return False
         self._contents.loops = attempts.position.past(attempts.number, iteration.value)
         phase, policy.phase = policy.phase, Phase.BETWEEN
@@ -58,7 +61,8 @@ class Saving:
         if self._attempts.position.has_state:
             self._attempts.sharded.reshard()
             self._contents.load(folder)
-            self._attempts.position.resume(self._attempts.number, self._contents.loops)
+            past = self._attempts.position.resume(self._attempts.number, self._contents.loops)
+            self._resuming.begin(past)
             self._initial.are_spread = True
 
     def note_modes(self) -> None:
