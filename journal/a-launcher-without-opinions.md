@@ -52,3 +52,7 @@ The check had measured 61 s to 10 minutes for a lost host.
 - A rank that only a dead agent had known counted as out of the job, so its failure after the last commit gave exit code 0. It is now out only if the launcher's record shows that.
 - The guess was made from all of the environment, so a `DRIFTSUM_REPLICA_SIZE` that the program overrides stopped the launcher.
 - The launcher decided that an agent was unused from its last report. With two jobs at once that report can be stale, so the agent decides.
+- A spare's search for the program's next job could meet the last one, and each such verdict began the search anew. Spares then never left, in 3 of 30 runs with random faults.
+- A launcher that left took its agent along. In a plain job of two hosts that was the quorum, so a drain restarted all ranks. That agent now stays. The next launcher can't adopt it, and so kills no hung rank there.
+
+Two reproducers of f7d8a68's bugs, on a lost state and on a host that comes back after the end, launch several hosts with no name, which [is now refused](a-name-is-made-once.md).

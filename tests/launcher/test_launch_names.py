@@ -205,7 +205,8 @@ def test_one_command_twice_in_turn(cluster, option):
     assert [it.log().count("got 200.") for it in second] == [5, 5]
 
 
-def test_a_drained_host_comes_back_though_its_rank_has_exited_with_0(cluster):
+@pytest.mark.parametrize("options", ["", "--restart"])
+def test_a_drained_host_comes_back_though_its_rank_has_exited_with_0(cluster, options):
     (cluster.folder / "rank.py").write_text("""if True:
         import signal, sys, time, driftsum
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
@@ -214,7 +215,7 @@ def test_a_drained_host_comes_back_though_its_rank_has_exited_with_0(cluster):
             time.sleep(3600)
     """)
     use_fixed_ports(cluster)
-    line = "DRIFTSUM_JOB=a driftsum run --hostfile hosts --host-index %d -- python rank.py"
+    line = f"DRIFTSUM_JOB=a driftsum run {options} --hostfile hosts --host-index %d python rank.py"
     launchers = [cluster.type(line % host) for host in range(2)]
     for launcher in launchers:
         launcher.until("has joined")

@@ -202,7 +202,7 @@ impl Launcher {
         }
         // A host that is being drained leaves its place to a spare, or to its own next launcher.
         let is_drained = self.is_stopping && !self.has_left && self.launch.slots.len() > 1;
-        !(is_drained && matches!(request, Request::Close))
+        !(is_drained && matches!(request, Request::Close | Request::Closing))
     }
 
     /// The launcher's new messages. Pass each to [`Launcher::handle`].
