@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The fix has since been given up on purpose, since a host can't tell the end from a firewall. The wait lasts until `timeout`, and for a rank that has voted [it has no limit](ordinary-scripts.md#the-earlier-reproducers).
+
 **How it showed.** One of three hosts was away while the others finished. Back 5 s later, its rank waited on.
 
 **Cause.** The other agents had gone, so nobody could tell it, and it drew no conclusion from their refusals.
