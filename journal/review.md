@@ -450,7 +450,7 @@ restored. It did not run the mutations, and took the late updates' tests, whose 
 | c5d4ead Accept a finish that no view records, if a rank of each shard has left | One early finisher excused "finished" at any later time. | Mended by b3715e6. Soon after, the simulator found a false "finished" that lost the state (8f818c5). |
 | de98f15 Test Replica by its contract | A second optimizer outside `state` was refused in the first iteration. Now the job ran until its first kill, and ended in `Diverged`. One rank that opened its `for` loop again after an error of its own was told to use `stop()`, which doesn't help. | The optimizer is refused again. The error now advises `run`, which is also an upgrade step. |
 | | Tests of lasting outcomes went with their mechanisms: wrapped and zipped loops that are right, an attempt that is aborted after its vote, a teacher that is swapped and deleted, two `Replica`s by turns, and a replacement that skips a loop. | Written again, and they pass. The other deletions are agreed. |
-| a984f88 Test launches by their names | Two outcomes last: one command twice in turn, and a drained host that comes back. | Written again. They pass, but for two cases. Under `--restart`, which the old test lacked, draining one of a plain job's two hosts starts all ranks again. With fixed ports and no `--restart`, the second launch gets "port is in use" where it waited. Both are upgrade steps. |
+| a984f88 Test launches by their names | Two outcomes last: one command twice in turn, and a drained host that comes back. | Written again. They pass, but for two cases. Under `--restart`, which the old test lacked, draining one of a plain job's two hosts started all ranks again. That lost state, and is fixed (ab266d7, a91c3fd). With fixed ports and no `--restart`, the second launch gets "port is in use" where it waited. That is an upgrade step. |
 | c3bca3e Rebuild the launcher round one socket to its agent | The simulator gives early finishers no launchers, and nothing ran spares of different sizes on real processes, so some of the gossip's tests had no heir. | Three are written on real processes, and pass. |
 | \*3ff1dbc Decide a break after an abort, and keep Replica's hooks from recompiling a model | "Every planned kill came" became "some kill came". Two mistakes that last one iteration left the list of refusals. | The first is strict again. The second is agreed: a check may miss a mistake. |
 | 72ffd95 Expect an error where a gather gave copies | The check passed if every gather failed. | It now allows a failure among all replicas only once for each fault. |
@@ -468,6 +468,8 @@ restored. It did not run the mutations, and took the late updates' tests, whose 
 | 4022396 Follow the new verdicts in the simulator's checks; 07515c3 Allow no StateLost in the simulator while the newest state is whole | The second takes back the first one's excuse for hosts that have booted. |
 | b5d0ec1 Let the simulated launcher exit with its last rank; fe16e5e Refine the simulator's excuses under launchers; 2488aa3 Expect no progress of a view whose agents have left it for a plan; f40f430 Excuse three more ends in the simulator; 5523149 Catch four mutations that formations had made harmless | Each excuse checks its condition, and the deadline for recovery still holds. fe16e5e also raises `timeout` to three times `--host-timeout`, as the manual advises. |
 | b3715e6 Demand a cause before a plain job starts again; ac37950 Bound how many seeds go back, apart from how many lose their job | The shares are measured, not derived. `cuts` and `firewalls` now let some jobs start again, where almost none did. |
+| d7825ba Excuse a late withdrawal and a host that forgot | Agreed, with a concern: the check now follows a small flaw. A request to abort that comes too late counts against the next iteration, which then has four tries, not five. |
+| 434556b Count no state that a committed vote is about to overwrite; 575b0aa Allow the end of a spare's rank whose place goes back | Such a vote still counts as a copy of the newer state. The spare's rank has sent nothing. |
 | f4b277d Follow formations in the regression cases; bacf5e0 Let the cases without a quorum expect a formation; \*e94fe8d Add regression cases for formations; 8a96f46 Refresh the mutations, and add some for formations | Cases that could end without a quorum must now finish. |
 | \*75a08d5 Boot no host of a job that is known to be lost; \*ff71f7f Mend the check of whole jobs where it misread the documents; \*9a22c5e Let a plain job without launchers begin anew once all its ranks have died; \*3d008a7 Allow the restart of a starting rank whose peer has moved; \*27d3faa Mend the check where it misread a plain job's restart | The new check's own author, following the manual and the count of absent hosts. The excuse for a starting rank doesn't ask when its peer moved, but covers only one that has sent nothing. |
 | \*7a58f7d Forge an array that was summed, and not one of an aborted attempt; 424b6e0 Harm some whole jobs while their first run forms; cb678e4 Start each launcher of the check in a session of its own | They accept nothing new. |
