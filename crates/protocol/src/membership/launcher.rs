@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::message::Kind;
 use super::post::FIRST_LOOK;
-use super::run::Condition;
+use super::run::{Condition, Run};
 use super::start::Pledges;
 use super::{Action, Bits, Membership, Message, Waiting};
 use crate::view::{Ending, View};
@@ -92,7 +92,14 @@ impl Membership {
             self.handle_rank_departed(now, rank);
             return Fate::Leave;
         } else if post.finished.contains(&rank) {
-            return Fate::Fail;
+            // It has left by its next `init`. A transactional job that trains on can take a replacement in.
+            let goes_on = |run: &Run| run.view().replicas.is_some() && !run.has_finished();
+            let is_wanted = post.verdict.is_none() && self.run.as_deref().is_some_and(goes_on);
+            if !is_wanted {
+                return Fate::Fail;
+            }
+            post.finished.remove(&rank);
+            return Fate::Restart;
         } else if exit.had_closed_in_good_order {
             // Its next process may skip to the program's next job, which would show that it had finished with this one.
             post.failed_after_closing.insert(rank);
