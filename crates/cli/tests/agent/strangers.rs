@@ -115,6 +115,7 @@ fn knowing_the_local_sockets_name_is_not_enough() {
             past: Default::default(),
             timeout: options.timeout,
             setup: [0; 32],
+            seeds: Vec::new(),
         })
         .unwrap();
     let answer: Answer = receiver.receive(None).unwrap().unwrap();
