@@ -156,7 +156,10 @@ impl Scenario {
             && job.processes.iter().all(|process| process.is_at_rest());
         let voters = (0..).zip(&job.view().agents).filter(|(_, addr)| addr.is_some());
         let alive = voters.clone().filter(|&(host, _)| job.votes(host, job.view())).count();
-        let is_over = 2 * alive <= voters.count() || job.replicas().ending().is_some();
+        let agents = voters.count();
+        // No view evicts a host if that would strand the run, since the host may be alive. A formation takes over.
+        let is_stranded = alive < agents && job.would_be_stranded(self);
+        let is_over = 2 * alive <= agents || is_stranded || job.replicas().ending().is_some();
         !(is_done || is_over || job.broken.is_some())
             && turns.into_iter().all(|turn| turn.is_fault() || self.next_state(job, turn).is_none())
     }
