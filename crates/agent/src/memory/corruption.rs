@@ -10,6 +10,7 @@
 //!
 //! A rank's input is also checked each time that it is sent or stored, since the rank's checksums are not of slices.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use driftsum_ipc::checksum::{CHANGED_INPUT_EXIT_CODE, CORRUPT_EXIT_CODE};
@@ -49,6 +50,9 @@ pub fn stop(damage: Damage) -> ! {
         // Unlike a panic, this is no finding.
         std::panic::resume_unwind(Box::new(damage));
     }
+    // Several threads may find damage at once, and one line is enough.
+    static FINDER: Mutex<()> = Mutex::new(());
+    let _first = FINDER.lock();
     let corrupt = |what| {
         tracing::error!(
             "memory is corrupt: {what} no longer has its checksum. The agent ends, so that no rank \
