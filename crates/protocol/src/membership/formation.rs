@@ -55,8 +55,10 @@ impl Membership {
     /// Whether the job may go on, as far as this agent knows. If not, a newcomer may be the start of the next job, which
     /// must not be drawn into the end of this one.
     fn is_open(&self, now: Time) -> bool {
-        let awaits_it =
-            self.local.post.as_ref().is_some_and(|it| it.verdict.is_none() && !it.is_done());
+        // If the last ranks failed after closing, only a formation with this agent can tell the spares that the job is over.
+        let is_over = self.run.as_ref().is_some_and(|run| run.condition == Condition::Over);
+        let post = self.local.post.as_ref().filter(|it| it.verdict.is_none());
+        let awaits_it = post.is_some_and(|it| !it.is_done() || it.has_left && is_over);
         awaits_it || self.local.linger.job_is_open(now)
     }
 
