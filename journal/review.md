@@ -454,6 +454,7 @@ restored. It did not run the mutations, and took the late updates' tests, whose 
 | c3bca3e Rebuild the launcher round one socket to its agent | The simulator gives early finishers no launchers, and nothing ran spares of different sizes on real processes, so some of the gossip's tests had no heir. | Three are written on real processes, and pass. |
 | \*3ff1dbc Decide a break after an abort, and keep Replica's hooks from recompiling a model | "Every planned kill came" became "some kill came". Two mistakes that last one iteration left the list of refusals. | The first is strict again. The second is agreed: a check may miss a mistake. |
 | 72ffd95 Expect an error where a gather gave copies | The check passed if every gather failed. | It now allows a failure among all replicas only once for each fault. |
+| facc8d5 Don't count a restart for a host that was cut off for patience as needless | Right for its seed, but it also excused a restart for one dead cable of several. | Mended by e891169 Excuse that restart only where hosts have one NIC. |
 
 ### Agreed
 
@@ -470,6 +471,7 @@ restored. It did not run the mutations, and took the late updates' tests, whose 
 | b3715e6 Demand a cause before a plain job starts again; ac37950 Bound how many seeds go back, apart from how many lose their job | The shares are measured, not derived. `cuts` and `firewalls` now let some jobs start again, where almost none did. |
 | d7825ba Excuse a late withdrawal and a host that forgot | Agreed, with a concern: the check now follows a small flaw. A request to abort that comes too late counts against the next iteration, which then has four tries, not five. |
 | 434556b Count no state that a committed vote is about to overwrite; 575b0aa Allow the end of a spare's rank whose place goes back | Such a vote still counts as a copy of the newer state. The spare's rank has sent nothing. |
+| 9708de9 Let the model of iterations stop where a formation takes over | A wait is excused only where the run could end before. The formation that follows is another model's subject. |
 | f4b277d Follow formations in the regression cases; bacf5e0 Let the cases without a quorum expect a formation; \*e94fe8d Add regression cases for formations; 8a96f46 Refresh the mutations, and add some for formations | Cases that could end without a quorum must now finish. |
 | \*75a08d5 Boot no host of a job that is known to be lost; \*ff71f7f Mend the check of whole jobs where it misread the documents; \*9a22c5e Let a plain job without launchers begin anew once all its ranks have died; \*3d008a7 Allow the restart of a starting rank whose peer has moved; \*27d3faa Mend the check where it misread a plain job's restart | The new check's own author, following the manual and the count of absent hosts. The excuse for a starting rank doesn't ask when its peer moved, but covers only one that has sent nothing. |
 | \*7a58f7d Forge an array that was summed, and not one of an aborted attempt; 424b6e0 Harm some whole jobs while their first run forms; cb678e4 Start each launcher of the check in a session of its own | They accept nothing new. |
