@@ -146,6 +146,12 @@ impl Membership {
         // Otherwise its vote may be needed, and others may have yet to hear of the end.
         if !is_through || post.place().is_none() {
             self.announce_deaths();
+            // A new agent may have learnt of its run from a spare, and the view may name no live agent.
+            let is_outside = self.run.as_ref().is_some_and(|run| !run.votes()) && !is_through;
+            if let Some(informant) = self.informant.clone().filter(|_| is_outside) {
+                let deaths = Message(Kind::Deaths(self.local.deaths.clone()));
+                self.out.push(Action::Send(informant, deaths));
+            }
             (self.has_quit, self.leaving) = (true, true);
             self.out.push(Action::Exit);
         }
