@@ -25,3 +25,12 @@ a real agent needs take 1.96. All 512 hosts took 1.39 and 1.32, against 3.0 and 
 317 ms a step, and today's take 130. An independent reader objected that fault seeds would never meet the rule that ships, and that the figure would describe nobody's job. The simulator now runs what ships.
 
 Since then every agent [measures what a frame costs it](frame-size.md#measuring-what-a-frame-costs). A free one measures nothing, and so gets the small frames again, by the rule that ships. Read its figures beside the charged ones.
+
+## Two rows that moved with the formations
+
+Formations changed the timing of start-up, and so the random numbers that each row draws. Two charged figures rose by more than the gate allows. More seeds show no loss, so both were recorded anew.
+
+| row, charged | the gate's seeds: 2e0c33d, then formations | more seeds: 2e0c33d | formations |
+|---|---|---|---|
+| `lossy` | 1.121, 1.142 | 1.132 (12 seeds, 1.096 to 1.176) | 1.137 (1.091 to 1.226) |
+| `simulated/shards-128` | 9.678, 9.882 | 9.718 (4 seeds, 9.678 to 9.753) | 9.744 (9.653 to 9.882) |
