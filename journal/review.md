@@ -472,6 +472,7 @@ restored. It did not run the mutations, and took the late updates' tests, whose 
 | d7825ba Excuse a late withdrawal and a host that forgot | Agreed, with a concern: the check now follows a small flaw. A request to abort that comes too late counts against the next iteration, which then has four tries, not five. |
 | 434556b Count no state that a committed vote is about to overwrite; 575b0aa Allow the end of a spare's rank whose place goes back | Such a vote still counts as a copy of the newer state. The spare's rank has sent nothing. |
 | 9708de9 Let the model of iterations stop where a formation takes over | A wait is excused only where the run could end before. The formation that follows is another model's subject. |
+| b05e0c0 Record two rows of the gate that start-up's new timing has moved | Agreed on [its author's figures](the-gate.md#two-rows-that-moved-with-the-formations), which the reader didn't repeat: the means rose by 0.4% and 0.3%, within the seeds' spread. `shards-128` now has the worst of its four seeds as its record. |
 | f4b277d Follow formations in the regression cases; bacf5e0 Let the cases without a quorum expect a formation; \*e94fe8d Add regression cases for formations; 8a96f46 Refresh the mutations, and add some for formations | Cases that could end without a quorum must now finish. |
 | \*75a08d5 Boot no host of a job that is known to be lost; \*ff71f7f Mend the check of whole jobs where it misread the documents; \*9a22c5e Let a plain job without launchers begin anew once all its ranks have died; \*3d008a7 Allow the restart of a starting rank whose peer has moved; \*27d3faa Mend the check where it misread a plain job's restart | The new check's own author, following the manual and the count of absent hosts. The excuse for a starting rank doesn't ask when its peer moved, but covers only one that has sent nothing. |
 | \*7a58f7d Forge an array that was summed, and not one of an aborted attempt; 424b6e0 Harm some whole jobs while their first run forms; cb678e4 Start each launcher of the check in a session of its own | They accept nothing new. |
