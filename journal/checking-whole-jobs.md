@@ -5,7 +5,7 @@ An independent check, written from the documents and without reading the code, a
 It is [`testing/checks/lifecycle`](../testing/checks/README.md#whole-jobs).
 
 **No run had a wrong sum, a wrong state, two runs that both committed, or a finished job that ran again.** The first build lost a living state in 4 runs of 28. That is fixed, and has not come back.
-[Three other bugs](#failures-of-the-library) were found and fixed too. One is open: in one run, a pause ended a plain job.
+[Four other bugs](#failures-of-the-library) were found and fixed too. **On the final library, 199 of 200 fresh seeds pass.** In [the other](#the-run-that-still-fails), a plain job without a launcher stalled for good.
 
 ## How
 
@@ -24,6 +24,7 @@ Hosts are network namespaces on one machine, whose 32 cores were shared, at a lo
 | 424b6e0 | from 301, stopped for a fix | 55 | not counted | not counted | 14 | 7 |
 | 27887fa | 421 to 620 | 200 | 2,066 | 54,139 | 0 | 6 |
 | 27d3faa | 621 to 800 | 180 | 1,907 | 50,145 | 1 | 2 |
+| 030ef27, the final library | 1001 to 1200; and 742, 773 and 774 again | 203 | 2,043 | 71,157 | 0 | 1, [by this page's reading](#the-run-that-still-fails) |
 
 **The verifier can fail.** After each run that passes, its record is forged in about 14 ways, such as a rival commit, a second training, a needless kill or an early exit.
 The run fails unless each forgery gives the finding that is due.
@@ -44,7 +45,16 @@ The run fails unless each forgery gives the finding that is due.
 | 135, 161, 224, 265 | A plain job with replacements on started again on all hosts when a minority of them lost power, though a spare was free or they booted again | Fixed by 8a0c58b |
 | 108, 350 | `driftsum evict` declared a live host dead. It believed the host that it asked, which had not yet heard from the other after a split or a pause | Fixed by 0e89120: it dials the host itself |
 | 13 seeds from 306 | After a job's end, free spares and all agents stayed. This came in between 5de3835 and 424b6e0 | Fixed by 86e69b9. CI's brief form of this check failed by it too |
-| 742 | A plain job of three hosts, with `max_missing` 1 and no launcher. Two ranks were killed, and the third's host paused for 10 s just as they were restarted. After `patience` the replacements evicted that host, and got `GroupLost`. Its rank woke to `NoQuorum` | **Open.** P44 allows the error, but the documents also say that silence never ends a job, so the check still fails on it. The view change could wait for the last host with a member, as a transactional job's waits for a last copy |
+| 742 | A plain job of three hosts, with `max_missing` 1 and no launcher. Two ranks were killed, and the third's host paused for 10 s just as they were restarted. After `patience` the replacements evicted that host, and got `GroupLost`. Its rank woke to `NoQuorum` | Fixed by 022110a: a view change waits for the last host with a member. The seed has passed once since, which shows little, as a seed doesn't fix the timing |
+
+## The run that still fails
+
+Seed 1026 is a plain job of three hosts, with `max_missing` 1 and no launcher. A firewall reset host 1's connections as its rank was killed, and the job went on without it.
+At that moment host 0 lost power. Both came back within 5 s, and 30 s later the job had not gone on. No result was wrong.
+
+By the log, host 1 had been evicted, so the view had two agents and lost one. A plain job without a launcher [can't outlive its quorum](../docs/safety.md#when-a-run-stalls), so the documents allow the stall.
+The check limits such a job's power cuts to a minority of its hosts, but doesn't count those that another fault has had evicted. It was not changed after this run, so it may fail in this way again.
+`driftsum status` named the two hosts, but said that the job "has no spare to use", which is no help to a job without launchers.
 
 ## Mistakes of the check
 
@@ -58,7 +68,7 @@ Each change made it accept something, so each is listed. One lengthened a wait, 
 | 106 | the end of a rank whose place a spare had taken in the episode before | The new rule is stricter in another way: there must be a later commit |
 | 185, 227, 311 and one more | the restart of a rank that was still starting, when a lower rank moved to a spare | It is meant, for the sake of PyTorch's store. It was silent and in no document, and now is neither |
 | 505 | the restart of a booted host's rank that had an old `DRIFTSUM_RUN` | It had sent nothing, and needs the new number |
-| 773, 774 | the end of a spare's new rank, when its place went back to the first host | It had sent nothing. But that host had a shard's last copy, and P98 says that it keeps its place. It lost the place for about a second as resets ended, and kept its ranks and state |
+| 773, 774 | the end of a spare's new rank, when its place went back to the first host | It had sent nothing. But that host had a shard's last copy, and P98 says that it keeps its place. It lost the place for about a second as resets ended, and kept its ranks and state. Since 6a3655c a place's own host wins over a spare's claim |
 | 551 | a plain job without replacements that waited for two silent hosts of five | It needs a formation, and two of five are too many. Dead ones are now evicted, and then it must go on |
 | 127 | a job that finished before the check began to wait for it | A race in the check |
 | 317, 320, 321, 326 | processes that died of SIGHUP | They were stopped, and in the check's process group when that became an orphan. Each now has a session of its own |
@@ -80,7 +90,7 @@ These replace [the earlier verdicts](promise-check.md#verdicts) of the same prom
 | promise | verdict | not covered here |
 |---|---|---|
 | P1 to P5 | held | calls but `all_reduce`; sums of floats |
-| P7 | held in transactional jobs; **broken** in a plain one by seed 742 | a plain job's subgroups |
+| P7 | held, since seed 742 was fixed | a plain job's subgroups |
 | P8 | held, on two hosts too | |
 | P9, P31, P32, P39, P40 | held | how soon, within the allowance |
 | P12, P33, P126 | held in these records; **broken** behind [a proxy](bug-lost-large-packets-behind-a-proxy.md) | ICMP; a wrong MTU |
@@ -91,7 +101,9 @@ These replace [the earlier verdicts](promise-check.md#verdicts) of the same prom
 | P53 to P56 | held | other libraries inside a replica |
 | P60, P92 | held | power cuts of more than half of the working hosts; what a stalled job says |
 | P64, P99, P123 | held | `TooManyAborts`; a rank that fails after closing |
-| P98 | held, but for the second in which seeds 773 and 774 lost a place | that a drained host's place is taken at once |
+| P98 | held | that a drained host's place is taken at once; whether a last copy's host loses its place for a moment, which the check now allows |
 | P100 | held | the decay of restarts; the printed stacks |
+
+A plain job that has lost half of its hosts may start again from 0, under `--restart` too. The documents say so, and the check allows it.
 
 A rank's program here waits again after `Timeout`. One that exits instead gives up its copy of the state, which no record shows.
