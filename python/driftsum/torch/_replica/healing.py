@@ -55,9 +55,9 @@ class Healing:
 
     def _of_all_models(self) -> Iterator[tuple[str, Tensor]]:
         for number, model in enumerate(self._position.models):
-            for name, tensor in _tensors_of(model()):
+            for name, tensor in model.named_tensors():
                 yield f"{number} {name}", tensor
 
 
-def _tensors_of(model: nn.Module | None) -> list[tuple[str, Tensor]]:
-    return [] if model is None else [*model.named_parameters(), *model.named_buffers()]
+def _tensors_of(model: nn.Module) -> list[tuple[str, Tensor]]:
+    return [*model.named_parameters(), *model.named_buffers()]

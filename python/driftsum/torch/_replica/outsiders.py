@@ -32,7 +32,7 @@ _first_digests = WeakIdKeyDictionary()
 
 def _registered(attempts: Attempts, state: Sequence[Stateful]) -> set[int]:
     """The memory of all that a heal brings."""
-    models = filter(None, (it() for it in attempts.position.models))
+    models = attempts.position.models
     shared: list[Any] = [it for model in models for it in model.parameters()]
     shared += tree_leaves([it.state_dict() for it in state])
     return memory_of(it for it in shared if isinstance(it, Tensor))
@@ -170,7 +170,7 @@ class Teachers:
 
     def _check_uncopied(self, facts: dict[str, list[str]]) -> None:
         """A copy that the script renews in each body is right. This one has fallen behind."""
-        models = filter(None, (it() for it in self._attempts.position.models))
+        models = self._attempts.position.models
         trained = set()
         for it in (it for model in models for it in model.parameters() if has_values(local(it))):
             if it not in _first_digests:

@@ -13,9 +13,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from torch import nn
-
 import driftsum
+from driftsum.torch._replica.weak_model import WeakModel
 
 TRAIN, RECORD, WAIT = "the loop", "record", "wait_for_all"
 USE_STOP = "End a phase with replica.stop(), which all ranks and any replacement follow"
@@ -74,7 +73,7 @@ class Position:
         self.world = comm.group(range(comm.world_size), name="replica's position")
         self.leavers = comm.group(range(comm.world_size), name="replica's early exits")
         self.history = History()
-        self.models: list[weakref.ref[nn.Module]] = []
+        self.models: list[WeakModel] = []
         """Of each `Replica` so far."""
         self.has_state = not comm._joined_late
         self.heals = 0

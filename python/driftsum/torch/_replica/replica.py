@@ -39,6 +39,7 @@ from driftsum.torch._replica.saving import Saving
 from driftsum.torch._replica.seeding import Seeding
 from driftsum.torch._replica.training import Commit, Training
 from driftsum.torch._replica.update import DefaultUpdate
+from driftsum.torch._replica.weak_model import WeakModel
 from driftsum.torch._state.carried import SharedState, Stateful
 from driftsum.torch._state.undo import Undo
 
@@ -162,7 +163,7 @@ class Replica:
             seeding=self._seeding,
         )
         self._follows_loop = self._is_calling = False
-        position.models.append(weakref.ref(model))
+        position.models.append(WeakModel(model))
         comm.share_state(self._healing.save, self._heal)
 
     @property
