@@ -73,6 +73,7 @@ impl Membership {
             launch: local.post.as_ref().map(|post| &post.launch),
             view: run.as_ref().map(|run| &**run.view()),
             seating: assignment.map(|it| &it.seating),
+            guess: &local.settings,
         };
         let outcome = start.poll(now, seeds, cx, pledges, out);
         self.conclude(now, outcome);
@@ -355,7 +356,12 @@ impl Membership {
                 self.local.adopt(now, &plan.settings, &mut self.out);
                 self.take_seat(now, seating);
             }
-            Aim::Run(_) | Aim::Seat(_) => {}
+            Aim::SeatFirst(seating) if has_consented => {
+                self.pledges.handle_formed(plan.generation);
+                self.out.push(Action::Reset);
+                self.take_seat(now, seating);
+            }
+            Aim::Run(_) | Aim::Seat(_) | Aim::SeatFirst(_) => {}
         }
     }
 

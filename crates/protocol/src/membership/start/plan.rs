@@ -34,6 +34,8 @@ pub enum Aim {
     Run(Arc<View>),
     /// No state is kept. Launchers start the ranks of these places, and those then form a run from nothing.
     Seat(Seating),
+    /// The same, for a job whose hosts died before any rank had told its settings. The plan's are only a guess.
+    SeatFirst(Seating),
 }
 
 impl Plan {
@@ -50,7 +52,9 @@ impl Plan {
                 let is_first = view.epoch == view.origin.epoch && view.run == self.id;
                 is_first && view.origin.generation == self.generation && view.suits(&self.settings)
             }
-            Aim::Seat(seating) => seating.seats.len() <= MAX_HOSTS as usize,
+            Aim::Seat(seating) | Aim::SeatFirst(seating) => {
+                seating.seats.len() <= MAX_HOSTS as usize
+            }
         };
         aim_fits && self.settings.fit() && self.author.fits() && self.generation < Generation::MAX
     }
@@ -72,6 +76,8 @@ pub struct Context<'a> {
     /// Its own newest view and seating, which need not be the job's newest.
     pub view: Option<&'a View>,
     pub seating: Option<&'a Seating>,
+    /// Its own settings, which come from the environment until a rank or the job has told others.
+    pub guess: &'a Settings,
 }
 
 /// The plan for these offers, or else what has to happen first. `promised` is the author's newest consent.
@@ -89,7 +95,13 @@ pub fn decide(
     let head = since_then.fold(Head::default(), |head, offer| head.newer(offer.known));
     let mut deaths = Deaths::default();
     offers().for_each(|offer| _ = deaths.merge(&offer.deaths));
-    let layout = find_layout(roster, cx, head);
+    // Spares can't wait for a rank to tell the settings if the hosts that would have started one are dead.
+    let is_guess = roster.settings().is_none()
+        && cx.launch.is_some()
+        && head.state.is_none()
+        && !deaths.is_empty();
+    let settings = roster.settings().or(is_guess.then_some(cx.guess));
+    let layout = settings.and_then(|settings| find_layout(roster, settings, cx, head));
     let absent = find_absent(entries, cx, head, layout.as_deref(), &deaths);
     let unsettled = offers().filter(|offer| offer.is_unsettled).filter_map(|offer| offer.seat());
     clocks.update(now, entries, absent.iter().copied().chain(unsettled).collect());
@@ -101,7 +113,8 @@ pub fn decide(
     if head.state.is_none() && offers().any(is_done) {
         return Err(Stall { need: Need::Nothing, absent });
     }
-    let (Some(settings), Some(layout)) = (roster.settings(), layout) else {
+    let settings = settings.filter(|_| !is_guess || absent.is_empty());
+    let (Some(settings), Some(layout)) = (settings, layout) else {
         return Err(Stall {
             need: if absent.is_empty() { Need::Ranks } else { Need::AbsentHosts },
             absent,
@@ -123,6 +136,10 @@ pub fn decide(
         absent,
     };
     let aim = planner.aim().map_err(|need| Stall { need, absent: planner.absent.clone() })?;
+    let aim = match aim {
+        Aim::Seat(seating) if is_guess => Aim::SeatFirst(seating),
+        aim => aim,
+    };
     let offers = roster.versions();
     let mut plan =
         Plan { id: 0, generation, author: author.clone(), offers, settings: settings.clone(), aim };
@@ -135,8 +152,13 @@ pub fn decide(
 }
 
 /// Which ranks share a host: as the hostfile says, or the job's last view, or else the ranks themselves if all have come.
-fn find_layout(roster: &Roster, cx: Context, head: Head) -> Option<Arc<Layout>> {
-    let world_size = roster.settings()?.world_size as usize;
+fn find_layout(
+    roster: &Roster,
+    settings: &Settings,
+    cx: Context,
+    head: Head,
+) -> Option<Arc<Layout>> {
+    let world_size = settings.world_size as usize;
     let layout = match (cx.launch, cx.view.filter(|_| head.state.is_some())) {
         (Some(launch), _) => Arc::new(Layout::new(launch.layout())?),
         (None, Some(view)) => view.layout.clone(),
