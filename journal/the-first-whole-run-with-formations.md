@@ -16,6 +16,13 @@ The launcher, the protocol and the client were rebuilt side by side, and each ha
 
 One more test counted the line about corrupt memory, which two threads could both write. Now only the first does.
 
+The second run found two more:
+
+| what failed | the cause | the fix |
+|---|---|---|
+| Seed 6694 stalled | A job's only host was drained before its rank had started. The spares waited for a rank to tell the settings | They give the places out by a guess at the settings, which nobody adopts |
+| **A replacement had an earlier head's untrained weights** | `Replica` kept a weak reference to each earlier model. Once Python had collected an `nn.Sequential`, a heal left out its parts, though the script still used them. The test had passed by the collector's timing | A weak reference to each module |
+
 **A wrong guess.** Excusing the model whenever a shard had no holder was not enough. The next view's cut may pass a commit that the survivors have prepared, and only that loses the shard.
 
 **Not tried.** Requests for a view only grow, so a spare that moves to another place leaves its old claim behind, unless a rival has displaced it. No seed has shown one agent in two places, but nothing in
