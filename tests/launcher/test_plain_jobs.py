@@ -50,7 +50,6 @@ def test_spares_begin_no_job_beside_silent_hosts_that_may_be_going_on(hosts):  #
 
 
 def test_one_of_two_hosts_is_drained_and_comes_back_into_its_job(hosts):  # noqa: F811
-    """The other host is no quorum, so the job needs the drained host's agent to stay."""
     job = hosts(2, "--restart", program=PLAIN)
     job.until(0, "members [0, 1]")
     job.launchers[1].terminate()
@@ -58,6 +57,32 @@ def test_one_of_two_hosts_is_drained_and_comes_back_into_its_job(hosts):  # noqa
     job.boot(1)
     job.until_again(1, "members [0, 1]")
     assert "again" not in job.logs(), job.logs()
+
+
+@pytest.mark.parametrize("half", [1, 2])
+def test_spares_take_over_from_half_of_the_hosts_and_no_other_rank_restarts(hosts, half):  # noqa: F811
+    job = hosts(3 * half, "--restart", f"--spares={half}", program=PLAIN)
+    whole = f"members {list(range(2 * half))}"
+    job.until(0, whole)
+    survivors = job.ranks(0)
+    for host in range(half, 2 * half):
+        job.launchers[host].terminate()
+    job.until(2 * half, whole)
+    assert job.ranks(0) == survivors, job.logs()
+
+
+def test_without_restart_job_the_loss_of_most_hosts_is_an_error(hosts):  # noqa: F811
+    job = hosts(5, "--restart", "--spares=2", program=PLAIN, timeout="15s")
+    job.until(0, "members [0, 1, 2]")
+    paused = job.processes(0)
+    send(paused, signal.SIGSTOP)  # So that no view comes between the two losses.
+    for host in (1, 2):
+        job.launchers[host].terminate()
+    job.exit_codes(1, 2)
+    send(paused, signal.SIGCONT)
+    job.until(0, "With --restart-job it would start again")
+    assert 0 not in job.exit_codes(0, 3, 4)
+    assert "members [" not in job.log(3) + job.log(4), job.logs()
 
 
 # Its ranks meet at MASTER_ADDR, and none can be replaced alone.

@@ -66,11 +66,6 @@ pub struct Launcher {
     is_superseded: bool,
     /// The launcher's ranks have ended, and it has left or is about to.
     pub has_left: bool,
-    /// The launcher has left, and the node is to be told so by this time at the latest.
-    votes_until: Option<Time>,
-    expects_replacements: bool,
-    /// Some rank has exited with 0.
-    has_succeeded: bool,
     /// The agent should exit at once, since another takes its seat.
     pub must_give_way: bool,
     /// A rank has joined or left. Should this agent die, the next must know that the job had come so far.
@@ -117,9 +112,6 @@ impl Launcher {
             is_stopping: false,
             is_superseded: false,
             has_left: false,
-            votes_until: None,
-            has_succeeded: false,
-            expects_replacements: true,
             must_give_way: false,
             is_urgent: false,
             next_report: Time::ZERO,
@@ -195,13 +187,12 @@ impl Launcher {
     pub fn handle_request(&mut self, rank: Rank, request: &Request<Input>) -> bool {
         self.is_urgent |= matches!(request, Request::Close | Request::Closing);
         match request {
-            Request::NoReplacements => self.expects_replacements = false,
             Request::TiedToReplica => self.tied_replica_size = self.replica_size,
             Request::Closing if !self.is_stopping => drop(self.closing.insert(rank)),
             _ => {}
         }
         // A host that is being drained leaves its place to a spare, or to its own next launcher.
-        let is_drained = self.is_stopping && !self.has_left && self.launch.slots.len() > 1;
+        let is_drained = self.is_stopping && self.launch.slots.len() > 1;
         !(is_drained && matches!(request, Request::Close | Request::Closing))
     }
 
@@ -246,33 +237,9 @@ impl Launcher {
             }
             FromLauncher::Dismissed => self.must_give_way = true,
             FromLauncher::Stopping => {}
-            FromLauncher::Leaving => self.votes_until = Some(now + self.timeout),
+            FromLauncher::Leaving => node.handle_launcher_left(now),
         }
         self.next_report = now;
-    }
-
-    /// Tells the node that the launcher has left, unless a plain job still needs this agent's vote. Such a job can't
-    /// form again with its state, so the agent stays for the ranks of the host's next launcher, or until `timeout`.
-    pub fn leave_unless_needed(&mut self, now: Time, node: &mut Node<HostMemory>, has_ranks: bool) {
-        let Some(until) = &mut self.votes_until else { return };
-        if has_ranks {
-            return *until = now + self.timeout;
-        }
-        let place = self.sent.orders.assignment.as_ref().and_then(|it| it.place);
-        let is_needed = node.view().zip(place).is_some_and(|(view, place)| {
-            let others_work = (0..)
-                .zip(&view.members)
-                .any(|(rank, it)| it.is_some() && view.layout.home(rank) != place);
-            let is_decisive = 2 * view.agents.iter().flatten().count() <= view.agents.len() + 2;
-            view.replicas.is_none() && others_work && is_decisive
-        });
-        let is_well =
-            node.spares().is_empty() && node.stall().is_none_or(|it| it.absent.is_empty());
-        let may_return = self.expects_replacements && !self.has_succeeded && now < *until;
-        if !(is_needed && is_well && may_return) {
-            self.votes_until = None;
-            node.handle_launcher_left(now);
-        }
     }
 
     fn handle_exit(
@@ -283,7 +250,6 @@ impl Launcher {
         succeeded: bool,
     ) -> Fate {
         self.joined.remove(&rank);
-        self.has_succeeded |= succeeded;
         self.progress.entry(rank).or_default().has_failed |= !succeeded;
         if self.closing.remove(&rank) && !succeeded {
             if self.is_superseded {

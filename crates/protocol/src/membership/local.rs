@@ -74,6 +74,12 @@ impl Local {
         !self.is_transactional() && self.post.is_some() && !self.expects_replacements
     }
 
+    /// Whether the ranks of a job that can't go on may all be killed and started again.
+    pub fn may_go_back(&self) -> bool {
+        self.restarts_as_a_whole()
+            || self.post.as_ref().is_some_and(|post| post.launch.restarts_job)
+    }
+
     /// Whether a rank that dies has left for good.
     pub fn loses_for_good(&self) -> bool {
         !self.expects_replacements && !self.restarts_as_a_whole()

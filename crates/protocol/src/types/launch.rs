@@ -26,7 +26,7 @@ pub struct Launch {
     pub host_timeout: Duration,
     /// `--give-up-after`: how long a stalled job waits for absent hosts that may hold its state.
     pub give_up_after: Duration,
-    /// `--restart-job`: a transactional job whose state is lost goes back. A plain job always does.
+    /// `--restart-job`: a job that can't go on starts again. So does any plain job whose ranks can't be replaced singly.
     pub restarts_job: bool,
     /// The last [`Orders::record`] that an earlier agent gave this launcher, or else the default.
     pub record: Record,
@@ -184,6 +184,8 @@ pub enum Need {
     Ranks,
     /// No run can begin any more: all ranks of some place have finished without one.
     Nothing,
+    /// Most hosts of a plain job have died, and it may not start again.
+    Quorum,
 }
 
 impl fmt::Display for Stall {
@@ -209,6 +211,10 @@ impl fmt::Display for Stall {
                 write!(f, "the job waits for its state, which may be on {absent}. {evict}")
             }
             Need::Nothing => write!(f, "the ranks of some host have exited before the job began"),
+            Need::Quorum => write!(
+                f,
+                "most of the job's agents have died, so it can't go on. With --restart-job it would start again"
+            ),
             Need::Ranks => write!(f, "the job waits for ranks to start"),
         }
     }

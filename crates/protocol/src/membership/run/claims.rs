@@ -1,7 +1,5 @@
 //! How agents outside the view get places in it, and give them up.
 
-use std::time::Duration;
-
 use super::{Role, Run};
 use crate::membership::local::Local;
 use crate::membership::message::{Actions, Body};
@@ -28,7 +26,7 @@ impl Run {
         if let Some(last) = view.agent(host).filter(|it| self.refusals.has_refused(it.id))
             && seat == Some(view.seating.seats[host as usize])
         {
-            self.dirty |= self.refusals.handle_refused(now, last.id, Duration::ZERO);
+            self.bury(now, host, last.id);
         }
         self.hosts_needed(&self.voters.all.clone());
         let is_mine = self.host == Some(host);

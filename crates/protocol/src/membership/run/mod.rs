@@ -411,13 +411,13 @@ impl Run {
             Role::Learner(_) => self.dead_hosts(),
         };
         let rest = self.voters.all.minus(&unheard);
-        (unheard.iter().collect(), self.voters.is_quorum(&rest))
+        (unheard.iter().collect(), self.electorate().is_quorum(&rest))
     }
 
     /// Whether a view could follow, if replacements came. They can make up the ranks of a quorum, but not its votes.
     pub fn has_majority(&self, now: Time) -> bool {
         let unheard = self.silent(now).0.into_iter().collect();
-        self.voters.is_majority(&self.voters.all.minus(&unheard))
+        self.electorate().is_majority(&self.voters.all.minus(&unheard))
     }
 
     /// Whether the silent hosts may be only paused or cut off, and would then be no majority without those on this side.
@@ -433,6 +433,17 @@ impl Run {
         let gone: Bits =
             self.silent(now).0.into_iter().filter(|&it| self.has_departed(it)).collect();
         (!self.voters.is_quorum(&self.voters.all.minus(&gone))).then_some(gone)
+    }
+
+    /// The voters, with those that this agent knows to be buried.
+    fn electorate(&self) -> &Voters {
+        if let Role::Voter(voter) = &self.role { voter.voters() } else { &self.voters }
+    }
+
+    /// The agent that has this place has died before a witness.
+    fn bury(&mut self, now: Time, host: Host, agent: AgentId) {
+        self.dirty |= self.refusals.handle_refused(now, agent, Duration::ZERO);
+        self.voter().into_iter().for_each(|voter| voter.bury(now, host));
     }
 
     fn dead_hosts(&self) -> Bits {

@@ -29,7 +29,7 @@ impl Run {
         for (host, &seat) in (0..).zip(&view.seating.seats).filter(|_| !local.deaths.is_empty()) {
             let agent = view.agent(host).map(|addr| addr.id).filter(|&id| id != local.me.id);
             if let Some(agent) = agent.filter(|&agent| local.deaths.names(seat, agent)) {
-                self.dirty |= self.refusals.handle_refused(now, agent, Duration::ZERO);
+                self.bury(now, host, agent);
             }
         }
         let (unheard, is_quorum) = self.silent(now);

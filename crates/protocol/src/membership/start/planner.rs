@@ -101,7 +101,10 @@ impl<'a> Planner<'a> {
         }
         require(self.absent.is_empty() || self.has_been_calm_for(SETTLE), Need::Time)?;
         require(self.entries.iter().all(|entry| entry.offer.departed_at.is_none()), Need::Ranks)?;
-        self.go_back()
+        let aim = self.go_back()?;
+        // The surviving ranks hold the program's progress. They get errors, and may save it.
+        require(is_broken || !self.current().any(|it| it.offer.must_not_go_back), Need::Quorum)?;
+        Ok(aim)
     }
 
     fn go_back(&self) -> Result<Aim, Need> {

@@ -90,6 +90,27 @@ fn a_spare_replaces_one_of_two_hosts() {
 }
 
 #[test]
+fn a_plain_job_goes_on_after_half_of_its_hosts_have_died_before_a_witness() {
+    let deaths = [
+        (Kind::Drain, None),
+        (Kind::Drain, ms(2000)),
+        (Kind::KillAgent, ms(1)),
+        (Kind::PowerCut, ms(2000)),
+    ];
+    for half in [1, 2] {
+        for (kind, length) in deaths {
+            run_regression_from(0, &[], |case| {
+                hosts(case, 2 * half, 1, 0);
+                with_spares(case, if length.is_none() { half } else { 0 }).restarts_job = false;
+                case.schedule = vec![at_once(kind, 0, length)];
+                case.schedule.extend((1..half).map(|host| then(0, kind, host, length)));
+            })
+            .reach(&["a voter's death has a witness"]);
+        }
+    }
+}
+
+#[test]
 fn a_spare_takes_a_place_in_a_running_job_and_the_old_host_wakes() {
     run_regression_allowing(&[Ending::StartedOver], |case| {
         hosts(case, 4, 2, 2);
