@@ -1,6 +1,7 @@
 //! The collectives. Each is one step of its group.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftsum_protocol::{Collective, DataType, Op, Rank};
 use parking_lot::Mutex;
@@ -76,11 +77,20 @@ impl Communicator {
     /// The input must be readable and the output writable, and nothing else may write to either: until this returns,
     /// and, if there is an owner, whenever the error's handle is waited on.
     pub unsafe fn call(&self, call: RawCall) -> Result<Report> {
+        // SAFETY: our caller's promise is the same.
+        unsafe { self.call_within(call, None) }
+    }
+
+    /// Like [`call`](Self::call). For a call with an owner, `timeout` replaces the communicator's.
+    ///
+    /// # Safety
+    /// As for [`call`](Self::call).
+    pub unsafe fn call_within(&self, call: RawCall, timeout: Option<Duration>) -> Result<Report> {
         let owned = call.owner.is_some();
         // SAFETY: our caller vouches for the regions for as long as the wait below can reach them.
         let call = unsafe { self.session().submit(&self.member, call, Caller::Waits)? };
         let handle = Handle::new(self.session().clone(), call);
-        if owned { handle.wait() } else { handle.wait_borrowing() }
+        if owned { handle.wait_within(timeout) } else { handle.wait_borrowing() }
     }
 
     /// Starts any collective, which then goes on without its caller. An error means that no step was used.

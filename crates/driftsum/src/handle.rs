@@ -87,6 +87,22 @@ impl Handle {
         }
     }
 
+    /// Makes the call time out this long from now, unless it has ended or timed out already.
+    ///
+    /// `None` is for a call that the program has yet to wait for, such as a receive that is posted long ahead. It never
+    /// times out, and its callbacks don't excuse the rank for being late.
+    pub fn set_timeout(&self, timeout: Option<Duration>) {
+        self.0.session.set_timeout(&self.0.call, timeout);
+    }
+
+    /// Says that the program has got the error that a callback was given, as if from a wait. The call is then not done
+    /// until its result has come, and the next wait or callback starts afresh.
+    pub fn acknowledge(&self) {
+        if !self.0.session.is_forked() {
+            self.0.call.progress.lock().status.tell(Told::TheError);
+        }
+    }
+
     /// Calls `callback` once, with the result or with the error that a wait would give, also if nobody waits.
     ///
     /// It runs on a background thread, in step order, or here and now if the call is done. It should be brief.
@@ -131,7 +147,7 @@ impl Handle {
         Ok(())
     }
 
-    fn wait_within(&self, timeout: Option<Duration>) -> Result<Report> {
+    pub(crate) fn wait_within(&self, timeout: Option<Duration>) -> Result<Report> {
         self.check_output()?;
         let Holder { session, call } = &*self.0;
         session.wait(call, timeout).map_err(|error| {

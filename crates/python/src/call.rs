@@ -1,5 +1,7 @@
 //! Calls, and the handles of those that are under way.
 
+use std::cell::Cell;
+use std::thread;
 use std::time::Duration;
 
 use driftsum::{
@@ -20,6 +22,16 @@ pub type Fields = (Step, Vec<Rank>, bool, u32, Vec<String>, Vec<u32>, Option<Py<
 
 /// For a call that borrows its result: the function that makes an array of a [`Loan`].
 pub type Wrap = Option<Py<PyAny>>;
+
+thread_local! {
+    static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this is the thread that runs the callbacks of handles, and so can't wait for one of those.
+#[pyfunction]
+pub fn is_background() -> bool {
+    IS_BACKGROUND.get()
+}
 
 pub fn duration(seconds: f64) -> Duration {
     Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX)
@@ -129,6 +141,14 @@ impl Handle {
         py.detach(|| self.0.set_awaited(is_awaited));
     }
 
+    fn set_timeout(&self, seconds: Option<f64>) {
+        self.0.set_timeout(seconds.map(duration));
+    }
+
+    fn acknowledge(&self) {
+        self.0.acknowledge();
+    }
+
     fn done(&self, py: Python<'_>) -> bool {
         let is_done = py.detach(|| self.0.is_done());
         release_dropped(py);
@@ -136,7 +156,11 @@ impl Handle {
     }
 
     fn add_done_callback(&self, py: Python<'_>, callback: Py<PyAny>) {
+        let caller = thread::current().id();
         let run = move |py: Python<'_>| {
+            if thread::current().id() != caller {
+                IS_BACKGROUND.set(true);
+            }
             release_dropped(py);
             if let Err(error) = callback.call0(py) {
                 error.write_unraisable(py, Some(callback.bind(py)));
