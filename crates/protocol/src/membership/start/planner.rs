@@ -5,7 +5,7 @@
 //! | too many absent hosts: see [`Count`] | none |
 //! | no state, in a job that is new or has gone back | a run from nothing, once every rank has come |
 //! | every shard of the newest state, and that nothing newer can exist | a run from that state |
-//! | less, while an absent host or a rank may hold more | none, until `--give-up-after` |
+//! | less, while an absent host or a rank may hold more | none; with `--restart-job`, only until `--give-up-after` |
 //! | every shard of the newest state that is known | a run from that state |
 //! | less, with `--restart-job` | a run from an older whole state, or else all ranks start again |
 //! | less | a run that only tells its ranks that the state is lost |
@@ -139,8 +139,10 @@ impl<'a> Planner<'a> {
         if is_sure && self.is_whole(newest, shards) {
             return self.resume(newest, shards, false);
         }
-        let has_given_up =
-            self.cx.launch.is_some_and(|it| self.have_lacked_all_for(it.give_up_after));
+        let has_given_up = self
+            .cx
+            .launch
+            .is_some_and(|it| it.restarts_job && self.have_lacked_all_for(it.give_up_after));
         require(is_complete || has_given_up, Need::State)?;
         // Anything newer is dead or given up, so ending the job would only destroy the best state that there is.
         if self.is_whole(newest, shards) {
