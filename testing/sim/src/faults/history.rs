@@ -254,7 +254,8 @@ impl History {
             |&it: &StateName| it.count > kept && self.lives(facts.world, iterations, it, true);
         let living = iterations.states().rfind(is_living);
         if let Some(living) = living {
-            let wait = wait.or(facts.world.cluster.launchers.as_ref().map(|it| it.give_up_after));
+            let may_give_up = facts.world.cluster.launchers.as_ref().filter(|it| it.restarts_job);
+            let wait = wait.or(may_give_up.map(|it| it.give_up_after));
             let has_waited = wait.is_some_and(|it| iterations.moved_at() + it <= facts.world.now());
             require(has_waited && has_hidden_a_holder(facts), Rule::Loss, || {
                 format!("the job gives up {living:?}, though a copy of each shard lives")
@@ -340,7 +341,11 @@ fn may_start_again(Facts { world, log }: Facts, record: &Record) -> bool {
         )
     });
     let silence: Duration = silences.iter().map(|it| length(&since(it))).sum();
-    if launchers.restarts_ranks {
+    if launchers.restarts_ranks && !launchers.restarts_job {
+        // No rank is killed unasked, so each must have failed, or lost its agent.
+        return last.cuts[&GroupId::WORLD].lost
+            || dead.count() == last.agents.iter().flatten().count();
+    } else if launchers.restarts_ranks {
         return is_lost || silence >= launchers.give_up_after.mul_f64(0.75);
     }
     // Each view's drops have a cause of their own, and a rank that crashes need not wait for the view that drops it.

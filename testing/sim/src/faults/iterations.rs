@@ -190,6 +190,10 @@ impl Iterations {
         for rank in (0..view.members.len() as Rank).filter(|&it| replicas.is_current(it)) {
             let process = cx.world.member(view, rank);
             let Some(process) = process.filter(|it| !it.is_disconnected()) else { continue };
+            // A host may pause as it forms a run, and install that long after the others have gone on to the next.
+            if process.holding().known.generation > view.origin.generation {
+                continue;
+            }
             let is_yet_to_update = process.has_voted() && process.round + 1 == cut;
             if is_yet_to_update && cut == self.base() {
                 // The state before its `update` is an earlier run's, and was checked there.

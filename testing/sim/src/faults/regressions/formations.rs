@@ -264,6 +264,18 @@ fn a_job_that_has_lost_a_shard_goes_back_or_says_so() {
 }
 
 #[test]
+fn without_restart_job_a_last_copy_on_a_silent_host_is_never_given_up() {
+    run_transactional(|case| {
+        hosts(case, 4, 2, 0);
+        let launchers = with_spares(case, 1);
+        (launchers.restarts_job, launchers.give_up_after) = (false, Duration::from_secs(3));
+        case.schedule =
+            vec![at_once(Kind::PauseHost, 1, ms(15_000)), then(0, Kind::KillRank, 3, ms(500))];
+    })
+    .reach(&["begins to offer"]);
+}
+
+#[test]
 fn spares_replace_hosts_that_are_enough_to_commit_once_those_are_evicted() {
     run_transactional(|case| {
         hosts(case, 4, 2, 2);

@@ -236,6 +236,17 @@ impl Runner {
         self.world.program.training.is_none() && self.world.cluster.launchers.is_none()
     }
 
+    /// Whether a plain job that nobody may start again has lost too many agents. Launchers let it go on with half.
+    pub(super) fn has_lost_its_quorum_for_good(&self) -> bool {
+        self.world.program.training.is_none()
+            && match &self.world.cluster.launchers {
+                None => !endings::has_quorum(&self.world),
+                Some(it) => {
+                    it.restarts_ranks && !it.restarts_job && endings::has_lost_most(&self.world)
+                }
+            }
+    }
+
     /// Whether a rank's process would be a current member if the view changed now. In a plain job all are.
     pub(super) fn holds_state(&self, rank: Rank) -> bool {
         let Some((view, record)) = self.world.view().zip(self.history.current(&self.world)) else {
