@@ -1,13 +1,12 @@
 //! How a call's bytes are copied between the caller's memory and the agent's, and their CRCs taken on the way.
 
-use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::thread;
 
 use driftsum_ipc::checksum::{self, Prefixes};
-use driftsum_ipc::copy_part_twice;
+use driftsum_ipc::{Stores, copy_part};
 
 use crate::Region;
 
@@ -33,7 +32,7 @@ impl Copier {
     /// Copies the next blocks of an input to the same place in `to`, and appends them to `prefixes`.
     ///
     /// The program may be writing to `from`, as when one array is in two calls. That must not look like corruption, so the
-    /// CRCs are of a second copy of each piece, which stays in the cache.
+    /// CRCs are of the very bytes that were stored.
     ///
     /// # Safety
     /// `from` must be readable and `to` writable, and they must not overlap.
@@ -44,20 +43,13 @@ impl Copier {
         bytes: Range<usize>,
         prefixes: &mut Prefixes,
     ) {
-        let mut room = [MaybeUninit::<u8>::uninit(); checksum::PIECE_BYTES];
-        for piece in cut(bytes, checksum::PIECE_BYTES) {
-            let held = Region::of_mut(&mut room[..piece.len()]);
-            let [source, copy] = [from, to].map(|it| it.part(piece.clone()).as_ptr());
-            // SAFETY: our caller vouches for both regions, and `held` is written before it is read.
-            unsafe {
-                copy_part_twice(source, copy, Some(held.as_ptr()), piece.len(), self.in_use(to));
-                prefixes.append(held.as_slice());
-            }
-        }
+        let [source, copy] = [from, to].map(|it| it.part(bytes.clone()).as_ptr());
+        // SAFETY: our caller vouches for both regions.
+        unsafe { prefixes.append_copying(&Stores::new(self.in_use(to)), source, copy, bytes.len()) }
     }
 
     /// Reads a range of `from`, and copies it to the same place in `to` if that is given. Returns what the range
-    /// contributes to the CRC of `from`, as taken after the copy.
+    /// contributes to the CRC of `from`, as it was read for the copy.
     ///
     /// A long range is shared out among threads: it is a result that could not be copied before the commit, so the network
     /// is idle and the caller waits.
@@ -67,12 +59,14 @@ impl Copier {
     pub unsafe fn read_out(self, from: Region, to: Option<Region>, bytes: Range<usize>) -> u32 {
         let read = |task: Range<usize>| {
             let following = (from.len() - task.end) as u64;
+            let source = from.part(task.clone());
             // SAFETY: our caller's promise is the same, and no two threads get the same task.
-            let crc = cut(task, checksum::PIECE_BYTES).fold(0, |crc, piece| unsafe {
-                let source = from.part(piece.clone());
-                to.inspect(|&to| to.part(piece).copy_from(source, self.in_use(to)));
-                checksum::extend(crc, source.as_slice())
-            });
+            let crc = unsafe {
+                match to.map(|to| (to.part(task).as_ptr(), self.in_use(to))) {
+                    Some((to, in_use)) => copy_part(source.as_ptr(), to, source.len(), in_use),
+                    None => checksum::crc(source.as_slice()),
+                }
+            };
             checksum::shift(crc, following)
         };
         let wanted = (bytes.len() / BYTES_PER_THREAD).min(MAX_THREADS);
@@ -101,10 +95,6 @@ impl Copier {
     fn in_use(self, to: Region) -> usize {
         to.len().saturating_mul(self.calls_ahead + 1)
     }
-}
-
-fn cut(bytes: Range<usize>, most: usize) -> impl Iterator<Item = Range<usize>> {
-    bytes.clone().step_by(most).map(move |start| start..bytes.end.min(start + most))
 }
 
 #[cfg(test)]

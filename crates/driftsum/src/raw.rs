@@ -68,16 +68,6 @@ impl Region {
         // SAFETY: our caller's promise, and only an empty region may be null.
         unsafe { std::slice::from_raw_parts(self.start, self.len) }
     }
-
-    /// Copies `source`, which is as long, to here. `in_use` is as for [`driftsum_ipc::copy_part`].
-    ///
-    /// # Safety
-    /// `source` must be readable and `self` writable, and they must not overlap.
-    pub(crate) unsafe fn copy_from(self, source: Region, in_use: usize) {
-        assert_eq!(self.len, source.len, "a copy is as long as its source");
-        // SAFETY: the caller vouches for both regions.
-        unsafe { driftsum_ipc::copy_part(source.start, self.start, self.len, in_use) }
-    }
 }
 
 /// Any collective, for [`Communicator::call`](crate::Communicator::call) and

@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use crc_fast::{CrcAlgorithm, Digest};
+use crate::Stores;
+use crate::pass::{Sink, pass};
 
 /// The exit code of an agent that has found its host's memory to be corrupt.
 pub const CORRUPT_EXIT_CODE: u8 = 86;
@@ -13,19 +14,15 @@ pub const CORRUPT_EXIT_CODE: u8 = 86;
 /// The exit code of an agent that has found a shared array changed during its call, most likely by the program.
 pub const CHANGED_INPUT_EXIT_CODE: u8 = 87;
 
-/// Work on this many bytes at a time leaves them in the nearest caches for their CRC.
-pub const PIECE_BYTES: usize = 16 << 10;
-
 /// The CRC-32C of `bytes`.
 pub fn crc(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
+    extend(0, bytes)
 }
 
 /// The CRC of some bytes whose CRC is `so_far`, followed by `bytes`. The CRC of no bytes is 0.
 pub fn extend(so_far: u32, bytes: &[u8]) -> u32 {
-    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, (!so_far).into());
-    digest.update(bytes);
-    digest.finalize() as u32
+    // SAFETY: the slice is readable, and nothing is written.
+    unsafe { pass(so_far, bytes.as_ptr(), bytes.len(), Sink::None) }
 }
 
 /// What bytes with this CRC contribute to the CRC of a whole, in which `following` more bytes come after them. The XOR
@@ -52,9 +49,19 @@ const fn multiply(mut a: u32, mut b: u32) -> u32 {
     product
 }
 
+const ONE: u32 = 1 << 31;
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) const fn power_of_x(exponent: usize) -> u32 {
+    if exponent == 0 {
+        return ONE;
+    }
+    let root = power_of_x(exponent / 2);
+    multiply(multiply(root, root), ONE >> (exponent % 2))
+}
+
 /// `POWERS[place][digit]` is the factor for `digit * 256^place` following bytes.
 static POWERS: [[u32; 256]; 8] = {
-    const ONE: u32 = 1 << 31;
     let (mut powers, mut base, mut at) = ([[ONE; 256]; 8], ONE >> 8, 0);
     while at < 8 * 256 {
         let (place, digit) = (at / 256, at % 256);
@@ -80,8 +87,30 @@ impl Prefixes {
     /// Takes in the input's next blocks.
     pub fn append(&mut self, bytes: &[u8]) {
         for block in bytes.chunks(Prefixes::BLOCK_BYTES) {
-            self.0.push(extend(self.0.last().copied().unwrap_or(0), block));
+            self.0.push(extend(self.so_far(), block));
         }
+    }
+
+    /// Copies the input's next blocks, and takes in what was stored.
+    ///
+    /// # Safety
+    /// As for [`Stores::copy`].
+    pub unsafe fn append_copying(
+        &mut self,
+        stores: &Stores,
+        from: *const u8,
+        to: *mut u8,
+        len: usize,
+    ) {
+        for at in (0..len).step_by(Prefixes::BLOCK_BYTES) {
+            let bytes = Prefixes::BLOCK_BYTES.min(len - at);
+            // SAFETY: our caller's promise is the same, and the block lies below `len`.
+            self.0.push(unsafe { stores.copy(self.so_far(), from.add(at), to.add(at), bytes) });
+        }
+    }
+
+    fn so_far(&self) -> u32 {
+        self.0.last().copied().unwrap_or(0)
     }
 
     /// Whether `range` of `input`, which was read with this CRC, is as it was when it was appended.
@@ -99,6 +128,8 @@ impl Prefixes {
 
 #[cfg(test)]
 mod tests {
+    use crc_fast::CrcAlgorithm;
+
     use super::*;
 
     fn noise(len: usize) -> Vec<u8> {

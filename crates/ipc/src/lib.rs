@@ -19,13 +19,14 @@ mod message;
 mod nearby;
 pub mod nodelist;
 mod options;
+pub mod pass;
 mod segment;
 pub mod variables;
 mod version;
 
 pub use busy_poll::{BusyPoll, LastCall};
 pub use channel::{Receiver, Sender, split};
-pub use copy::{copy_part, copy_part_twice};
+pub use copy::{Stores, copy_part};
 pub use daemon::spawn as spawn_daemon;
 pub use launch::{
     Connection, LIFELINE_VARIABLE, PriorRuns, claim_port, connect, inherit, listen_for_rank,

@@ -1,105 +1,245 @@
 //! Computes reductions, in the fixed order that gives every rank the same bits. Elements are little-endian and may be
 //! unaligned.
+//!
+//! A sum is one loop. It loads 256 bytes of each operand, folds them into that operand's CRC, adds them, folds the sum
+//! into a CRC of its own, and stores it. So memory is read and written once, and the CRCs are of the very registers that
+//! were added.
 
-use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
 
-use driftsum_ipc::checksum::PIECE_BYTES;
-use driftsum_protocol::{Op, Reduction, pairwise};
+use driftsum_ipc::Stores;
+use driftsum_ipc::checksum::extend;
+use driftsum_ipc::pass::{Form, Instructions, Kernel, LINE_BYTES, ROUND_BYTES, Round, Sink};
+use driftsum_protocol::{DataType, Op, Reduction, pairwise};
 
-use super::kernels::Kernels;
+use super::elements::{Elements, Halves, Plain};
 
-/// The sum tree is evaluated in strips of this size, so that intermediate sums stay in the L1 cache.
-const STRIP_BYTES: usize = 2048;
+/// Positions in the sum tree have 32 bits.
+const MAX_DEPTH: usize = u32::BITS as usize;
 
-thread_local! {
-    /// Scratch space: one strip for each level of the deepest tree, and one for its root.
-    static SPARE: RefCell<Vec<u8>> = RefCell::new(vec![0; STRIP_BYTES * (u32::BITS as usize + 1)]);
+/// One term of a sum. Its elements have either the callers' type or the widened one.
+#[derive(Clone, Copy)]
+pub struct Operand {
+    pub bytes: *const [u8],
+    /// Where to leave a copy of the bytes, as they were read.
+    pub saved_to: Option<*mut u8>,
 }
 
-/// Reduces `parts` in the fixed order. A partial sum is written in the widened type (float32 for 16-bit floats). If
-/// `members` is given, this is the root of the sum tree, and the same pass converts it to the callers' type.
-///
-/// `written` gets each piece of `out` in turn, while that and its operands are still in the cache.
-pub fn sum(
-    how: Reduction,
-    parts: &[(u32, &[u8])],
+impl From<&[u8]> for Operand {
+    fn from(bytes: &[u8]) -> Operand {
+        Operand { bytes, saved_to: None }
+    }
+}
+
+/// A reduction of operands at their positions in the sum tree.
+#[derive(Clone, Copy)]
+pub struct Sum<'a> {
+    pub how: Reduction,
+    pub parts: &'a [(u32, Operand)],
+    /// If this is given, the sum is the root of the tree, and has the callers' type. A partial sum has the widened one.
+    pub members: Option<u32>,
+    pub to: *mut u8,
+    pub stores: &'a Stores,
+}
+
+/// The CRCs of what was written, and of what was read of each operand.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Checksums {
+    pub sum: u32,
+    pub parts: Vec<u32>,
+}
+
+impl Sum<'_> {
+    /// Computes the sum.
+    ///
+    /// # Safety
+    /// The operands must be readable, and the rooms for the sum and for any copies writable. None may overlap, except that
+    /// the sum may take the very place of an operand of its own size.
+    pub unsafe fn write(self, with: Instructions) -> Checksums {
+        let write = match self.how.dtype {
+            DataType::F32 => Sum::write_as::<Plain<f32, 4>, 1>,
+            DataType::F64 => Sum::write_as::<Plain<f64, 8>, 1>,
+            DataType::F16 => Sum::write_as::<Halves<false>, 2>,
+            DataType::Bf16 => Sum::write_as::<Halves<true>, 2>,
+            DataType::I8 => Sum::write_as::<Plain<i8, 1>, 1>,
+            DataType::I16 => Sum::write_as::<Plain<i16, 2>, 1>,
+            DataType::I32 => Sum::write_as::<Plain<i32, 4>, 1>,
+            DataType::I64 => Sum::write_as::<Plain<i64, 8>, 1>,
+            // No call that fits reduces an opaque type.
+            DataType::U8 | DataType::Opaque { .. } => Sum::write_as::<Plain<u8, 1>, 1>,
+            DataType::U16 => Sum::write_as::<Plain<u16, 2>, 1>,
+            DataType::U32 => Sum::write_as::<Plain<u32, 4>, 1>,
+            DataType::U64 => Sum::write_as::<Plain<u64, 8>, 1>,
+        };
+        // SAFETY: our caller's promise is the same.
+        unsafe { write(self, with) }
+    }
+
+    unsafe fn write_as<E: Elements<WIDE>, const WIDE: usize>(
+        self,
+        with: Instructions,
+    ) -> Checksums {
+        let bytes = (self.how.elements * self.how.dtype.bytes()) as usize;
+        let (rounds, rest) = (bytes / ROUND_BYTES, bytes % ROUND_BYTES);
+        let mut steps = self.steps(bytes, WIDE);
+        let run = |steps: &[Step], rounds, sink| {
+            let mut found = Checksums { sum: 0, parts: vec![0; steps.len()] };
+            let (op, members, elements) = (self.how.op, self.members, PhantomData::<E>);
+            if rounds > 0 {
+                with.run(Rounds { op, members, steps, rounds, sink, found: &mut found, elements });
+            }
+            found
+        };
+        let mut found = run(&steps, rounds, self.sink(self.to));
+        if rest == 0 {
+            return found;
+        }
+        // The last elements are padded to a round of their own.
+        let tail = |growth: usize| (growth * rounds * ROUND_BYTES, growth * rest);
+        let mut padded = vec![[[0; ROUND_BYTES]; WIDE]; steps.len() + 1];
+        let (sum, copies) = padded.split_first_mut().expect("there is one more");
+        // SAFETY: every tail is the end of its operand or room, for which our caller vouches.
+        unsafe {
+            for (step, copy) in steps.iter_mut().zip(&mut *copies) {
+                let ((at, len), copy) = (tail(step.growth), copy.as_mut_ptr().cast::<u8>());
+                copy.copy_from_nonoverlapping(step.from.add(at), len);
+                (step.from, step.copy) = (copy, Sink::None);
+            }
+            run(&steps, 1, Sink::Cache(sum.as_mut_ptr().cast()));
+            for (nth, crc) in found.parts.iter_mut().enumerate() {
+                let ((at, len), copy) = (tail(steps[nth].growth), copies[nth].as_flattened());
+                *crc = match self.parts[nth].1.saved_to {
+                    Some(to) => self.stores.copy(*crc, copy.as_ptr(), to.add(at), len),
+                    None => extend(*crc, &copy[..len]),
+                };
+            }
+            let (at, len) = tail(self.members.map_or(WIDE, |_| 1));
+            found.sum = self.stores.copy(found.sum, sum.as_ptr().cast(), self.to.add(at), len);
+        }
+        found
+    }
+
+    /// The tree in postfix order.
+    fn steps(&self, bytes: usize, wide: usize) -> Vec<Step> {
+        let step = |(_, operand): &(u32, Operand)| {
+            let growth = if operand.bytes.len() == bytes { 1 } else { wide };
+            assert_eq!(operand.bytes.len(), growth * bytes, "an operand is as long as its sum");
+            let copy = operand.saved_to.map_or(Sink::None, |to| self.sink(to));
+            Step { from: operand.bytes.cast(), growth, copy, merges: 0 }
+        };
+        let (mut steps, mut places) = (Vec::from_iter(self.parts.iter().map(step)), 0..);
+        pairwise(
+            self.parts,
+            &mut |_| places.next().expect("it has no end"),
+            &mut |_, last: usize| {
+                steps[last].merges += 1;
+                last
+            },
+        );
+        steps
+    }
+
+    fn sink(&self, to: *mut u8) -> Sink {
+        // An operand's cache lines have just been fetched, so an ordinary store to them fetches nothing.
+        let is_cached = self.parts.iter().any(|(_, operand)| operand.bytes.addr() == to.addr());
+        match is_cached || !to.addr().is_multiple_of(LINE_BYTES) {
+            true => Sink::Cache(to),
+            false => self.stores.sink(to),
+        }
+    }
+}
+
+/// Reads an operand, and then adds the last two partial sums `merges` times.
+struct Step {
+    from: *const u8,
+    /// How many times as long it is as the callers' elements would be.
+    growth: usize,
+    copy: Sink,
+    merges: u32,
+}
+
+/// The loop. Whoever makes one vouches for its addresses.
+struct Rounds<'a, E, const WIDE: usize> {
+    op: Op,
     members: Option<u32>,
-    out: &mut [u8],
-    mut written: impl FnMut(&[u8]),
-) {
-    let wide_bytes = (how.elements * how.dtype.widened().bytes()) as usize;
-    let forks = &mut Vec::with_capacity(parts.len());
-    let leaf = &mut |part: &_| Term::leaf(part, wide_bytes);
-    let root = pairwise(parts, leaf, &mut |left, right| {
-        forks.push((left, right));
-        Term::Fork(forks.len() - 1)
-    });
-    let (root, tree) = (root.expect("there are parts"), Tree { forks, kernels: Kernels::of(how) });
-    let divisor = members.filter(|_| how.op == Op::Avg).map(|members| members.max(1));
-    let growth = wide_bytes / out.len();
-    SPARE.with_borrow_mut(|spare| {
-        for (start, piece) in (0..).step_by(PIECE_BYTES).zip(out.chunks_mut(PIECE_BYTES / growth)) {
-            for (at, out) in
-                (start..).step_by(STRIP_BYTES).zip(piece.chunks_mut(STRIP_BYTES / growth))
-            {
-                if members.is_none() {
-                    tree.evaluate(root, at, out, spare);
-                } else {
-                    let (wide, spare) = spare.split_at_mut(STRIP_BYTES);
-                    let wide = &mut wide[..growth * out.len()];
-                    tree.evaluate(root, at, wide, spare);
-                    (tree.kernels.finish)(out, wide, divisor);
+    steps: &'a [Step],
+    rounds: usize,
+    sink: Sink,
+    found: &'a mut Checksums,
+    elements: PhantomData<E>,
+}
+
+impl<E: Elements<WIDE>, const WIDE: usize> Kernel for Rounds<'_, E, WIDE> {
+    #[inline(always)]
+    fn run<F: Form>(self) {
+        let Rounds { op, members, steps, rounds, sink, found, .. } = self;
+        let divisor = members.filter(|_| op == Op::Avg).map(|members| members.max(1));
+        let (mut sum_crc, mut crcs) = (F::new(), Vec::from_iter(steps.iter().map(|_| F::new())));
+        // The sums of subtrees that wait for their right siblings.
+        let (mut waiting, mut depth) = ([MaybeUninit::uninit(); MAX_DEPTH], 0);
+        for round in 0..rounds {
+            let mut sum = Self::read(&steps[0], round, &mut crcs[0]);
+            for (step, crc) in steps[1..].iter().zip(&mut crcs[1..]) {
+                let mut other = Self::read(step, round, crc);
+                if step.merges == 0 {
+                    waiting[depth].write(sum);
+                    (sum, depth) = (other, depth + 1);
+                }
+                for left in (0..step.merges).rev() {
+                    // Swapping operands changes only a NaN's bits, and `finish` makes NaNs canonical.
+                    for nth in 0..WIDE {
+                        sum[nth] = E::combine(op, &sum[nth], &other[nth]);
+                    }
+                    if left > 0 {
+                        depth -= 1;
+                        // SAFETY: all below `depth` have been written.
+                        other = unsafe { waiting[depth].assume_init() };
+                    }
                 }
             }
-            written(piece);
+            if members.is_some() {
+                write(&E::finish::<F>(&sum, divisor), sink, round, &mut sum_crc);
+            } else {
+                for (nth, part) in sum.iter().enumerate() {
+                    write(part, sink, WIDE * round + nth, &mut sum_crc);
+                }
+            }
         }
-    });
+        found.sum = sum_crc.crc();
+        for (found, crc) in found.parts.iter_mut().zip(&crcs) {
+            *found = crc.crc();
+        }
+    }
 }
 
-#[derive(Clone, Copy)]
-enum Term<'a> {
-    Wide(&'a [u8]),
-    /// 16-bit floats, which take half the bytes of the widened sum.
-    Narrow(&'a [u8]),
-    Fork(usize),
-}
-
-impl<'a> Term<'a> {
-    fn leaf(part: &&'a [u8], wide_bytes: usize) -> Term<'a> {
-        if part.len() == wide_bytes { Term::Wide(part) } else { Term::Narrow(part) }
+impl<E: Elements<WIDE>, const WIDE: usize> Rounds<'_, E, WIDE> {
+    #[inline(always)]
+    fn read<F: Form>(step: &Step, round: usize, crc: &mut F) -> [Round; WIDE] {
+        if WIDE == 1 || step.growth == 1 {
+            return E::widen::<F>(&step.read(round, crc));
+        }
+        let mut wide = [[0; ROUND_BYTES]; WIDE];
+        for (nth, part) in wide.iter_mut().enumerate() {
+            *part = step.read(WIDE * round + nth, crc);
+        }
+        wide
     }
 }
 
-struct Tree<'a> {
-    forks: &'a [(Term<'a>, Term<'a>)],
-    kernels: Kernels,
+impl Step {
+    #[inline(always)]
+    fn read<F: Form>(&self, round: usize, crc: &mut F) -> Round {
+        // SAFETY: the loop's maker vouches for its rounds.
+        let bytes = unsafe { F::load(self.from.add(round * ROUND_BYTES)) };
+        write(&bytes, self.copy, round, crc);
+        bytes
+    }
 }
 
-impl Tree<'_> {
-    /// Computes the strip of `term` that starts `at` bytes into the sum.
-    fn evaluate(&self, term: Term, at: usize, out: &mut [u8], spare: &mut [u8]) {
-        let (kernels, end) = (&self.kernels, at + out.len());
-        let (wide, narrow) = (at..end, at / 2..end / 2);
-        match term {
-            Term::Wide(part) => out.copy_from_slice(&part[wide]),
-            Term::Narrow(part) => (kernels.widen)(out, &part[narrow]),
-            Term::Fork(fork) => match self.forks[fork] {
-                (Term::Wide(a), Term::Wide(b)) => (kernels.pair)(out, &a[wide.clone()], &b[wide]),
-                (Term::Narrow(a), Term::Narrow(b)) => {
-                    (kernels.pair_narrow)(out, &a[narrow.clone()], &b[narrow]);
-                }
-                // Swapping operands changes only a NaN's bits, and `finish` makes NaNs canonical.
-                (Term::Wide(part), other) | (other, Term::Wide(part)) => {
-                    self.evaluate(other, at, out, spare);
-                    (kernels.fold)(out, &part[wide]);
-                }
-                (left, right) => {
-                    self.evaluate(left, at, out, spare);
-                    let (strip, spare) = spare.split_at_mut(out.len());
-                    self.evaluate(right, at, strip, spare);
-                    (kernels.fold)(out, strip);
-                }
-            },
-        }
-    }
+#[inline(always)]
+fn write<F: Form>(bytes: &Round, sink: Sink, round: usize, crc: &mut F) {
+    crc.absorb(bytes);
+    // SAFETY: the loop's maker vouches for its rounds, and `Sum::sink` streams only to whole cache lines.
+    unsafe { F::store(bytes, sink, round * ROUND_BYTES) }
 }

@@ -1,77 +1,59 @@
 //! Converts 16-bit floats. The `half` crate is the reference, and the AVX2 code gives the same results several times as
 //! fast.
 
+use driftsum_ipc::pass::Form;
 use half::{bf16, f16};
 
 /// How many elements are converted at a time.
 pub const LANES: usize = 16;
 
 pub type Narrow = [u8; 2 * LANES];
+pub type Wide = [u8; 4 * LANES];
 
-/// One implementation of the conversions for one 16-bit float type.
-pub trait Half {
-    /// Converts to float32. A NaN may come out with any payload bits.
-    fn widen(bytes: &Narrow) -> [f32; LANES];
-    /// To the nearest, and ties to even. Any NaN must be the canonical one, and stays so.
-    fn round(sums: &[f32; LANES]) -> Narrow;
-}
-
-/// A computation that is generic over the implementation, so that [`choose`] can pick one at run time.
-pub trait WithHalf<T> {
-    fn apply<H: Half>(self) -> T;
-}
-
-/// Runs `user` with the best implementation for this processor, for bfloat16 or else float16. Dispatching inside the
-/// loops would halve their speed.
-pub fn choose<const BFLOAT: bool, T>(user: impl WithHalf<T>) -> T {
+/// Converts bfloat16, or else float16, to float32. A NaN may come out with any payload bits.
+#[inline(always)]
+pub fn widen<F: Form>(bytes: &Narrow, is_bfloat: bool) -> Wide {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("f16c") {
-        return user.apply::<Avx2<BFLOAT>>();
+    if F::HAS_AVX2 {
+        // SAFETY: the form has the instructions.
+        return unsafe { avx2::widen(bytes, is_bfloat) };
     }
-    user.apply::<Portable<BFLOAT>>()
+    widen_each(bytes, is_bfloat)
 }
 
-struct Portable<const BFLOAT: bool>;
-
-impl<const BFLOAT: bool> Half for Portable<BFLOAT> {
-    #[inline]
-    fn widen(bytes: &Narrow) -> [f32; LANES] {
-        std::array::from_fn(|at| match BFLOAT {
-            true => bf16::from_le_bytes(bytes.as_chunks().0[at]).to_f32(),
-            false => f16::from_le_bytes(bytes.as_chunks().0[at]).to_f32(),
-        })
+/// To the nearest, and ties to even. Any NaN must be the canonical one, and stays so.
+#[inline(always)]
+pub fn round<F: Form>(sums: &Wide, is_bfloat: bool) -> Narrow {
+    #[cfg(target_arch = "x86_64")]
+    if F::HAS_AVX2 {
+        // SAFETY: the form has the instructions.
+        return unsafe { avx2::round(sums, is_bfloat) };
     }
-
-    #[inline]
-    fn round(sums: &[f32; LANES]) -> Narrow {
-        let mut bytes = [0; _];
-        for (to, &sum) in bytes.as_chunks_mut().0.iter_mut().zip(sums) {
-            *to = if BFLOAT {
-                bf16::from_f32(sum).to_le_bytes()
-            } else {
-                f16::from_f32(sum).to_le_bytes()
-            };
-        }
-        bytes
-    }
+    round_each(sums, is_bfloat)
 }
 
-#[cfg(target_arch = "x86_64")]
-struct Avx2<const BFLOAT: bool>;
-
-#[cfg(target_arch = "x86_64")]
-impl<const BFLOAT: bool> Half for Avx2<BFLOAT> {
-    #[inline(always)]
-    fn widen(bytes: &Narrow) -> [f32; LANES] {
-        // SAFETY: only `choose` names this type, and only if the processor has the instructions.
-        unsafe { avx2::widen(bytes, BFLOAT) }
+#[inline]
+fn widen_each(bytes: &Narrow, is_bfloat: bool) -> Wide {
+    let mut wide = [0; _];
+    for (to, &from) in wide.as_chunks_mut().0.iter_mut().zip(bytes.as_chunks().0) {
+        *to = f32::to_le_bytes(match is_bfloat {
+            true => bf16::from_le_bytes(from).to_f32(),
+            false => f16::from_le_bytes(from).to_f32(),
+        });
     }
+    wide
+}
 
-    #[inline(always)]
-    fn round(sums: &[f32; LANES]) -> Narrow {
-        // SAFETY: as above.
-        unsafe { avx2::round(sums, BFLOAT) }
+#[inline]
+fn round_each(sums: &Wide, is_bfloat: bool) -> Narrow {
+    let mut bytes = [0; _];
+    for (to, &sum) in bytes.as_chunks_mut().0.iter_mut().zip(sums.as_chunks().0) {
+        *to = match is_bfloat {
+            true => bf16::from_f32(f32::from_le_bytes(sum)).to_le_bytes(),
+            false => f16::from_f32(f32::from_le_bytes(sum)).to_le_bytes(),
+        };
     }
+    bytes
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -79,11 +61,11 @@ mod avx2 {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{LANES, Narrow};
+    use super::{Narrow, Wide};
 
     #[inline]
     #[target_feature(enable = "avx2,f16c")]
-    pub fn widen(bytes: &Narrow, is_bfloat: bool) -> [f32; LANES] {
+    pub fn widen(bytes: &Narrow, is_bfloat: bool) -> Wide {
         let widen = |eight| match is_bfloat {
             true => _mm256_castsi256_ps(_mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(eight))),
             false => _mm256_cvtph_ps(eight),
@@ -97,7 +79,7 @@ mod avx2 {
 
     #[inline]
     #[target_feature(enable = "avx2,f16c")]
-    pub fn round(sums: &[f32; LANES], is_bfloat: bool) -> Narrow {
+    pub fn round(sums: &Wide, is_bfloat: bool) -> Narrow {
         let to_float16 = |eight| _mm256_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(eight);
         // A bfloat16 is the upper half of a float32. To round to nearest even, add 0x7fff plus the lowest bit that is
         // kept.
@@ -109,7 +91,7 @@ mod avx2 {
         };
         // SAFETY: these are all plain numbers.
         unsafe {
-            let [low, high] = transmute::<[f32; LANES], [__m256; 2]>(*sums);
+            let [low, high] = transmute::<Wide, [__m256; 2]>(*sums);
             if !is_bfloat {
                 return transmute::<[__m128i; 2], Narrow>([to_float16(low), to_float16(high)]);
             }
@@ -121,17 +103,24 @@ mod avx2 {
 
 #[cfg(test)]
 mod tests {
+    use driftsum_ipc::pass::{Instructions, Kernel};
+
     use super::*;
 
-    fn canonical(number: f32) -> f32 {
-        if number.is_nan() { f32::from_bits(0x7fc0_0000) } else { number }
+    fn canonical(mut wide: Wide) -> Wide {
+        let nans = wide.as_chunks_mut().0.iter_mut().filter(|it| f32::from_le_bytes(**it).is_nan());
+        nans.for_each(|nan| *nan = 0x7fc0_0000u32.to_le_bytes());
+        wide
     }
 
     /// Tries every narrow number, and every float32 that is at or next to a tie of a normal one.
-    struct AgreesWith<const BFLOAT: bool>;
+    struct Agrees {
+        is_bfloat: bool,
+    }
 
-    impl<const BFLOAT: bool> WithHalf<()> for AgreesWith<BFLOAT> {
-        fn apply<H: Half>(self) {
+    impl Kernel for Agrees {
+        fn run<F: Form>(self) {
+            let Agrees { is_bfloat } = self;
             let lows = [
                 0, 1, 0xfff, 0x1000, 0x1001, 0x2000, 0x3000, 0x4000, 0x6000, 0x7fff, 0x8000,
                 0x8001, 0xc000, 0xefff, 0xf000, 0xffff,
@@ -140,17 +129,20 @@ mod tests {
                 let bytes = std::array::from_fn(|at| {
                     high.wrapping_add(at as u16 / 2).to_le_bytes()[at % 2]
                 });
-                let bits = |wide: [f32; LANES]| wide.map(|number| canonical(number).to_bits());
-                assert_eq!(bits(H::widen(&bytes)), bits(Portable::<BFLOAT>::widen(&bytes)));
-                let sums = lows.map(|low| canonical(f32::from_bits(u32::from(high) << 16 | low)));
-                assert_eq!(H::round(&sums), Portable::<BFLOAT>::round(&sums));
+                let [fast, slow] =
+                    [widen::<F>, widen_each].map(|it| canonical(it(&bytes, is_bfloat)));
+                assert_eq!(fast, slow);
+                let sums = lows.map(|low| (u32::from(high) << 16 | low).to_le_bytes());
+                let sums = canonical(sums.as_flattened().try_into().unwrap());
+                assert_eq!(round::<F>(&sums, is_bfloat), round_each(&sums, is_bfloat));
             }
         }
     }
 
     #[test]
     fn the_fast_conversions_agree_with_the_library() {
-        choose::<false, _>(AgreesWith::<false>);
-        choose::<true, _>(AgreesWith::<true>);
+        for is_bfloat in [false, true] {
+            Instructions::fastest().run(Agrees { is_bfloat });
+        }
     }
 }

@@ -2,12 +2,16 @@
 
 use std::sync::Arc;
 
+use driftsum_ipc::Stores;
+use driftsum_ipc::checksum::crc;
+use driftsum_ipc::pass::Instructions;
 use driftsum_protocol::DataType::{self, *};
 use driftsum_protocol::{Op, pairwise};
 use half::{bf16, f16};
 use proptest::prelude::*;
 use proptest::sample::select;
 
+use super::arithmetic::{Checksums, Operand, Sum};
 use super::*;
 
 #[derive(Clone, Copy)]
@@ -135,6 +139,42 @@ proptest! {
         // SAFETY: `address` checks the bounds, and no other thread has the buffer.
         let stored = unsafe { std::slice::from_raw_parts(buffer.address(3, len as usize), len as usize) };
         prop_assert!(stored == reference(how, &parts, members));
+    }
+
+    #[test]
+    fn every_form_can_sum_over_an_operand_and_save_it_with_the_same_bits_and_checksums(
+        dtype in select(&[F32, F64, F16, Bf16, I8, I16, I32, I64, U8, U16, U32, U64][..]),
+        op in select(&[Op::Sum, Op::Avg, Op::Min, Op::Max][..]),
+        elements in 1..1500u64,
+        positions in proptest::collection::btree_set(0..24u32, 1..7),
+        misaligned in select(&[0, 0, 1, 16][..]),
+        in_place: bool,
+        seed: u64,
+    ) {
+        let (how, len) = (Reduction { dtype, op, elements }, (elements * dtype.bytes()) as usize);
+        let inputs = Vec::from_iter(positions.iter().map(|&at| (at, awkward_bytes(seed, at, len))));
+        let (expected, first) = (reference(how, &inputs, 7), &inputs[0].1);
+        let crcs = inputs.iter().map(|(_, bytes)| crc(bytes)).collect();
+        let crcs = Checksums { sum: crc(&expected), parts: crcs };
+        for instructions in Instructions::all() {
+            let mut rooms = [(); 2].map(|()| vec![0; len + 128]);
+            let [out, saved] = rooms.each_mut().map(|room| {
+                let start = room.as_ptr().align_offset(64) + misaligned;
+                &mut room[start..][..len + 1]
+            });
+            out[..len].copy_from_slice(first);
+            let (to, saved_to) = (out.as_mut_ptr(), Some(saved.as_mut_ptr()));
+            let from = if in_place { to } else { first.as_ptr() };
+            let parts = &mut Vec::from_iter(inputs.iter().map(|(at, it)| (*at, it[..].into())));
+            parts[0].1 = Operand { bytes: std::ptr::slice_from_raw_parts(from, len), saved_to };
+            // SAFETY: the rooms are long enough, and only the first operand may be in the sum's place.
+            let found = unsafe {
+                Sum { how, parts, members: Some(7), to, stores: &Stores::new(usize::MAX) }.write(instructions)
+            };
+            prop_assert_eq!(&found, &crcs, "{:?}", instructions);
+            prop_assert!(*out == [&expected[..], &[0]].concat(), "{:?}", instructions);
+            prop_assert!(*saved == [&first[..], &[0]].concat(), "{:?}", instructions);
+        }
     }
 }
 
