@@ -69,6 +69,7 @@ nav:
       - Operating a job: docs/operating.md
       - Security: docs/security.md
       - Scale: docs/scale.md
+      - Compression: docs/compression.md
       - RDMA: docs/rdma.md
   - Reference:
       - API reference: docs/reference.md

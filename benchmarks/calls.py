@@ -13,6 +13,7 @@ halves   280 MB of 16-bit floats against float32: the time, and the bytes on the
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import sys
@@ -166,7 +167,8 @@ def run_in_lab(case: str) -> None:
         scenario.write_text(f"{SCENARIO}ranks_per_host = {CASES[case][1]}")
         lab = [str(Path(sys.executable).with_name("driftsum")), "lab", str(scenario)]
         rank = [sys.executable, __file__, case, f"--rank-into={name}"]
-        done = subprocess.run([*lab, "--", *rank], capture_output=True, text=True)
+        environment = {"DRIFTSUM_COMPRESS": "off", **os.environ}
+        done = subprocess.run([*lab, "--", *rank], env=environment, capture_output=True, text=True)
         if done.returncode:
             sys.exit(done.stdout + done.stderr)
         ranks = [json.loads(file.read_text()) for file in Path(name).glob("*.json")]

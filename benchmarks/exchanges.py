@@ -119,7 +119,8 @@ def measure(backend: str, part_bytes: int) -> dict[tuple[str, str], str]:
         print(SCENARIO, file=scenario, flush=True)
         lab = [str(Path(sys.executable).with_name("driftsum")), "lab", scenario.name]
         rank = [sys.executable, *sys.argv, f"--as-rank={backend}"]
-        done = subprocess.run([*lab, "--", *rank], capture_output=True, text=True)
+        environment = {"DRIFTSUM_COMPRESS": "off", **os.environ}
+        done = subprocess.run([*lab, "--", *rank], env=environment, capture_output=True, text=True)
     if done.returncode:
         sys.exit(done.stdout + done.stderr)
     ranks: dict[tuple[str, str], list[list[float]]] = {}

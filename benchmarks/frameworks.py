@@ -88,7 +88,10 @@ def run_in_lab(framework: str, backend: str, args: argparse.Namespace) -> list[d
         scenario.write_text(text)
         lab = [Path(sys.executable).with_name("driftsum"), "lab", scenario, "--"]
         lab += ["sh", "-c", 'GLOO_SOCKET_IFNAME=$LAB_NICS exec "$@"', "-", sys.executable]
-        done = subprocess.run(list(map(str, lab + rank)), capture_output=True, text=True)
+        environment = {"DRIFTSUM_COMPRESS": "off", **os.environ}
+        done = subprocess.run(
+            list(map(str, lab + rank)), env=environment, capture_output=True, text=True
+        )
     if done.returncode:
         sys.exit(done.stdout + done.stderr)
     facts = map(json.loads, re.findall(r"trained (\{.*\})", done.stdout))

@@ -130,7 +130,8 @@ def run_in_lab(backend: str, parallelism: str, args: argparse.Namespace) -> str:
         print(SCENARIO.format(**vars(args)), file=scenario, flush=True)
         lab = [str(Path(sys.executable).with_name("driftsum")), "lab", scenario.name]
         rank = [sys.executable, *sys.argv, "--as-rank", backend, parallelism]
-        done = subprocess.run([*lab, "--", *rank], capture_output=True, text=True)
+        environment = {"DRIFTSUM_COMPRESS": "off", **os.environ}
+        done = subprocess.run([*lab, "--", *rank], env=environment, capture_output=True, text=True)
     if done.returncode:
         sys.exit(done.stdout + done.stderr)
     return done.stdout

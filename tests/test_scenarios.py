@@ -50,6 +50,11 @@ def test_stragglers_change_no_bit() -> None:
     assert healthy["digest"] == moving["digest"]
 
 
+@pytest.mark.parametrize("name", ["crash", "tcp-resets", "dead-path", "heal"])
+def test_the_promises_hold_with_compression(name: str) -> None:
+    assert_passed(run_lab(SCENARIOS / f"{name}.toml", "--set=compress=true", "--set=data=mixed"))
+
+
 def test_the_demo_runs() -> None:
     done = subprocess.run([COMMAND, "demo"], capture_output=True, text=True, timeout=600)
     assert done.returncode == 0, done.stdout + done.stderr

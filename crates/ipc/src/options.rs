@@ -144,6 +144,8 @@ pub struct Options {
     pub threads: Option<NonZero<u32>>,
     /// `DRIFTSUM_TRANSPORT`.
     pub transport: Transport,
+    /// Whether `DRIFTSUM_COMPRESS` is `auto`.
+    pub compresses: bool,
 }
 
 impl Options {
@@ -152,6 +154,7 @@ impl Options {
         let Options { token, nics, rack, settings, metrics_port, threads, transport, .. } = self;
         let fixed =
             (token.encrypts, nics, rack, settings.world_size, metrics_port, threads, transport);
+        let fixed = (fixed, self.compresses);
         blake3::hash(&postcard::to_stdvec(&fixed).expect("plain data always encodes")).into()
     }
 }

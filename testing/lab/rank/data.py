@@ -33,6 +33,8 @@ def block(kind: str, seed: int, number: int, rank: int, incarnation: int, elemen
         values *= (((bits >> 57) % 40 + 107) << 23).astype(np.uint32).view(np.float32)
         shared = _bell(_draw(_key(seed, number), index[3::4]))
         values[3::4] += shared * np.float32(-1e6 if rank % 2 else 1e6)
+    elif kind == "mixed":
+        values.view(np.uint32)[:] &= 0xFFFF0000
     elif kind == "sparse":
         values[(_draw(own, index // 64) % 16 != 0) & (index != 0)] = 0
     return values

@@ -12,10 +12,14 @@ pub const PERIOD: usize = 4093;
 
 const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
 
+/// What kind of numbers they are.
+#[allow(missing_docs, reason = "scenarios/README.md documents them")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Data {
     Normal,
+    /// `Normal`, cut to bfloat16, as gradients are under mixed precision.
+    Mixed,
     Wide,
     Sparse,
     /// Small integers, whose sum is exact in any order.
@@ -42,6 +46,7 @@ impl Data {
             let bits = draw(own, index);
             match self {
                 Self::Normal => bell(bits),
+                Self::Mixed => f32::from_bits(bell(bits).to_bits() & 0xFFFF_0000),
                 // Every fourth element has a huge part that neighbouring ranks cancel.
                 Self::Wide if index % 4 == 3 => wide(bits) + sign * bell(draw(shared, index)) * 1e6,
                 Self::Wide => wide(bits),

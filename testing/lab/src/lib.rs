@@ -20,6 +20,7 @@ mod sandbox;
 pub mod scenario;
 mod show;
 
+pub use data::Data;
 pub use error::Error;
 pub use measure::floor::{Floors, Limits};
 pub use record::FaultInterval;

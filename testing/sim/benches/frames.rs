@@ -14,7 +14,7 @@ use driftsum_protocol::{
     Collective, DataType, Group, GroupId, Incarnation, LaneId, Op, Rank, Settings, Signature, Step,
     Time,
 };
-use driftsum_sim::Lengths;
+use driftsum_sim::{Length, Lengths};
 use driftsum_simnet::{Loopback, Polled};
 
 const RAILS: usize = 4;
@@ -66,7 +66,7 @@ struct Job {
     next_timers: Time,
     nodes: Loopback<Lengths>,
     groups: Vec<Group>,
-    packets: VecDeque<(usize, LaneId, Packet, Option<u64>)>,
+    packets: VecDeque<(usize, LaneId, Packet, Option<Length>)>,
     answers: u64,
 }
 
@@ -112,7 +112,8 @@ impl Job {
             }
             let Some((to, lane, packet, payload)) = self.packets.pop_front() else { continue };
             let rate = NIC_BYTES_PER_SECOND * (RAILS * self.shape.hosts as usize) as f64;
-            self.nodes.now += Duration::from_secs_f64(payload.unwrap_or(0) as f64 / rate);
+            self.nodes.now +=
+                Duration::from_secs_f64(payload.map_or(0.0, |it| it.wire.into()) / rate);
             self.nodes.deliver(to, lane, packet, payload);
             self.take_turn(to);
             if payload.is_some() {

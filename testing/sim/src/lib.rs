@@ -13,4 +13,4 @@ pub mod speed;
 mod trace;
 mod world;
 
-pub use memory::Lengths;
+pub use memory::{Length, Lengths};

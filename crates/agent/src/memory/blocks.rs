@@ -71,6 +71,11 @@ impl Block {
         block
     }
 
+    /// Keeps the first `len` bytes, which frees no memory.
+    pub fn truncate(&mut self, len: usize) {
+        self.len = len.min(self.len);
+    }
+
     /// Truncates the block to `len` bytes, which frees no memory. The block keeps `ticket` until it is dropped, so the
     /// caller can count such blocks by the `Arc`'s references.
     pub fn shorten(mut self, len: usize, ticket: Arc<()>) -> Block {

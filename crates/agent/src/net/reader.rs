@@ -44,6 +44,7 @@ struct Unfinished {
     check: PayloadCheck,
     payload: Block,
     filled: usize,
+    is_coded: bool,
 }
 
 impl FrameReader {
@@ -143,7 +144,8 @@ impl FrameReader {
         };
         self.expects_large = len >= LARGE_PAYLOAD_BYTES;
 
-        self.unfinished = Some(Unfinished { packet, check, payload: Block::new(len), filled: 0 });
+        let (payload, is_coded) = (Block::new(len), shape.is_coded);
+        self.unfinished = Some(Unfinished { packet, check, payload, filled: 0, is_coded });
         self.advance_payload(0)
     }
 
@@ -153,7 +155,10 @@ impl FrameReader {
             unfinished.room().is_empty()
         };
         if let Some(whole) = self.unfinished.take_if(is_whole) {
-            let payload = self.protection.open_payload(whole.payload, whole.check);
+            let mut payload = self.protection.open_payload(whole.payload, whole.check);
+            if whole.is_coded {
+                payload = payload.and_then(|coded| coded.decoded(whole.packet.is_passed_on()));
+            }
             self.frames.push((whole.packet, Some(payload.ok_or_else(|| damaged("payload"))?)));
         }
         Ok(())

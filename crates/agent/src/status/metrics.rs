@@ -108,6 +108,7 @@ fn render(job: &str, status: &Status, costs: &Costs) -> String {
     page.members(status);
     page.replicas(status);
     page.nics(status);
+    page.compression(status);
     page.paths(status);
     page.steps(status);
     let mut text = String::new();
@@ -201,6 +202,12 @@ impl Page {
         self.gauge("nic_info", "1 for each NIC, with its MAC and PCI addresses", hardware);
     }
 
+    fn compression(&mut self, status: &Status) {
+        let answered = status.hosts.iter().filter(|host| host.name.is_some());
+        let saved = answered.map(|host| (vec![("host", host.host.to_string())], host.saved_bytes));
+        self.counter("compression_saved_bytes", "Bytes saved on the frames received", saved);
+    }
+
     fn paths(&mut self, status: &Status) {
         let present = status.slow_paths.iter().filter(|path| path.spell.ended_s_ago.is_none());
         let ages = present.map(|path| {
@@ -274,6 +281,7 @@ mod tests {
             silent: true,
             ranks: vec![1],
             nics: vec![],
+            saved_bytes: 0,
         };
         Status {
             missing: vec![1],

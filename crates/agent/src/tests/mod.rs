@@ -81,6 +81,7 @@ fn start_agent(
         metrics_port: None,
         threads: None,
         transport: Default::default(),
+        compresses: true,
     };
     let mut setup = NetworkSetup::discover(&options).unwrap();
     let behind = setup.me.rails[0];

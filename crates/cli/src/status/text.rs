@@ -44,6 +44,7 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         section("hosts", hosts),
         if has_spares { section("spares", spares) } else { String::new() },
         section("NICs", text.nics_in_use()),
+        compression(status).map(|it| section("compression", vec![it])).unwrap_or_default(),
         section("steps", steps.into_iter().map(|step| text.step(step)).collect()),
         if hung.is_empty() { String::new() } else { section("hung ranks", hung) },
         section("slow NICs", nics.collect()),
@@ -68,6 +69,15 @@ fn replicas(replicas: &ReplicaStatus) -> Vec<String> {
         format!("replica {replica} is absent, with {ranks}")
     });
     [summary + &state].into_iter().chain(absent).collect()
+}
+
+/// What compression has saved, if anything.
+fn compression(status: &Status) -> Option<String> {
+    let saved: f64 = status.hosts.iter().map(|host| host.saved_bytes as f64).sum();
+    let nics = status.hosts.iter().flat_map(|host| &host.nics);
+    let received: f64 = nics.map(|nic| nic.received_bytes as f64).sum();
+    let percent = 100.0 * saved / (saved + received);
+    (saved > 0.0).then(|| format!("has saved {percent:.0}% of the bytes"))
 }
 
 fn section(title: &str, mut lines: Vec<String>) -> String {

@@ -64,6 +64,7 @@ impl Job {
             metrics_port: None,
             threads: None,
             transport: Default::default(),
+            compresses: true,
         }
     }
 }

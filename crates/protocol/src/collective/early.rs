@@ -20,7 +20,7 @@ impl<V> EarlyMessages<V> {
     /// Keeps a message, or drops it if too many are kept already.
     pub fn keep(&mut self, msg: QueuedMessage<V>) {
         if self.messages.len() < MAX_MESSAGES && self.bytes < MAX_BYTES {
-            self.bytes += msg.bytes + msg.envelope.encoded_bytes() as u64;
+            self.bytes += msg.raw_bytes() + msg.envelope.encoded_bytes() as u64;
             self.messages.push(msg);
         }
     }

@@ -87,6 +87,8 @@ pub struct HostStatus {
     pub silent: bool,
     pub ranks: Vec<Rank>,
     pub nics: Vec<Nic>,
+    /// How many more bytes its NICs would have received without compression.
+    pub saved_bytes: u64,
 }
 
 /// What a NIC has done since its agent started. Only the bytes of frames count.
@@ -238,6 +240,7 @@ fn hosts(
             silent: address.is_some() && report.is_none(),
             ranks: ranks.clone(),
             nics: nics.collect(),
+            saved_bytes: report.map_or(0, |report| report.saved_bytes),
         })
     };
     (0..).zip(view.layout.hosts()).filter_map(describe).collect()

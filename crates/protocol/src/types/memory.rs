@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{DataType, Op};
+use crate::{Coding, DataType, Op};
 
 /// The arithmetic of one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,19 @@ pub trait Memory {
 
     /// The length of a value. A partial sum's length tells whether its elements are widened.
     fn value_bytes(&self, value: &Self::Value) -> u64;
+
+    /// Says whether and how this clone of a value is to be compressed when it is sent. A value that has arrived is passed
+    /// on in the form that it came in, unless this is called.
+    fn set_coding(&mut self, _value: &mut Self::Value, _coding: Option<Coding>) {}
+
+    /// Lets the clones that are made of a value from now on share the work of compressing it.
+    fn share_coding(&mut self, _value: &mut Self::Value) {}
+
+    /// How many bytes a value took on the wire, or about how many it will take. That is at most its length, and 0 only if
+    /// it is empty.
+    fn wire_bytes(&self, value: &Self::Value) -> u64 {
+        self.value_bytes(value)
+    }
 
     /// Part of an input.
     fn read(&mut self, input: &Self::Input, bytes: Range<u64>) -> Self::Value;

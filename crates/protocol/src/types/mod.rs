@@ -1,6 +1,7 @@
 //! Plain data and pure functions that every other module uses. It imports nothing from them.
 
 mod bits;
+mod coding;
 mod fault;
 pub mod grid;
 mod holding;
@@ -13,6 +14,7 @@ mod settings;
 mod signature;
 
 pub use self::bits::Bits;
+pub use self::coding::{Coder, Coding, PayloadKind};
 pub use self::fault::{Fault, Ranks};
 pub use self::holding::{Generation, Head, Holding, Past, StateName};
 pub use self::ids::*;

@@ -28,6 +28,8 @@ pub(crate) struct HostReport {
     pub names: Names,
     /// For each NIC, the bytes in and out, and how often it has been found slow.
     pub counts: Vec<([u64; 2], u64)>,
+    /// How much larger the frames that came in would have been without compression.
+    pub saved_bytes: u64,
     /// The rails that have yet to reach another host, unless the user has listed them.
     pub unused_nics: Vec<Rail>,
     pub slow_nics: Vec<(NicFinding, SlowInterval)>,

@@ -97,7 +97,7 @@ fn the_order_of_the_sum_is_pairwise() {
 
 #[test]
 fn an_honest_run_passes_with_every_kind_of_data() {
-    for data in ["normal", "wide", "sparse", "whole"] {
+    for data in ["normal", "mixed", "wide", "sparse", "whole"] {
         let scenario = scenario(&format!("data = '{data}'"));
         assert_eq!(broken(&scenario, &run(&scenario, |_, _| false)), []);
     }

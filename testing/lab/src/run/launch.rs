@@ -206,6 +206,11 @@ impl<'a> Ranks<'a> {
             }
         });
         let port = self.ports.get(host);
+        // Figures in floors are measured without compression, unless it is asked for. Another program gets the default.
+        let is_left_alone = !self.job.command.is_empty()
+            || std::env::var_os("DRIFTSUM_COMPRESS").is_some_and(|it| !it.is_empty());
+        let compress =
+            if scenario.compress { Some("auto") } else { (!is_left_alone).then_some("off") };
         [
             ("RANK", Some(rank.to_string())),
             ("WORLD_SIZE", Some(scenario.world_size().to_string())),
@@ -217,6 +222,7 @@ impl<'a> Ranks<'a> {
             ("AGENT_BINDING", Some("keep".to_owned())),
             ("PORT", port.map(u16::to_string)),
             ("HOST", port.map(|_| format!("host{host}"))),
+            ("COMPRESS", compress.map(str::to_owned)),
             ("MAX_MISSING", Some(scenario.max_missing.to_string())),
             ("PATIENCE", Some(format!("{}s", scenario.patience_s))),
             ("TIMEOUT", Some(format!("{}s", scenario.timeout_s))),

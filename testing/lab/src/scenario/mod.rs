@@ -49,6 +49,8 @@ pub struct Scenario {
     pub compute_ms: f64,
     pub seed: u64,
     pub data: Data,
+    /// Off unless asked for, so that it hides no loss in a figure in floors.
+    pub compress: bool,
     pub seeds: Option<usize>,
     pub max_missing: usize,
     pub patience_s: f64,
@@ -127,6 +129,7 @@ impl Default for Scenario {
             compute_ms: 100.0,
             seed: 1,
             data: Data::Normal,
+            compress: false,
             seeds: None,
             max_missing: 0,
             patience_s: 20.0,

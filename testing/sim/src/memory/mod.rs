@@ -6,9 +6,10 @@ pub mod symbolic;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use driftsum_lab::Data;
 use driftsum_protocol::iteration::Attempt;
 use driftsum_protocol::{Epoch, Incarnation, Memory, Rank, Signature, Step};
-pub use lengths::Lengths;
+pub use lengths::{Length, Lengths};
 
 /// What the calls that make up one step have in common. No two steps of a job have the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,6 +99,9 @@ pub trait Simulated: Memory + Default {
 
     /// The state that a broadcast has brought.
     fn state_in(result: &Self::Buffer) -> State;
+
+    /// Says what the ranks contribute, which decides how far compression shrinks each value.
+    fn set_data(&mut self, _data: Data) {}
 
     /// Makes allocations fail, or work again.
     fn set_exhausted(&mut self, exhausted: bool);

@@ -51,6 +51,15 @@ fn a_nic_at_a_tenth_or_at_two_fifths_is_named_in_either_direction() {
 }
 
 #[test]
+fn compression_hides_no_slow_nic_and_blames_no_healthy_one() {
+    let cluster = SIX_HOSTS.replace("steps = 3", "steps = 5\ndata = 'mixed'\ncompress = true");
+    assert_names(&[], &cluster, "", &Machines::default());
+    for (factor, direction) in [(0.1, "in"), (0.1, "out"), (0.4, "in"), (0.4, "out")] {
+        assert_names(&[(2, 1)], &cluster, &slow(2, factor, direction), &Machines::default());
+    }
+}
+
+#[test]
 fn a_nic_that_loses_packets_is_named_but_loss_everywhere_is_blamed_on_none() {
     // Loss takes a few seconds to measure.
     let (cluster, machines) = (SIX_HOSTS.replace("steps = 3", "steps = 8"), Machines::default());

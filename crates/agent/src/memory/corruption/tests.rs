@@ -66,7 +66,8 @@ fn stop_in<T>(work: impl FnOnce() -> T) -> Option<String> {
 
 /// Whether a receiver takes a frame with this payload.
 fn arrives(format: Format, mut payload: Value) -> bool {
-    let shape = Shape { format, packet_bytes: 0, payload_bytes: Some(payload.size()) };
+    let shape =
+        Shape { format, packet_bytes: 0, payload_bytes: Some(payload.size()), is_coded: false };
     let mut head = vec![0; shape.head_bytes()];
     shape.write(&mut head);
     Protection::new(format, [7; 32]).seal(&mut head, Some(&mut payload));

@@ -174,6 +174,7 @@ fn workers_send_and_receive_exact_sums() {
             metrics_port: None,
             threads: None,
             transport: Transport::Rdma,
+            compresses: true,
         };
         let setup = NetworkSetup::discover(&options).unwrap();
         assert!(setup.rdma.rails.iter().all(Result::is_ok));

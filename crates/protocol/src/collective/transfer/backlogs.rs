@@ -88,7 +88,7 @@ impl<M: Memory> Context<'_, M> {
 
     /// How this host stands on its way out.
     pub(super) fn own_outward(&self) -> Standing {
-        let bytes = self.scheduler.bytes() + self.transport.bytes_in_flight();
+        let bytes = self.scheduler.bytes() + self.transport.raw_bytes_in_flight();
         Standing { backlog: bytes as f32, speed: self.transport.speed() }
     }
 
