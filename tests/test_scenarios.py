@@ -42,6 +42,17 @@ def test_an_admission_aborts_no_iteration() -> None:
     assert summary["errors"] == {}
 
 
+def test_a_step_ends_with_the_members_that_it_began_with() -> None:
+    """A step takes 2 s. Rank 2 dies in the middle of one, and comes back during another."""
+    kill = "events=[{ step = 2, after_ms = 1200, kind = 'kill_rank', rank = 2, restart_s = 2.0 }]"
+    changes = [kill, "hosts=4", "ranks_per_host=1", "rails=1", "rail_mbit=25", "bytes=[4194304]"]
+    options = [word for change in changes for word in ("--set", change)]
+    summary = run_lab(SCENARIOS / "peak.toml", "--steps", 8, *options)
+    assert_passed(summary)
+    missing = [step["missing"] for step in summary["steps"]]
+    assert missing[:4] == [[], [], [], [2]] and missing[-1] == []
+
+
 def test_stragglers_change_no_bit() -> None:
     names = ["healthy", "moving"]
     healthy, moving = (run_lab(SCENARIOS / f"{name}.toml", "--steps", 6) for name in names)

@@ -4,7 +4,7 @@ use crate::grid::Grid;
 use crate::types::Set;
 use crate::view::View;
 use crate::wire::EpochTag;
-use crate::{Group, GroupId, Host, Rank, Ranks};
+use crate::{Bits, Group, GroupId, Host, Rank, Ranks};
 
 pub(crate) struct GroupView {
     pub tag: EpochTag,
@@ -92,6 +92,11 @@ impl GroupView {
     /// The job's hosts that are this one's neighbours in the group.
     pub fn neighbours(&self) -> impl Iterator<Item = Host> {
         self.grid.neighbours(self.me).map(|at| self.hosts[at as usize])
+    }
+
+    /// The job's hosts that take part.
+    pub fn working_hosts(&self) -> Bits {
+        self.grid.rows().iter().flatten().map(|&at| self.hosts[at as usize]).collect()
     }
 
     /// How many members there are.

@@ -15,6 +15,7 @@ use super::{Rule, Verdict, outputs, require};
 use crate::memory::symbolic::{Buffer, Formula, Piece, Symbolic, Term};
 use crate::memory::{Call, StepName, digest};
 use crate::program::splits;
+use crate::trace::mark;
 use crate::world::World;
 
 /// What came of a step, which must be the same for everyone.
@@ -103,6 +104,9 @@ impl Promises {
         answer: &Result<Completed<Rc<Buffer>>, Fault>,
     ) -> Verdict {
         let copied = self.copied.remove(&(call.incarnation, call.step)).unwrap_or_default();
+        if copied.len() > 1 {
+            mark("a step is done again after part of its result has come".into());
+        }
         let outcome = match answer {
             Ok(completed) => {
                 let early = copied.get(&completed.attempt);
