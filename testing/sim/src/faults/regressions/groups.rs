@@ -16,18 +16,35 @@ fn one_of_a_pair_of_ranks_goes_silent() {
     .reach(&["giving up on silent hosts", "a view evicts a dead host"]);
 }
 
+/// Kills rank 2 while a pair's long step is under way, and two later steps of the world.
+fn kill_while_the_world_is_ahead(case: &mut Case) {
+    reshape(case, &[&[0], &[1], &[2]], 0);
+    case.program.groups.push(Group { ranks: [1, 2].into(), name: "pair".into() });
+    let round = &mut case.program.cycle[0];
+    let (mut long, short) = (round.calls[0].clone(), round.calls[0].clone());
+    (long.group, long.signature.count) = (1, 40_000);
+    case.cluster.topology.nic_bytes_per_s.fill(5e6);
+    (round.calls, round.window) = (vec![long, short.clone(), short], 3);
+    let delay = Duration::from_millis(8);
+    case.schedule = vec![PlannedFault { delay, ..at_once(Kind::KillRank, 2, ms(200)) }];
+}
+
 #[test]
 fn a_rank_is_replaced_while_the_world_is_ahead_of_a_group() {
+    run_regression(kill_while_the_world_is_ahead).reach(&[
+        "a view change waits for the steps under way",
+        "a rank gets GroupLost",
+        "a view admits a rank",
+    ]);
+}
+
+#[test]
+fn a_rank_and_a_host_are_replaced_while_the_world_is_ahead_of_a_group() {
     run_regression(|case| {
-        reshape(case, &[&[0], &[1], &[2]], 0);
-        case.program.groups.push(Group { ranks: [1, 2].into(), name: "pair".into() });
-        let round = &mut case.program.cycle[0];
-        let (mut long, short) = (round.calls[0].clone(), round.calls[0].clone());
-        (long.group, long.signature.count) = (1, 40_000);
-        case.cluster.topology.nic_bytes_per_s.fill(5e6);
-        (round.calls, round.window) = (vec![long, short.clone(), short], 3);
-        let delay = Duration::from_millis(8);
-        case.schedule = vec![PlannedFault { delay, ..at_once(Kind::KillRank, 2, ms(200)) }];
+        kill_while_the_world_is_ahead(case);
+        // A view change that a lost host needs waits for no step.
+        let delay = case.schedule[0].delay;
+        case.schedule.push(PlannedFault { delay, ..at_once(Kind::KillHost, 0, ms(200)) });
     })
     .reach(&[
         "discarding results above the cut",
