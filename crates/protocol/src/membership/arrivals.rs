@@ -47,6 +47,13 @@ impl Membership {
     pub fn handle_rank_closing(&mut self, rank: Rank) {
         self.local.ranks.holdings.remove(&rank);
         self.local.ranks.closing.insert(rank);
+        self.run.iter_mut().for_each(|run| run.ranks_changed());
+    }
+
+    /// Whether a rank, here or elsewhere, is known to have closed.
+    pub fn has_closed(&self, rank: Rank) -> bool {
+        self.local.ranks.closing.contains(&rank)
+            || self.run.as_ref().is_some_and(|run| run.has_closed(rank))
     }
 
     /// Whether a process that has asked `since` then to be this rank may join. If the job is ending, the process

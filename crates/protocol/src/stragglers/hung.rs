@@ -104,6 +104,7 @@ impl<M: Memory> Snapshot<'_, M> {
             it != rank
                 && holders.contains(it)
                 && counts(it)
+                && !self.membership.has_closed(it)
                 && !unheard.contains(&view.layout.home(it))
         })
     }

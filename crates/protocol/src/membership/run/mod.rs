@@ -20,7 +20,9 @@ use super::voter::Voter;
 use super::watch::Watch;
 use super::{Action, Bits, Change, ChangeRequests, Voters, Waiting};
 use crate::view::View;
-use crate::{AgentId, Assignment, Fault, Host, MAX_STEPS, PeerAddress, Rank, Step, Time};
+use crate::{
+    AgentId, Assignment, Fault, Host, Incarnation, MAX_STEPS, PeerAddress, Rank, Step, Time,
+};
 
 /// The least time between two requests for a newer view, which can be large.
 const FETCH_GAP: Duration = Duration::from_millis(100);
@@ -68,6 +70,8 @@ pub(super) struct Run {
     pub departed_at: Option<Step>,
     /// The most commits that this agent knew of, or was told of, as ranks left.
     pub heard_commits: Step,
+    /// Members elsewhere that have closed, and have yet to exit.
+    closed: BTreeMap<Rank, Incarnation>,
     watch: Watch,
     /// As of the last review.
     pub condition: Condition,
@@ -105,6 +109,7 @@ impl Run {
             departed_at: last.as_ref().and_then(|last| last.departed_at),
             departures: last.map(|last| last.departures).unwrap_or_default(),
             heard_commits: 0,
+            closed: BTreeMap::new(),
             watch: Watch::default(),
             condition: Condition::Well,
             has_new_view: true,
@@ -331,6 +336,9 @@ impl Run {
                 counts.retain(|&rank, _| rank < local.settings.world_size);
                 self.departures.merge(counts);
             }
+            Body::Closed(rank, incarnation) if rank < local.settings.world_size => {
+                self.closed.insert(rank, incarnation);
+            }
             _ if ahead > 0 && self.fetch_at <= now => {
                 self.fetch_at = now + FETCH_GAP;
                 out.send(from, Body::Fetch);
@@ -359,6 +367,7 @@ impl Run {
         if std::mem::take(&mut self.dirty) {
             self.refuse_misplaced(now, local, out);
             self.request(now, local);
+            self.announce_closed(local, out);
             // If a view can follow, that view says who is really dead.
             if local.loses_for_good() && !self.silent(now).1 {
                 let dead = self.dead_hosts();
@@ -433,6 +442,22 @@ impl Run {
         let gone: Bits =
             self.silent(now).0.into_iter().filter(|&it| self.has_departed(it)).collect();
         (!self.voters.is_quorum(&self.voters.all.minus(&gone))).then_some(gone)
+    }
+
+    /// Whether a member on another host is known to have closed.
+    pub fn has_closed(&self, rank: Rank) -> bool {
+        self.closed.get(&rank).is_some_and(|&it| self.view().members[rank as usize] == Some(it))
+    }
+
+    fn announce_closed(&self, local: &Local, out: &mut Actions) {
+        let (view, Some(size)) = (self.view(), local.settings.replica_size) else { return };
+        for &rank in &local.ranks.closing {
+            let Some(&incarnation) = local.ranks.incarnations.get(&rank) else { continue };
+            let shard = (rank % size..self.voters.world_size()).step_by(size as usize);
+            let hosts = shard.filter(|&it| !view.has(it)).map(|it| view.layout.home(it));
+            let hosts = hosts.filter(|&it| Some(it) != self.host);
+            out.send_to(view, hosts, Body::Closed(rank, incarnation));
+        }
     }
 
     /// The voters, with those that this agent knows to be buried.

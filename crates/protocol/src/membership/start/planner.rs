@@ -94,8 +94,14 @@ impl<'a> Planner<'a> {
         let votes = |entry: &Option<&Entry>| entry.is_some_and(|entry| entry.offer.votes);
         if !is_broken {
             let voters = self.current().filter(|entry| entry.offer.votes).count();
-            let is_past_help = count.are_too_few_to_change_a_view(voters + self.absent.len());
-            require(is_past_help || self.have_lacked_all_for(launch.give_up_after), Need::State)?;
+            let may_vote = voters + self.absent.len();
+            let is_outvoted = |view: &View| 2 * may_vote < view.agents.iter().flatten().count();
+            let is_past_help = count.are_too_few_to_change_a_view(may_vote)
+                || self.cx.view.is_none_or(is_outvoted);
+            // Offers find their way round a broken path that may hold a view change up.
+            let has_given_up = self.have_lacked_all_for(launch.give_up_after)
+                && (!self.absent.is_empty() || self.has_been_calm_for(launch.give_up_after));
+            require(is_past_help || has_given_up, Need::State)?;
             let could_recover = self.seat_holders(None).iter().all(votes);
             require(!could_recover && self.has_been_calm_for(RECOVERY), Need::Time)?;
         }
@@ -103,7 +109,10 @@ impl<'a> Planner<'a> {
         require(self.entries.iter().all(|entry| entry.offer.departed_at.is_none()), Need::Ranks)?;
         let aim = self.go_back()?;
         // The surviving ranks hold the program's progress. They get errors, and may save it.
-        require(is_broken || !self.current().any(|it| it.offer.must_not_go_back), Need::Quorum)?;
+        if !is_broken && !launch.restarts_job {
+            require(!self.current().any(|it| it.offer.must_not_go_back), Need::Quorum)?;
+            require(self.absent.is_empty(), Need::State)?;
+        }
         Ok(aim)
     }
 
@@ -246,12 +255,19 @@ impl<'a> Planner<'a> {
         Bits::from_iter(ranks.map(|rank| rank % shards)).len() == shards
     }
 
-    /// Gives each place to an agent that runs its ranks. Of two, the one that holds more of `state` wins.
+    /// Gives each place to an agent that runs its ranks. Of two, the one with more last copies of `state`'s shards wins,
+    /// or else the one with more copies.
     fn seat_holders(&self, state: Option<StateName>) -> Places<'a> {
+        let holds = |it: &&Offered| state.is_some_and(|state| it.holding.has(state));
+        let shards = self.settings.replica_size.unwrap_or(1);
+        let mut copies = BTreeMap::<Rank, u32>::new();
+        for holder in self.entries.iter().flat_map(|it| self.ranks_of(it)).filter(holds) {
+            *copies.entry(holder.rank % shards).or_default() += 1;
+        }
         let merit = |entry: &Entry| {
-            let holds = |it: &&Offered| state.is_some_and(|state| it.holding.has(state));
             let ranks = self.ranks_of(entry);
             (
+                ranks.iter().filter(holds).filter(|it| copies[&(it.rank % shards)] == 1).count(),
                 ranks.iter().filter(holds).count(),
                 self.is_up_to_date(entry),
                 entry.offer.votes,

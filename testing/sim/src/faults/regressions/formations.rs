@@ -309,6 +309,19 @@ fn of_two_holders_that_hang_one_is_left_alive() {
 }
 
 #[test]
+fn a_hung_rank_is_left_alive_once_the_other_holder_has_closed() {
+    run_transactional(|case| {
+        hosts(case, 2, 1, 1);
+        with_spares(case, 0).host_timeout = Duration::from_secs(9);
+        case.schedule = vec![
+            at_once(Kind::HangRank, 1, ms(16_000)),
+            then(2500, Kind::CloseRank, 0, ms(12_000)),
+        ];
+    })
+    .reach(&["CloseRank during HangRank"]);
+}
+
+#[test]
 fn a_plain_job_starts_again_whichever_host_it_loses() {
     for (kind, host, length) in
         [(Kind::KillRank, 1, ms(1)), (Kind::PowerCut, 0, None), (Kind::Drain, 2, None)]
