@@ -91,7 +91,9 @@ impl History {
     /// Checks the first view of a run, and opens its record. `previous` is the run that was the newest until now.
     pub fn formed(&mut self, facts: Facts, previous: Option<u64>, view: &Arc<View>) -> Verdict {
         let (world, size) = (facts.world, facts.world.cluster.settings.replica_size.unwrap_or(1));
-        let folds = match view.origin.state {
+        // Replacements know only that there was a state. A run of theirs can do nothing but say that it is lost.
+        let only_ends = view.replicas.as_ref().is_some_and(|it| it.ending().is_some());
+        let folds = match view.origin.state.filter(|&it| !only_ends || it != StateName::default()) {
             Some(name) => self.inherit(world, name)?,
             None => (0..size).map(State::initial).collect(),
         };
