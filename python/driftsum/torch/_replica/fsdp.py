@@ -1,6 +1,7 @@
 """What `Replica` has to do for FSDP2's modules."""
 
 import contextlib
+from types import SimpleNamespace
 from typing import Any
 
 import torch.distributed as dist
@@ -108,24 +109,32 @@ class _MeanBySum:
     """
 
     def __init__(self, inner: Any, parameters: Any, policy: Policy) -> None:
-        self._inner, self._parameters, self._policy = inner, parameters, policy
+        self.__wrapped__, self._parameters, self._policy = inner, parameters, policy
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._inner, name)
+        return getattr(self.__wrapped__, name)
 
     def __call__(
         self, tensor: Tensor, group: dist.ProcessGroup, op: Any, async_op: bool = False
     ) -> Any:
         policy = self._policy
         is_mean = op == dist.ReduceOp.SUM and self._parameters.gradient_divide_factor is None
-        if not is_mean or policy.partial_sums or async_op:
-            return self._inner(tensor=tensor, group=group, op=op, async_op=async_op)
+        if not is_mean or policy.partial_sums:
+            return self.__wrapped__(tensor=tensor, group=group, op=op, async_op=async_op)
         policy.partial_sums = True
         try:
-            self._inner(tensor=tensor, group=group, op=op)
+            work = self.__wrapped__(tensor=tensor, group=group, op=op, async_op=async_op)
         finally:
             policy.partial_sums = False
-        ranks = dist.get_process_group_ranks(group)
-        if absent := len(policy.absent.intersection(ranks)):
-            tensor.mul_(len(ranks) / (len(ranks) - absent))
+
+        def wait() -> None:
+            if work is not None:
+                work.wait()
+            ranks = dist.get_process_group_ranks(group)
+            if absent := len(policy.absent.intersection(ranks)):
+                tensor.mul_(len(ranks) / (len(ranks) - absent))
+
+        if async_op:
+            return SimpleNamespace(wait=wait)
+        wait()
         return None
