@@ -17,11 +17,17 @@ Silence and refused connections are no witnesses. An operator who evicts both si
 
 ## Found on the way
 
-Fresh seeds found three more things.
+80,000 fresh seeds of `outages` and `consents` found more. The 18,200 before them had found none of these, so that sweep was too small to show that no state is lost.
 
 | seed | what | verdict |
 |---|---|---|
 | 29000605631 | Without `--restart-job`, a job gave up a last copy on a silent host after half of `timeout`, and ended. The manual says that it waits. | **Lost state.** The planner used the default of `--give-up-after` for every job, and the checker allowed the same. Both now demand `--restart-job`. |
+| 28000724248 | A place's old host and its spare each held one shard. The spare won the place since it voted, though the old host had the last copy of its shard. | **Lost state.** A last copy now wins. |
+| 28000735226 | A dropped rank was killed as hung, after the only other holder had closed. | **Lost state.** The closer's host now says so. |
+| 29000738281 | A host woke and committed the iteration in flight, just as a run formed without it and lost its only holder. The host gave its place up for that newer run. | **Lost state.** It now waits for that run's first commit. |
+| 28000705792, 28000720257 | Under `--restart-job` a plain job started again 3 s after a one-way cut had held its view change up. | It now waits for `--give-up-after` while enough voters live. |
+| 28000737988 | Hosts that had booted started a plain job again, while its survivor was cut off. | Without `--restart-job` they wait. |
+| 28000739362 | A run of replacements said that the state was lost. | The checker wanted their placeholder for a state to have been committed. |
 | 28000601336 | A host paused as it formed a run, and installed that 19 s later. The checker compared its members with ranks that had since gone on in a newer run. | The checker was wrong: that run can commit nothing, which it still checks. |
 | 28000603974 | A killed process's connection arrived after its successor's, and was refused. | The simulator took the refusal for the successor's. |
 

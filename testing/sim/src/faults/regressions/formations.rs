@@ -314,11 +314,12 @@ fn a_hung_rank_is_left_alive_once_the_other_holder_has_closed() {
         hosts(case, 2, 1, 1);
         with_spares(case, 0).host_timeout = Duration::from_secs(9);
         case.schedule = vec![
-            at_once(Kind::HangRank, 1, ms(16_000)),
-            then(2500, Kind::CloseRank, 0, ms(12_000)),
+            at_once(Kind::PauseRank, 1, ms(16_000)),
+            // Its host has just wedged, in order to drop the paused rank.
+            PlannedFault { trigger: Trigger::Logged(4), ..then(0, Kind::CloseRank, 0, ms(12_000)) },
         ];
     })
-    .reach(&["CloseRank during HangRank"]);
+    .reach(&["CloseRank during PauseRank"]);
 }
 
 #[test]
