@@ -84,6 +84,7 @@ def rank_main(how: str, kind: str) -> None:
 
 
 def main() -> None:
+    os.environ.setdefault("DRIFTSUM_COMPRESS", "off")
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario:
         print(SCENARIO, file=scenario, flush=True)
         runs = [(how, kind) for how in ("driftsum", "Replica") for kind in KINDS]
