@@ -79,7 +79,7 @@ struct Lease {
 }
 
 pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentReceiver)> {
-    let Connection { mut sender, receiver, agent_pid } = connection;
+    let Connection { mut sender, receiver, .. } = connection;
     let ((reader, writer), busy_poll) = (io::pipe()?, BusyPoll::default());
     let (returns, process) = (Mutex::default(), Process::current());
     let lease = Arc::new(Lease { returns, _pipe: writer.into(), process });
@@ -94,7 +94,6 @@ pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentRece
         gets_partials: true,
         lease: Arc::downgrade(&lease),
         last_call: busy_poll.calls.clone(),
-        agent_pid,
     };
     Ok((
         to_agent,
@@ -104,6 +103,7 @@ pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentRece
             segments: HashMap::new(),
             reservations: None,
             checksum: 0,
+            is_new: true,
             lease,
             busy_poll,
         },
@@ -121,7 +121,6 @@ pub(crate) struct AgentSender {
     gets_partials: bool,
     lease: Weak<Lease>,
     last_call: LastCall,
-    pub agent_pid: u32,
 }
 
 impl AgentSender {
@@ -239,6 +238,8 @@ pub(crate) struct AgentReceiver {
     reservations: Option<Arc<Reservations>>,
     /// The last [`ToRank::Checksum`].
     checksum: u32,
+    /// It has yet to read. Notices may have come with the handshake, and the agent may send nothing after them.
+    is_new: bool,
     lease: Arc<Lease>,
     busy_poll: BusyPoll,
 }
@@ -246,7 +247,7 @@ pub(crate) struct AgentReceiver {
 impl AgentReceiver {
     /// Waits until the socket is readable or, with `for_room`, writable. Returns whether a signal interrupted the wait.
     pub fn wait(&mut self, timeout: Duration, for_room: bool) -> bool {
-        if !self.ahead.is_empty() {
+        if self.is_new || !self.ahead.is_empty() {
             return false;
         }
         let events = if for_room { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN };
@@ -265,6 +266,7 @@ impl AgentReceiver {
 
     /// Reads one datagram, if there is one.
     pub fn read(&mut self) -> io::Result<bool> {
+        self.is_new = false;
         self.receiver.read()
     }
 
@@ -335,7 +337,7 @@ impl AgentReceiver {
     }
 
     /// Where a span is. The region stays readable until the next notice is taken.
-    pub fn locate(&self, span: Span) -> io::Result<Region> {
+    fn locate(&self, span: Span) -> io::Result<Region> {
         if span.len == 0 {
             return Ok(Region::EMPTY);
         }
@@ -344,15 +346,19 @@ impl AgentReceiver {
         Ok(Region::new(start, span.len as usize))
     }
 
-    /// Wraps the span that the last notice has lent, so that dropping the loan releases it.
-    pub fn borrow(&self, span: Span) -> io::Result<Loan> {
-        let (region, lease) = (self.locate(span)?, self.lease.clone());
-        let _segment = self.segments.get(&span.segment).cloned();
-        Ok(Loan { region, checksum: self.checksum, span, lease, _segment })
+    /// Finds the result that the last notice names. If the notice lends it, dropping the loan releases it.
+    pub fn resolve(&self, notice: Notice<Span>) -> io::Result<Notice<Loan>> {
+        let is_lent = matches!(notice, Notice::Done { .. });
+        notice.try_map(|span| {
+            let (region, lease) = (self.locate(span)?, self.lease.clone());
+            let _segment = self.segments.get(&span.segment).cloned();
+            let span = if is_lent { span } else { Span::EMPTY };
+            Ok(Loan { region, checksum: self.checksum, span, lease, _segment })
+        })
     }
 }
 
-/// Bytes of the agent's that stay readable and unchanged until this is dropped.
+/// Bytes of the agent's that stay readable until this is dropped. A `Done`'s also stay unchanged.
 #[derive(Debug)]
 pub(crate) struct Loan {
     pub region: Region,

@@ -1,8 +1,8 @@
 //! The calls that give each rank different bytes, and so move only those that it needs.
 
+use driftsum_protocol::client::Reuse;
 use driftsum_protocol::{Collective, Rank, Splits};
 
-use crate::session::Reuse;
 use crate::{Communicator, Element, Error, Pending, RawCall, Region, Report, Result};
 
 impl Communicator {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::Step;
+use driftsum_protocol::client::Failure;
 use parking_lot::Mutex;
 
-use crate::call::{Call, Status, Told};
+use crate::call::Call;
 use crate::session::Session;
-use crate::{Element, Error, Region, Report, Result};
+use crate::{Element, Error, ErrorKind, Region, Report, Result};
 
 /// A call that is bound to its step. It goes on even if every handle is dropped.
 ///
@@ -22,6 +23,14 @@ struct Holder {
     call: Arc<Call>,
 }
 
+impl Drop for Holder {
+    fn drop(&mut self) {
+        if self.call.outcome.get().is_none() {
+            self.session.with_client(|client| client.forget_call(self.call.id()));
+        }
+    }
+}
+
 impl Handle {
     pub(crate) fn new(session: Arc<Session>, call: Arc<Call>) -> Handle {
         Handle(Arc::new(Holder { session, call }))
@@ -29,7 +38,7 @@ impl Handle {
 
     /// The call's step.
     pub fn step(&self) -> Step {
-        self.0.call.step
+        self.0.call.binding.step
     }
 
     /// Waits for the result. After an error with an [`Error::handle`], it may be called again.
@@ -63,7 +72,7 @@ impl Handle {
         if !buffers.lacks_output() || output.len() != call.output_bytes {
             return Err(Error::argument(format!(
                 "step {} needs a buffer of {} bytes, and only if it has none of its own",
-                call.step, call.output_bytes
+                call.binding.step, call.output_bytes
             )));
         }
         let claims = session.shared.claim([Region::EMPTY, output]);
@@ -82,9 +91,7 @@ impl Handle {
     ///
     /// A rank isn't dropped for lateness while its program waits, and by default any wait counts as that.
     pub fn set_awaited(&self, is_awaited: bool) {
-        if !self.0.session.is_forked() {
-            self.0.call.progress.lock().is_awaited = is_awaited;
-        }
+        self.0.session.with_client(|client| client.set_awaited(self.0.call.id(), is_awaited));
     }
 
     /// Makes the call time out this long from now, unless it has ended or timed out already.
@@ -92,15 +99,14 @@ impl Handle {
     /// `None` is for a call that the program has yet to wait for, such as a receive that is posted long ahead. It never
     /// times out, and its callbacks don't excuse the rank for being late.
     pub fn set_timeout(&self, timeout: Option<Duration>) {
-        self.0.session.set_timeout(&self.0.call, timeout);
+        let Holder { session, call } = &*self.0;
+        session.with_client(|client| client.set_timeout(session.now(), call.id(), timeout));
     }
 
     /// Says that the program has got the error that a callback was given, as if from a wait. The call is then not done
     /// until its result has come, and the next wait or callback starts afresh.
     pub fn acknowledge(&self) {
-        if !self.0.session.is_forked() {
-            self.0.call.progress.lock().status.tell(Told::TheError);
-        }
+        self.0.session.with_client(|client| client.acknowledge(self.0.call.id()));
     }
 
     /// Calls `callback` once, with the result or with the error that a wait would give, also if nobody waits.
@@ -127,10 +133,13 @@ impl Handle {
 
     fn take_buffers_back(&self) {
         let Holder { session, call } = &*self.0;
-        if session.is_forked() {
+        if session.is_forked() || call.outcome.get().is_some() {
             return;
         }
-        session.park(call, Error::argument("the call's buffer was taken back"), Told::TheError);
+        session.park(
+            call,
+            Failure::new(ErrorKind::InvalidArgument, "the call's buffer was taken back"),
+        );
         if let Some(buffers) = call.buffers.lock().as_mut().filter(|_| call.output_bytes > 0) {
             // SAFETY: no region is given.
             unsafe { buffers.redirect(None, [None, None]) };
@@ -140,7 +149,7 @@ impl Handle {
     fn check_output(&self) -> Result<()> {
         let Holder { session, call } = &*self.0;
         session.check_process()?;
-        let parked = matches!(call.progress.lock().status, Status::Parked { .. });
+        let parked = session.is_parked(call);
         if parked && call.buffers.lock().as_ref().is_some_and(|buffers| buffers.lacks_output()) {
             return Err(Error::argument("the call no longer has a buffer. Use wait_into()"));
         }
@@ -151,7 +160,7 @@ impl Handle {
         self.check_output()?;
         let Holder { session, call } = &*self.0;
         session.wait(call, timeout).map_err(|error| {
-            let has_ended = matches!(call.progress.lock().status, Status::Finished(_));
+            let has_ended = call.outcome.get().is_some();
             if has_ended { error } else { error.with_handle(self.clone()) }
         })
     }

@@ -4,13 +4,14 @@ use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::{Duration, Instant};
 
+use driftsum_protocol::client::{BlockId, Entered};
 use driftsum_protocol::iteration::{Entry, Heal};
 use driftsum_protocol::{Rank, Step};
 use parking_lot::Mutex;
 
 use crate::communicator::GroupMember;
 use crate::heal::{Sharing, Transfer};
-use crate::session::{BlockId, Entered, Session};
+use crate::session::Session;
 use crate::{BoxError, Communicator, Error, Part, Result};
 
 impl Communicator {
@@ -88,20 +89,20 @@ impl Communicator {
     /// [`Iteration::heal`]. Otherwise those that have entered [`Iteration::step_back`], and all try again. These tries
     /// share one `timeout`.
     pub fn try_enter(&self, limit: Duration) -> Result<Option<Iteration>> {
-        self.session().tie_to_replica();
+        self.session().with_client(|client| client.tie_to_replica());
         self.enter(Some(limit))
     }
 
     /// For a binding whose own checks have failed a call: aborts the call's attempt, as any other failure would.
     #[doc(hidden)]
     pub fn note_failed_call(&self, cause: &str) {
-        self.session().note_failed_call(&self.member, cause);
+        self.session().with_client(|client| client.handle_failed_call(self.member.attempt, cause));
     }
 
     /// Tells `driftsum run --restart` that when one rank of this replica fails, it must restart all of them. They need
     /// that if they also talk through another library, which can't take a new process in.
     pub fn restart_with_replica(&self) {
-        self.session().tie_to_replica();
+        self.session().with_client(|client| client.tie_to_replica());
     }
 
     fn enter(&self, limit: Option<Duration>) -> Result<Option<Iteration>> {
@@ -111,7 +112,7 @@ impl Communicator {
             block_id,
             entry,
             run,
-            enter_by: deadline.into(),
+            enter_by: self.session().instant_of(deadline).into(),
         }))
     }
 }
@@ -171,7 +172,7 @@ impl Iteration {
 
     /// Whether the attempt is over, or known not to commit.
     pub fn is_aborted(&self) -> bool {
-        !self.session().is_live(self.block_id)
+        !self.session().with_client(|client| client.is_live(self.block_id))
     }
 
     /// A view of `group` whose calls belong to this attempt, whenever they are made. Give it to a thread that may
@@ -185,11 +186,12 @@ impl Iteration {
     /// Gives or takes the state, if this rank has to. Only a caller of [`Communicator::try_enter`] needs it.
     pub fn heal(&self) -> Result<()> {
         let (session, block_id) = (self.session(), self.block_id);
-        let Some(heal) = self.entry.heal.as_ref().filter(|_| session.must_heal(block_id)) else {
+        let must_heal = || session.with_client(|client| client.must_heal(block_id));
+        let Some(heal) = self.entry.heal.as_ref().filter(|_| must_heal()) else {
             return Ok(());
         };
         let Err(error) = self.transfer(heal) else {
-            session.healed(block_id);
+            session.with_client(|client| client.healed(block_id));
             return Ok(());
         };
         // Newcomers run out of time one by one, and their aborts would add up to `TooManyAborts`. A crash isn't
@@ -203,7 +205,7 @@ impl Iteration {
 
     /// Leaves an attempt in which no body has run, without aborting it: see [`Communicator::try_enter`].
     pub fn step_back(&self) {
-        self.session().step_back(self.block_id);
+        self.session().with_client(|client| client.step_back(self.block_id));
         self.session().enter_by(*self.enter_by.lock());
     }
 
@@ -222,7 +224,7 @@ impl Iteration {
             return Ok(false);
         }
         self.change_state(update)?;
-        session.updated(self.block_id);
+        session.with_client(|client| client.updated(self.block_id));
         Ok(true)
     }
 
@@ -249,7 +251,6 @@ impl Iteration {
         let member = GroupMember { group: group.id(), ranks, index: me, attempt, _token: None };
         let transfer =
             Transfer { session, member, root: index(*donor) as u32, deadline: &self.enter_by };
-        session.open_heal_group(group);
         let mut sharing = session.sharing.lock();
         if self.had_state() {
             let parts = sharing.as_mut().map(|it| (it.save)()).transpose();

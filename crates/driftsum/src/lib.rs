@@ -47,9 +47,10 @@ mod staging;
 
 pub use borrowed::Borrowed;
 pub use communicator::Communicator;
+pub use driftsum_protocol::client::ErrorKind;
 pub use driftsum_protocol::{Collective, DataType, Op, Origin, Rank, Splits, Step};
 pub use element::{Element, dtype_named};
-pub use error::{BoxError, Error, ErrorKind, Result};
+pub use error::{BoxError, Error, Result};
 pub use half::{bf16, f16};
 pub use handle::{Handle, Pending};
 pub use heal::Part;

@@ -14,6 +14,7 @@
 //! | `collective` | the steps under way: plans, partial sums, rebalancing, and commit |
 //! | [`health`] | what an operator is told |
 //! | `transport` | lanes, congestion control, hedging and relays |
+//! | [`client`] | a rank's side: the order of its calls, their deadlines, its votes, rejoining and closing |
 //! | [`local`], [`wire`] | the messages between a rank and its agent, and between agents |
 //! | [`membership`] | start-up, failure detection, and agreement on views |
 //! | [`iteration`] | a rank's way through a transaction: enter, heal, vote, commit |
@@ -22,6 +23,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod client;
 mod collective;
 pub mod health;
 pub mod iteration;

@@ -88,6 +88,35 @@ pub enum Notice<B> {
     Iteration(iteration::Notice),
 }
 
+impl<B> Notice<B> {
+    /// The same notice, with its result named in another way.
+    pub fn try_map<C, E>(self, convert: impl FnOnce(B) -> Result<C, E>) -> Result<Notice<C>, E> {
+        Ok(match self {
+            Notice::Partial { group, step, attempt, result, bytes } => {
+                Notice::Partial { group, step, attempt, result: convert(result)?, bytes }
+            }
+            Notice::Done { group, step, outcome: Ok(completed) } => {
+                let Completed { result, offset, attempt, missing, trouble, host_rate } = completed;
+                let result = convert(result)?;
+                let outcome =
+                    Ok(Completed { result, offset, attempt, missing, trouble, host_rate });
+                Notice::Done { group, step, outcome }
+            }
+            Notice::Done { group, step, outcome: Err(fault) } => {
+                Notice::Done { group, step, outcome: Err(fault) }
+            }
+            Notice::Ready { run, layout, founder, step, state } => {
+                Notice::Ready { run, layout, founder, step, state }
+            }
+            Notice::Rejoined { step } => Notice::Rejoined { step },
+            Notice::NewRun { run, step } => Notice::NewRun { run, step },
+            Notice::Refused(fault) => Notice::Refused(fault),
+            Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
+            Notice::Iteration(notice) => Notice::Iteration(notice),
+        })
+    }
+}
+
 /// A step that completed, with this call's bytes in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Completed<B> {

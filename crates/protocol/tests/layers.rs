@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 13] = [
+const LAYERS: [&str; 14] = [
     "types",
     "tuning",
     "view",
@@ -10,6 +10,7 @@ const LAYERS: [&str; 13] = [
     "membership",
     "wire",
     "local",
+    "client",
     "transport",
     "health",
     "collective",

@@ -13,7 +13,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use super::{JoinState, Session};
+use super::Session;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// How many sweeps the program has to replace a dead agent itself.
@@ -68,9 +68,9 @@ impl Session {
     fn lacks_an_agent(&self) -> bool {
         self.state.try_lock().is_some_and(|state| {
             let has_ended = state.from_agent.as_ref().is_some_and(|it| it.has_ended());
-            state.participant.holding().state.is_some()
-                && state.participant.failure().is_none()
-                && (has_ended || matches!(state.join_state, JoinState::Lost(_)))
+            state.client.participant().holding().state.is_some()
+                && state.client.participant().failure().is_none()
+                && (has_ended || state.client.lacks_agent())
         })
     }
 
@@ -87,7 +87,7 @@ impl Session {
         let Some(mut state) = self.state.try_lock() else { return };
         let freed = state.from_agent.as_mut().map(|from_agent| from_agent.read_ahead());
         // Nothing may pile up in front of an agent that is stopped.
-        if state.check_connected().is_ok() && !state.to_agent.has_backlog() {
+        if state.client.is_connected() && !state.to_agent.has_backlog() {
             state.to_agent.give_back();
             state.to_agent.flush();
         }

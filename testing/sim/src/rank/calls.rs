@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use driftsum_protocol::client::Binding;
 use driftsum_protocol::local::{Completed, Request};
 use driftsum_protocol::{GroupId, Sizes, Step, Time};
 
@@ -12,8 +13,7 @@ use crate::program::{Program, splits};
 
 struct Unanswered<M: Simulated> {
     call: Call,
-    /// The rank's own number for the call, by which its agent knows it.
-    number: Step,
+    binding: Binding,
     input: M::Input,
     /// How many bytes it gets back.
     output: u64,
@@ -32,27 +32,24 @@ struct Filling<M: Simulated> {
 }
 
 pub struct Calls<M: Simulated> {
-    /// The number of each sequence's next call, and its unanswered ones.
-    queues: BTreeMap<GroupId, (Step, VecDeque<Unanswered<M>>)>,
+    /// Each sequence's unanswered calls, oldest first.
+    queues: BTreeMap<GroupId, VecDeque<Unanswered<M>>>,
     filling: Option<Filling<M>>,
     /// When the rank will have copied all the results that it has been told of.
     pub copied_at: Time,
 }
 
 impl<M: Simulated> Calls<M> {
-    /// No calls. The world's are numbered from `step`.
-    pub fn new(step: Step) -> Self {
-        let queues = [(GroupId::WORLD, (step, VecDeque::new()))].into();
-        Calls { queues, filling: None, copied_at: Time::ZERO }
+    pub fn new() -> Self {
+        Calls { queues: BTreeMap::new(), filling: None, copied_at: Time::ZERO }
     }
 
-    pub fn unanswered(&self) -> impl Iterator<Item = (GroupId, &Call)> {
-        let queues = self.queues.iter();
-        queues.flat_map(|(&id, (_, queue))| queue.iter().map(move |it| (id, &it.call)))
+    pub fn unanswered(&self) -> impl Iterator<Item = (Binding, &Call)> {
+        self.queues.values().flatten().map(|it| (it.binding, &it.call))
     }
 
     /// Makes a call. Its input is then copied chunk by chunk, unless copying takes no time.
-    pub fn make(&mut self, id: GroupId, call: Call, program: &Program) -> Request<M::Input> {
+    pub fn make(&mut self, binding: Binding, call: Call, program: &Program) -> Request<M::Input> {
         let group = &program.groups[call.step.group];
         let (index, ranks) = (group.index_of(call.rank).expect("its own group"), group.ranks.len());
         let (signature, splits) = (call.signature, splits(&call.signature, index, ranks));
@@ -61,9 +58,9 @@ impl<M: Simulated> Calls<M> {
         let filled = if program.copy_time(bytes).is_zero() { bytes } else { 0 };
         let input = M::input(call, bytes);
         M::set_valid(&input, filled);
-        let (next, queue) = self.queues.entry(id).or_default();
-        let number = std::mem::replace(next, *next + 1);
-        queue.push_back(Unanswered { call, number, input: input.clone(), output, copied: (0, 0) });
+        let Binding { group: id, step: number, .. } = binding;
+        let unanswered = Unanswered { call, binding, input: input.clone(), output, copied: (0, 0) };
+        self.queues.entry(id).or_default().push_back(unanswered);
         self.filling = Some(Filling { call, id, number, input: input.clone(), filled, bytes });
         Request::Call { group: id, step: number, signature, splits, input, filled }
     }
@@ -95,7 +92,7 @@ impl<M: Simulated> Calls<M> {
         program: &Program,
     ) -> Option<Call> {
         let Unanswered { call, copied, .. } =
-            self.queues.get_mut(&id)?.1.iter_mut().find(|it| it.number == number)?;
+            self.queues.get_mut(&id)?.iter_mut().find(|it| it.binding.step == number)?;
         let length = bytes.end - bytes.start;
         *copied = (attempt, if copied.0 == attempt { copied.1 + length } else { length });
         self.copied_at = self.copied_at.max(now) + program.copy_time(length);
@@ -110,15 +107,15 @@ impl<M: Simulated> Calls<M> {
         completed: Option<&Completed<M::Buffer>>,
         program: &Program,
     ) -> Option<(Call, Step)> {
-        let Unanswered { call, number, input, output, copied } =
-            self.queues.get_mut(&id)?.1.pop_front()?;
+        let Unanswered { call, binding, input, output, copied } =
+            self.queues.get_mut(&id)?.pop_front()?;
         M::set_valid(&input, 0);
         if let Some(completed) = completed {
             let early = if copied.0 == completed.attempt { copied.1 } else { 0 };
             let rest = program.copy_time(output.saturating_sub(early));
             self.copied_at = self.copied_at.max(now) + rest;
         }
-        Some((call, number))
+        Some((call, binding.step))
     }
 
     /// Drops all unanswered calls.
@@ -128,7 +125,7 @@ impl<M: Simulated> Calls<M> {
 
     /// An attempt is over, and the application may write to the inputs of its calls again.
     pub fn reclaim_inputs(&self) {
-        let unanswered = self.queues.values().flat_map(|(_, queue)| queue);
+        let unanswered = self.queues.values().flatten();
         unanswered.for_each(|it| M::set_valid(&it.input, 0));
     }
 }

@@ -1,16 +1,16 @@
-//! A rank: the program, and the little that the client library adds to a plain job's calls.
-//!
-//! In a transactional job, all decisions are left to the client's own [`Participant`], so it is under test too.
+//! A rank: the program, on top of the library's own [`Client`], which is thereby under test too.
 
 mod calls;
+mod client;
 mod notices;
 mod training;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use driftsum_protocol::iteration::{Attempt, Participant, Stage};
-use driftsum_protocol::local::{Notice, Request, WAITING_EVERY};
+use driftsum_protocol::client::{BlockId, CallWait, Client, Entering, Exit, Progress, Wait};
+use driftsum_protocol::iteration::Attempt;
+use driftsum_protocol::local::{Notice, Request};
 use driftsum_protocol::{GroupId, Holding, Incarnation, Rank, Signature, StateName, Step, Time};
 use driftsum_simnet::Rng;
 
@@ -18,7 +18,7 @@ use self::calls::Calls;
 pub use self::training::{Exception, Milestone};
 use crate::memory::{Call, Simulated, State, StepName};
 use crate::program::{Planned, Program};
-use crate::world::Observation;
+use crate::world::{Cluster, Observation};
 
 /// An input to a rank's process.
 pub enum RankEvent<M: Simulated> {
@@ -32,7 +32,7 @@ pub enum RankEvent<M: Simulated> {
     /// The connection to the agent has closed.
     AgentLost,
     Explain,
-    /// It is time to tell the agent again, if the program is still waiting.
+    /// The client has asked to be polled at this time.
     Tick,
     /// Ask whether the present wait can still end.
     Probe,
@@ -57,8 +57,9 @@ enum Activity {
     Rejoining,
     /// Between rounds.
     Idle,
-    /// Its [`Participant`] says what comes next.
-    Following,
+    Entering,
+    /// It waits to leave an iteration's block.
+    Leaving,
     Calling(Part),
     CopyingIn(Part),
     CopyingOut(Part),
@@ -98,7 +99,14 @@ pub struct Process<M: Simulated> {
     /// See [`Copy`].
     name: Option<StateName>,
     activity: Activity,
-    participant: Participant,
+    client: Client<Process<M>>,
+    /// The waits that the program is in. Its vote's goes on while it waits for a new agent.
+    start: Option<Wait>,
+    entering: Option<Entering>,
+    call_wait: Option<CallWait>,
+    exit: Option<Exit>,
+    /// The program's latest block.
+    block: BlockId,
     /// The attempt that the program is in.
     attempt: Option<Attempt>,
     /// The run of the latest attempt, and the state that it would lead to.
@@ -115,10 +123,8 @@ pub struct Process<M: Simulated> {
     /// How many of the round's calls the job had made before this rank came.
     skipped: usize,
     exception: Option<Exception>,
-    /// It has lost its agent, and connects again once it has left its attempt.
-    is_disconnected: bool,
-    /// Whether a [`RankEvent::Tick`] is on its way.
-    is_ticking: bool,
+    /// When the next [`RankEvent::Tick`] comes.
+    tick_at: Time,
     run: Option<u64>,
     /// Whether a launcher sees its exit code.
     is_launched: bool,
@@ -128,27 +134,34 @@ pub struct Process<M: Simulated> {
 }
 
 impl<M: Simulated> Process<M> {
-    pub fn new(rank: Rank, replica_size: u32, is_launched: bool, mut rng: Rng) -> Self {
+    pub fn new(rank: Rank, cluster: &Cluster, mut rng: Rng) -> Self {
+        let (settings, incarnation) = (cluster.settings.clone(), Incarnation(rng.next_u64()));
+        let (replica_size, is_launched) =
+            (settings.replica_size.unwrap_or(1), cluster.launchers.is_some());
         Process {
             rank,
-            incarnation: Incarnation(rng.next_u64()),
+            incarnation,
             round: 0,
             state: State::initial(rank % replica_size),
             activity: Activity::Starting,
-            participant: Participant::default(),
+            client: Client::new(settings, cluster.timeout, Holding::default(), 0, incarnation.0),
+            start: None,
+            entering: None,
+            call_wait: None,
+            exit: None,
+            block: BlockId::default(),
             name: None,
             attempt: None,
             aim: Default::default(),
             is_launched,
-            calls: Calls::new(0),
+            calls: Calls::new(),
             to_call: VecDeque::new(),
             delayed: Vec::new(),
             counts: BTreeMap::new(),
             results: BTreeMap::new(),
             skipped: 0,
             exception: None,
-            is_disconnected: false,
-            is_ticking: false,
+            tick_at: Time::MAX,
             run: None,
             replica_size,
             rng,
@@ -158,7 +171,7 @@ impl<M: Simulated> Process<M> {
 
     /// Whether it has voted, and has yet to act on the outcome.
     pub fn has_voted(&self) -> bool {
-        matches!(self.participant.stage(), Stage::Deciding | Stage::Updating)
+        self.client.has_voted()
     }
 
     pub fn copy(&self) -> Copy {
@@ -167,12 +180,12 @@ impl<M: Simulated> Process<M> {
 
     /// What it tells a new agent.
     pub fn holding(&self) -> Holding {
-        self.participant.holding()
+        self.client.participant().holding()
     }
 
     /// How many commits it knows of.
     pub fn committed(&self) -> Step {
-        self.participant.committed()
+        self.client.participant().committed()
     }
 
     /// Whether it waits for calls, none of which this rank takes part in.
@@ -183,7 +196,7 @@ impl<M: Simulated> Process<M> {
     }
 
     pub fn is_disconnected(&self) -> bool {
-        self.is_disconnected
+        self.client.lacks_agent()
     }
 
     pub fn is_denied(&self) -> bool {
@@ -197,7 +210,8 @@ impl<M: Simulated> Process<M> {
 
     /// Where it stands, for a report.
     pub fn describe(&self) -> String {
-        let (stage, attempt) = (self.participant.stage(), self.participant.attempt());
+        let (stage, attempt) =
+            (self.client.participant().stage(), self.client.participant().attempt());
         let calls = self.calls.unanswered().map(|(_, call)| format!("; awaits {}", call.step));
         let (activity, round, calls) = (self.activity, self.round, String::from_iter(calls));
         format!("{activity:?} in round {round}, {stage:?} {attempt:?}{calls}")
@@ -215,44 +229,39 @@ impl<M: Simulated> Process<M> {
                 self.resume(now, program)
             }
             RankEvent::Resume(_) => {}
-            RankEvent::Rejoin if self.has_run() && !self.is_disconnected => self.rejoin(),
+            RankEvent::Rejoin if self.has_run() && !self.is_disconnected() => {
+                self.rejoin(now, program)
+            }
             RankEvent::Rejoin => {}
             RankEvent::Raise(exception) => self.exception = Some(exception),
             RankEvent::AgentLost if program.training.is_none() && self.has_run() => {
                 return vec![Effect::Restart];
             }
             RankEvent::AgentLost => self.lose_agent(),
-            RankEvent::Tick => {
-                self.is_ticking = false;
-                if self.is_waiting() {
-                    self.request(Request::Waiting);
-                }
-            }
+            RankEvent::Tick if now >= self.tick_at => self.tick_at = Time::MAX,
+            RankEvent::Tick => {}
             RankEvent::Explain => self.request(Request::Explain { group: self.awaited_group() }),
             RankEvent::Probe => self.request(Request::Probe { group: self.awaited_group() }),
         }
-        while self.step(now, program) {}
-        if self.is_waiting() && !std::mem::replace(&mut self.is_ticking, true) {
-            self.effects.push(Effect::Alarm(now + WAITING_EVERY, RankEvent::Tick));
-        }
+        self.settle(now, program);
+        while !self.has_exited() && (self.step(now, program) | self.settle(now, program)) {}
         std::mem::take(&mut self.effects)
     }
 
-    /// Whether the program is blocked in the client. It is not while it computes or copies.
-    fn is_waiting(&self) -> bool {
-        matches!(self.activity, Activity::Calling(_) | Activity::Following)
+    fn has_exited(&self) -> bool {
+        matches!(self.effects.last(), Some(Effect::Exit | Effect::Restart))
+    }
+
+    /// Ends the process, once the client has sent all that it has to say.
+    fn exit(&mut self, effect: Effect<M>) {
+        self.pass_on_requests();
+        self.effects.push(effect);
     }
 
     fn awaited_group(&self) -> GroupId {
-        let waits_in = self.calls.unanswered().next().map(|(id, _)| id);
-        let follows = (self.activity == Activity::Following).then_some(GroupId::COMMITS);
-        waits_in.or(follows).unwrap_or(GroupId::WORLD)
-    }
-
-    fn request(&mut self, request: Request<M::Input>) {
-        if !self.is_disconnected {
-            self.effects.push(Effect::Request(request));
-        }
+        let waits_in = self.calls.unanswered().next().map(|(binding, _)| binding.group);
+        let follows = matches!(self.activity, Activity::Entering | Activity::Leaving);
+        waits_in.or(follows.then_some(GroupId::COMMITS)).unwrap_or(GroupId::WORLD)
     }
 
     fn observe(&mut self, observation: Observation<M>) {
@@ -266,24 +275,24 @@ impl<M: Simulated> Process<M> {
 
     /// Takes the program one step further, unless it is blocked.
     fn step(&mut self, now: Time, program: &mut Program) -> bool {
-        self.pass_on_requests();
         match self.activity {
-            Activity::Idle if self.is_disconnected => self.reconnect(),
+            Activity::Starting | Activity::Rejoining => return self.await_start(now),
+            Activity::Idle if self.is_disconnected() => self.reconnect(),
             Activity::Idle | Activity::Denied if self.is_done(program) => {
                 tracing::debug!("closes");
                 if self.is_launched {
-                    self.request(Request::Closing);
+                    self.client.announce_closing();
                 }
                 // A program may leave by `_exit`, which skips the client's last word.
                 if !self.is_launched || self.rng.chance(50) {
-                    self.request(Request::Close);
+                    self.client.say_goodbye();
                 }
-                self.effects.push(Effect::Exit);
-                return false;
+                self.exit(Effect::Exit);
             }
-            Activity::Idle if program.training.is_some() => self.enter_iteration(),
+            Activity::Idle if program.training.is_some() => self.activity = Activity::Entering,
             Activity::Idle => self.compute(now, program),
-            Activity::Following => return self.follow(now, program),
+            Activity::Entering => return self.await_entry(now, program),
+            Activity::Leaving => return self.await_exit(now, program),
             Activity::Calling(part) => return self.go_on_calling(now, part, program),
             _ => return false,
         }
@@ -313,8 +322,8 @@ impl<M: Simulated> Process<M> {
                 self.copy_in(now, part, program);
             }
             Activity::CopyingOut(part) => self.activity = Activity::Calling(part),
-            Activity::Loading => self.load(),
-            Activity::Updating => self.update(program),
+            Activity::Loading => self.load(now, program),
+            Activity::Updating => self.update(now, program),
             activity => unreachable!("no alarm is set while {activity:?}"),
         }
     }
@@ -331,7 +340,8 @@ impl<M: Simulated> Process<M> {
         if program.training.is_some() {
             self.counts.clear();
         }
-        let iteration = attempt.map_or(self.participant.committed(), |attempt| attempt.number);
+        let iteration =
+            attempt.map_or(self.client.participant().committed(), |attempt| attempt.number);
         let epoch = attempt.map(|attempt| attempt.epoch);
         let run = attempt.map_or(self.run.expect("it has begun"), |_| self.aim.0);
         for &Planned { group, signature, mismatch } in calls {
@@ -349,37 +359,40 @@ impl<M: Simulated> Process<M> {
     }
 
     fn go_on_calling(&mut self, now: Time, part: Part, program: &Program) -> bool {
-        let is_of_the_part = |(_, call): &(GroupId, &Call)| call.step.attempt() == self.attempt;
+        let is_of_the_part = |(_, call): &(_, &Call)| call.step.attempt() == self.attempt;
         let unanswered = self.calls.unanswered().filter(is_of_the_part).count();
         let posted = self.calls.unanswered().filter(is_of_the_part);
         let posted =
             posted.filter(|it| program.posted_ahead.contains(&(self.rank, it.1.step.group)));
         let awaited = unanswered - posted.count();
-        if part == Part::Body && self.leaves_early(program) {
+        if part == Part::Body && self.leaves_early(now, program) {
             return true;
         } else if self.to_call.is_empty() && unanswered == 0 {
             self.end_part(now, part, program);
             return true;
         } else if awaited >= program.round(self.round).window {
-            return false;
+            return self.await_call(now, program);
         }
-        let Some((step, signature)) = self.to_call.pop_front() else { return false };
-        let id = program.groups[step.group].id();
-        let named = match program.training {
-            _ if self.is_disconnected => return true,
-            Some(_) => self.participant.call(id, step.attempt()),
-            None => Ok((id, 0)),
+        let Some((step, signature)) = self.to_call.pop_front() else {
+            return self.await_call(now, program);
         };
-        let Ok((id, iteration)) = named else { return true };
+        let group = &program.groups[step.group];
+        // The agent knows the world, and makes a heal's group itself.
+        let is_own = part != Part::Healing && step.group != 0;
+        let held = is_own.then(|| self.client.hold_group(group.clone()));
+        let id = held.as_ref().map_or_else(|| group.id(), |(id, _)| *id);
+        let bound = self.client.begin_submission(now, id, step.attempt()).and_then(|mut it| {
+            let room = self.client.poll_room(now, &mut it)?;
+            assert!(matches!(room, Progress::Ready(_)), "no program has that many calls in flight");
+            self.client.bind(it, |binding| binding)
+        });
+        let Ok(binding) = bound else { return true };
         let Process { rank, incarnation, round, state, .. } = *self;
-        let signature = Signature { iteration, ..signature };
+        let signature = Signature { iteration: binding.iteration, ..signature };
         let call = Call { rank, incarnation, step, signature, round, state };
         tracing::debug!("calls {signature} as {step}");
         self.observe(Observation::Called(call));
-        if program.leaves_groups && part != Part::Healing && step.group != 0 {
-            self.request(Request::Join(program.groups[step.group].clone()));
-        }
-        let request = self.calls.make(id, call, program);
+        let request = self.calls.make(binding, call, program);
         self.request(request);
         self.copy_in(now, part, program);
         true
@@ -401,8 +414,8 @@ impl<M: Simulated> Process<M> {
             _ if self.calls.copied_at > now => {
                 self.busy_until(Activity::CopyingOut(part), self.calls.copied_at);
             }
-            (Part::Healing, Some(training)) => self.end_healing(now, training),
-            (Part::Body, Some(_)) => self.leave_iteration(),
+            (Part::Healing, Some(_)) => self.end_healing(now, program),
+            (Part::Body, Some(_)) => self.leave_iteration(now),
             (Part::Outside, _) => self.activity = Activity::Idle,
             (_, None) => {
                 self.observe(Observation::Left { rank: self.rank, round: self.round });
@@ -411,20 +424,28 @@ impl<M: Simulated> Process<M> {
         }
     }
 
-    fn rejoin(&mut self) {
+    fn rejoin(&mut self, now: Time, program: &Program) {
         if matches!(self.activity, Activity::Starting | Activity::Rejoining | Activity::Denied) {
             return;
         }
-        self.participant.resign();
+        match program.training {
+            Some(_) => self.client.resign(),
+            None => match self.client.begin_rejoin(now).expect("the job is plain") {
+                Some(wait) => self.start = Some(wait),
+                None => return,
+            },
+        }
         self.name = None;
         self.begin_incarnation(Activity::Rejoining);
-        self.request(Request::Rejoin { incarnation: self.incarnation });
     }
 
     fn begin_incarnation(&mut self, activity: Activity) {
-        (self.activity, self.incarnation) = (activity, Incarnation(self.rng.next_u64()));
+        (self.activity, self.incarnation) = (activity, self.client.incarnation());
         tracing::debug!("goes on as {:02x}", self.incarnation.0 as u8);
-        (self.attempt, self.calls) = (self.attempt.filter(|_| self.has_voted()), Calls::new(0));
+        if !self.has_voted() {
+            (self.attempt, self.exit) = (None, None);
+        }
+        (self.calls, self.entering) = (Calls::new(), None);
         self.delayed.clear();
         self.to_call.clear();
     }

@@ -1,6 +1,7 @@
-//! How a rank handles its agent's notices.
+//! What a rank's program sees of its agent's notices, and checks that they are allowed.
 
-use driftsum_protocol::local::{Completed, Notice, Request};
+use driftsum_protocol::client::{Binding, ErrorKind, Failure};
+use driftsum_protocol::local::{Completed, Notice};
 use driftsum_protocol::{Fault, GroupId, StateName, Step, Time};
 
 use super::calls::Calls;
@@ -13,15 +14,14 @@ use crate::world::Observation;
 impl<M: Simulated> Process<M> {
     pub(super) fn hear(&mut self, now: Time, notice: Notice<M::Buffer>, program: &Program) {
         let rank = self.rank;
+        // The connection closes next. An answer that fits no call is reported below.
+        if !matches!(notice, Notice::Refused(_)) {
+            self.client.handle_notice(now, notice.clone()).ok();
+        }
         match notice {
             Notice::Ready { run, step, founder, state, .. }
                 if self.activity == Activity::Starting =>
             {
-                let groups = program.own_groups().skip(1).map(|(_, group)| group);
-                let groups = groups.filter(|_| !program.leaves_groups);
-                for group in groups.filter(|group| group.index_of(rank).is_some()) {
-                    self.request(Request::Join(group.clone()));
-                }
                 self.begin_at(run, founder.then_some(state), step, program);
             }
             Notice::NewRun { run, step } if self.has_run() && program.training.is_some() => {
@@ -46,10 +46,7 @@ impl<M: Simulated> Process<M> {
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.
             _ if self.activity == Activity::Rejoining => {}
-            Notice::Iteration(notice) => {
-                tracing::debug!("hears {notice:?}");
-                self.participant.handle_notice(notice);
-            }
+            Notice::Iteration(notice) => tracing::debug!("hears {notice:?}"),
             Notice::Partial { group, step, attempt, result, bytes } => {
                 match self.calls.copy_early(now, (group, step), attempt, &bytes, program) {
                     Some(call) => {
@@ -66,22 +63,22 @@ impl<M: Simulated> Process<M> {
     fn begin_at(&mut self, run: u64, founded: Option<StateName>, step: Step, program: &Program) {
         tracing::debug!(step, "begins");
         let is_first = self.run.replace(run).is_none();
-        self.activity = Activity::Idle;
+        (self.activity, self.start) = (Activity::Idle, None);
+        self.client.confirm();
         match &program.training {
             Some(training) => {
                 self.name = founded.or(self.name);
-                self.participant.handle_ready(founded, step);
                 if self.has_voted() {
-                    self.activity = Activity::Following;
+                    self.activity = Activity::Leaving;
                     return;
                 }
-                self.round = self.participant.committed();
+                self.round = self.committed();
                 if is_first {
                     self.plan(super::Part::Outside, None, &training.set_up, program);
                 }
             }
             None => {
-                (self.calls, self.counts) = (Calls::new(step), [(0, step)].into());
+                (self.calls, self.counts) = (Calls::new(), [(0, step)].into());
                 // A rank that is there from the start also makes the subgroup calls that come before the world's first
                 // step.
                 let place = program.locate(step).filter(|_| !is_first || step > 0);
@@ -106,26 +103,29 @@ impl<M: Simulated> Process<M> {
             Ok(completed) => tracing::debug!("has {}, lacking {}", call.step, completed.missing),
             Err(fault) => tracing::debug!("fails in {}: {fault}", call.step),
         }
-        let is_last = self.calls.unanswered().all(|(other, _)| other.base() != id.base());
-        if program.leaves_groups && is_last && !id.is_built_in() {
-            self.request(Request::Leave(id.base()));
-        }
-        let is_fatal = self.is_launched
-            && call.step.group == 0
-            && matches!(outcome, Err(Fault::GroupLost { .. }));
-        let fell_behind = matches!(outcome, Err(Fault::FellBehind { .. }));
-        if let Some(attempt) = call.step.attempt() {
-            self.participant.handle_answer(attempt, outcome.as_ref().err());
+        if call.step.attempt().is_some() {
             // Bytes that differ from rank to rank can't go into a state that replicas share.
             let shared = outcome.iter().filter(|_| have_one_formula(call.signature.collective));
             self.results.extend(shared.map(|it| (call.step, it.result.clone())));
         }
         self.observe(Observation::Answered { call, is_in_order: number == oldest, outcome });
-        if is_fatal {
-            self.activity = Activity::Denied;
-            self.effects.push(Effect::Restart);
-        } else if fell_behind && program.training.is_none() {
-            self.rejoin();
+    }
+
+    /// What the program does about a call that has failed.
+    pub(super) fn handle_error(
+        &mut self,
+        now: Time,
+        call: Binding,
+        error: &Failure,
+        program: &Program,
+    ) {
+        match error.kind {
+            ErrorKind::GroupLost if self.is_launched && call.group.base() == GroupId::WORLD => {
+                self.activity = Activity::Denied;
+                self.exit(Effect::Restart);
+            }
+            ErrorKind::FellBehind if program.training.is_none() => self.rejoin(now, program),
+            _ => {}
         }
     }
 

@@ -1,12 +1,14 @@
 //! The training loop of a transactional job, as a user would write it.
 
+use driftsum_protocol::client::{Cause, Entered, Progress};
 use driftsum_protocol::iteration::{self, Attempt, Entry, Heal, Stage};
-use driftsum_protocol::local::Request;
 use driftsum_protocol::{Collective, DataType, Fault, Signature, Time};
 
+use super::client::note_timeout;
 use super::{Activity, Effect, Part, Process};
 use crate::memory::{Simulated, State, StepName};
-use crate::program::{Planned, Program, Training};
+use crate::program::{Planned, Program};
+use crate::trace::mark;
 use crate::world::Observation;
 
 /// An error in the application's own code.
@@ -16,7 +18,7 @@ pub enum Exception {
     InBody,
     /// In `load` or `update`, which leave the state half changed.
     InCallback,
-    /// The wait for a vote's outcome runs out, so the client asks for an abort and waits on.
+    /// Another thread asks for an abort once the rank has voted, as the client does when the vote's wait runs out.
     VoteTimesOut,
 }
 
@@ -48,81 +50,109 @@ impl<M: Simulated> Process<M> {
         self.observe(Observation::Reached { run, rank, incarnation, milestone });
     }
 
-    /// Forwards the participant's requests to the agent. They must precede any later call.
-    pub(super) fn pass_on_requests(&mut self) {
-        while let Some(request) = self.participant.poll_request() {
-            tracing::debug!("says {request:?}");
-            match (&request, self.attempt) {
-                (iteration::Request::Vote, Some(it)) => self.reach(Milestone::Voted(it)),
-                (iteration::Request::Abort(_), Some(it)) => self.reach(Milestone::GaveUp(it)),
-                (iteration::Request::Loaded, _) => {}
-                _ => self.reach(Milestone::Asked),
-            }
-            self.request(Request::Iteration(request));
+    pub(super) fn note_request(&mut self, request: &iteration::Request) {
+        tracing::debug!("says {request:?}");
+        match (request, self.attempt) {
+            (iteration::Request::Vote, Some(it)) => self.reach(Milestone::Voted(it)),
+            (iteration::Request::Abort(_), Some(it)) => self.reach(Milestone::GaveUp(it)),
+            (iteration::Request::Loaded, _) => {}
+            _ => self.reach(Milestone::Asked),
         }
     }
 
-    pub(super) fn enter_iteration(&mut self) {
-        // An error also shows in the participant's stage, and is handled there.
-        self.participant.enter().ok();
-        self.activity = Activity::Following;
+    /// The program waits to enter an iteration, however often that times out.
+    pub(super) fn await_entry(&mut self, now: Time, program: &mut Program) -> bool {
+        let is_denied = self.client.participant().failure().is_some();
+        let begin = || self.client.begin_entering(now, None).expect("no block is open");
+        let entering = self.entering.get_or_insert_with(begin);
+        match self.client.poll_entering(now, entering) {
+            Ok(Progress::Needs(need)) => return self.meet(need),
+            Ok(Progress::Ready(entered)) => {
+                self.enter(now, entered.expect("it has no limit"), program)
+            }
+            Err(failure) => match failure.cause {
+                Cause::Fault(fault) if is_denied => self.deny(*fault, program),
+                _ => note_timeout("an entering", &failure),
+            },
+        }
+        self.entering = None;
+        true
     }
 
-    /// Does what the participant's stage calls for, unless that is to wait.
-    pub(super) fn follow(&mut self, now: Time, program: &mut Program) -> bool {
-        if let Some(entry) = self.participant.entry().filter(|_| self.attempt.is_none()).cloned() {
-            (self.attempt, self.round) = (Some(entry.attempt), entry.attempt.number);
-            self.aim = (self.run.expect("it has begun"), entry.to);
-            // It is about to load, and may keep no other state.
-            self.name = self.name.filter(|&it| it == entry.from);
-            self.results.clear();
-            self.reach(Milestone::Entered(entry));
+    fn enter(
+        &mut self,
+        now: Time,
+        Entered { block_id, entry, run, .. }: Entered,
+        program: &mut Program,
+    ) {
+        (self.attempt, self.round) = (Some(entry.attempt), entry.attempt.number);
+        (self.block, self.aim) = (block_id, (run, entry.to));
+        // It is about to load, and may keep no other state.
+        self.name = self.name.filter(|&it| it == entry.from);
+        self.results.clear();
+        self.reach(Milestone::Entered(entry));
+        match self.client.must_heal(block_id) {
+            true => self.begin_healing(program),
+            false => self.run_body(now, program),
         }
-        match (self.participant.stage(), self.attempt) {
-            (Stage::Healing, _) => self.begin_healing(program),
-            (Stage::Running, Some(attempt)) => {
-                if !self.participant.is_aborted() {
-                    self.reach(Milestone::Running(attempt, self.state));
-                }
-                self.compute(now, program);
+    }
+
+    fn deny(&mut self, fault: Fault, program: &Program) {
+        tracing::debug!("is denied: {fault}");
+        // Other ranks may be let in later, if a replacement comes. They must not wait for this one.
+        let ends = matches!(fault, Fault::Departed { .. }) && program.rounds == u64::MAX;
+        self.reach(Milestone::Denied(fault));
+        self.activity = Activity::Denied;
+        if ends {
+            if !self.is_launched {
+                self.client.say_goodbye();
             }
-            (Stage::Deciding, _) if self.is_disconnected => self.reconnect(),
-            (Stage::Deciding, _) if self.exception == Some(Exception::VoteTimesOut) => {
-                self.exception = None;
-                self.participant.withdraw("its vote timed out");
-            }
-            (Stage::Updating, Some(attempt)) => {
-                self.reach(Milestone::Committed(attempt));
+            self.exit(Effect::Restart);
+        }
+    }
+
+    fn run_body(&mut self, now: Time, program: &Program) {
+        if let Some(attempt) = self.attempt.filter(|_| self.client.is_live(self.block)) {
+            self.reach(Milestone::Running(attempt, self.state));
+        }
+        self.compute(now, program);
+    }
+
+    /// The program waits to leave its block.
+    pub(super) fn await_exit(&mut self, now: Time, program: &Program) -> bool {
+        let exit = self.exit.as_mut().expect("the program has begun to leave");
+        let progress = self.client.poll_exit(now, exit);
+        let stage = self.client.participant().stage();
+        if stage == Stage::Deciding
+            && self.exception.take_if(|it| *it == Exception::VoteTimesOut).is_some()
+        {
+            self.client.begin_abort(now, self.block, "its vote timed out");
+        }
+        self.pass_on_requests();
+        match progress {
+            Ok(Progress::Needs(need)) => return self.meet(need),
+            Ok(Progress::Ready(true)) => {
+                self.reach(Milestone::Committed(self.attempt.expect("it has voted")));
                 let update = program.training.as_ref().expect("it trains").update;
                 self.busy_until(Activity::Updating, self.calls.copied_at.max(now) + update);
+                return true;
             }
-            (Stage::Between, _) => {
-                self.reach(Milestone::Forgot);
-                self.calls.reclaim_inputs();
-                self.go_outside(program);
-            }
-            (Stage::Failed, _) => {
-                let fault = self.participant.failure().expect("it has failed").clone();
-                tracing::debug!("is denied: {fault}");
-                // Other ranks may be let in later, if a replacement comes. They must not wait for this one.
-                let ends = matches!(fault, Fault::Departed { .. }) && program.rounds == u64::MAX;
-                self.reach(Milestone::Denied(fault));
-                self.activity = Activity::Denied;
-                if ends {
-                    if !self.is_launched {
-                        self.request(Request::Close);
-                    }
-                    self.effects.push(Effect::Restart);
-                    return false;
-                }
-            }
-            _ => return false,
+            Ok(Progress::Ready(false)) => {}
+            Err(failure) => note_timeout("a call before a vote", &failure),
         }
+        self.reach(Milestone::Forgot);
+        match stage {
+            // The client has left the inputs of its unanswered calls to the agent.
+            Stage::Draining => mark("a block is left before its calls have their answers".into()),
+            _ => self.calls.reclaim_inputs(),
+        }
+        self.attempt.take_if(|_| stage == Stage::Failed);
+        self.go_outside(program);
         true
     }
 
     fn heal(&self) -> Option<&Heal> {
-        self.participant.entry()?.heal.as_ref()
+        self.client.participant().entry()?.heal.as_ref()
     }
 
     fn begin_healing(&mut self, program: &mut Program) {
@@ -137,42 +167,45 @@ impl<M: Simulated> Process<M> {
         self.plan(Part::Healing, self.attempt, &pieces, program);
     }
 
-    pub(super) fn end_healing(&mut self, now: Time, training: &Training) {
+    pub(super) fn end_healing(&mut self, now: Time, program: &Program) {
+        let training = program.training.as_ref().expect("it trains");
         let has_all_pieces = self.results_of_attempt().count() == training.state.len();
         if has_all_pieces && self.heal().is_some_and(|heal| heal.donor != self.rank) {
             self.busy_until(Activity::Loading, now + training.load);
+        } else if has_all_pieces {
+            self.go_on_to_body(now, program);
         } else {
-            self.go_on_to_body();
+            self.abort_iteration(now, "its state has not moved");
         }
     }
 
-    pub(super) fn load(&mut self) {
+    pub(super) fn load(&mut self, now: Time, program: &Program) {
         let mut pieces = Vec::from_iter(self.results_of_attempt().map(|(_, it)| M::state_in(it)));
         pieces.dedup();
         self.state = if let [state] = pieces[..] { state } else { State::DAMAGED };
-        if !self.callback_raises() {
-            self.name = self.participant.entry().map(|entry| entry.from);
-            self.participant.loaded();
-            self.go_on_to_body();
+        if !self.callback_raises(now, program) {
+            self.name = self.client.participant().entry().map(|entry| entry.from);
+            self.go_on_to_body(now, program);
         }
     }
 
-    fn go_on_to_body(&mut self) {
+    fn go_on_to_body(&mut self, now: Time, program: &Program) {
         self.results.clear();
-        self.participant.healed();
-        self.activity = Activity::Following;
+        self.client.healed(self.block);
+        self.run_body(now, program);
     }
 
     /// Leaves the body before all its results are in, if it raises, unwinds or doesn't wait. Says whether it did.
-    pub(super) fn leaves_early(&mut self, program: &Program) -> bool {
+    pub(super) fn leaves_early(&mut self, now: Time, program: &Program) -> bool {
         let Some(training) = &program.training else { return false };
         let is_last_chance = self.to_call.is_empty();
         if self.exception == Some(Exception::InBody) && (is_last_chance || self.rng.chance(30)) {
             self.exception = None;
-            self.participant.abort("its body raised");
-            self.activity = Activity::Following;
-        } else if self.participant.is_aborted() || is_last_chance && !training.waits_for_results {
-            self.leave_iteration();
+            self.abort_iteration(now, "its body raised");
+        } else if self.client.participant().is_aborted()
+            || is_last_chance && !training.waits_for_results
+        {
+            self.leave_iteration(now);
         } else {
             return false;
         }
@@ -180,42 +213,48 @@ impl<M: Simulated> Process<M> {
         true
     }
 
-    pub(super) fn leave_iteration(&mut self) {
-        self.participant.leave();
-        self.activity = Activity::Following;
+    pub(super) fn leave_iteration(&mut self, now: Time) {
+        let exit = self.client.begin_vote(now, self.block).expect("it votes once");
+        (self.activity, self.exit) = (Activity::Leaving, Some(exit));
+    }
+
+    fn abort_iteration(&mut self, now: Time, cause: &str) {
+        let exit = self.client.begin_abort(now, self.block, cause);
+        (self.activity, self.exit) = (Activity::Leaving, Some(exit));
     }
 
     /// The update reads the results that every replica gets: those of the groups that span all holders of the shard.
-    pub(super) fn update(&mut self, program: &Program) {
+    pub(super) fn update(&mut self, now: Time, program: &Program) {
         let is_shared =
             |step: &StepName| program.spans_shard(step.group, self.rank, self.replica_size);
         let shared = self.results_of_attempt().filter(|(step, _)| is_shared(step));
         self.state = self.state.update(&Vec::from_iter(shared.map(|(_, it)| M::digest(it))));
-        if self.callback_raises() {
+        if self.callback_raises(now, program) {
             return;
         }
         self.name = Some(self.aim.1);
         self.reach(Milestone::Updated(self.attempt.expect("it committed"), self.state));
         self.observe(Observation::Left { rank: self.rank, round: self.round });
-        self.participant.updated();
+        self.client.updated(self.block);
         self.go_outside(program);
     }
 
     /// The program makes the calls that follow an iteration whether it committed or not.
     fn go_outside(&mut self, program: &Program) {
         let after = self.attempt.take().map(|it| &program.round(it.number).after[..]);
-        self.round = self.participant.committed();
+        self.round = self.client.participant().committed();
         self.plan(Part::Outside, None, after.unwrap_or_default(), program);
     }
 
-    fn callback_raises(&mut self) -> bool {
+    fn callback_raises(&mut self, now: Time, program: &Program) -> bool {
         let raises = self.exception.take_if(|it| *it == Exception::InCallback).is_some();
         if raises {
             (self.state, self.name) = (State::DAMAGED, None);
-            self.participant.resign();
-            match self.is_disconnected {
-                true => self.reconnect(),
-                false => self.rejoin(),
+            if self.is_disconnected() {
+                self.client.resign();
+                self.reconnect();
+            } else {
+                self.rejoin(now, program);
             }
         }
         raises
@@ -223,22 +262,5 @@ impl<M: Simulated> Process<M> {
 
     fn results_of_attempt(&self) -> impl Iterator<Item = (&StepName, &M::Buffer)> {
         self.results.iter().filter(|(step, _)| step.attempt() == self.attempt)
-    }
-
-    pub(super) fn lose_agent(&mut self) {
-        tracing::debug!("loses its agent");
-        self.is_disconnected = true;
-        self.participant.handle_agent_lost();
-        self.calls.forget();
-        if matches!(self.activity, Activity::Starting | Activity::Rejoining | Activity::Denied) {
-            self.reconnect();
-        }
-    }
-
-    pub(super) fn reconnect(&mut self) {
-        self.begin_incarnation(Activity::Starting);
-        // The old connection's alarms are lost with it.
-        (self.is_disconnected, self.is_ticking) = (false, false);
-        self.effects.push(Effect::Reconnect);
     }
 }

@@ -143,10 +143,7 @@ impl<M: Simulated> World<M> {
         let (now, slot) = (self.now(), self.slot_mut(site));
         if slot.process.is_none() && !slot.has_left && !slot.is_closing {
             slot.started = now;
-            let replica_size = self.cluster.settings.replica_size.unwrap_or(1);
-            let is_launched = self.cluster.launchers.is_some();
-            self.slot_mut(site).process =
-                Some(Process::new(rank, replica_size, is_launched, self.rng.fork()));
+            self.slot_mut(site).process = Some(Process::new(rank, &self.cluster, self.rng.fork()));
             self.connect(site);
         }
     }

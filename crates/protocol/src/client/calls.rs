@@ -1,0 +1,333 @@
+//! Each call's way from its submission to its end, and so whose turn it is to use the program's buffers.
+//!
+//! ```text
+//!   Waiting --a wait fails--> Parked --the program waits again--> Waiting
+//!      |                        |
+//!      +--the answer--> Ended <-+--the answer, unless the program has been told of the failure
+//! ```
+//!
+//! A program that knows of a failure may be using its buffers again. So the answer is then held until it waits once more.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::{Driver, Failure};
+use crate::iteration::Attempt;
+use crate::local::Completed;
+use crate::{GroupId, Step, Time};
+
+/// Names a call among all that a client ever makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(u64);
+
+/// The step that a call is bound to.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Binding {
+    /// The client's name for the call.
+    pub id: CallId,
+    /// The group's sequence of steps, and the call's number in it, for [`crate::local::Request::Call`].
+    pub group: GroupId,
+    /// See `group`.
+    pub step: Step,
+    /// For the call's signature.
+    pub iteration: Step,
+    /// The attempt that it was made in, if it is provisional.
+    pub made_in: Option<Attempt>,
+    /// The [`Completed::host_rate`] of the sequence's last answer.
+    pub host_rate: f32,
+}
+
+impl Binding {
+    /// The step number to show in errors. Inside an attempt, that is the iteration's number.
+    pub fn public_step(&self) -> Step {
+        self.made_in.map_or(self.step, |attempt| attempt.number)
+    }
+}
+
+/// Work on one call's buffers. Threads may do two chores of a call in either order, and the first outcome stands.
+#[derive(Debug)]
+pub enum Chore<B> {
+    /// As [`crate::local::Notice::Partial`]. It is optional, and is not reported as done.
+    #[allow(missing_docs)]
+    Stream { attempt: u64, result: B, bytes: Range<u64> },
+    /// Give the program its buffers back as they were, while the agent keeps the input. The call goes on.
+    Withdraw,
+    /// End the call with the agent's answer. After an error the buffers must be as they were.
+    Deliver(Result<Completed<B>, Failure>),
+    /// As `Withdraw`, and end the call with this error. No answer will come.
+    Abandon(Failure),
+    /// End the call with this error, and never touch its buffers again. The agent keeps the input until `Release`.
+    Detach(Failure),
+    /// The agent is done with a call whose answer nobody will take.
+    Release,
+}
+
+/// What the program knows of the failure with which its call was parked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Told {
+    /// It takes the call to be in flight, and may never wait for it. So an answer is delivered as usual.
+    Nothing,
+    /// By polling, or by a callback. The next wait still gives the error.
+    ThatItIsDone,
+    /// A wait has given the error, so the next one starts afresh.
+    TheError,
+}
+
+#[derive(Debug)]
+pub(super) enum Status {
+    /// The result goes to the program's buffer as it comes.
+    Waiting { deadline: Time },
+    /// A wait has failed, while the step `behind` was the oldest unanswered one of the call's group.
+    Parked { failure: Failure, behind: Step, told: Told },
+    /// The driver has the outcome, or has the chore that gives it.
+    Ended,
+}
+
+struct Record<D: Driver> {
+    call: D::Call,
+    binding: Binding,
+    status: Status,
+    /// The agent's answer, while the call is parked.
+    held: Option<Result<Completed<D::Output>, Failure>>,
+    expects_answer: bool,
+    /// How many of its chores have yet to be reported as done. Until all are, the program hears nothing new of it.
+    chores: u32,
+    /// It must make progress, and time out, also while no thread waits for it.
+    is_watched: bool,
+    /// The program has left a callback for the end of the present wait.
+    is_promised: bool,
+    /// A wait or a callback for it means that the program itself is waiting.
+    is_awaited: bool,
+    /// The program has no way left to wait for it.
+    is_forgotten: bool,
+}
+
+/// The calls that have yet to end, or to be answered.
+pub(super) struct Calls<D: Driver> {
+    records: BTreeMap<CallId, Box<Record<D>>>,
+    count: u64,
+    /// How long a wait lasts, unless it has a limit of its own.
+    timeout: Duration,
+    chores: Vec<(D::Call, Chore<D::Output>)>,
+}
+
+impl<D: Driver> Calls<D> {
+    pub fn new(timeout: Duration) -> Self {
+        Calls { records: BTreeMap::new(), count: 0, timeout, chores: Vec::new() }
+    }
+
+    pub fn new_id(&mut self) -> CallId {
+        self.count += 1;
+        CallId(self.count)
+    }
+
+    /// Its first wait ends at `deadline`.
+    pub fn insert(&mut self, call: D::Call, binding: Binding, deadline: Time) {
+        let record = Record {
+            call,
+            binding,
+            status: Status::Waiting { deadline },
+            held: None,
+            expects_answer: true,
+            chores: 0,
+            is_watched: false,
+            is_promised: false,
+            is_awaited: true,
+            is_forgotten: false,
+        };
+        self.records.insert(binding.id, Box::new(record));
+    }
+
+    pub fn call(&self, id: CallId) -> Option<&D::Call> {
+        self.records.get(&id).map(|it| &it.call)
+    }
+
+    pub fn binding(&self, id: CallId) -> Option<Binding> {
+        self.records.get(&id).map(|it| it.binding)
+    }
+
+    pub fn bindings(&self) -> impl Iterator<Item = Binding> {
+        self.records.values().filter(|it| it.expects_answer).map(|it| it.binding)
+    }
+
+    pub fn status(&self, id: CallId) -> &Status {
+        self.records.get(&id).map_or(&Status::Ended, |it| &it.status)
+    }
+
+    /// Whether some chore of the call is under way.
+    pub fn is_busy(&self, id: CallId) -> bool {
+        self.records.get(&id).is_some_and(|it| it.chores > 0)
+    }
+
+    pub fn holds_answer(&self, id: CallId) -> bool {
+        self.records.get(&id).is_some_and(|it| it.held.is_some())
+    }
+
+    pub fn is_awaited(&self, id: CallId) -> bool {
+        self.records.get(&id).is_some_and(|it| it.is_awaited)
+    }
+
+    pub fn any_is_waiting(&self) -> bool {
+        self.records.values().any(|it| matches!(it.status, Status::Waiting { .. }))
+    }
+
+    pub fn any_is_promised(&self) -> bool {
+        self.records.values().any(|it| it.is_promised && it.is_awaited)
+    }
+
+    /// Whether the program takes some watched call to be in flight.
+    pub fn any_is_watched(&self) -> bool {
+        let mut watched = self.records.values().filter(|it| it.is_watched);
+        watched.any(|it| {
+            matches!(it.status, Status::Waiting { .. } | Status::Parked { told: Told::Nothing, .. })
+        })
+    }
+
+    /// The watched calls that have a deadline, oldest first.
+    pub fn deadlines(&self) -> impl Iterator<Item = (Binding, Time)> {
+        self.records.values().filter_map(|it| match it.status {
+            Status::Waiting { deadline } if it.is_watched => Some((it.binding, deadline)),
+            _ => None,
+        })
+    }
+
+    pub fn watch(&mut self, id: CallId, is_promised: bool) {
+        if let Some(record) = self.records.get_mut(&id) {
+            record.is_watched = true;
+            record.is_promised |= is_promised;
+        }
+    }
+
+    pub fn set_awaited(&mut self, id: CallId, is_awaited: bool) {
+        self.records.entry(id).and_modify(|it| it.is_awaited = is_awaited);
+    }
+
+    /// Gives a waiting call at least its whole timeout from now.
+    pub fn postpone(&mut self, now: Time, id: CallId) {
+        if let Some(record) = self.records.get_mut(&id)
+            && let Status::Waiting { deadline } = &mut record.status
+        {
+            *deadline = now.saturating_add(self.timeout).max(*deadline);
+        }
+    }
+
+    /// Records that the program learns this much, if the call is parked.
+    pub fn tell(&mut self, id: CallId, news: Told) {
+        if let Some(Status::Parked { told, .. }) =
+            self.records.get_mut(&id).map(|it| &mut it.status)
+        {
+            *told = news.max(*told);
+        }
+    }
+
+    /// A wait has failed. The call stays in its step, but the program gets its buffers back.
+    pub fn park(&mut self, id: CallId, failure: Failure, behind: Step, told: Told) {
+        match self.records.get_mut(&id).map(|it| &mut it.status) {
+            Some(status @ Status::Waiting { .. }) => {
+                *status = Status::Parked { failure, behind, told };
+                self.assign(id, Chore::Withdraw);
+            }
+            // Another thread may have parked it first.
+            _ => self.tell(id, told),
+        }
+    }
+
+    /// A new wait begins, for `timeout` or else the call's own. So the call may write to its buffers again.
+    pub fn resume(&mut self, now: Time, id: CallId, timeout: Option<Duration>) {
+        let Some(record) = self.records.get_mut(&id) else { return };
+        if let Some(answer) = record.held.take() {
+            self.end(id, Chore::Deliver(answer));
+        } else if !matches!(record.status, Status::Ended) {
+            let deadline = now.saturating_add(timeout.unwrap_or(self.timeout));
+            record.status = Status::Waiting { deadline };
+        }
+    }
+
+    pub fn handle_partial(
+        &mut self,
+        id: CallId,
+        attempt: u64,
+        result: D::Output,
+        bytes: Range<u64>,
+    ) {
+        self.chores
+            .push((self.records[&id].call.clone(), Chore::Stream { attempt, result, bytes }));
+    }
+
+    pub fn handle_answer(&mut self, id: CallId, answer: Result<Completed<D::Output>, Failure>) {
+        let record = self.records.get_mut(&id).expect("a call is kept until its answer");
+        record.expects_answer = false;
+        match record.status {
+            Status::Parked { told, .. } if told > Told::Nothing => match record.is_forgotten {
+                true => self.end(id, Chore::Release),
+                false => record.held = Some(answer),
+            },
+            _ => self.end(id, Chore::Deliver(answer)),
+        }
+    }
+
+    /// Nobody will wait for the call again, so there is no use in holding its answer.
+    pub fn forget(&mut self, id: CallId) {
+        let Some(record) = self.records.get_mut(&id) else { return };
+        record.is_forgotten = true;
+        if record.held.take().is_some() {
+            self.end(id, Chore::Release);
+        }
+    }
+
+    /// An unanswered call will get no answer.
+    pub fn abandon(&mut self, id: CallId, failure: Failure) {
+        let record = self.records.get_mut(&id).expect("a call is kept until its answer");
+        record.expects_answer = false;
+        let failure = failure.at(record.binding.step);
+        self.end(id, Chore::Abandon(failure));
+    }
+
+    /// Fails a call for good. Other ranks may still get its sum.
+    ///
+    /// A call that another thread is about to deliver gets the chore too, since that delivery must not come later.
+    pub fn detach(&mut self, id: CallId, failure: Failure) {
+        let Some(record) = self.records.get_mut(&id) else { return };
+        record.status = Status::Ended;
+        let had_answer = record.held.take().is_some();
+        self.assign(id, Chore::Detach(failure));
+        if had_answer {
+            self.assign(id, Chore::Release);
+        }
+    }
+
+    pub fn take_chores(&mut self) -> Vec<(D::Call, Chore<D::Output>)> {
+        std::mem::take(&mut self.chores)
+    }
+
+    /// Returns whether the call's callbacks are due.
+    pub fn handle_chore_done(&mut self, id: CallId) -> bool {
+        let record = self.records.get_mut(&id).expect("a call is kept until its chores are done");
+        record.chores -= 1;
+        if record.chores > 0 || matches!(record.status, Status::Waiting { .. }) {
+            return false;
+        }
+        let is_due = std::mem::take(&mut record.is_promised);
+        if matches!(record.status, Status::Ended) && !record.expects_answer {
+            self.records.remove(&id);
+        } else if is_due {
+            self.tell(id, Told::ThatItIsDone);
+        }
+        is_due
+    }
+
+    /// Ends a call that the agent is done with.
+    fn end(&mut self, id: CallId, chore: Chore<D::Output>) {
+        let record = self.records.get_mut(&id).expect("the caller has found it");
+        let has_ended =
+            matches!(std::mem::replace(&mut record.status, Status::Ended), Status::Ended);
+        self.assign(id, if has_ended { Chore::Release } else { chore });
+    }
+
+    fn assign(&mut self, id: CallId, chore: Chore<D::Output>) {
+        let record = self.records.get_mut(&id).expect("the caller has found it");
+        record.chores += 1;
+        self.chores.push((record.call.clone(), chore));
+    }
+}

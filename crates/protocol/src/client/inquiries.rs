@@ -1,0 +1,94 @@
+//! Asking the agent what a wait is held up by, so that its timeout can name the cause.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::{Fault, GroupId, Time};
+
+/// The agent is asked this long before a deadline.
+pub(super) const ASK_AHEAD: Duration = Duration::from_millis(50);
+/// An agent that takes longer than this to reply counts as frozen.
+pub(super) const REPLY_WITHIN: Duration = Duration::from_millis(500);
+
+pub(super) enum Verdict {
+    WaitUntil(Time),
+    AskAndWaitUntil(Time),
+    /// The time is up, for this reason.
+    Stuck(Fault),
+    /// The time is up, and so is that for the agent's reply.
+    AgentSilent,
+}
+
+#[derive(Default)]
+pub(super) struct Inquiries {
+    /// When the agent was last asked about each group, and what it said. All waits in a group share one question.
+    asked: BTreeMap<GroupId, (Time, Option<Fault>)>,
+    /// The agent's last word that a wait in this group can't end. It also ends those that are for no call.
+    hopeless: Option<(GroupId, Fault)>,
+    is_agent_silent: bool,
+}
+
+impl Inquiries {
+    /// What to do about a wait in `group`.
+    pub fn check(&mut self, now: Time, group: GroupId, deadline: Time) -> Verdict {
+        let ask_at = deadline.saturating_sub(ASK_AHEAD);
+        if now < ask_at {
+            return Verdict::WaitUntil(ask_at);
+        }
+        match self.asked.get(&group) {
+            Some(&(asked, None)) => {
+                let end = deadline.max(asked + REPLY_WITHIN);
+                self.is_agent_silent |= now >= end;
+                if now < end { Verdict::WaitUntil(end) } else { Verdict::AgentSilent }
+            }
+            Some((asked, Some(fault))) if *asked >= ask_at => {
+                if now < deadline {
+                    Verdict::WaitUntil(deadline)
+                } else {
+                    Verdict::Stuck(fault.clone())
+                }
+            }
+            _ => {
+                self.asked.insert(group, (now, None));
+                Verdict::AskAndWaitUntil(now + ASK_AHEAD)
+            }
+        }
+    }
+
+    /// Whether the agent has been found frozen, and has said nothing since.
+    pub fn is_agent_silent(&self) -> bool {
+        self.is_agent_silent
+    }
+
+    /// The agent has said anything at all.
+    pub fn handle_word(&mut self) {
+        self.is_agent_silent = false;
+    }
+
+    pub fn handle_reason(&mut self, group: GroupId, fault: Fault) {
+        if let Fault::Deserted { .. } = fault {
+            self.hopeless = Some((group, fault));
+        } else if let Some((_, reason)) = self.asked.get_mut(&group) {
+            *reason = Some(fault);
+        }
+    }
+
+    /// What was hopeless before may not be so now. The agent says so again if it still is.
+    pub fn handle_new_wait(&mut self) {
+        self.hopeless = None;
+    }
+
+    /// A new agent owes no reply.
+    pub fn handle_new_agent(&mut self) {
+        self.asked.clear();
+    }
+
+    pub fn take_hopeless(&mut self, group: GroupId) -> Option<Fault> {
+        self.hopeless.take_if(|(stuck, _)| *stuck == group).map(|(_, fault)| fault)
+    }
+
+    /// Returns whether the agent had been asked about this group.
+    pub fn forget(&mut self, group: GroupId) -> bool {
+        self.asked.remove(&group).is_some()
+    }
+}
