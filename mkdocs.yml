@@ -71,6 +71,7 @@ nav:
       - Scale: docs/scale.md
       - Compression: docs/compression.md
       - RDMA: docs/rdma.md
+      - The plugin for NCCL: docs/nccl.md
   - Reference:
       - API reference: docs/reference.md
       - Settings: docs/settings.md

@@ -1,8 +1,9 @@
-"""The build backend: maturin's, with Driftsum's native executables added to the wheel.
+"""The build backend: maturin's, with Driftsum's executables and its plugin for NCCL added.
 
 maturin builds either an extension module or an executable, and Driftsum needs both: the agent is a
 process of its own, and should not cost a Python interpreter. So cargo builds the executables
 first, and maturin packs them among the wheel's scripts, which pip installs on the PATH.
+The plugin is built with them, and goes into the package.
 
 With the setting `portable`, as `./x wheel` gives it, zig links everything against an old glibc,
 and debug information is left out. That wheel runs on other machines than the one that built it.
@@ -35,8 +36,10 @@ __all__ = [
 
 # Inside `tool.maturin.data` of pyproject.toml.
 SCRIPTS = Path("packaging/data/scripts")
-# The cargo packages whose executables go into the wheel.
-EXECUTABLES = ["driftsum-cli", "driftsum-testing"]
+# In `tool.maturin.include`.
+PLUGIN = Path("python/driftsum/libnccl-net-driftsum.so")
+# The cargo packages of the executables and the plugin.
+PACKAGES = ["driftsum-cli", "driftsum-testing", "driftsum-nccl"]
 # That of RHEL 8, and of PyTorch's own wheels.
 OLDEST_GLIBC = "2.28"
 
@@ -66,10 +69,16 @@ def build_editable(
 
 
 def _build_executables(*build: str) -> None:
-    packages = (f"--package={package}" for package in EXECUTABLES)
+    packages = (f"--package={package}" for package in PACKAGES)
     command = [*build, *packages, "--message-format=json-render-diagnostics"]
     messages = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     shutil.rmtree(SCRIPTS, ignore_errors=True)
     SCRIPTS.mkdir(parents=True)
-    for executable in filter(None, (json.loads(line).get("executable") for line in messages)):
-        shutil.copy(executable, SCRIPTS)
+    # A running process may have the old file mapped, so that must not be written to.
+    PLUGIN.unlink(missing_ok=True)
+    for message in map(json.loads, messages):
+        if executable := message.get("executable"):
+            shutil.copy(executable, SCRIPTS)
+        for file in message.get("filenames", []):
+            if file.endswith("/libdriftsum_nccl.so"):
+                shutil.copy(file, PLUGIN)

@@ -2,6 +2,7 @@
 
 mod bench;
 mod known_jobs;
+mod nccl_check;
 mod run;
 mod status;
 mod testing;
@@ -36,6 +37,8 @@ enum Command {
     Status(status::Args),
     /// Tell a job that waits for a host that the host is dead.
     Evict(status::evict::Args),
+    /// Check the bytes of the plugin for NCCL, and time each NIC with each GPU. Launch it as one rank on each of two hosts.
+    NcclCheck,
     /// Serve one host's ranks. The first of them starts this.
     #[command(hide = true)]
     Agent,
@@ -62,6 +65,7 @@ fn dispatch() -> anyhow::Result<ExitCode> {
         Command::Bench(args) => bench::main(args),
         Command::Status(args) => status::main(&args),
         Command::Evict(args) => status::evict::main(&args),
+        Command::NcclCheck => nccl_check::main(),
         Command::Run(args) => run::main(args),
         // These variants exist to be listed by `--help`.
         Command::Demo | Command::Lab | Command::Sim => Err(testing::exec(arguments)),

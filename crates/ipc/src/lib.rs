@@ -8,6 +8,7 @@ pub mod auth;
 mod busy_poll;
 mod channel;
 pub mod checksum;
+mod commons;
 mod copy;
 mod daemon;
 pub mod headroom;
@@ -26,6 +27,7 @@ mod version;
 
 pub use busy_poll::{BusyPoll, LastCall};
 pub use channel::{Receiver, Sender, split};
+pub use commons::{Commons, Visit};
 pub use copy::{Stores, copy_part};
 pub use daemon::spawn as spawn_daemon;
 pub use launch::{

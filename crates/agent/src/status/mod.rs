@@ -6,6 +6,7 @@
 mod ask;
 mod costs;
 pub(crate) mod metrics;
+mod nccl;
 
 use std::io::{self, Write};
 use std::net::TcpStream;
@@ -15,6 +16,7 @@ pub use ask::{AskError, Contact, ask};
 pub(crate) use costs::Ledger;
 use driftsum_protocol::health::{Census, Scope};
 use driftsum_protocol::{Memory, Node, Seat, Time};
+pub(crate) use nccl::NcclReader;
 use serde::{Deserialize, Serialize};
 
 use crate::net::cipher::{Cipher, Part};

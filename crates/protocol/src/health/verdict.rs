@@ -49,13 +49,16 @@ impl Samples {
 
 /// A change of verdict, dated by the first of the windows that brought it about.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Change {
+#[allow(missing_docs)]
+pub enum Change {
     Degraded,
     Recovered { began: Time, ended: Time },
 }
 
+/// Whether something is slow, by the evidence so far. The plugin for NCCL judges its routes with this too.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Verdict {
+pub struct Verdict {
+    /// Nothing while it is well.
     pub slow_since: Option<Time>,
     /// Since when the evidence has said otherwise, and its sum.
     doubt: Option<(Time, f32)>,
