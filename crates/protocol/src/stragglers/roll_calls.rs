@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use super::{Snapshot, StragglerDetector, Wait};
+use super::{News, Snapshot, StragglerDetector, Wait};
 use crate::collective::GroupView;
-use crate::{Bits, Fault, Group, GroupId, Memory, Rank, Ranks, Time};
+use crate::{Fault, Group, GroupId, Memory, Rank, Ranks, Time};
 
 /// How long two ranks must have waited for each other in different calls. It is many times the pace of gossip, and
 /// gives a rank's worker threads the time to make the calls that its program has already started.
@@ -22,19 +22,15 @@ impl StragglerDetector {
         job: &Snapshot<M>,
         group_view: &GroupView,
         wait: &mut Wait,
-    ) -> Option<Bits> {
+    ) -> Option<News> {
         let (group, next) = (group_view.tag.group, wait.step + 1);
         let callers = self.arrivals.get(&(group, wait.step))?.ranks.clone();
         let withdrawn = self.arrivals.entry((group, next)).or_default();
-        for (index, &rank) in (0..).zip(group_view.group.ranks.iter()) {
-            if job.ranks.has_arrived(rank, group, next) {
-                withdrawn.ranks.insert(index);
-            }
-        }
+        withdrawn.add(group_view, job.arrived(group, next));
         if callers.iter().all(|index| withdrawn.ranks.contains(index)) {
             wait.held_up = None;
         }
-        let news = withdrawn.news();
+        let news = withdrawn.news(group_view, &mut self.allowance);
         // An entry, even an empty one, would say that the next step is under way.
         if withdrawn.ranks.is_empty() {
             self.arrivals.remove(&(group, next));
