@@ -6,6 +6,7 @@
 
 pub mod command;
 pub mod faults;
+pub mod frames;
 mod memory;
 mod program;
 mod rank;

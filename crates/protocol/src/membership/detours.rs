@@ -47,9 +47,10 @@ impl Detours {
         trail.windows(2).for_each(|pair| self.add(pair[0].id, pair[1].clone()));
     }
 
-    /// It sets no timer, since start-up's heartbeats come often enough.
-    pub fn poll(&mut self, now: Time) {
-        while self.named.front().is_some_and(|&(at, ..)| at + DETOUR_AFTER <= now)
+    /// It sets no timer, since start-up's heartbeats come often enough. While all acks are late, a detour would only add load.
+    pub fn poll(&mut self, now: Time, ack_delay: Duration) {
+        let wait = DETOUR_AFTER + 2 * ack_delay;
+        while self.named.front().is_some_and(|&(at, ..)| at + wait <= now)
             && let Some((_, agent, by)) = self.named.pop_front()
         {
             self.add(agent, by);

@@ -19,10 +19,19 @@ pub(super) const FAILURE_LASTS: Duration = Duration::from_secs(3);
 /// How often an agent that offers invites the agents that it knows from its run.
 const INVITE_EVERY: Duration = Duration::from_millis(400);
 
+/// After the first time, it takes turns among them if they are more than so many.
+const INVITED_A_TURN: usize = 16;
+const MOST_TURNS: usize = 3;
+
+/// A bound agent asks its plan's author what has become of the plan only once in this time for each rank of the job. At eight
+/// ranks a host, the author is then asked about 1,000 times a second.
+const ASK_AUTHOR_A_RANK: Duration = Duration::from_micros(120);
+
 /// The least time between two requests for a newer run's view, which can be large.
 const ASK_GAP: Duration = Duration::from_millis(100);
 
-const _: () = assert!(4 * INVITE_EVERY.as_millis() < watch::LEASE.as_millis());
+const _: () =
+    assert!((MOST_TURNS as u128 + 1) * INVITE_EVERY.as_millis() < watch::LEASE.as_millis());
 const _: () = assert!(2 * INVITE_EVERY.as_millis() < start::SETTLE.as_millis());
 
 impl Membership {
@@ -41,15 +50,32 @@ impl Membership {
                 Arc::new(Entry { version: self.entry.version + 1, ..(*self.entry).clone() });
         } else if is_wanted && self.start.is_none() && self.failure.is_none() {
             tracing::debug!("begins to offer");
-            self.start = Some(Box::new(Start::new(now, self.entry.clone())));
+            self.start =
+                Some(Box::new(Start::new(now, self.entry.clone(), self.local.settings.world_size)));
             self.seeds.begin_again();
-            self.invite_at = now;
+            (self.invite_at, self.invitations) = (now, 0);
         }
-        if let Some(start) = self.start.as_ref().filter(|_| self.invite_at <= now) {
-            self.invite_at = now + INVITE_EVERY;
-            let peers = self.run.iter().flat_map(|run| run.peers()).chain(self.pledges.authors());
-            peers.for_each(|addr| start.send_hello(addr, false, &mut self.out));
+        self.invite(now);
+    }
+
+    /// Greets the agents that it knows from its run, and the authors of the plans that bind it, if that is due.
+    fn invite(&mut self, now: Time) {
+        let Some(start) = self.start.as_ref().filter(|_| self.invite_at <= now) else { return };
+        let peers = Vec::from_iter(self.run.iter().flat_map(|run| run.peers()));
+        let turns = match self.invitations {
+            0 => 1,
+            _ => peers.len().div_ceil(INVITED_A_TURN).clamp(1, MOST_TURNS),
+        };
+        let peers = peers.into_iter().skip(self.invitations % turns).step_by(turns);
+        // Every agent has the same author. If all asked as soon as they had consented, they would keep it from starting.
+        let wait = ASK_AUTHOR_A_RANK * self.local.settings.world_size;
+        let turn = self.local.me.id.0.wrapping_add(self.invitations as u64);
+        let is_overdue = self.bound_since.is_some_and(|since| since + wait <= now)
+            && turn.is_multiple_of(wait.div_duration_f32(INVITE_EVERY).ceil() as u64);
+        for addr in peers.chain(self.pledges.authors().filter(|_| is_overdue)) {
+            start.send_hello(addr, false, &mut self.out);
         }
+        (self.invite_at, self.invitations) = (now + INVITE_EVERY, self.invitations + 1);
     }
 
     /// Whether the job may go on, as far as this agent knows. If not, a newcomer may be the start of the next job, which
@@ -67,7 +93,7 @@ impl Membership {
         let Membership { start: Some(start), run, local, seeds, pledges, out, .. } = self else {
             return;
         };
-        out.detours.poll(now);
+        out.detours.poll(now, out.ack_delay);
         let assignment = local.post.as_ref().and_then(|post| post.assignment.as_ref());
         let cx = Context {
             launch: local.post.as_ref().map(|post| &post.launch),

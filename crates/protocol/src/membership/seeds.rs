@@ -9,6 +9,10 @@ use crate::{AgentId, Time, digest};
 
 const FIRST_GAP: Duration = Duration::from_millis(50);
 
+/// If a large job has few seeds, its agents wait this long for each rank of the job before they probe a seed again. At eight
+/// ranks a host, that brings a seed about 2,000 probes a second. More would only delay its answers to the first ones.
+const GAP_A_RANK: Duration = Duration::from_micros(60);
+
 /// How often and how widely an agent probes.
 #[derive(Clone, Copy)]
 pub(super) struct ProbeRate {
@@ -26,12 +30,16 @@ pub(super) struct Seeds {
     /// How many tries there have been since the search began. Each is wider and later than the last.
     tries: u32,
     tried_at: Time,
+    /// The least wait for each probe of a try, and how many the last try had.
+    gap_a_probe: Duration,
+    probes: u32,
 }
 
 impl Seeds {
-    pub fn new(now: Time, me: AgentId, addresses: Vec<SocketAddr>) -> Seeds {
+    pub fn new(now: Time, me: AgentId, addresses: Vec<SocketAddr>, world_size: u32) -> Seeds {
         let next = digest(&me) as usize % addresses.len().max(1);
-        Seeds { addresses, next, tries: 0, tried_at: now }
+        let gap_a_probe = GAP_A_RANK * world_size / addresses.len().max(1) as u32;
+        Seeds { addresses, next, tries: 0, tried_at: now, gap_a_probe, probes: 0 }
     }
 
     pub fn begin_again(&mut self) {
@@ -43,7 +51,8 @@ impl Seeds {
         if now < self.poll_timeout(probe_rate) {
             return false;
         }
-        for _ in 0..probe_rate.batch.min(1 << self.tries).min(self.addresses.len()) {
+        self.probes = probe_rate.batch.min(1 << self.tries).min(self.addresses.len()) as u32;
+        for _ in 0..self.probes {
             self.next = (self.next + 1) % self.addresses.len();
             out.push(Action::ProbeSeed(self.addresses[self.next]));
         }
@@ -53,7 +62,8 @@ impl Seeds {
 
     pub fn poll_timeout(&self, probe_rate: ProbeRate) -> Time {
         let early = FIRST_GAP * ((1 << self.tries) - 1);
-        self.tried_at + if probe_rate.eager { early.min(probe_rate.gap) } else { probe_rate.gap }
+        let gap = if probe_rate.eager { early.min(probe_rate.gap) } else { probe_rate.gap };
+        self.tried_at + gap.max(self.gap_a_probe * self.probes)
     }
 
     /// The seeds, as an error message names them.

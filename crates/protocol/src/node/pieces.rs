@@ -74,6 +74,9 @@ impl Pieces {
         now: Time,
         unacknowledged: impl Fn(AgentId) -> bool,
     ) -> Vec<(PeerAddress, Piece)> {
+        if self.incoming.is_empty() && self.outgoing.is_empty() {
+            return Vec::new();
+        }
         self.incoming.retain(|_, it| now < it.moved_at + ABANDONED);
         self.outgoing.retain(|_, it| {
             now < it.moved_at + ABANDONED && (it.sent < it.bytes.len() || it.next.is_some())

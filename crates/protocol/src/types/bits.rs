@@ -7,6 +7,12 @@ use serde::{Deserialize, Serialize};
 pub struct Bits(Vec<u64>);
 
 impl Bits {
+    /// All numbers from 0 to `limit - 1`.
+    pub fn below(limit: u32) -> Bits {
+        let word = |first: u32| u64::MAX >> (64 - (limit - first).min(64));
+        Bits((0..limit).step_by(64).map(word).collect())
+    }
+
     /// Adds a number, and says whether it is new.
     pub fn insert(&mut self, at: u32) -> bool {
         let new = !self.contains(at);

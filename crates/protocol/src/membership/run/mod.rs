@@ -385,7 +385,8 @@ impl Run {
             (self.departed_at, self.heard_commits) =
                 (Some(commits), self.heard_commits.max(commits));
         }
-        if let Some(counts) = self.departures.poll(now) {
+        let flood_delay = self.voter().map(|voter| voter.flood_delay(out)).unwrap_or_default();
+        if let Some(counts) = self.departures.poll(now, flood_delay) {
             let peers = self.neighbours().chain(self.watch.guests());
             peers.for_each(|addr| {
                 out.send(addr, Body::Departed(counts.clone(), self.heard_commits))

@@ -73,9 +73,10 @@ impl<'a> Planner<'a> {
         let mut places = self.seat_holders(None);
         self.seat_spares(&mut places, false)?;
         require(places.iter().all(Option::is_some), Need::MoreHosts)?;
+        let seated = (0..).zip(&places).filter_map(|(place, it)| Some((&(*it)?.addr, place)));
+        let seated = BTreeMap::<_, Host>::from_iter(seated);
         let is_as_told = |entry: &Entry| {
-            let place = places.iter().position(|it| it.is_some_and(|it| it.addr == entry.addr));
-            entry.offer.place == place.map(|place| place as Host) && self.is_up_to_date(entry)
+            entry.offer.place == seated.get(&entry.addr).copied() && self.is_up_to_date(entry)
         };
         if self.cx.launch.is_some() && !self.entries.iter().all(|entry| is_as_told(entry)) {
             return Ok(Aim::Seat(self.seating(&places, self.restarts)));
