@@ -89,6 +89,7 @@ impl Job {
             world_size,
             max_missing: 0,
             patience,
+            silence: None,
             max_slowdown: None,
             replica_size: None,
         };

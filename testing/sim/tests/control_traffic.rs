@@ -70,3 +70,29 @@ fn a_job_forms_where_packets_are_scarce() {
         assert!(report.start_up_control < 32 * 256, "with {seeds} seeds: {report}");
     }
 }
+
+#[test]
+fn a_frozen_host_is_left_out_after_the_limit_for_silence_and_no_sooner() {
+    let keys = "steps = 4\nsilence_s = 2\nevents = [\
+        { step = 1, kind = 'pause_host', host = 9, for_s = 1.5 }, \
+        { step = 2, kind = 'pause_host', host = 11, for_s = 600 }]";
+    assert_steps(&run(128, 0, keys), &[(0.1, 0), (1.6, 0), (2.6, 1), (0.1, 1)]);
+}
+
+/// The frames that are queued when its NIC falls to 1 Mbit/s would take half a minute.
+#[test]
+fn a_host_behind_a_clogged_nic_is_not_silent() {
+    for direction in ["in", "out", "both"] {
+        let text = format!(
+            "hosts = 16\nrails = 1\nrail_mbit = 10000\nbytes = 40000000\nsteps = 3\n\
+             compute_ms = 200\npatience_s = 10\nsilence_s = 2\nmax_missing = 4\n\
+             expect = 'survivors'\nevents = [{{ step = 1, after_ms = 15, kind = 'slow_rail', \
+             host = 3, rail = 0, factor = 0.0001, for_s = 8, direction = '{direction}' }}]"
+        );
+        let scenario = Scenario::parse(&text).unwrap();
+        let report = run_scenario(&scenario, &Machines::default(), 0, None, |_| {});
+        assert!(report.steps[1].wait_s > 5.0, "nothing was clogged: {direction}");
+        let missing = Vec::from_iter(report.steps.iter().map(|it| it.missing));
+        assert_eq!(missing, [0; 3], "{direction}");
+    }
+}

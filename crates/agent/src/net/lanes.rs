@@ -87,6 +87,11 @@ impl Lanes {
         self.open.get(&id).map_or(0, Lane::resent_bytes)
     }
 
+    /// See [`Lane::received_bytes`].
+    pub fn received_bytes(&self, id: LaneId) -> u64 {
+        self.open.get(&id).map_or(0, Lane::received_bytes)
+    }
+
     /// See [`Lane::backlog`].
     pub fn backlog(&self, id: LaneId) -> Option<u64> {
         self.open.get(&id)?.backlog()

@@ -99,6 +99,11 @@ pub fn resent_bytes(socket: &Socket) -> u64 {
     info.tcpi_bytes_retrans.saturating_sub(needless)
 }
 
+/// All the bytes that have arrived in order.
+pub fn received_bytes(socket: &Socket) -> u64 {
+    tcp_info(socket).tcpi_bytes_received
+}
+
 /// Makes the socket count as readable only once it has this many bytes, or has ended.
 pub fn set_low_water(socket: &Socket, bytes: usize) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as libc::c_int)

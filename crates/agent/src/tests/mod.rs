@@ -72,6 +72,7 @@ fn start_agent(
             world_size: HOSTS,
             max_missing: 0,
             patience: PATIENCE,
+            silence: None,
             max_slowdown: None,
             replica_size: None,
         },

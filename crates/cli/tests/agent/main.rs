@@ -55,6 +55,7 @@ impl Job {
                 world_size,
                 max_missing: 0,
                 patience: LONG,
+                silence: None,
                 max_slowdown: None,
                 replica_size: None,
             },

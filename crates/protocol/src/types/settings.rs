@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fault, Launch, MAX_RANKS, PeerAddress};
 
+/// The default limit for a silent host in a transactional job.
+const USUAL_SILENCE: Duration = Duration::from_secs(2);
+
 /// The settings on which all ranks of a job must agree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
@@ -17,6 +20,8 @@ pub struct Settings {
     pub max_missing: u32,
     /// How long an absent rank may hold up a step before it is dropped, if `max_missing` allows.
     pub patience: Duration,
+    /// The same for a host whose agent answers nobody, if the user has set that. See [`Settings::silence_limit`].
+    pub silence: Option<Duration>,
     /// Go on without a host that makes steps this many times slower, if `max_missing` allows.
     pub max_slowdown: Option<f64>,
     /// How many ranks hold one copy of the model. Setting it makes the job transactional.
@@ -33,6 +38,13 @@ impl Settings {
             && self.world_size <= MAX_RANKS
             && self.patience <= Duration::MAX / 1024
             && !self.max_slowdown.is_some_and(f64::is_nan)
+    }
+
+    /// How long a host may be silent before the job goes on without it. An agent answers whatever its ranks do, so this can be
+    /// far shorter than `patience`. By default it is so only where no harm comes of a mistake: a replica heals and returns.
+    pub fn silence_limit(&self) -> Duration {
+        let limit = self.silence.or(self.replica_size.map(|_| USUAL_SILENCE));
+        limit.filter(|_| self.max_missing > 0).map_or(self.patience, |it| it.min(self.patience))
     }
 
     /// Fails if no job could run with these settings.
@@ -67,8 +79,10 @@ pub struct Config {
 
 impl fmt::Display for Settings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Settings { world_size, max_missing, patience, max_slowdown, replica_size } = self;
+        let Settings { world_size, max_missing, patience, silence, max_slowdown, replica_size } =
+            self;
         write!(f, "world_size={world_size}, max_missing={max_missing}, patience={patience:?}")?;
+        silence.map_or(Ok(()), |limit| write!(f, ", silence={limit:?}"))?;
         replica_size.map_or(Ok(()), |size| write!(f, ", replica_size={size}"))?;
         max_slowdown.map_or(Ok(()), |factor| write!(f, ", max_slowdown={factor}"))
     }

@@ -110,6 +110,7 @@ impl World {
                 world_size,
                 max_missing,
                 patience: PATIENCE,
+                silence: None,
                 max_slowdown: None,
                 replica_size: None,
             },

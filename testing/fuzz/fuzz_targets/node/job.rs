@@ -66,6 +66,7 @@ impl Job {
             world_size: ranks,
             max_missing,
             patience,
+            silence: None,
             max_slowdown: Some(2.0),
             replica_size,
         };

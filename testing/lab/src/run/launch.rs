@@ -225,6 +225,7 @@ impl<'a> Ranks<'a> {
             ("COMPRESS", compress.map(str::to_owned)),
             ("MAX_MISSING", Some(scenario.max_missing.to_string())),
             ("PATIENCE", Some(format!("{}s", scenario.patience_s))),
+            ("SILENCE", scenario.silence_s.map(|seconds| format!("{seconds}s"))),
             ("TIMEOUT", Some(format!("{}s", scenario.timeout_s))),
             ("MAX_SLOWDOWN", scenario.max_slowdown.map(|factor| factor.to_string())),
             ("REPLICA_SIZE", scenario.transactions.then(|| scenario.groups().to_string())),

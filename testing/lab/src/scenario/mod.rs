@@ -54,6 +54,7 @@ pub struct Scenario {
     pub seeds: Option<usize>,
     pub max_missing: usize,
     pub patience_s: f64,
+    pub silence_s: Option<f64>,
     pub timeout_s: f64,
     pub max_slowdown: Option<f64>,
     pub expect: Expect,
@@ -133,6 +134,7 @@ impl Default for Scenario {
             seeds: None,
             max_missing: 0,
             patience_s: 20.0,
+            silence_s: None,
             timeout_s: 60.0,
             max_slowdown: None,
             expect: Expect::All,
@@ -206,7 +208,10 @@ impl Scenario {
         require(!self.transactions || self.expect != Expect::Stall, "`stall` is for plain jobs")?;
         require(self.seeds != Some(0), "`seeds` must be at least 1")?;
         let times = [self.rtt_ms, self.compute_ms, self.patience_s, self.timeout_s];
-        require(times.iter().chain(&self.duration_s).all(is_time), "a time is out of range")?;
+        require(
+            times.iter().chain(&self.duration_s).chain(&self.silence_s).all(is_time),
+            "a time is out of range",
+        )?;
         self.events.iter().enumerate().try_for_each(|(index, event)| {
             event.validate(self).map_err(|why| format!("event {}: {why}", index + 1))
         })

@@ -31,7 +31,14 @@ fn call(rank: u32, step: u64) -> Request<<Symbolic as driftsum_protocol::Memory>
 fn run(packet_us: [u32; HOSTS as usize]) -> (u64, Vec<(u64, u64)>) {
     let patience = Duration::from_secs(3600);
     let (world_size, max_slowdown, replica_size) = (HOSTS, None, None);
-    let settings = Settings { world_size, max_missing: 0, patience, max_slowdown, replica_size };
+    let settings = Settings {
+        world_size,
+        max_missing: 0,
+        patience,
+        silence: None,
+        max_slowdown,
+        replica_size,
+    };
     let mut nodes = Loopback::<Symbolic>::new(HOSTS as usize, RAILS, &settings, patience);
     for rank in 0..HOSTS {
         nodes.with_node(rank as usize, |node, now| {

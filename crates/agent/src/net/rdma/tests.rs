@@ -165,6 +165,7 @@ fn workers_send_and_receive_exact_sums() {
                 world_size: 4,
                 max_missing: 0,
                 patience: PATIENCE,
+                silence: None,
                 max_slowdown: None,
                 replica_size: None,
             },

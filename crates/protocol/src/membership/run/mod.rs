@@ -574,7 +574,7 @@ impl Run {
         if let Some(host) = view.host_of(local.me.id) {
             (self.host, self.admitted) = (Some(host), true);
             local.remembers |= view.knows_commits();
-            let voter = Voter::new(now, self.voters.clone(), host, patience);
+            let voter = Voter::new(now, self.voters.clone(), host, &local.settings);
             self.role = Role::Voter(Box::new(voter));
         } else {
             self.role = Role::Learner(Learner::new(now, patience));

@@ -43,11 +43,20 @@ impl Run {
                 is_invited || self.is_said_to_be_stalled || learner.is_ignored()
             }
             Role::Voter(voter) => {
-                let lacks_a_host = !voter.detector.silent().and(&self.voters.working).is_empty();
+                let lacks_a_host =
+                    !voter.detector.long_silent().and(&self.voters.working).is_empty();
                 let is_troubled = !is_quorum
                     || voter.is_blocked()
                     || lacks_a_host && (is_invited || waiting != Waiting::No);
-                self.watch.set_troubled(now, is_troubled)
+                let is_stalled = self.watch.set_troubled(now, is_troubled);
+                if is_stalled
+                    && lacks_a_host
+                    && self.condition == Condition::Well
+                    && view.replicas.is_some()
+                {
+                    tracing::debug!("the run stalls for a silent host");
+                }
+                is_stalled
             }
         };
         let restarts_job = local.post.as_ref().is_some_and(|post| post.launch.restarts_job);

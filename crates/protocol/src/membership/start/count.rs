@@ -44,8 +44,14 @@ mod tests {
         let hosts = sizes.iter().map(|&size| ranks.by_ref().take(size as usize).collect());
         let layout = Layout::new(hosts.collect()).unwrap();
         let (world_size, patience) = (sizes.iter().sum(), Default::default());
-        let settings =
-            Settings { world_size, max_missing, patience, max_slowdown: None, replica_size };
+        let settings = Settings {
+            world_size,
+            max_missing,
+            patience,
+            silence: None,
+            max_slowdown: None,
+            replica_size,
+        };
         let Count { to_commit, to_change_a_view } = Count::new(&layout, &settings);
         (to_commit, to_change_a_view)
     }

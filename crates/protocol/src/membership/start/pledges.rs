@@ -129,6 +129,7 @@ mod tests {
             world_size: 2,
             max_missing: 0,
             patience,
+            silence: None,
             max_slowdown: None,
             replica_size: None,
         };

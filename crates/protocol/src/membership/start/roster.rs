@@ -244,6 +244,7 @@ pub fn settings_differ(
             ("REPLICA_SIZE", settings.replica_size.map_or("unset".into(), |size| size.to_string())),
             ("MAX_MISSING", settings.max_missing.to_string()),
             ("PATIENCE", format!("{:?}", settings.patience)),
+            ("SILENCE", settings.silence.map_or("unset".into(), |limit| format!("{limit:?}"))),
             ("MAX_SLOWDOWN", settings.max_slowdown.map_or("off".into(), |times| times.to_string())),
         ]
     };

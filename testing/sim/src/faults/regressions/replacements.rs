@@ -216,6 +216,7 @@ fn a_restarted_rank_gets_no_notice_that_was_for_its_last_process() {
         world_size: 1,
         max_missing: 0,
         patience: now,
+        silence: None,
         max_slowdown: None,
         replica_size: None,
     };
