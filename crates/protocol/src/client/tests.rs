@@ -39,6 +39,7 @@ impl Rank {
             world_size: 4,
             max_missing: 1,
             patience: PATIENCE,
+            silence: None,
             max_slowdown: None,
             replica_size,
         };
