@@ -51,7 +51,6 @@ const fn multiply(mut a: u32, mut b: u32) -> u32 {
 
 const ONE: u32 = 1 << 31;
 
-#[cfg(target_arch = "x86_64")]
 pub(crate) const fn power_of_x(exponent: usize) -> u32 {
     if exponent == 0 {
         return ONE;
@@ -109,6 +108,23 @@ impl Prefixes {
         }
     }
 
+    /// The CRC that `range` of `input` had when it was appended. It reads only the blocks in which the range begins or
+    /// ends, and returns `None` if one of them has changed.
+    pub fn crc_of(&self, input: &[u8], range: Range<usize>) -> Option<u32> {
+        let up_to_byte = |at: usize| {
+            let (block, inside) = (at / Prefixes::BLOCK_BYTES, at % Prefixes::BLOCK_BYTES);
+            let prefix = extend(self.up_to(block)?, &input[at - inside..at]);
+            let after = &input[at..input.len().min(at.next_multiple_of(Prefixes::BLOCK_BYTES))];
+            (extend(prefix, after) == self.up_to(at.div_ceil(Prefixes::BLOCK_BYTES))?)
+                .then_some(prefix)
+        };
+        Some(shift(up_to_byte(range.start)?, range.len() as u64) ^ up_to_byte(range.end)?)
+    }
+
+    fn up_to(&self, block: usize) -> Option<u32> {
+        block.checked_sub(1).map_or(Some(0), |at| self.0.get(at).copied())
+    }
+
     fn so_far(&self) -> u32 {
         self.0.last().copied().unwrap_or(0)
     }
@@ -118,11 +134,9 @@ impl Prefixes {
         let blocks = range.start / Prefixes::BLOCK_BYTES..range.end.div_ceil(Prefixes::BLOCK_BYTES);
         let before = &input[blocks.start * Prefixes::BLOCK_BYTES..range.start];
         let after = &input[range.end..input.len().min(blocks.end * Prefixes::BLOCK_BYTES)];
-        let up_to =
-            |block: usize| block.checked_sub(1).map_or(Some(0), |at| self.0.get(at).copied());
-        let Some(start) = up_to(blocks.start) else { return false };
+        let Some(start) = self.up_to(blocks.start) else { return false };
         let found = extend(shift(extend(start, before), range.len() as u64) ^ crc, after);
-        Some(found) == up_to(blocks.end)
+        Some(found) == self.up_to(blocks.end)
     }
 }
 
@@ -154,6 +168,22 @@ mod tests {
             let (a, b) = bytes.split_at(cut);
             assert_eq!(extend(crc(a), b), crc(&bytes));
             assert_eq!(shift(crc(a), b.len() as u64) ^ crc(b), crc(&bytes));
+        }
+    }
+
+    #[test]
+    fn a_range_has_its_first_crc_or_none_whichever_bit_has_flipped() {
+        let (mut input, mut prefixes) = (noise(13_000), Prefixes::default());
+        prefixes.append(&input);
+        let cuts = [0, 1, 4095, 4096, 4097, 8192, 12_500, 13_000];
+        for range in cuts.into_iter().flat_map(|start| cuts.map(|end| start..end.max(start))) {
+            let first = crc(&input[range.clone()]);
+            assert_eq!(prefixes.crc_of(&input, range.clone()), Some(first));
+            for at in (0..input.len()).step_by(199) {
+                input[at] ^= 1;
+                assert_eq!(prefixes.crc_of(&input, range.clone()).unwrap_or(first), first);
+                input[at] ^= 1;
+            }
         }
     }
 

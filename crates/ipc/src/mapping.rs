@@ -80,6 +80,14 @@ impl Mapping {
         }
     }
 
+    /// The same for each whole huge page that begins in a range.
+    pub fn populate_huge(&self, bytes: Range<usize>) {
+        let end = bytes.end.div_ceil(HUGE_PAGE_BYTES).min(self.len / HUGE_PAGE_BYTES);
+        for page in bytes.start.div_ceil(HUGE_PAGE_BYTES)..end {
+            self.populate(page * HUGE_PAGE_BYTES..(page + 1) * HUGE_PAGE_BYTES);
+        }
+    }
+
     /// The same with small pages, for any range.
     pub fn populate_small(&self, bytes: Range<usize>) {
         assert!(bytes.start < bytes.end && bytes.end <= self.len, "the pages lie in the mapping");

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use driftsum_ipc::Attachment;
 
-use super::Allocation;
+use super::{Allocation, Home};
 use crate::lock;
 
 /// One free list for each power of two.
@@ -16,6 +16,9 @@ static FREE_LISTS: [Mutex<FreeList>; usize::BITS as usize] =
 /// The size of all pooled blocks, free or in use.
 static POOL_BYTES: AtomicU64 = AtomicU64::new(0);
 
+/// How far down a free list a thread looks for a block that is still in its own cache.
+const SEARCH_DEPTH: usize = 64;
+
 struct FreeList {
     /// A stack, so that the next block is the one most likely to be in the cache.
     free: Vec<Room>,
@@ -23,16 +26,29 @@ struct FreeList {
     untouched: usize,
 }
 
+impl FreeList {
+    /// The block that this thread has freed last, or else the one that any has.
+    fn take(&mut self, here: Home) -> Option<Room> {
+        let mut from_top = self.free.iter().rev().take(SEARCH_DEPTH);
+        let depth = from_top.position(|room| room.home == Some(here)).unwrap_or(0);
+        let index = self.free.len().checked_sub(depth + 1)?;
+        self.untouched -= usize::from(index < self.untouched);
+        Some(self.free.remove(index))
+    }
+}
+
 #[derive(Default)]
 struct Room {
     /// Declared before `bytes`, so that an RDMA registration is dropped before its memory.
     attachment: Attachment,
     bytes: Box<[u8]>,
+    /// The thread that has last taken or freed it.
+    home: Option<Home>,
 }
 
 impl Room {
     fn new(size: usize) -> Room {
-        Room { attachment: Attachment::new(), bytes: vec![0; size].into() }
+        Room { attachment: Attachment::new(), bytes: vec![0; size].into(), home: None }
     }
 }
 
@@ -53,15 +69,18 @@ impl Block {
             return Block { room: Room::new(len), len, ticket: None };
         }
         let size = len.next_power_of_two();
-        let mut list = lock(&FREE_LISTS[size.ilog2() as usize]);
-        let room = list.free.pop();
-        list.untouched = list.untouched.min(list.free.len());
-        drop(list);
+        let here = Home::here();
+        let room = lock(&FREE_LISTS[size.ilog2() as usize]).take(here);
         let room = room.unwrap_or_else(|| {
             POOL_BYTES.fetch_add(size as u64, Ordering::Relaxed);
             Room::new(size)
         });
-        Block { room, len, ticket: None }
+        Block { room: Room { home: Some(here), ..room }, len, ticket: None }
+    }
+
+    /// The thread that has filled it, unless it is too small for that to matter.
+    pub fn home(&self) -> Option<Home> {
+        self.room.home
     }
 
     /// A copy of `bytes`.
@@ -84,7 +103,7 @@ impl Block {
     }
 
     pub(crate) fn allocation(&self) -> Allocation<'_> {
-        let Room { attachment, bytes } = &self.room;
+        let Room { attachment, bytes, .. } = &self.room;
         Allocation { addresses: bytes.as_ptr_range(), attachment, is_block: true }
     }
 }
@@ -92,7 +111,7 @@ impl Block {
 impl Drop for Block {
     fn drop(&mut self) {
         if self.room.bytes.len() >= Block::LEAST_REUSED_BYTES {
-            let room = std::mem::take(&mut self.room);
+            let room = Room { home: Some(Home::here()), ..std::mem::take(&mut self.room) };
             lock(&FREE_LISTS[room.bytes.len().ilog2() as usize]).free.push(room);
         }
     }

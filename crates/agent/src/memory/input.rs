@@ -21,11 +21,19 @@ pub struct Input {
 }
 
 /// What an input's bytes must be, and for how long.
-#[derive(Default)]
 pub struct InputChecks {
     prefixes: Mutex<Prefixes>,
     is_programs_array: AtomicBool,
     is_returned: AtomicBool,
+    /// The count of [`corruption::suspicions`] at the call.
+    cleared: u32,
+}
+
+impl Default for InputChecks {
+    fn default() -> InputChecks {
+        let (prefixes, is_programs_array, is_returned) = Default::default();
+        InputChecks { prefixes, is_programs_array, is_returned, cleared: corruption::suspicions() }
+    }
 }
 
 impl InputChecks {
@@ -78,9 +86,19 @@ impl Input {
         unsafe { slice::from_raw_parts(start, len) }
     }
 
+    /// The CRC that the rank has given for `range`, for a frame's receiver to check. There is none if the bytes may no
+    /// longer have it, since that frame could then be refused for ever.
+    pub(super) fn known_crc(&self, range: Range<usize>) -> Option<u32> {
+        let InputChecks { prefixes, is_returned, cleared, .. } = &*self.checks;
+        if is_returned.load(Ordering::SeqCst) || *cleared != corruption::suspicions() {
+            return None;
+        }
+        lock(prefixes).crc_of(self.bytes(), range)
+    }
+
     /// Ends the agent unless `range`, which was read with this CRC, is what the rank handed over.
     pub(super) fn check(&self, range: Range<usize>, crc: u32) {
-        let InputChecks { prefixes, is_programs_array, is_returned } = &*self.checks;
+        let InputChecks { prefixes, is_programs_array, is_returned, .. } = &*self.checks;
         if lock(prefixes).confirm(self.bytes(), range, crc) {
             return;
         }

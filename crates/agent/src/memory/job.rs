@@ -2,7 +2,7 @@
 
 use driftsum_ipc::copy_part;
 
-use super::{Buffer, Value};
+use super::{Buffer, Home, Value};
 
 /// A value to compute, and perhaps to copy into a result.
 pub struct Job {
@@ -27,6 +27,11 @@ impl Job {
     /// The size of its output.
     pub fn bytes(&self) -> usize {
         self.value.size()
+    }
+
+    /// See [`Value::home`].
+    pub fn home(&self) -> Option<Home> {
+        self.value.home()
     }
 
     /// Does the work.

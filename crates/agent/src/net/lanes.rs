@@ -27,13 +27,15 @@ pub struct Lanes {
     /// The lanes that have something to write in this turn.
     due: Vec<LaneId>,
     arrivals: Arc<Arrivals>,
+    /// How many of the open lanes send on stripes.
+    striped: usize,
 }
 
 impl Lanes {
     pub fn new(registry: Arc<Registry>, pool: Arc<Pool>, mut rdma: Rdma) -> Lanes {
         let (open, by_name, due, arrivals) = Default::default();
         rdma.start(&pool, &arrivals);
-        Lanes { registry, pool, rdma, open, by_name, due, arrivals }
+        Lanes { registry, pool, rdma, open, by_name, due, arrivals, striped: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,7 +51,11 @@ impl Lanes {
     pub fn add_stripe(&mut self, name: LaneName, socket: Socket, keys: Keys, is_outgoing: bool) {
         let arrivals = self.arrivals.clone();
         match self.named(name) {
-            Some(lane) if is_outgoing => lane.add_outgoing(socket, keys),
+            Some(lane) if is_outgoing => {
+                let had_none = !lane.has_stripes();
+                lane.add_outgoing(socket, keys);
+                self.striped += usize::from(had_none && lane.has_stripes());
+            }
             Some(lane) => lane.add_incoming(socket, keys, arrivals),
             None => {}
         }
@@ -132,7 +138,10 @@ impl Lanes {
         if workers.count() == 0 && self.rdma.is_off() {
             return Vec::new();
         }
-        self.due.iter().filter_map(|id| self.open.get_mut(id)?.offload(now, workers)).collect()
+        self.due
+            .iter()
+            .filter_map(|id| self.open.get_mut(id)?.offload(now, workers, self.striped))
+            .collect()
     }
 
     /// Writes the rest of this turn's frames.
@@ -152,6 +161,9 @@ impl Lanes {
     }
 
     fn remove(&mut self, id: LaneId) -> Option<Lane> {
-        self.open.remove(&id).inspect(|lane| _ = self.by_name.remove(&lane.name))
+        let lane = self.open.remove(&id)?;
+        self.by_name.remove(&lane.name);
+        self.striped -= usize::from(lane.has_stripes());
+        Some(lane)
     }
 }

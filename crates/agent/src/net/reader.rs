@@ -35,16 +35,21 @@ pub struct FrameReader {
     head: Vec<u8>,
     unfinished: Option<Unfinished>,
     expects_large: bool,
+    reads_whole: bool,
     /// The frames that have arrived, for the caller to take.
     pub frames: Vec<Frame>,
+    /// The packets of those whose lent payloads have failed their CRCs.
+    garbled: Vec<Packet>,
 }
 
 struct Unfinished {
     packet: Packet,
     check: PayloadCheck,
+    /// It is shorter than `len` while it only holds the bytes that came with the head.
     payload: Block,
+    len: usize,
     filled: usize,
-    is_coded: bool,
+    shape: Shape,
 }
 
 impl FrameReader {
@@ -56,8 +61,16 @@ impl FrameReader {
             head,
             unfinished: None,
             expects_large: false,
+            reads_whole: false,
             frames,
+            garbled: Vec::new(),
         }
+    }
+
+    /// Makes a read end at the head of a large frame. The thread that reads next can then take the whole payload, into a
+    /// block that is in its own cache.
+    pub fn reading_whole_payloads(self) -> FrameReader {
+        FrameReader { reads_whole: true, ..self }
     }
 
     /// Reads what a non-blocking stream has, and returns how many bytes that was. Any error ends the lane.
@@ -65,7 +78,19 @@ impl FrameReader {
         SCRATCH.with_borrow_mut(|scratch| {
             let mut total = 0;
             while total < TURN_BYTES {
-                let ahead = if self.expects_large { LOOK_AHEAD_BYTES } else { SCRATCH_BYTES };
+                if let Some(frame) = self.unfinished.as_mut().filter(|it| it.payload.len() < it.len)
+                {
+                    if total > 0 {
+                        break;
+                    }
+                    let start = std::mem::replace(&mut frame.payload, Block::new(frame.len));
+                    frame.payload[..frame.filled].copy_from_slice(&start[..frame.filled]);
+                }
+                let ahead = if self.expects_large || self.reads_whole {
+                    LOOK_AHEAD_BYTES
+                } else {
+                    SCRATCH_BYTES
+                };
                 let direct = self.unfinished.as_mut().map(Unfinished::room).unwrap_or_default();
                 let direct_bytes = direct.len();
                 let room = &mut [IoSliceMut::new(direct), IoSliceMut::new(&mut scratch[..ahead])];
@@ -87,12 +112,13 @@ impl FrameReader {
 
     /// Takes the frames that have arrived, as events of their lane.
     pub(crate) fn take_events(&mut self, lane: LaneId) -> impl Iterator<Item = Event> {
-        self.frames.drain(..).map(move |(packet, payload)| Event::Frame(lane, packet, payload))
+        let whole = self.frames.drain(..).map(move |(packet, it)| Event::Frame(lane, packet, it));
+        whole.chain(self.garbled.drain(..).map(move |packet| Event::Garbled(lane, packet)))
     }
 
     /// How many bytes of a partly received payload are still missing.
     pub fn lacking_bytes(&self) -> usize {
-        self.unfinished.as_ref().map_or(0, |frame| frame.payload.len() - frame.filled)
+        self.unfinished.as_ref().map_or(0, |frame| frame.len - frame.filled)
     }
 
     fn parse(&mut self, mut bytes: &mut [u8]) -> io::Result<()> {
@@ -143,20 +169,25 @@ impl FrameReader {
             return Ok(());
         };
         self.expects_large = len >= LARGE_PAYLOAD_BYTES;
+        let room = if self.reads_whole && self.expects_large { LOOK_AHEAD_BYTES } else { len };
 
-        let (payload, is_coded) = (Block::new(len), shape.is_coded);
-        self.unfinished = Some(Unfinished { packet, check, payload, filled: 0, is_coded });
+        self.unfinished =
+            Some(Unfinished { packet, check, shape, payload: Block::new(room), len, filled: 0 });
         self.advance_payload(0)
     }
 
     fn advance_payload(&mut self, bytes: usize) -> io::Result<()> {
         let is_whole = |unfinished: &mut Unfinished| {
             unfinished.filled += bytes;
-            unfinished.room().is_empty()
+            unfinished.filled == unfinished.len
         };
         if let Some(whole) = self.unfinished.take_if(is_whole) {
             let mut payload = self.protection.open_payload(whole.payload, whole.check);
-            if whole.is_coded {
+            if payload.is_none() && whole.shape.is_lent {
+                self.garbled.push(whole.packet);
+                return Ok(());
+            }
+            if whole.shape.is_coded {
                 payload = payload.and_then(|coded| coded.decoded(whole.packet.is_passed_on()));
             }
             self.frames.push((whole.packet, Some(payload.ok_or_else(|| damaged("payload"))?)));

@@ -1,8 +1,8 @@
-//! Sending results without copying them.
+//! Sending shared memory without copying it.
 //!
-//! `sendfile` lends the socket a result's own pages, so they must not change until the peer has them. They don't: the
-//! node holds a frame's value until it is acknowledged or its lane is down, and a value holds its result's room. A
-//! rank's input is never lent, since a frame that was sent again on another rail can outlive its call.
+//! `sendfile` lends the socket the pages themselves. A result's don't change until the peer has them: the node holds a
+//! frame's value until it is acknowledged or its lane is down, and a value holds its result's room. An input's can, since
+//! a frame that was repeated on another rail may outlive its call. That frame then fails its CRC, and is refused.
 
 use std::io::{self, IoSlice, Write};
 use std::os::fd::BorrowedFd;
@@ -10,21 +10,21 @@ use std::os::fd::BorrowedFd;
 use rustix::net::{SendFlags, sendmsg};
 use socket2::Socket;
 
-use crate::memory::Buffer;
+use crate::memory::Value;
 
 /// Below this, a copy is cheaper than a second system call.
-const LEAST_BYTES: usize = 64 << 10;
+pub const LEAST_BYTES: usize = 64 << 10;
 
-/// Writes to a socket, with `sendfile` for large slices that lie in `results`, and by copying for the rest.
+/// Writes to a socket, with `sendfile` for large slices that lie in `lent` values, and by copying for the rest.
 pub struct SendfileWriter<'a> {
     pub socket: &'a Socket,
-    pub results: &'a [Buffer],
+    pub lent: &'a [Value],
 }
 
 impl SendfileWriter<'_> {
     /// The file and offset of `bytes`, if they should go by `sendfile`.
     fn locate(&self, bytes: &[u8]) -> Option<(BorrowedFd<'_>, u64)> {
-        let mut segments = self.results.iter().filter_map(Buffer::segment);
+        let mut segments = self.lent.iter().filter_map(Value::lender);
         segments.find_map(|segment| {
             segment.file_at(bytes.as_ptr()).filter(|_| bytes.len() >= LEAST_BYTES)
         })

@@ -75,8 +75,11 @@ fn write(format: Format, payloads: &Payloads, portions: &[usize]) -> Vec<u8> {
 
 /// What arrives, and whether the lane is still up.
 fn read(format: Format, bytes: Vec<u8>, portions: &[usize]) -> (Payloads, bool) {
-    let (mut reader, mut stream, mut is_up) =
-        (FrameReader::new(format, KEY), trickle(bytes, portions), true);
+    read_with(FrameReader::new(format, KEY), bytes, portions)
+}
+
+fn read_with(mut reader: FrameReader, bytes: Vec<u8>, portions: &[usize]) -> (Payloads, bool) {
+    let (mut stream, mut is_up) = (trickle(bytes, portions), true);
     while is_up && !stream.bytes.is_empty() {
         is_up = reader.fill(&mut stream).is_ok();
     }
@@ -94,8 +97,11 @@ proptest! {
         let payload = |size| (0..size).map(|at| (at * 31 + size) as u8).collect();
         let payloads: Payloads = sizes.into_iter().map(|size| size.map(payload)).collect();
         for format in FORMATS {
-            let (arrived, is_up) = read(format, write(format, &payloads, &portions), &portions);
+            let reader = || FrameReader::new(format, KEY);
+            for reader in [reader(), reader().reading_whole_payloads()] {
+            let (arrived, is_up) = read_with(reader, write(format, &payloads, &portions), &portions);
             prop_assert!(is_up && arrived == payloads);
+            }
         }
     }
 }

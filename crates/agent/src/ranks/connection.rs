@@ -204,7 +204,7 @@ impl RankConnection {
     }
 
     fn map(&mut self, id: SegmentId, file: OwnedFd) -> io::Result<()> {
-        match Segment::open(id, file.try_clone()?).and_then(leaving_addresses) {
+        match Segment::open_to_send(id, &file).and_then(leaving_addresses) {
             Ok(segment) => drop(self.theirs.insert(id, segment.into())),
             Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {
                 tracing::warn!("no addresses for a rank's input");

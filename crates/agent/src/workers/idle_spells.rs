@@ -80,7 +80,7 @@ impl Loop {
                 self.workers.observe(Duration::ZERO, began, self.now, workers * 12_500_000);
                 assert!(self.workers.count() > 0);
                 for run in std::iter::repeat_n(self.tasks_run.clone(), tasks) {
-                    self.workers.add(move || _ = run.fetch_add(1, SeqCst));
+                    self.workers.add(None, move || _ = run.fetch_add(1, SeqCst));
                 }
                 self.tasks_added += tasks;
                 self.workers.submit();

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use driftsum_ipc::Segment;
 use driftsum_ipc::checksum::{crc, shift};
-use driftsum_protocol::{DataType, Memory, Op, Reduction};
+use driftsum_protocol::wire::Packet;
+use driftsum_protocol::{DataType, LaneId, Memory, Op, Reduction};
 
 use super::suspect_all;
 use crate::memory::{Block, HostMemory, Input, Value};
 use crate::net::frame::{Format, Protection, Shape};
+use crate::net::{Event, FrameReader, FrameWriter};
 
 /// Several pieces and a few elements more.
 const BYTES: usize = 50_006;
@@ -66,8 +68,13 @@ fn stop_in<T>(work: impl FnOnce() -> T) -> Option<String> {
 
 /// Whether a receiver takes a frame with this payload.
 fn arrives(format: Format, mut payload: Value) -> bool {
-    let shape =
-        Shape { format, packet_bytes: 0, payload_bytes: Some(payload.size()), is_coded: false };
+    let shape = Shape {
+        format,
+        packet_bytes: 0,
+        payload_bytes: Some(payload.size()),
+        is_coded: false,
+        is_lent: false,
+    };
     let mut head = vec![0; shape.head_bytes()];
     shape.write(&mut head);
     Protection::new(format, [7; 32]).seal(&mut head, Some(&mut payload));
@@ -141,4 +148,57 @@ fn an_input_may_change_once_its_call_is_answered() {
     flip(&value, 0);
     assert!(arrives(Format::Clear, value.clone()));
     assert!(arrives(Format::Clear, add(value, received())));
+}
+
+fn lent(mut value: Value) -> Option<Value> {
+    value.lend();
+    value.is_lent().then_some(value)
+}
+
+/// An input, a slice of it, and a lent clone of that. Other tests raise suspicions, which may spoil a try.
+fn lent_slice() -> (Input, Value, Value) {
+    let mut tries = std::iter::repeat_with(slice_of_input).take(1000);
+    tries.find_map(|(input, value)| Some((input, value.clone(), lent(value)?))).unwrap()
+}
+
+#[test]
+fn a_lent_input_that_changes_is_refused_and_its_lane_goes_on() {
+    let ((_, value, lent), mut wire) = (lent_slice(), Vec::new());
+    let mut writer = FrameWriter::new(Format::Clear, [7; 32]);
+    for _ in 0..2 {
+        flip(&value, 20_000);
+        writer.push(&Packet::decode(&[0; 32]).unwrap(), Some(lent.clone())).unwrap();
+        writer.flush(&mut wire).unwrap();
+    }
+    let mut reader = FrameReader::new(Format::Clear, [7; 32]);
+    let mut read = |bytes: &[u8]| {
+        reader.fill(bytes).unwrap();
+        Vec::from_iter(reader.take_events(LaneId(0)))
+    };
+    let (changed, restored) = wire.split_at(wire.len() / 2);
+    assert!(matches!(read(changed)[..], [Event::Garbled(..)]), "broken: a changed input is taken");
+    assert!(
+        matches!(&read(restored)[..], [Event::Frame(.., Some(it))] if it.bytes() == value.bytes())
+    );
+}
+
+#[test]
+fn an_input_that_was_damaged_before_it_is_lent_is_never_taken() {
+    let damaged = || {
+        let (_, value) = slice_of_input();
+        flip(&value, 20_000);
+        lent(value)
+    };
+    let lent = std::iter::repeat_with(damaged).take(1000).flatten().next().unwrap();
+    assert!(!arrives(Format::Clear, lent), "broken: a damaged input is taken");
+}
+
+#[test]
+fn an_input_is_not_lent_after_a_refusal_or_once_its_call_is_answered() {
+    let (input, value, _) = lent_slice();
+    input.checks.end();
+    assert!(lent(value).is_none());
+    let (_, value, _) = lent_slice();
+    suspect_all();
+    assert!(lent(value).is_none(), "broken: a refused input is lent again");
 }

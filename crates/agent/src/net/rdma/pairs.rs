@@ -67,6 +67,7 @@ impl Pairs {
             packet_bytes: packet.encoded_bytes(),
             payload_bytes: Some(size),
             is_coded: false,
+            is_lent: false,
         };
         let size = payload.as_ref().map_or(0, Value::size);
         size >= Block::LEAST_REUSED_BYTES && shape(size).head_bytes() <= HEAD_BYTES
@@ -179,7 +180,13 @@ impl Pairs {
         let mut payload = payload.ok_or(io::ErrorKind::InvalidInput)?;
         let (checksum, payload_bytes) = (payload.checksum(), Some(payload.size()));
         let packet_bytes = packet.encoded_bytes();
-        let shape = Shape { format: Format::Clear, packet_bytes, payload_bytes, is_coded: false };
+        let shape = Shape {
+            format: Format::Clear,
+            packet_bytes,
+            payload_bytes,
+            is_coded: false,
+            is_lent: false,
+        };
         let mut bytes = Vec::with_capacity(HEAD_BYTES);
         bytes.resize(shape.framing_bytes(), 0);
         packet.encode(&mut bytes);
