@@ -111,14 +111,14 @@ impl Run {
         let is_dead =
             |&host: &Host| local.deaths.contains(self.view().seating.seats[host as usize]);
         let mut places = self.watch.empty_for(now, post.launch.host_timeout);
-        places.merge(&self.watch.empty_for(now, Duration::ZERO).iter().filter(is_dead).collect());
+        // A broken job is about to give all places out anew, unless too many hosts are absent for that.
+        if self.condition != Condition::Broken {
+            places
+                .merge(&self.watch.empty_for(now, Duration::ZERO).iter().filter(is_dead).collect());
+        }
         let is_open = self.view().replicas.as_ref().is_none_or(|it| it.ending().is_none());
         // A claim made on the smaller side of a split would stand once that has healed, and evict a sound host.
-        if is_open && self.condition != Condition::Broken && self.has_majority(now) {
-            places
-        } else {
-            Bits::default()
-        }
+        if is_open && self.has_majority(now) { places } else { Bits::default() }
     }
 
     /// What the run waits for, if it can't go on until some empty place has a host again.
