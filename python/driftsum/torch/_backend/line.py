@@ -1,53 +1,26 @@
-"""Runs operations off the caller's thread, in order, and hands their errors back."""
+"""Keeps a group's operations in order where the library can't, since it sees only their calls."""
 
-import concurrent.futures
-import itertools
-import threading
-import time
-import weakref
-from collections.abc import Callable, Sequence
-from typing import Any
-
-import torch
+import collections
 
 import driftsum
+from driftsum.torch._backend.channel import Channel
+from driftsum.torch._backend.ledger import Ledger, after
 from driftsum.torch._backend.observer import Observer
-from driftsum.torch._backend.places import Callbacks, places
-from driftsum.torch._backend.policy import Phase, Policy
-from driftsum.torch._backend.staging import Placement
-from driftsum.torch._backend.stand_ins import StandIn, filled
-from driftsum.torch._backend.task import Operation, Task, running
-from driftsum.torch._backend.work import Work
-from driftsum.torch._backend.workers import Workers
+from driftsum.torch._backend.places import places
+from driftsum.torch._backend.task import ENDED, FINISHED, OVERDUE, RUNNING, Task
 
-_ABORTS = (driftsum.Aborted, driftsum.AgentLost)
-_FAULTS = (*_ABORTS, driftsum.Incomplete)
 # These come on every rank alike, or else go on coming until the rank starts afresh.
 _KEEP_IN_STEP = (
-    *_FAULTS,
+    *(driftsum.Aborted, driftsum.AgentLost, driftsum.Incomplete),
     *(driftsum.Mismatch, driftsum.FellBehind, driftsum.GroupLost, driftsum.Closed),
 )
-CALLBACKS_S = 5.0
-"""How long an operation waits for earlier futures' callbacks. They may be waiting for it."""
-
-
-class Troubles:
-    """What a process's lines know of each other's failures."""
-
-    def __init__(self) -> None:
-        self.lines: set[Line] = set()
-        """Those that have failures, which this keeps alive."""
-        self.last_error_at = time.monotonic()
-        """When the program last got an error. It expects nothing of operations before that."""
-
-    def take_lost(self, before: float) -> BaseException | None:
-        """The error of an operation that began before that time, and whose `Work` is gone."""
-        lost = (line.take_lost(self.last_error_at, before) for line in self.lines.copy())
-        return next(filter(None, lost), None)
 
 
 class Line:
     """Operations that make their calls, and succeed, in the order in which they were started.
+
+    Most make their calls at once. One that can't keeps the *turn*, and later ones queue behind it:
+    its GPU has yet to compute its inputs, or its next call depends on a result.
 
     The nth call of each rank goes into one step. So if an operation fails before it has made all
     its calls, the line *stops*: this rank's later calls would be summed with the others' earlier
@@ -55,305 +28,164 @@ class Line:
     """
 
     def __init__(
-        self,
-        workers: Workers,
-        policy: Policy,
-        observer: Observer,
-        check: Callable[[], None],
-        timeout_s: Callable[[], float],
-        troubles: Troubles,
+        self, ledger: Ledger, channel: Channel, observer: Observer, of_messages: bool = False
     ) -> None:
-        """`check` raises if no operation may start."""
-        self._policy, self._observer, self._check = policy, observer, check
-        self._workers, self._timeout_s, self._troubles = workers, timeout_s, troubles
-        self._lock = threading.RLock()
-        self.started = 0
-        """How many operations have been."""
-        self.of_messages = False
-        self._last: threading.Event | None = None
-        """Set once the last operation has made its calls, has ended or has paused."""
+        self.ledger, self.channel, self.observer = ledger, channel, observer
+        self.of_messages = of_messages
+        self.started = self.latest = 0
+        """How many operations have been, and the `number` of the latest."""
+        self.told_at = -1
+        """`latest` when the program last got an error. It expects nothing of operations before."""
         self._last_place: tuple[int, ...] = ()
-        self._callbacks: list[Callbacks] = []
+        self._turn: Task | None = None
+        self._queued: collections.deque[Task] = collections.deque()
+        self._is_going_on = False
         self._unfinished: dict[Task, None] = {}
-        self._midway: Task | None = None
-        """An operation that paused with calls left to make, as a sparse all-reduce can."""
-        self._from_callback: Task | None = None
-        """The last operation that a future's callback started, once it has had its turn."""
-        self._stopped_by: BaseException | None = None
-        self._failed: dict[Task, BaseException] = {}
-        """Those whose errors may have reached nobody."""
-        self._started_at_last_error = 0
-        """The caller, who got that error, expects nothing of the operations until then."""
 
-    def start(
-        self,
-        operation: Operation,
-        outputs: Sequence[torch.Tensor],
-        inputs: Sequence[torch.Tensor] = (),
-        stand_in: StandIn | None = None,
-        awaited: concurrent.futures.Future[None] | None = None,
-        opts: Any = None,
-    ) -> Work:
-        """Returns at once, also if the GPU has yet to compute the inputs.
+    def start(self, task: Task) -> None:
+        """Returns at once, unless the operation is synchronous."""
+        place = places.take()
+        try:
+            with self.ledger.lock:
+                self._take_place(place)
+                task.number = self.latest = place[-1]
+                self.started += 1
+                self._unfinished[task] = self.ledger.unfinished[task] = None
+                if must_queue := bool(self._turn or self._queued or self in self.ledger.stopped):
+                    self._queued.append(task)
+                else:
+                    self._turn = task
+            self.go_on() if must_queue else task.begin(on_callers_thread=True)
+        except BaseException as error:
+            if task in self._unfinished and task not in self._queued:
+                task.interrupt(error)
+            raise
 
-        If it is in a `Replica`'s body that is aborted, `stand_in` writes its outputs, or zeros do.
-        A message has `awaited`, which is completed when the program first waits for the operation.
-        """
-        self._check()
-        placement, passed = Placement([*outputs, *inputs]), threading.Event()
-        inference = torch.is_inference_mode_enabled()
-        in_body = self._policy.phase is Phase.BODY
-        stand_in = (stand_in or filled(outputs, 0)) if in_body else None
+    def take_turn(self) -> None:
+        """Precedes a call to the line's group that is made outside the line."""
+        with self.ledger.lock:
+            number = places.take()[-1]
+            self.ledger.wait_until(lambda: self._turn.error if self._turn else not self._queued)
+            if refusal := self._refusal(number):
+                raise refusal
 
-        def on_pause(task: Task) -> None:
-            if not task.has_called:
-                self._midway = task
-                passed.set()
+    def pass_turn(self, task: Task) -> None:
+        with self.ledger.lock:
+            if self._turn is task:
+                self._turn = None
+            if not (self._queued or self.ledger.waiters):
+                return
+        self.go_on()
 
-        task = Task(outputs, self._workers.run, on_pause, opts, awaited)
-        work = Work(task, self, outputs, placement.gpu, self._workers.interrupt_watch)
-        reference = weakref.ref(work)
-        task.is_dropped = lambda: reference() is None
-
-        def run() -> None:
+    def go_on(self) -> None:
+        """Begins the queued operations whose turn has come, or fails those that can't be made."""
+        while True:
+            with self.ledger.lock:
+                self.ledger.wake()
+                if self._is_going_on or not self._queued or (self._turn and not self._turn.error):
+                    return
+                task, self._is_going_on = self._queued.popleft(), True
+                if refusal := self._refusal(task.number):
+                    self._stop(refusal)
+                else:
+                    self._turn = task
             try:
-                self._await_turn(previous, task.number, place, is_unwarned)
-                placement.await_inputs(self._timeout_s)
-                with torch.inference_mode(inference), torch.no_grad(), placement.entered():
-                    self._operate(task, operation, stand_in, passed)
-            except BaseException as error:
-                self._note_failure(task, error)
-                passed.set()
-                self._end(task, error)
-            else:
-                self._complete_earlier(task)
-                self._end(task, None)
+                task.end(refusal) if refusal else task.begin(on_callers_thread=False)
+            finally:
+                self._is_going_on = False
 
-        with self._lock:
-            self.of_messages = awaited is not None
-            place = self._take_place()
-            title = operation.__name__  # type: ignore[attr-defined]
-            self._observer.watch(title, inputs or outputs, outputs, task.ended)
-            task.number, previous = self.started + 1, self._last
-            is_unwarned = self._is_unwarned()
-            self._workers.run(run)
-            self.started, self._last = task.number, passed
-            self._unfinished[task] = None
-        return work
+    def note_failure(self, task: Task, error: BaseException) -> None:
+        lacks_calls = not (task.has_made_all_calls or isinstance(error, _KEEP_IN_STEP))
+        # A script may try an unsupported operation in every iteration, and fall back on another.
+        if lacks_calls and not isinstance(error, NotImplementedError):
+            self.channel.abort_attempt(error)
+        if lacks_calls or (task.is_from_callback and isinstance(error, driftsum.Mismatch)):
+            self._stop(error)
+        self.ledger.note_error(task, error)
+
+    def end(self, task: Task, error: BaseException | None) -> None:
+        """Tells of a failure at once, and of a success once earlier results are in place."""
+        with self.ledger.lock:
+            if error:
+                self._remove(task, error)
+            else:
+                task.state = FINISHED
+            self._end_finished()
+        self.pass_turn(task)
+
+    def note_timeout(self) -> None:
+        """An operation has timed out, so those behind it no longer wait for it."""
+        with self.ledger.lock:
+            self._end_finished()
+        self.go_on()
 
     def pass_on(self, task: Task, error: BaseException | None, *, is_direct: bool) -> None:
         """Raises the error of `task`, or else an earlier one for which nobody can wait any more.
 
         `is_direct` says that it goes to the program's own thread, and not into a future.
         """
-        if not (error or self._troubles.lines):
-            return
-        with self._lock:
-            dropped = (it for it in self._unheard() if it.number < task.number and it.is_dropped())
-            if not error and (lost := next(dropped, None)):
-                error = _lost(self._failed[lost])
-            if error:
-                self._started_at_last_error = self.started
+        ledger = self.ledger
+        with ledger.lock:
+            if not (error := error or ledger.take_lost(task)):
+                return
+            self.told_at, ledger.told_at = self.latest, places.take()[-1]
             # As after a bad argument, the program can now make the call that the others wait for.
-            is_harmless = is_direct and not task.call_count and task.number == self.started
+            is_harmless = is_direct and not task.has_called and task.number == self.latest
             # But other timeouts leave an operation bound, so a program may go on without this one.
             if isinstance(error, driftsum.Timeout) and not task.is_synchronous:
                 is_harmless = False
-            if error is self._stopped_by and is_harmless:
-                self._stopped_by = None
-            self._failed = self._unheard()
-            if not (self._failed or self._stopped_by):
-                self._troubles.lines.discard(self)
-        if error := error or self._troubles.take_lost(before=task.started_at):
-            self._troubles.last_error_at = time.monotonic()
-            raise error
+            if is_harmless and ledger.stopped.get(self) is error:
+                del ledger.stopped[self]
+            ledger.forget_heard()
+        raise error
 
-    def take_lost(self, since: float, before: float) -> BaseException | None:
-        """For a wait in another group, since none may follow in this one."""
-        with self._lock:
-            for task, error in self._unheard().items():
-                if since < task.started_at < before and task.is_dropped():
-                    task.is_heard = True
-                    return _lost(error)
-        return None
+    def _end_finished(self) -> None:
+        finished, overdue = [], []
+        for task in self._unfinished:
+            # An overdue call has ended too, if a later one of the library's same group has.
+            if task.state is RUNNING or (task.state is FINISHED and task.group in overdue):
+                break
+            if task.state is FINISHED:
+                finished.append(task)
+            elif task.state is OVERDUE:
+                overdue.append(task.group)
+        for task in finished:
+            self._remove(task, None)
 
-    def lost_at_the_end(self) -> BaseException | None:
-        """A dropped operation's error. Closing causes none, and a message may stay unmatched."""
-        with self._lock:
-            errors: dict[Task, BaseException | None] = {**self._unheard()}
-            if not self.of_messages:
-                errors |= {task: task.unheard_pause() for task in self._unfinished}
-        for task, error in errors.items():
-            is_new = task.started_at > self._troubles.last_error_at
-            if error and is_new and task.is_dropped() and not isinstance(error, driftsum.Closed):
-                return _lost(error)
-        return None
+    def _remove(self, task: Task, error: BaseException | None) -> None:
+        task.announce(ENDED, error)
+        self._unfinished.pop(task, None)
+        self.ledger.unfinished.pop(task, None)
 
-    def expect_callbacks(self, callbacks: Callbacks) -> None:
-        """Holds later operations back until these have run: see `_await_callbacks`."""
-        with self._lock:
-            self._callbacks = [it for it in self._callbacks if not it.have_run.is_set()]
-            self._callbacks += [] if self.of_messages else [callbacks]
+    def _stop(self, cause: BaseException) -> None:
+        self.ledger.stopped.setdefault(self, cause)
 
-    def take_turn(self) -> None:
-        """Precedes a call to the line's group that is made outside the line."""
-        self._await_turn(self._last, self.started + 1, places.take(), self._is_unwarned())
-
-    def await_calls(self) -> None:
-        """Waits until the operations so far have made their calls, have ended or have paused."""
-        if self._last:
-            self._last.wait()
-        if midway := self._midway:
-            midway.await_calls()
-
-    def fence(self) -> None:
-        """Waits until the operations so far have ended or paused."""
-        tasks = list(self._unfinished.copy())
-        for task in tasks:
-            task.note_interest()
-            task.catch_up()
-        concurrent.futures.wait([task.outcome for task in tasks])
-        self.await_calls()
-
-    def give_up(self) -> None:
-        """Ends the operations that have paused, or will."""
-        for task in self._unfinished.copy():
-            task.give_up()
-
-    def start_afresh(self) -> BaseException | None:
-        """For when all ranks count their steps anew. Gives an error that has reached nobody."""
-        self.fence()
-        with self._lock:
-            paused = [it.unheard_pause() for it in self._unfinished]
-            errors = [*self._unheard().values(), *filter(None, paused)]
-        self.give_up()
-        with self._lock:
-            self._stopped_by, self._midway, self._failed = None, None, {}
-            self._from_callback = None
-            self._troubles.lines.discard(self)
-        return next(iter(errors), None)
-
-    def _is_unwarned(self) -> bool:
-        midway = self._midway
-        return not (midway and midway.is_told and not midway.has_called)
-
-    def _await_turn(
-        self,
-        previous: threading.Event | None,
-        number: int,
-        place: tuple[int, ...],
-        is_unwarned: bool,
-    ) -> None:
-        """`is_unwarned` says that the program started it with no news of a pause before it."""
-        if previous:
-            previous.wait()
-        self._await_callbacks(number, place)
-        if (midway := self._midway) and not midway.await_calls():
-            if is_unwarned:
-                # The program may take this for any other timeout, after which a call stays bound,
-                # and go on. Its next call would then be summed with the others' call of this one.
-                stop = "an operation was not made, since an earlier one timed out between its calls"
-                with self._lock:
-                    self._stopped_by = self._stopped_by or driftsum.Timeout(stop)
-                raise driftsum.Timeout(f"{stop}. The group now makes no more calls until rejoin()")
-            raise driftsum.Timeout(
+    def _refusal(self, number: int) -> driftsum.Error | None:
+        """Why that operation can't be made. If another has the turn, that one has timed out."""
+        if self._turn and number > self._turn.told_at:
+            return driftsum.Timeout(
                 "an earlier operation of this process group has timed out before making all its "
                 "calls, so this one was not made. Wait for that one again first"
             )
-        # If a callback's call has met another rank's later one, all that follow it are out of step.
-        if (from_callback := self._from_callback) and not from_callback.await_end():
-            stop = "an operation that a future's callback started has timed out"
-            with self._lock:
-                self._stopped_by = self._stopped_by or driftsum.Timeout(stop)
-        if self._stopped_by:
-            raise _after(self._stopped_by, "this rank's calls may no longer match the others'")
+        if self._turn:
+            # No wait had told the program of that timeout. So it may take this error for any other
+            # timeout, after which a call stays bound, and go on. Its next call would then be summed
+            # with the others' call of this one.
+            stop = "an operation was not made, since an earlier one timed out between its calls"
+            self._stop(driftsum.Timeout(stop))
+            return driftsum.Timeout(f"{stop}. The group now makes no more calls until rejoin()")
+        if cause := self.ledger.stopped.get(self):
+            return after(cause, "this rank's calls may no longer match the others'")
+        return None
 
-    def _await_callbacks(self, number: int, place: tuple[int, ...]) -> None:
-        """A callback's call that is refused here may have been in time on another rank.
-
-        The refusal stops the line, so the call at `place` then isn't made, and can't meet that one.
-        """
-        while first := next((it for it in self._callbacks if it.precede(number, place)), None):
-            first.outcome.exception()
-            first.have_run.wait(CALLBACKS_S)
-            with self._lock:
-                self._callbacks = [it for it in self._callbacks if it is not first]
-
-    def _operate(
-        self, task: Task, operation: Operation, stand_in: StandIn | None, passed: threading.Event
-    ) -> None:
-        def note_all_calls_made() -> None:
-            task.note_all_calls_made()
-            passed.set()
-
-        if task.is_from_callback:
-            self._from_callback = task
-        running.task = task
-        try:
-            next(operation)
-            note_all_calls_made()
-            next(operation, None)
-        except BaseException as error:
-            task.release_outputs()
-            if not (stand_in and isinstance(error, _ABORTS)):
-                self._policy.disturbed |= isinstance(error, _FAULTS) and not stand_in
-                raise
-            note_all_calls_made()
-            task.aborted = self._policy.disturbed = True
-            stand_in()
-        finally:
-            running.task = None
-
-    def _note_failure(self, task: Task, error: BaseException) -> None:
-        lacks_calls = not (task.has_called or isinstance(error, _KEEP_IN_STEP))
-        # A script may try an unsupported operation in every iteration, and fall back on another.
-        if lacks_calls and not isinstance(error, NotImplementedError):
-            self._policy.abort_attempt(error)
-        with self._lock:
-            if lacks_calls or (task.is_from_callback and isinstance(error, driftsum.Mismatch)):
-                self._stopped_by = self._stopped_by or error
-            self._failed[task] = error
-            self._troubles.lines.add(self)
-
-    def _complete_earlier(self, task: Task) -> None:
-        """The library completes calls in order, but each operation copies on its own thread."""
-        with self._lock:
-            earlier = list(itertools.takewhile(lambda it: it is not task, self._unfinished))
-        for other in reversed(earlier):
-            other.complete()
-
-    def _end(self, task: Task, error: BaseException | None) -> None:
-        task.end(error)
-        with self._lock:
-            del self._unfinished[task]
-
-    def _unheard(self) -> dict[Task, BaseException]:
-        return {
-            task: error
-            for task, error in self._failed.items()
-            if not task.is_heard and task.number > self._started_at_last_error
-        }
-
-    def _take_place(self) -> tuple[int, ...]:
+    def _take_place(self, place: tuple[int, ...]) -> None:
         """Messages are exempt: their order differs between ranks anyway."""
-        if (place := places.take()) < self._last_place and not self.of_messages:
+        if place < self._last_place and not self.of_messages:
             refusal = driftsum.ConfigError(
                 "a future's callback made a call after later ones had been started, so the ranks "
                 "may differ in their order. Call wait() on the Work before get_future(), which "
                 "makes its callbacks run at once"
             )
-            self._stopped_by = self._stopped_by or refusal
+            self._stop(refusal)
             raise refusal
         self._last_place = place
-        return place
-
-
-def _lost(cause: BaseException) -> driftsum.Error:
-    return _after(cause, "nobody has waited for it")
-
-
-def _after(cause: BaseException | None, consequence: str) -> driftsum.Error:
-    text = f"an earlier operation has failed, and {consequence}: {cause}"
-    if isinstance(cause, driftsum.Error):
-        return type(cause)(text, cause.step, cause.ranks)
-    return driftsum.ConfigError(text)

@@ -1,7 +1,6 @@
 """Tells PyTorch's profiler and flight recorder about a group's operations."""
 
 import collections
-import concurrent.futures
 import contextlib
 import os
 import threading
@@ -11,13 +10,8 @@ from dataclasses import dataclass, field
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch._C._autograd import _profiler_enabled, _record_function_with_args_enter
+from torch._C._autograd import _record_function_with_args_enter
 from torch._C._profiler import _RecordFunctionFast
-
-import driftsum
-
-Ended = concurrent.futures.Future[BaseException | None]
-"""An operation's error, if any. It is set just before the operation's callers wake."""
 
 _MOST_RANKS_LISTED = 30
 _STACKS = "TORCH_INCLUDE_STACK_TRACE"
@@ -36,26 +30,19 @@ class Observer:
     recorded: collections.Counter[str] = field(default_factory=collections.Counter)
     """How many collectives and messages our own recorder has numbered, where that is in use."""
 
-    def watch(
-        self, title: str, inputs: Sequence[Tensor], outputs: Sequence[Tensor], ended: Ended
-    ) -> None:
-        """Must be called on the thread that starts the operation."""
-        if _profiler_enabled():
-            self._profile(title, inputs, outputs, ended)
-        ended.add_done_callback(self._on_end)
-
-    def _on_end(self, ended: Ended) -> None:
-        if isinstance(ended.result(), driftsum.Timeout) and self.timeout_hooks:
+    def note_timeout(self) -> None:
+        if self.timeout_hooks:
             with _stacks_left_to_us():
                 for hook in list(self.timeout_hooks.values()):
                     hook()
 
-    def _profile(
-        self, title: str, inputs: Sequence[Tensor], outputs: Sequence[Tensor], ended: Ended
-    ) -> None:
+    def profile(
+        self, title: str, inputs: Sequence[Tensor], outputs: Sequence[Tensor]
+    ) -> Callable[[object], None]:
         """Adds a span as Gloo does, and inside it an event with the arguments that NCCL records.
 
         They can't be one, since only an event that ends on its own thread takes named arguments.
+        Call it on the thread that starts the operation. It returns what ends the span.
         """
         span = _record_function_with_args_enter(f"driftsum:{title}", *inputs)
         ranks = [str(rank) for rank in self.ranks]
@@ -77,7 +64,7 @@ class Observer:
         # The profiler's state belongs to this thread, and only this operator carries it to another.
         future: torch.futures.Future[None] = torch.futures.Future()
         torch.ops.profiler._call_end_callbacks_on_jit_fut._RecordFunction(span, future)
-        ended.add_done_callback(lambda _: future.set_result(None))
+        return lambda _: future.set_result(None)
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ some rank has an earlier twin yet to finish. Otherwise no twin's call can have o
 """
 
 import collections
+import contextlib
 import functools
 import itertools
 import threading
@@ -21,12 +22,19 @@ from typing import TYPE_CHECKING, Any
 
 import torch
 
+from driftsum.torch._backend.workers import serving
+
 if TYPE_CHECKING:
     from driftsum._native import Origin
 
 _counter = itertools.count()
 # A twin's number has 16 bits, and the greatest is reserved.
 _TWINS = 0xFFFF
+# PyTorch's hooks that make calls from a future's callback.
+_HOOKS_THAT_CALL_AGAIN = tuple(
+    f"torch.distributed.algorithms.ddp_comm_hooks.{name}"
+    for name in ("powerSGD_hook", "quantization_hooks", "ddp_zero_hook")
+)
 
 
 class _Scope:
@@ -99,13 +107,31 @@ def watch_callbacks() -> None:
     """
     for name in ("then", "add_done_callback"):
         setattr(torch._C.Future, name, _watching(getattr(torch._C.Future, name)))
+    torch._C.Future.wait = _serving(torch._C.Future.wait)  # type: ignore[method-assign, assignment]
+
+
+def _serving(method: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    """A callback may wait for a future that its own thread has yet to complete."""
+
+    def wait(future: Any) -> Any:
+        if (worker := serving.worker) and not future.done():
+            future.add_done_callback(lambda _: worker.wake())
+            worker.serve_until(future.done)
+        return method(future)
+
+    return wait
 
 
 def _watching(method: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
     def attach(future: Any, callback: Any) -> Any:
+        module = str(getattr(callback, "__module__", ""))
         # Our own callbacks make no calls.
-        if str(getattr(callback, "__module__", "")).startswith("driftsum."):
+        if module.startswith("driftsum."):
             return method(future, callback)
+        if module.startswith(_HOOKS_THAT_CALL_AGAIN):
+            # The callbacks of a future that is done run at once, and so in the program's order.
+            with contextlib.suppress(RuntimeError):  # The callback gets it too.
+                future.wait()
         scope = _current.scope.attach(_describe(callback))
 
         def run(done: Any) -> Any:

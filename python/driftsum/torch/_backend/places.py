@@ -1,11 +1,8 @@
 """The order in which the calls of the program and of its futures' callbacks must be made."""
 
-import dataclasses
 import itertools
 import threading
 from collections.abc import Callable
-
-from driftsum.torch._backend.interrupts import Outcome
 
 
 class _Place(threading.local):
@@ -30,19 +27,3 @@ class _Place(threading.local):
 
 
 places = _Place()
-
-
-@dataclasses.dataclass(frozen=True)
-class Callbacks:
-    """Those of one future, which may make calls."""
-
-    number: int
-    """That of its operation."""
-    place: tuple[int, ...]
-    outcome: Outcome
-    have_run: threading.Event
-
-    def precede(self, number: int, place: tuple[int, ...]) -> bool:
-        """Whether their calls would come before that operation, which is not their own."""
-        is_own = self.place == place[: len(self.place)]
-        return self.number < number and self.place < place and not is_own

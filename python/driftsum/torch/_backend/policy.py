@@ -120,11 +120,11 @@ class Policy:
             if self.phase is not Phase.BODY:
                 self._check_outside_a_body(name, need, ranks)
             elif self.is_recording:
-                if need is not Need.SUM and not is_batch_norm():
+                if need is not Need.SUM:
                     self._check_present(name, ranks)
-            elif need is Need.ALL or (need is Need.GATHER and not is_batch_norm()):
+            elif need is not Need.SUM:
                 raise _needs_all(name)
-            elif not (self.partial_sums or is_batch_norm()):
+            elif not self.partial_sums:
                 self.on_counted(name, tensors)
         return True
 
@@ -146,10 +146,6 @@ class Policy:
                 "driftsum.Incomplete to go on without its result, or use all_reduce",
                 ranks=absent,
             )
-
-    def abort_attempt(self, cause: BaseException) -> None:
-        """If all ranks caught a failed operation's error, they would commit without its result."""
-        self._comm._native.note_failed_call(f"{type(cause).__name__}: {cause}")
 
     def check_between_loops(self) -> None:
         if self.needed_all:

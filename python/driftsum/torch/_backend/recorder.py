@@ -11,7 +11,7 @@ import os
 import pickle
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +20,7 @@ from torch import Tensor
 
 import driftsum
 from driftsum.torch._backend import callers
-from driftsum.torch._backend.observer import Ended, Observer, is_on
+from driftsum.torch._backend.observer import Observer, is_on
 
 _FORMAT_VERSION = "2.10"
 # PyTorch's C++ names for the types whose names are not merely capitalised there.
@@ -49,11 +49,13 @@ class Recorder:
         peer: int | None,
         tensors: tuple[Sequence[Tensor], Sequence[Tensor]],
         timeout_s: float,
-        ended: Ended,
-    ) -> None:
-        """`rank` and a message's `peer` are numbered in the group. `tensors` are in and out."""
+    ) -> Callable[[BaseException | None], None]:
+        """`rank` and a message's `peer` are numbered in the group. `tensors` are in and out.
+
+        Returns what must be told of the operation's end.
+        """
         if not self._entries.maxlen:
-            return
+            return lambda _: None
         title = title.removesuffix("_sparse")
         if peer is not None:
             title += f" {rank}{'->' if title == 'send' else '<-'}{peer}"
@@ -84,7 +86,7 @@ class Recorder:
             entry[f"{side}_sizes"] = [[] if it.is_nested else list(it.shape) for it in some]
             entry[f"{side}_dtypes"] = [_type_name(it.dtype) for it in some]
         self._entries.append((group, entry))
-        ended.add_done_callback(lambda it: self._end(entry, it.result(), group.ranks[rank]))
+        return lambda error: self._end(entry, error, group.ranks[rank])
 
     def _end(self, entry: dict[str, Any], error: BaseException | None, world_rank: int) -> None:
         if error is None:

@@ -13,6 +13,7 @@ from driftsum.torch._backend import callers, inside, overlap, stores
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.device_backend import for_pytorch, ours
 from driftsum.torch._backend.group import NAME, ProcessGroup, chosen, is_generated
+from driftsum.torch._backend.tolerant import group_class
 
 _context: Context | None = None
 """That of the default group's job. A group with a store of its own is another job."""
@@ -72,7 +73,7 @@ def _create(options: Any, _: object) -> Backend | dist.ProcessGroup:
     context = _job_of_default_group(options) if _is_in_it(options) else _job_of_its_own(options)
     comm, members = context.comm, (context is _context and ranks) or None
     asked = options.group_id, getattr(options, "group_desc", "undefined"), options.timeout
-    group = ProcessGroup.as_asked(context, members, *asked)
+    group = group_class(context).as_asked(context, members, *asked)
     if (group.rank(), group.size()) != (options.group_rank, options.group_size):
         raise driftsum.ConfigError(
             f"this process is to be rank {options.group_rank} of {options.group_size} in group "

@@ -41,15 +41,14 @@ def copied(outputs: Sequence[Tensor], sources: Sequence[Tensor]) -> StandIn:
     return write
 
 
-def own_copies(outputs: Sequence[Sequence[Tensor]], inputs: Sequence[Tensor]) -> StandIn:
-    """For a gather: as if every rank had given what this one did."""
+def own_copies(outputs: Sequence[Tensor], inputs: Sequence[Tensor]) -> StandIn:
+    """For a gather: as if every rank had given what this one did. Inputs share the outputs."""
 
     def write() -> None:
-        for parts, tensor in zip(outputs, inputs, strict=True):
-            own = tensor.data.flatten()
-            for part in parts:
-                times = -(-part.numel() // max(own.numel(), 1))
-                repeated = own.repeat(times) if own.numel() else own.new_zeros(part.numel())
-                part.data.copy_(repeated[: part.numel()].view(part.shape))
+        for index, part in enumerate(outputs):
+            own = inputs[index * len(inputs) // len(outputs)].flatten()
+            times = -(-part.numel() // max(own.numel(), 1))
+            repeated = own.repeat(times) if own.numel() else own.new_zeros(part.numel())
+            part.data.copy_(repeated[: part.numel()].view(part.shape))
 
     return write

@@ -1,300 +1,435 @@
-"""One operation's calls to the library, and what becomes of it when a wait for them runs out.
+"""Drives one operation: makes its calls, writes its outputs, and tells those who wait.
 
-An operation is more than its calls: it also copies, reorders and checks their results. So one
-whose wait runs out does not unwind. Its thread reports the error and *pauses* where it is, and the
-next wait lets it go on from there.
+No thread belongs to it. The caller's thread makes the calls, and does the rest too if it waits at
+once. Otherwise the library's own thread does that, when the calls end.
+
+An operation is more than its calls: it also copies, reorders and checks their results. So one whose
+wait runs out does not unwind. It *pauses* where it is, and the next wait lets it go on from there.
 """
 
-import concurrent.futures
-import contextlib
 import dataclasses
 import enum
 import functools
 import math
+import queue
 import threading
 import time
-from collections.abc import Callable, Generator, Sequence
-from datetime import timedelta
-from typing import Any
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any
 
 import torch
 
 import driftsum
+from driftsum import Report, _native
 from driftsum._hooks import NO_CALLBACK
 from driftsum.torch._backend import origins
-from driftsum.torch._backend.interrupts import Outcome, settle
-from driftsum.torch._backend.observer import Ended
-from driftsum.torch._backend.staging import unwrapped
+from driftsum.torch._backend.channel import Call, Operation
+from driftsum.torch._backend.staging import Placement
 
-Operation = Generator[None, None, None]
-"""Makes all its calls to the library, yields once, then waits for them and writes its outputs.
+if TYPE_CHECKING:
+    from driftsum.torch._backend.line import Line
 
-The profiler shows it under the name of its function.
-"""
+Listener = Callable[[BaseException | None], object]
+"""Gets an operation's error, or None for success."""
 
-Run = Callable[[Callable[[], None]], None]
-"""Runs a function on a worker's thread."""
+_GIVEN_UP = (
+    "the operation had timed out, and was given up by rejoin(), by the start or end of an "
+    "iteration, or by closing"
+)
 
 
-class _State(enum.Enum):
+class State(enum.Enum):
     RUNNING = enum.auto()
+    BLOCKING = enum.auto()
+    """Its caller is inside the library. Nothing may wait for it: that could be a signal handler."""
+    OVERDUE = enum.auto()
+    """It has timed out while nobody waited, so it goes on, and may still write its outputs."""
     PAUSED = enum.auto()
+    """A wait for it has timed out, so the outputs are the program's until the next wait."""
+    FINISHED = enum.auto()
+    """It has succeeded. Nobody hears so until the operations before it have ended."""
     ENDED = enum.auto()
 
 
+RUNNING, BLOCKING, OVERDUE, PAUSED, FINISHED, ENDED = State
+
+
 class Task:
-    """An operation under way. The caller has a `Work` for it, and may have dropped that."""
+    """An operation under way. The caller has a `Work` for it, and may have dropped that.
+
+    The ledger's lock guards `state` and the listeners. Only one thread at a time runs the operation
+    itself: the one that has started it, has heard of its calls' end, or has resumed it.
+    """
+
+    state = RUNNING
+    error: BaseException | None = None
+    """Why it is overdue, has paused or has failed."""
+    number = 0
+    """Rises from operation to operation, in the whole process."""
+    told_at: float = math.inf
+    """The `number` of its line's latest operation when a wait raised the error of its pause."""
+    has_called = has_made_all_calls = False
+    group: _native.Group | None = None
+    """That of its latest call."""
+    aborted = False
+    """Whether its outputs are stand-ins."""
+    report: Report | None = None
+    """That of its latest call, once it has timed out."""
+    is_profiled = False
+    """If so, its observers must hear of its end at once."""
+    may_resume = True
+    """If not, every wait after a timeout gets that error."""
+    work: Callable[[], object]
+    """A weak reference."""
+
+    _handles: Sequence[_native.Handle] = ()
+    _listeners: tuple[Listener, ...] = ()
+    _first_error: BaseException | None = None
+    _limit_of_wait_s: float | None = None
+    _has_told = _is_given_up = False
 
     def __init__(
         self,
+        line: "Line",
+        operation: Operation,
         outputs: Sequence[torch.Tensor],
-        run: Run,
-        on_pause: Callable[["Task"], None],
+        inputs: Sequence[torch.Tensor],
         opts: Any,
-        awaited: concurrent.futures.Future[None] | None,
     ) -> None:
-        """`opts` are PyTorch's, if any. Only a message has `awaited`: see `Line.start`."""
+        """`opts` are PyTorch's, if any."""
+        self.line, self._ledger, self._outputs = line, line.ledger, outputs
+        self.placement = Placement([*outputs, *inputs])
+        self._operation = self.placement.finishing(operation) if self.placement.gpu else operation
         # Unless the caller gave one, the options' timeout is negative.
-        seconds: float = getattr(opts, "timeout", timedelta()).total_seconds()
-        self.timeout_s = seconds if seconds > 0 else None
-        """It replaces the group's."""
+        timeout = getattr(opts, "timeout", None)
+        self._own_timeout_s = timeout.total_seconds() if timeout and timeout.days >= 0 else None
         self.is_synchronous = not getattr(opts, "asyncOp", True)
-        self.outcome: Outcome = concurrent.futures.Future()
-        """What the present wait gets. A wait after a pause has a new one."""
-        self.ended: Ended = concurrent.futures.Future()
-        self.is_heard = False
-        """Whether somebody has got the error in `outcome`, or has a future that will."""
-        self.is_told = False
-        """Whether a wait has got it. The program may not look at a future until much later."""
-        self.may_resume = True
-        """If not, every wait after a pause gets that pause's error."""
-        self.aborted = self.has_called = False
-        self.call_count = 0
-        self.number = 0
-        """Its place in its line, from 1."""
-        self.origin = NO_CALLBACK if awaited else origins.origin()
-        self.is_from_callback = self.origin[0] != 0
-        self.started_at = time.monotonic()
-        self.is_dropped: Callable[[], bool] = lambda: False
-        """Whether the caller has let go of its `Work`."""
-        self.report: driftsum.Report | None = None
-        """That of the last call to complete, without its borrowed result."""
-        self._outputs = [unwrapped(it).data for it in outputs if it.layout == torch.strided]
-        self._run, self._on_pause, self._awaited = run, on_pause, awaited
-        self._awaited_at = math.inf if awaited else -math.inf
-        self._changed = threading.Condition()
-        self._state = _State.RUNNING
-        self._is_given_up = False
-        self._pending: list[driftsum.Handle] = []
-        self._timeout_of_wait_s: float | None = None
+        self._origin = NO_CALLBACK if line.of_messages else origins.origin()
+        self.is_from_callback = self._origin[0] != 0
+        # A receive may be posted long ahead, so a message's timeout counts from the first wait.
+        self._is_timed = not line.of_messages
+        self._observers: list[Listener] | None = []
 
-    # The operation's own thread calls these.
+    @property
+    def timeout_s(self) -> float:
+        seconds: float | None = self._own_timeout_s or self.line.channel.timeout_s
+        return self._ledger.timeout_s if seconds is None else seconds
 
-    def note_call(self, handle: driftsum.Handle) -> None:
-        self.call_count += 1
-        self._pending.append(handle)
+    @property
+    def is_heard(self) -> bool:
+        """Whether somebody has got `error`, or is waiting and will."""
+        return self._has_told or bool(self._listeners)
 
-    def note_all_calls_made(self) -> None:
-        with self._changed:
-            self.has_called = True
-            self._changed.notify_all()
+    # The program's side.
 
-    def wait_for(
-        self, handle: driftsum.Handle, wait: Callable[[float | None], driftsum.Report]
-    ) -> driftsum.Report:
-        """Gives the call's report, after any number of pauses. `wait` takes a timeout."""
-        limit_s = None
-        while True:
-            began = time.monotonic()
+    def observe(self, observer: Listener) -> None:
+        """Tells of its first timeout or its end, before any wait returns. This is no wait."""
+        with self._ledger.lock:
+            if self._observers is not None:
+                return self._observers.append(observer)
+        observer(self._first_error)
+
+    def listen(
+        self, listener: Listener, limit_s: float | None = None, heeds_ctrl_c: bool = True
+    ) -> None:
+        """Begins a wait. An operation that has timed out goes on, for `limit_s` if given.
+
+        The listener must not block.
+        """
+        self._ledger.watch_all()
+        with self._ledger.lock:
+            state = self.state
+            if state is ENDED or (state is PAUSED and not (self._has_told and self.may_resume)):
+                self._has_told = True
+                listener(self.error)
+                return
+            self._listeners += (listener,)
+            if heeds_ctrl_c:
+                self._ledger.interrupts.add(listener, functools.partial(self._dismiss, listener))
+            if state is PAUSED or state is OVERDUE:
+                self.state, self.error, self._has_told = RUNNING, None, False
+                self.told_at, self._limit_of_wait_s = math.inf, limit_s
+            self.start_clock()
+        if state is not PAUSED:
+            return
+        if self._addresses == _addresses(self._outputs):
+            self.watch()
+        else:
+            self.end(
+                driftsum.ConfigError("an output was resized, so the result has no place to go")
+            )
+
+    def wait(
+        self, limit_s: float | None = None, leave_after_s: float | None = None
+    ) -> BaseException | None:
+        """Gives the error for the caller, if any. After `leave_after_s` the operation goes on."""
+        if leave_after_s is None and _may_block() and self._ledger.claim(self):
+            self._is_timed = True
             try:
-                return self._note_report(handle, wait(limit_s or self._own_timeout_s()))
-            except driftsum.Error as error:
-                if error.handle is None:
-                    raise
-                if isinstance(error, driftsum.Timeout) and self._awaited_at > began:
-                    # A receive may be posted long ahead, so its timeout counts from the wait.
-                    limit_s = None if self._awaited_at == math.inf else self._awaited_at - began
-                    continue
-                self.release_outputs(but=handle)
-                self._pause(error, handle.step)
-                limit_s = None
+                self._block(self._handles[0].wait)
+            except BaseException as cause:
+                self.interrupt(cause)
+                raise
+            if self.state is ENDED and not self.error:
+                return None
+        told: queue.SimpleQueue[BaseException | None] = queue.SimpleQueue()
+        try:
+            self.listen(told.put, limit_s, heeds_ctrl_c=not _is_main_thread())
+            if told.empty() and _native.is_background():
+                text = "the callback of a driftsum.Handle can't wait for an asynchronous operation"
+                raise driftsum.ConfigError(text)
+            error = told.get(timeout=leave_after_s)
+        except BaseException as cause:
+            self._dismiss(told.put, cause)
+            if isinstance(cause, queue.Empty):
+                text = f"the operation has not completed in {leave_after_s:g} s, and goes on"
+                raise driftsum.Timeout(text) from None
+            raise
+        if error:
+            self.note_told(error)
+        return error
 
-    def release_outputs(self, but: driftsum.Handle | None = None) -> None:
-        """Stops the calls from writing. The library writes nothing after a wait that has failed."""
-        for handle in [it for it in self._pending if it is not but]:
-            with contextlib.suppress(driftsum.Error):
-                self._note_report(handle, handle.wait(0))
+    def note_told(self, error: BaseException) -> None:
+        """The program's own thread gets the error. It may not look at a future until much later."""
+        with self._ledger.lock:
+            if error is self.error:
+                self._has_told, self.told_at = True, self.line.latest
 
-    def end(self, error: BaseException | None) -> None:
-        with self._changed:
-            if self._state is _State.PAUSED:
-                # The pause's error may still be on its way to the present outcome.
-                self.outcome = concurrent.futures.Future()
-            outcome = self._stop_running(_State.ENDED)
-            self.is_heard |= self._is_given_up
-            self._outputs, self._pending = [], []
-        self._announce(outcome, error)
-
-    def _own_timeout_s(self) -> float | None:
-        return self.timeout_s if self._timeout_of_wait_s is None else self._timeout_of_wait_s
-
-    def _note_report(self, handle: driftsum.Handle, report: driftsum.Report) -> driftsum.Report:
-        self.report = report if report.result is None else dataclasses.replace(report, result=None)
-        self._pending = [it for it in self._pending if it is not handle]
-        return report
-
-    def _pause(self, error: driftsum.Error, step: int) -> None:
-        places = _places(self._outputs)
-        error.handle = _Handle(self, step)
-        with self._changed:
-            outcome = self._stop_running(_State.PAUSED)
-            self._on_pause(self)
-            # Not on this thread: a future's callback may wait for the operation again.
-            self._run(functools.partial(self._announce, outcome, error))
-            self._changed.wait_for(lambda: self._state is _State.RUNNING or self._is_given_up)
-            if self._state is _State.PAUSED:
-                raise driftsum.Closed(
-                    "the operation had timed out, and was given up by rejoin(), by the start or "
-                    "end of an iteration, or by closing"
-                )
-        if places != _places(self._outputs):
-            raise driftsum.ConfigError("an output was resized, so the result has no place to go")
-
-    def _stop_running(self, state: _State) -> Outcome:
-        self._renew_outcome()
-        self._state = state
-        self._changed.notify_all()
-        return self.outcome
-
-    def _announce(self, outcome: Outcome, error: BaseException | None) -> None:
-        # Notify observers first: a caller may stop the profiler, or exit, as soon as it wakes.
-        with contextlib.suppress(concurrent.futures.InvalidStateError):
-            self.ended.set_result(error)
-        settle(outcome, error)
-
-    # Other threads call these.
-
-    def note_interest(self) -> None:
+    def start_clock(self) -> None:
         """The program waits for this operation, or may do so in a way that we can't see."""
-        if self._awaited and not self._awaited.done():
-            self._awaited_at = min(self._awaited_at, time.monotonic())
-            with contextlib.suppress(concurrent.futures.InvalidStateError):
-                self._awaited.set_result(None)
-
-    def begin_wait(self, timeout_s: float | None = None, *, by_future: bool = False) -> Outcome:
-        """Gives the outcome to wait for. A paused operation goes on, for `timeout_s` if given."""
-        self.note_interest()
-        with self._changed:
-            if self._is_resumable():
-                self._resume(timeout_s)
-            elif self._state is _State.RUNNING:
-                self._renew_outcome()
-            self.is_heard |= by_future
-            return self.outcome
-
-    def hear(self, outcome: Outcome) -> bool:
-        """Says whether to pass `outcome` on. It is stale if the operation has gone on since."""
-        with self._changed:
-            self.is_heard |= outcome is self.outcome
-            self.is_told |= outcome is self.outcome
-            return outcome is self.outcome
-
-    def wait(self, outcome: Outcome, sleep: Callable[[Outcome], object]) -> BaseException | None:
-        """Gives the error for the caller, if any. `sleep` returns once an outcome is done."""
-        sleep(outcome)
-        while not self.hear(outcome):
-            sleep(outcome := self.outcome)
-        return outcome.exception()
+        with self._ledger.lock:
+            if not self._is_timed and self.state is RUNNING:
+                self._is_timed = True
+                self._set_clock()
 
     def is_done(self) -> bool:
         """Whether a wait would end at once."""
-        outcome, pending = self.outcome, self._pending if self._state is _State.PAUSED else []
-        return outcome.done() and all(handle.done() for handle in pending)
-
-    def unheard_pause(self) -> BaseException | None:
-        """The error with which it has paused, if that has reached nobody."""
-        outcome = self.outcome
-        is_unheard = self._is_resumable() and not self.is_heard and outcome.done()
-        return outcome.exception() if is_unheard else None
-
-    def catch_up(self) -> None:
-        """Lets it go on if nobody has heard of its pause, and its calls have completed since."""
-        if self.unheard_pause() and self.is_done():
-            with self._changed:
-                if self.unheard_pause():
-                    self._resume(None)
-
-    def await_calls(self) -> bool:
-        """Waits until it has made all its calls, or has ended. False if it pauses before that."""
-        with self._changed:
-            self._changed.wait_for(lambda: self.has_called or self._state is not _State.RUNNING)
-            return self.has_called or self._state is _State.ENDED
-
-    def await_end(self) -> bool:
-        """False if it pauses before that."""
-        self.catch_up()
-        with self._changed:
-            self._changed.wait_for(lambda: self._state is not _State.RUNNING)
-            return self._state is _State.ENDED
-
-    def complete(self) -> None:
-        """Waits for its end, unless the caller knows that it has paused, and so owns its outputs.
-
-        This is for when a later operation has its result, and so nothing holds this one up.
-        """
-        has_resumed = False
-        while True:
-            with self._changed:
-                self._changed.wait_for(lambda: self._state is not _State.RUNNING)
-                if (outcome := self.outcome).done():
-                    if has_resumed or not self.unheard_pause():
-                        return
-                    self._resume(None)
-                    has_resumed = True
-                    continue
-            concurrent.futures.wait([outcome])
+        state, handles = self.state, self._handles
+        return state is ENDED or (state is PAUSED and all(it.done() for it in handles[-1:]))
 
     def give_up(self) -> None:
-        """From now on a pause ends the operation. If it is paused, this waits for that end."""
-        with self._changed:
-            self._is_given_up = True
-            self._changed.notify_all()
-            self._changed.wait_for(lambda: self._state is not _State.PAUSED)
+        """Ends the operation as soon as the library has let go of its outputs."""
+        with self._ledger.lock:
+            self._is_given_up, self._is_timed, self._limit_of_wait_s = True, True, 0
+            self._set_clock()
+            if self.state is not PAUSED:
+                return
+            self.state = RUNNING
+        self.end(driftsum.Closed(_GIVEN_UP) if self.may_resume else self.error)
 
-    def _is_resumable(self) -> bool:
-        is_paused = self._state is _State.PAUSED and self.outcome.done()
-        return is_paused and self.may_resume and not self._is_given_up
+    def _dismiss(self, listener: Listener, error: BaseException) -> None:
+        with self._ledger.lock:
+            if listener in self._listeners:
+                self._listeners = tuple(it for it in self._listeners if it != listener)
+                self._ledger.interrupts.remove(listener)
+                listener(error)
 
-    def _resume(self, timeout_s: float | None) -> None:
-        self._renew_outcome()
-        self._state, self._timeout_of_wait_s = _State.RUNNING, timeout_s
-        self._changed.notify_all()
+    # The line's side.
 
-    def _renew_outcome(self) -> None:
-        """A pause uses an outcome up, and so does Ctrl-C, while the operation goes on."""
-        if self.outcome.done():
-            self.outcome = concurrent.futures.Future()
-            self.is_heard = self.is_told = False
+    def begin(self, on_callers_thread: bool) -> None:
+        """Its turn has come."""
+        if self.placement.is_staged:
+            deadline = time.monotonic() + self.timeout_s
+            self._ledger.gpu.run(functools.partial(self._await_inputs, deadline))
+            return
+        may_block = on_callers_thread and self.is_synchronous and not self.is_from_callback
+        self._advance(None, may_block and _may_block())
+
+    def interrupt(self, error: BaseException) -> None:
+        """A signal's handler has raised while the program's own thread ran the operation."""
+        if self._handles and self.state is RUNNING:
+            self._ledger.watch_soon(self)
+        elif self.state in (RUNNING, BLOCKING):
+            self._has_told = True
+            self.end(driftsum.Error(f"the operation was cut short by {error!r}"))
+
+    def end(self, error: BaseException | None) -> None:
+        self._handles, self._outputs = (), ()
+        if error:
+            self._operation.close()
+            self.line.note_failure(self, error)
+        self._notify(error)
+        self.line.end(self, error)
+
+    def announce(self, state: State, error: BaseException | None) -> None:
+        """Needs the ledger's lock."""
+        self.error, self.state = error, state
+        for listener in self._listeners:
+            self._has_told = True
+            self._ledger.interrupts.remove(listener)
+            listener(error)
+        self._listeners = ()
+
+    # The library's side.
+
+    def _await_inputs(self, deadline: float) -> bool:
+        """CUDA's own wait has no timeout, and a kernel never ends if its NCCL peer has died."""
+        try:
+            if not self.placement.has_inputs():
+                if self._is_given_up:
+                    raise driftsum.Closed("the process group was closed")
+                if time.monotonic() < deadline:
+                    return True
+                raise driftsum.Timeout(
+                    f"the GPU has not computed this operation's inputs in {self.timeout_s:g} s, so "
+                    "it was not made and has used no step. An earlier kernel on the caller's "
+                    "stream may be stuck"
+                )
+        except Exception as error:
+            self.end(error)
+        else:
+            self._advance(None)
+        return False
+
+    def _advance(self, outcome: list[Report] | Exception | None, may_block: bool = False) -> None:
+        """Gives the operation the outcome of its last calls, and makes its next."""
+        try:
+            if self.placement.gpu:
+                self.placement.enter()
+            if isinstance(outcome, Exception):
+                calls = self._operation.throw(outcome)
+            else:
+                calls = self._operation.send(outcome)  # type: ignore[arg-type]
+        except StopIteration as stop:
+            self.aborted, failure = stop.value is True, None
+        except Exception as error:
+            # The caller's frames would keep the `Work` alive, and we must see if that is dropped.
+            failure = error if self.is_synchronous else error.with_traceback(None)
+        else:
+            if may_block and len(calls) == 1 and calls[0].is_last:
+                self.group, arguments, self.has_made_all_calls = calls[0]
+                self.has_called = True
+                self.line.pass_turn(self)
+                return self._block(self.group.call, arguments, self._origin)
+            return self._submit(calls)
+        self.end(failure)
+
+    def _block(self, wait: Callable[..., "_native.Fields"], *arguments: object) -> None:
+        """Waits inside the library, with a function whose last argument is a timeout."""
+        outcome: list[Report] | Exception
+        try:
+            self.state = BLOCKING
+            outcome = [Report(*wait(*arguments, self.timeout_s))]
+        except BaseException as error:
+            if handle := getattr(error, "handle", None):
+                self._handles = [handle._native]
+            if not isinstance(error, driftsum.Error):
+                # A signal's handler has raised, and the operation goes on.
+                self.state = RUNNING
+                if report := getattr(error, "report", None):
+                    self._advance([report])
+                raise
+            if handle:
+                return self._time_out(error)
+            outcome = error
+        self._advance(outcome)
+
+    def _submit(self, calls: Sequence[Call]) -> None:
+        if not calls:
+            self.has_made_all_calls = True
+            return self._advance([])
+        handles, had_called, self.has_called = [], self.has_called, True
+        try:
+            for call in calls:
+                handles.append(call.group.submit(call.arguments, self._origin))
+        except driftsum.Error as error:
+            self.has_called = had_called or bool(handles)
+            return self._advance(error)
+        self._handles, self.group, self.has_made_all_calls = handles, call.group, call.is_last
+        # If a callback's call meets another rank's later one, all that follow it are out of step.
+        keeps_turn = self.is_from_callback or not call.is_last
+        if keeps_turn or len(calls) > 1 or self.placement.is_staged or self.is_profiled:
+            self.watch()
+        else:
+            self._set_clock()
+            self._ledger.watch_soon(self)
+            if self._listeners or self._ledger.waiters:
+                self._ledger.watch_all()
+        if not keeps_turn:
+            self.line.pass_turn(self)
+
+    def watch(self) -> None:
+        """Leaves the rest to the library's thread."""
+        if handles := self._handles:
+            handles[-1].add_done_callback(functools.partial(self._collect, handles))
+        with self._ledger.lock:
+            self._set_clock()
+
+    def _set_clock(self) -> None:
+        limit_s = self.timeout_s if self._limit_of_wait_s is None else self._limit_of_wait_s
+        for handle in self._handles:
+            handle.set_timeout(limit_s if self._is_timed else None)
+
+    def _collect(self, handles: Sequence[_native.Handle]) -> None:
+        """The last call has ended or timed out. The library ends a group's calls in order."""
+        if handles is not self._handles:
+            return
+        outcome: list[Report] | Exception
+        try:
+            outcome = [Report(*handle.wait(0)) for handle in reversed(handles)][::-1]
+            if self._first_error:
+                self.report = dataclasses.replace(outcome[-1], result=None)
+        except Exception as error:
+            if isinstance(error, driftsum.Error) and error.handle:
+                return self._time_out(error)
+            outcome = error
+        with self._ledger.lock:
+            self._handles, self.state, self.error, self._is_timed = (), RUNNING, None, True
+        if self.placement.is_staged:
+            self._ledger.gpu.run(functools.partial(self._advance, outcome))
+        else:
+            self._advance(outcome)
+
+    def _time_out(self, error: driftsum.Error) -> None:
+        handle, of_group_s = self._handles[-1], self.line.channel.timeout_s
+        handle.acknowledge()
+        error.handle, error.__traceback__ = _Handle(self, handle.step), None
+        if isinstance(error, driftsum.Timeout) and of_group_s is not None:
+            note = f"This process group's own timeout of {of_group_s:g} s replaces that"
+            error.args = (f"{error}. {note}",)
+        if not self._is_given_up:
+            self._ledger.note_error(self, error)
+        self._notify(error)
+        with self._ledger.lock:
+            pauses = self.state is BLOCKING or bool(self._listeners) or not self.may_resume
+            if not (is_given_up := self._is_given_up):
+                self._is_timed, self._addresses = pauses, _addresses(self._outputs)
+                self.announce(PAUSED if pauses else OVERDUE, error)
+        if is_given_up:
+            return self.end(driftsum.Closed(_GIVEN_UP))
+        self.line.note_timeout()
+        if not pauses:
+            self.watch()
+
+    def _notify(self, error: BaseException | None) -> None:
+        """Observers come first: a caller may stop the profiler, or exit, as soon as it wakes."""
+        with self._ledger.lock:
+            if (observers := self._observers) is None:
+                return
+            self._observers, self._first_error = None, error
+        if isinstance(error, driftsum.Timeout):
+            self.line.observer.note_timeout()
+        for observer in observers:
+            observer(error)
 
 
 class _Handle(driftsum.Handle):
     """The `handle` of an operation's error. The library's own would only fill a temporary."""
 
-    def __init__(self, task: Task, step: int, told: Outcome | None = None) -> None:
-        """A callback's handle has the outcome that the callback was `told`, and waits no more."""
+    def __init__(
+        self, task: Task, step: int, told: tuple[BaseException | None] | None = None
+    ) -> None:
+        """A callback's handle has what the callback was `told`, and waits no more."""
         self._task, self._step, self._told = task, step, told
 
     @property
     def step(self) -> int:
         return self._step
 
-    def wait(self, timeout: float | None = None) -> driftsum.Report:
+    def wait(self, timeout: float | None = None) -> Report:
         task = self._task
-        if self._told:
-            self._told.result()
-        elif error := task.wait(task.begin_wait(timeout), lambda outcome: outcome.exception()):
+        if error := self._told[0] if self._told else task.wait(timeout):
             raise error
-        # An operation whose attempt was aborted ends with stand-ins, and has no report.
         if task.aborted or task.report is None:
             raise driftsum.Aborted("the attempt that this operation belongs to was aborted")
         return task.report
@@ -303,18 +438,24 @@ class _Handle(driftsum.Handle):
         return self._told is not None or self._task.is_done()
 
     def add_done_callback(self, callback: Callable[[driftsum.Handle], object]) -> None:
-        outcome = self._task.begin_wait(by_future=True)
-        outcome.add_done_callback(lambda told: callback(_Handle(self._task, self._step, told)))
+        task, step, run = self._task, self._step, self._task.line.ledger.callbacks.run
+
+        def tell(error: BaseException | None) -> None:
+            callback(_Handle(task, step, (error,)))
+
+        task.listen(lambda error: run(functools.partial(tell, error)), heeds_ctrl_c=False)
 
 
-def _places(tensors: Sequence[torch.Tensor]) -> list[tuple[int, int]]:
+def _is_main_thread() -> bool:
+    return threading.get_ident() == threading.main_thread().ident
+
+
+def _may_block() -> bool:
+    """Inside the library, other threads would not see Ctrl-C."""
+    return _is_main_thread() or _native.is_background()
+
+
+def _addresses(tensors: Sequence[torch.Tensor]) -> list[tuple[int, int]]:
     """The library knows the tensors' memory only by its address."""
-    return [(it.untyped_storage().data_ptr(), it.untyped_storage().nbytes()) for it in tensors]
-
-
-class _Running(threading.local):
-    task: Task | None = None
-
-
-running = _Running()
-"""The operation that this thread is running, if any."""
+    storages = [it.untyped_storage() for it in tensors if it.layout == torch.strided]
+    return [(storage.data_ptr(), storage.nbytes()) for storage in storages]

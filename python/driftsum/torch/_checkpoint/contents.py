@@ -40,7 +40,7 @@ from torch.utils._pytree import (
 )
 
 import driftsum
-from driftsum.torch._backend.channel import as_bytes
+from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._checkpoint.folder import Folder, reader_of
 from driftsum.torch._state.carried import (
     Buffers,

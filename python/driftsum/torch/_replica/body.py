@@ -13,9 +13,9 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from driftsum.torch._backend.context import Context
-from driftsum.torch._backend.group import ProcessGroup
 from driftsum.torch._backend.hook import average_hook
 from driftsum.torch._backend.policy import Phase
+from driftsum.torch._backend.tolerant import TolerantGroup
 from driftsum.torch._replica import layout
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.gradient_checks import Clearing, CountedCalls, Replays
@@ -42,7 +42,7 @@ class Body:
     ) -> None:
         self._context, self._attempts, self._initial = context, attempts, initial
         self._model, self._optimizer, self._state = model, optimizer, state
-        self._peers = ProcessGroup(context, peers, "replica's peers")
+        self._peers = TolerantGroup(context, peers, "replica's peers")
         self._bucket_bytes = bucket_bytes
         size = context.comm.replica_size or 1
         self._shares_buffers = self._take_over_ddp(size)

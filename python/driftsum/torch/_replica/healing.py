@@ -6,7 +6,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from driftsum.torch._backend.channel import as_bytes
+from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write

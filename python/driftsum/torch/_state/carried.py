@@ -15,7 +15,7 @@ from torch.optim import Optimizer
 from torch.utils._pytree import tree_map_only
 
 import driftsum
-from driftsum.torch._backend.channel import as_bytes
+from driftsum.torch._backend.memory import as_bytes
 
 _MAX_DIMENSIONS = 8
 # What NumPy's numbers and arrays are pickled with. A schedule that calls `np.cos` leaves those in

@@ -12,7 +12,7 @@ from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
 import driftsum
-from driftsum.torch._backend.channel import as_bytes
+from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._state.carried import Stateful, local
 
 Facts = dict[str, str]

@@ -1,0 +1,144 @@
+"""An operation has no thread of its own: the caller's and a fixed few do all the work."""
+
+import os
+import queue
+import signal
+import subprocess
+import sys
+import threading
+
+import pytest
+from harness import HANG_SECONDS, MEMORY, until
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+from torch_jobs import started  # noqa: E402
+
+import driftsum  # noqa: E402
+
+
+@pytest.fixture
+def job(launch):
+    return started(launch, [[0], [1]], replica_size=None)
+
+
+def strided(value):
+    """Its result needs a copy that the backend makes."""
+    return torch.full((3, 4), float(value)).t()
+
+
+def total(value):
+    dist.all_reduce(tensor := strided(value))
+    return tensor.unique().item()
+
+
+def test_eighty_buckets_take_as_many_threads_as_one_and_their_callbacks_run_in_order(job):
+    def begin(count):
+        def note(index):
+            return lambda _: MEMORY.ran.append((index, threading.get_ident()))
+
+        MEMORY.ran = []
+        works = [dist.all_reduce(strided(1), async_op=True) for _ in range(count)]
+        MEMORY.futures = [work.get_future().then(note(at)) for at, work in enumerate(works)]
+
+    def finish(_):
+        torch.futures.wait_all(MEMORY.futures)
+        order, threads = zip(*MEMORY.ran, strict=True)
+        assert list(order) == list(range(len(MEMORY.futures))) and len(set(threads)) == 1
+        return len(os.listdir("/proc/self/task"))
+
+    def threads_for(count):
+        job[0].run(lambda _: begin(count))
+        assert job[1].run(lambda _: {total(1) for _ in range(count)}) == {2}
+        return job[0].run(finish)
+
+    assert threads_for(1) == threads_for(80)
+
+
+def test_a_callback_may_wait_for_a_future_whose_callbacks_come_after_it(job):
+    def begin(_):
+        first, second = (dist.all_reduce(strided(it), async_op=True).get_future() for it in (1, 2))
+        second = second.then(lambda done: done.value()[0].unique().item())
+        MEMORY.future = first.then(lambda _: second.wait())
+
+    job[0].run(begin)
+    assert job[1].run(lambda _: [total(10), total(20)]) == [11, 22]
+    assert job[0].run(lambda _: MEMORY.future.wait()) == 22
+
+
+def test_a_handles_callback_may_make_a_synchronous_call_but_wait_for_no_future(job):
+    def callback(_):
+        MEMORY.seen.put(total(1))
+        (work := dist.barrier(async_op=True)).get_future()
+        try:
+            work.wait()
+        except driftsum.ConfigError as error:
+            MEMORY.seen.put(str(error))
+
+    def begin(_):
+        MEMORY.seen = queue.SimpleQueue()
+        MEMORY.comm.barrier_async().add_done_callback(callback)
+
+    job[0].run(begin)
+    assert job[1].run(lambda _: (MEMORY.comm.barrier(), total(10))[1]) == 11
+    result, refusal = job[0].run(lambda _: [MEMORY.seen.get(timeout=HANG_SECONDS) for _ in "ab"])
+    assert result == 11 and "can't wait" in refusal
+    job[1].run(lambda _: dist.barrier())
+
+
+def in_the_next_wait(handler):
+    """Runs a signal's handler once this rank's main thread waits inside the library."""
+    main, ledger = threading.get_ident(), driftsum.torch._backend.registration.context().ledger
+
+    def send():
+        until(lambda: ledger.unfinished and sys._current_frames()[main].f_code.co_name == "_block")
+        signal.pthread_kill(main, signal.SIGUSR1)
+
+    signal.signal(signal.SIGUSR1, lambda *_: handler())
+    threading.Thread(target=send, daemon=True).start()
+
+
+def test_an_operation_goes_on_after_ctrl_c(job):
+    def press():
+        raise KeyboardInterrupt
+
+    def begin(_):
+        in_the_next_wait(press)
+        MEMORY.first = strided(1)
+        with pytest.raises(KeyboardInterrupt):
+            dist.all_reduce(MEMORY.first)
+
+    job[0].run(begin)
+    job[1].start(lambda _: [total(10), total(20)])
+    assert job[0].run(lambda _: (total(2), MEMORY.first.unique().item())) == (22, 11)
+
+
+def test_a_signals_handler_may_make_a_call_inside_the_wait_for_another(job):
+    def run(_):
+        totals = []
+        in_the_next_wait(lambda: (dist.send(torch.ones(1), 1), totals.append(total(2))))
+        return [total(1), *totals]
+
+    job[1].start(lambda _: (dist.recv(torch.ones(1), 0), total(10), total(20)))
+    assert job[0].run(run) == [11, 22]
+
+
+def test_the_callers_modes_change_no_result(job):
+    def run(_):
+        tensors = [strided(1).half(), strided(2).half()]
+        sparse, parts = torch.ones(2).to_sparse(), [strided(0).half() for _ in range(2)]
+        with torch.autocast("cpu"), torch.device("meta"), torch.inference_mode():
+            dist.group.WORLD.allreduce_coalesced(tensors).wait()
+            dist.all_reduce(sparse)
+            future = dist.all_gather(parts, tensors[1], async_op=True).get_future()
+        future.wait()
+        return [it.unique().item() for it in (*tensors, sparse.to_dense(), *parts)]
+
+    assert job.run(run) == [[2, 4, 2, 4, 4]] * 2
+
+
+def test_the_backend_imports_none_of_pytorchs_slow_parts():
+    program = "import sys, driftsum.torch; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert not {"torch._dynamo", "torch.distributed.tensor", "torch.distributed.fsdp"} & {*modules}
