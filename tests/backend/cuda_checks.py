@@ -171,15 +171,17 @@ def temporaries():
 
 def completes_after_a_timeout():
     """The timeout moves the call's shared buffer to other pages than those that were pinned."""
-    side, channel = dist.new_group(), group_or_default(dist.new_group())._channel
+    side, group, tensor = dist.new_group(), dist.new_group(), data(RANK, 1 << 16)
+    # The pool keeps only buffers of a size that has come twice.
+    dist.all_reduce(data(RANK, 1 << 16))
     if RANK == 0:
-        wait = channel.all_reduce(tensor := data(RANK, 1 << 16), "sum")
-        channel.timeout_s = 0.01
+        torch.cuda.synchronize()
+        group.set_timeout(timedelta(seconds=0.2))
         with pytest.raises(driftsum.Timeout):
-            wait()
-        channel.timeout_s = None
+            (work := dist.all_reduce(tensor, group=group, async_op=True)).wait()
+        group.set_timeout(timedelta(minutes=2))
     dist.barrier(side)
-    wait() if RANK == 0 else channel.all_reduce(tensor := data(RANK, 1 << 16), "sum")()
+    work.wait() if RANK == 0 else dist.all_reduce(tensor, group=group)
     same(tensor, stacked(1 << 16).sum(0))
     dist.all_reduce(tensor := data(RANK + 1, 1 << 16))
     same(tensor, stacked(1 << 16, ranks=range(1, WORLD + 1)).sum(0))

@@ -27,8 +27,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import (  # noqa: E402
 from torch.distributed.optim import ZeroRedundancyOptimizer  # noqa: E402
 
 import driftsum.torch  # noqa: E402
-from driftsum.torch._backend import collectives as _collectives  # noqa: E402
-from driftsum.torch._backend import line as _line  # noqa: E402
+from driftsum.torch._backend import task as _task  # noqa: E402
 
 
 @pytest.fixture
@@ -39,25 +38,18 @@ def job(launch):
 
 def chained(callback):
     """A future whose operation can't end before the callback is in place, and so run it here."""
-    is_chained, unpack = threading.Event(), _collectives._unpack
-
-    def later(*arguments):
-        assert is_chained.wait(HANG_SECONDS)
-        unpack(*arguments)
-
-    with mock.patch.object(_collectives, "_unpack", later):
+    with mock.patch.object(_task.Task, "watch", autospec=True) as watch:
         work = dist.all_reduce(torch.ones(1), async_op=True)
         future = work.get_future().then(callback)
-        is_chained.set()
-        work.wait()
+    _task.Task.watch(*watch.call_args.args)
+    work.wait()
     return future
 
 
-@pytest.mark.parametrize("where", ["the same group", "another group", "too slow"])
+@pytest.mark.parametrize("where", ["the same group", "another group"])
 def test_a_callback_that_is_late_on_one_rank_is_never_summed_with_a_later_call(job, where):
     def run(_):
         group = dist.new_group() if where == "another group" else None
-        _line.CALLBACKS_S = 0 if where == "too slow" else HANG_SECONDS
         early, late, may_call = torch.ones(1), torch.full((1,), 100.0), threading.Event()
 
         def call(_):
@@ -65,8 +57,7 @@ def test_a_callback_that_is_late_on_one_rank_is_never_summed_with_a_later_call(j
             dist.all_reduce(early, group=group)
 
         future = chained(call)
-        # Where no sum comes about, both ranks wait for this long.
-        limit = timedelta(seconds=1 if where == "the same group" else HANG_SECONDS / 4)
+        limit = timedelta(seconds=HANG_SECONDS / 4)
         (group or dist.group.WORLD).set_timeout(limit)
         with contextlib.suppress(RuntimeError):
             if dist.get_rank() == 1:
@@ -205,7 +196,7 @@ def test_a_replacement_names_its_callbacks_as_the_survivors_do(launch):
 
 def test_a_callback_may_wait_for_a_later_operation(job):
     def run(_):
-        _line.CALLBACKS_S, later = 1, queue.SimpleQueue()
+        later = queue.SimpleQueue()
         future = chained(lambda _: later.get().get_future().wait()[0].item())
         later.put(dist.all_reduce(torch.ones(1), async_op=True))
         return future.wait()

@@ -42,7 +42,7 @@ def backward(model):
     model.zero_grad()
     with mock.patch.object(Channel, "_call", autospec=True, side_effect=Channel._call) as call:
         model(torch.full((1, 256), 2.0 * dist.get_rank())).sum().backward()
-    inputs = [it.args[2] for it in call.call_args_list if it.args[2] is not None]
+    inputs = [it.args[3] for it in call.call_args_list]
     assert {is_shared(tensor) for tensor in inputs if tensor.numel() > 256} == {True}
     (gradient,) = (parameter.grad for parameter in model.parameters())
     gradient = gradient.to_local() if hasattr(gradient, "to_local") else gradient
@@ -54,6 +54,8 @@ def layer():
 
 
 def plain():
+    from torch.distributed.fsdp import fully_shard
+
     dist.init_process_group("driftsum")
     cpu = torch.device("cpu")
     backend = dist.group.WORLD._get_backend(cpu)
@@ -73,6 +75,11 @@ def plain():
         backward(ddp)
     borrowing()
 
+    # The backend learns of FSDP2 from its first backward.
+    sharded = fully_shard(layer())
+    sharded(torch.ones(1, 256)).sum().backward()
+    backward(sharded)
+
 
 def borrowing():
     """A result for separate tensors goes straight to them, and they stay the caller's own."""
@@ -84,7 +91,7 @@ def borrowing():
         dist.all_gather(parts, mine)
         dist.all_reduce(mine[:, ::2])
         dist.all_reduce(mine[0])
-    assert [it.args[1].is_meta for it in call.call_args_list] == [True, True, False]
+    assert [it.args[2] is None for it in call.call_args_list] == [True, True, False]
     assert parts[0].eq(1).all() and parts[1].add_(1).eq(3).all()
     assert mine[1].tolist() == [3, dist.get_rank() + 1] * 3 and mine[0].tolist() == [6, 3] * 3
 

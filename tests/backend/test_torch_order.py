@@ -17,6 +17,7 @@ from harness import HANG_SECONDS, MEMORY, until
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
+from test_torch_callbacks import chained  # noqa: E402
 from test_torch_faults import start  # noqa: E402
 from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook  # noqa: E402
 
@@ -24,7 +25,6 @@ import driftsum  # noqa: E402
 import driftsum.torch  # noqa: E402
 from driftsum.torch._backend import collectives as _collectives  # noqa: E402
 from driftsum.torch._backend import staging as _staging  # noqa: E402
-from driftsum.torch._backend import task as _task  # noqa: E402
 from driftsum.torch._backend.group import ProcessGroup  # noqa: E402
 from driftsum.torch._backend.registration import group_or_default  # noqa: E402
 
@@ -74,7 +74,7 @@ def sum_of(value):
 
 
 def bad_scatter():
-    """It fails on the operation's own thread, before any call."""
+    """It fails before any call, and its `Work` has the error."""
     return dist.scatter(torch.ones(2), [torch.ones(3)] * 2, dist.get_rank(), async_op=True)
 
 
@@ -99,7 +99,8 @@ def test_no_call_follows_an_operation_that_failed_before_making_its_own(job):
 
 def test_no_message_follows_a_dropped_one_that_failed(job):
     def fail(_):
-        group_or_default(None).send([torch.ones(2), torch.ones(2).int()], 1, 0).ended.result()
+        mixed = [torch.ones(2), torch.ones(2).int()]
+        group_or_default(None).send(mixed, 1, 0).get_future_result().wait()
         time.sleep(0.5)  # Time to forget the failure.
         gc.collect()
         with pytest.raises(driftsum.ConfigError, match="may no longer match"), impatient():
@@ -312,20 +313,21 @@ def test_an_output_that_is_freed_after_a_timeout_is_never_written(job):
 
 def test_an_operation_that_is_given_up_as_it_times_out_does_not_stay_bound(job):
     def run(_):
-        is_paused, has_ended, is_told = (threading.Event() for _ in range(3))
-        announce = _task.Task._announce
+        is_timing_out, is_given_up = threading.Event(), threading.Event()
 
-        def the_timeout_first(task, outcome, error):
-            is_timeout = isinstance(error, driftsum.Timeout)
-            (is_paused if is_timeout else has_ended).set()
-            assert (has_ended if is_timeout else is_told).wait(HANG_SECONDS)
-            announce(task, outcome, error)
-            is_told.set()
+        def hold_the_timeout_up(_):
+            is_timing_out.set()
+            assert is_given_up.wait(HANG_SECONDS)
 
-        with impatient(), mock.patch.object(_task.Task, "_announce", the_timeout_first):
+        with impatient():
             work = group_or_default(None).allreduce(torch.ones(1))
-            assert is_paused.wait(HANG_SECONDS)
+            future = work.get_future()
+            work._task.observe(hold_the_timeout_up)
+            assert is_timing_out.wait(HANG_SECONDS)
             work._task.give_up()
+            is_given_up.set()
+            with pytest.raises(RuntimeError, match="given up"):
+                future.wait()
             with pytest.raises(driftsum.Closed, match="given up"):
                 work.wait()
 
@@ -411,7 +413,7 @@ def test_a_dropped_works_error_comes_from_another_groups_wait_or_from_the_end(jo
 def test_a_program_that_just_ends_shows_a_timeout_that_nobody_heard_of(capfd, launch):
     def run(_):
         with impatient():
-            until(group_or_default(None).allreduce(torch.ones(1))._task.outcome.done)
+            group_or_default(None).allreduce(torch.ones(1)).get_future_result().wait()
 
     start(job := launch([[0], [1]], init=False, patience=1), range(2), "cpu")
     job[0].run(run)
@@ -462,26 +464,11 @@ def test_a_callback_may_make_a_call_unless_later_ones_were_started(job, where):
             dist.all_reduce(tensor := torch.ones(1), group=group)
             return tensor.item()
 
-        def chained():
-            """Its operation can't end before the callback is in place, which would run it here."""
-            is_chained, unpack = threading.Event(), _collectives._unpack
-
-            def later(*arguments):
-                assert is_chained.wait(HANG_SECONDS)
-                unpack(*arguments)
-
-            with mock.patch.object(_collectives, "_unpack", later):
-                work = dist.all_reduce(torch.ones(1), async_op=True)
-                future = work.get_future().then(call)
-                is_chained.set()
-                work.wait()
-            return future
-
-        future = chained()
+        future = chained(call)
         may_call.set()
         assert future.wait() == 2
         may_call.clear()
-        future = chained()
+        future = chained(call)
         dist.all_reduce(torch.ones(1), group=group)
         may_call.set()
         with pytest.raises(RuntimeError, match="callback made a call after later ones"):
