@@ -166,7 +166,8 @@ def run_in_lab(args: argparse.Namespace, names: list[str]) -> None:
         lab = [str(Path(sys.executable).with_name("driftsum")), "lab", str(scenario)]
         rank = [sys.executable, __file__, *names, f"--rank-into={folder}", "--sizes"]
         command = [*lab, "--", *rank, *map(str, args.sizes)]
-        done = subprocess.run(command, capture_output=True, text=True)
+        environment = {"DRIFTSUM_COMPRESS": "off", **os.environ}
+        done = subprocess.run(command, capture_output=True, text=True, env=environment)
         if done.returncode:
             sys.exit(done.stdout + done.stderr)
         ranks = [json.loads(file.read_text()) for file in Path(folder).glob("*.json")]
