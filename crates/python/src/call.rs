@@ -1,7 +1,6 @@
 //! Calls, and the handles of those that are under way.
 
 use std::cell::Cell;
-use std::thread;
 use std::time::Duration;
 
 use driftsum::{
@@ -25,6 +24,8 @@ pub type Wrap = Option<Py<PyAny>>;
 
 thread_local! {
     static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+    /// Set inside [`Handle::watch`], so a callback that finds it set is being run on the spot.
+    static IS_WATCHING: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whether this is the thread that runs the callbacks of handles, and so can't wait for one of those.
@@ -137,10 +138,6 @@ impl Handle {
         waited(py, &self.1, wait)
     }
 
-    fn set_awaited(&self, py: Python<'_>, is_awaited: bool) {
-        py.detach(|| self.0.set_awaited(is_awaited));
-    }
-
     fn set_timeout(&self, seconds: Option<f64>) {
         self.0.set_timeout(seconds.map(duration));
     }
@@ -156,16 +153,33 @@ impl Handle {
     }
 
     fn add_done_callback(&self, py: Python<'_>, callback: Py<PyAny>) {
-        let caller = thread::current().id();
-        let run = move |py: Python<'_>| {
-            if thread::current().id() != caller {
+        if !self.watch(py, callback.clone_ref(py)) {
+            run_callback(py, &callback);
+        }
+    }
+
+    /// Leaves `callback` to the background thread. If the call is done already, it returns false instead.
+    fn watch(&self, py: Python<'_>, callback: Py<PyAny>) -> bool {
+        let callback = Owner::new(callback);
+        let run = move |_| {
+            if !IS_WATCHING.replace(false) {
                 IS_BACKGROUND.set(true);
-            }
-            release_dropped(py);
-            if let Err(error) = callback.call0(py) {
-                error.write_unraisable(py, Some(callback.bind(py)));
+                Python::try_attach(|py| run_callback(py, &callback.into_inner()));
             }
         };
-        py.detach(|| self.0.on_done(|_| _ = Python::try_attach(run)));
+        let is_pending = py.detach(|| {
+            IS_WATCHING.set(true);
+            self.0.on_done(run);
+            IS_WATCHING.replace(false)
+        });
+        release_dropped(py);
+        is_pending
+    }
+}
+
+fn run_callback(py: Python<'_>, callback: &Py<PyAny>) {
+    release_dropped(py);
+    if let Err(error) = callback.call0(py) {
+        error.write_unraisable(py, Some(callback.bind(py)));
     }
 }

@@ -22,6 +22,10 @@ impl Owner {
     pub fn new(object: Py<PyAny>) -> Owner {
         Owner(Some(object))
     }
+
+    pub fn into_inner(mut self) -> Py<PyAny> {
+        self.0.take().expect("only this and `drop` take it")
+    }
 }
 
 impl Drop for Owner {

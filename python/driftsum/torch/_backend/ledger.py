@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 
 import driftsum
+from driftsum import _native
 from driftsum.torch._backend import staging
 from driftsum.torch._backend.channel import Channel
 from driftsum.torch._backend.interrupts import InterruptWatch
@@ -14,6 +15,13 @@ from driftsum.torch._backend.workers import Poller, Worker
 TICK_S = 0.05
 
 
+class _Thread(threading.local):
+    is_busy = False
+    """Whether it is in the middle of an operation. Only a signal's handler can begin a wait then,
+    and that would never end, since the operation goes on only once the handler has returned.
+    """
+
+
 class Ledger:
     """Its lock guards all its lines and tasks too. Nobody blocks or copies while holding that."""
 
@@ -21,6 +29,7 @@ class Ledger:
         """`timeout_s` is the job's."""
         self.timeout_s = timeout_s
         self.lock = threading.RLock()
+        self.thread = _Thread()
         self.callbacks = Worker("driftsum-callbacks")
         self.gpu = Worker("driftsum-cuda", staging.POLL_S)
         self._ticks = Worker("driftsum-ticks", TICK_S)
@@ -51,8 +60,23 @@ class Ledger:
     def watch_all(self) -> None:
         """Precedes any wait that counts on the library's thread. It must not have the lock."""
         for task in self._unwatched.copy():
-            if self.claim(task):
-                task.watch()
+            was_busy, self.thread.is_busy = self.thread.is_busy, True
+            try:
+                if self.claim(task):
+                    task.watch()
+            except BaseException as error:
+                task.interrupt(error)
+                raise
+            finally:
+                self.thread.is_busy = was_busy
+
+    def check_may_wait(self) -> None:
+        if self.thread.is_busy:
+            text = "a signal's handler has interrupted one operation, and can't wait for another"
+            raise driftsum.ConfigError(f"{text}. Have it set a flag instead")
+        if _native.is_background():
+            text = "the callback of a driftsum.Handle can't wait for an asynchronous operation"
+            raise driftsum.ConfigError(text)
 
     def wait_until(self, condition: Callable[[], object]) -> None:
         with self.lock:
@@ -147,7 +171,7 @@ class Ledger:
 
     def _await_each(self, condition: Callable[[Task], bool]) -> None:
         self.watch_all()
-        for task in self.unfinished.copy():
+        for task in () if self.thread.is_busy else self.unfinished.copy():
             self.wait_until(functools.partial(condition, task))
 
 

@@ -44,8 +44,10 @@ class Line:
 
     def start(self, task: Task) -> None:
         """Returns at once, unless the operation is synchronous."""
-        place = places.take()
+        place, thread = places.take(), self.ledger.thread
+        was_busy = thread.is_busy
         try:
+            thread.is_busy = True
             with self.ledger.lock:
                 self._take_place(place)
                 task.number = self.latest = place[-1]
@@ -60,11 +62,15 @@ class Line:
             if task in self._unfinished and task not in self._queued:
                 task.interrupt(error)
             raise
+        finally:
+            thread.is_busy = was_busy
 
     def take_turn(self) -> None:
         """Precedes a call to the line's group that is made outside the line."""
         with self.ledger.lock:
             number = places.take()[-1]
+            if self._turn:
+                self.ledger.check_may_wait()
             self.ledger.wait_until(lambda: self._turn.error if self._turn else not self._queued)
             if refusal := self._refusal(number):
                 raise refusal

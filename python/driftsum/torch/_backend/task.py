@@ -153,7 +153,8 @@ class Task:
         if state is not PAUSED:
             return
         if self._addresses == _addresses(self._outputs):
-            self.watch()
+            self._ledger.watch_soon(self)
+            self._ledger.watch_all()
         else:
             self.end(
                 driftsum.ConfigError("an output was resized, so the result has no place to go")
@@ -163,9 +164,10 @@ class Task:
         self, limit_s: float | None = None, leave_after_s: float | None = None
     ) -> BaseException | None:
         """Gives the error for the caller, if any. After `leave_after_s` the operation goes on."""
-        if leave_after_s is None and _may_block() and self._ledger.claim(self):
-            self._is_timed = True
+        is_simple = leave_after_s is None and len(self._handles) == 1 and not self._first_error
+        if is_simple and _may_block() and self._ledger.claim(self):
             try:
+                self.start_clock()
                 self._block(self._handles[0].wait)
             except BaseException as cause:
                 self.interrupt(cause)
@@ -175,9 +177,8 @@ class Task:
         told: queue.SimpleQueue[BaseException | None] = queue.SimpleQueue()
         try:
             self.listen(told.put, limit_s, heeds_ctrl_c=not _is_main_thread())
-            if told.empty() and _native.is_background():
-                text = "the callback of a driftsum.Handle can't wait for an asynchronous operation"
-                raise driftsum.ConfigError(text)
+            if told.empty():
+                self._ledger.check_may_wait()
             error = told.get(timeout=leave_after_s)
         except BaseException as cause:
             self._dismiss(told.put, cause)
@@ -308,7 +309,7 @@ class Task:
         """Waits inside the library, with a function whose last argument is a timeout."""
         outcome: list[Report] | Exception
         try:
-            self.state = BLOCKING
+            self.state, self._ledger.thread.is_busy = BLOCKING, False
             outcome = [Report(*wait(*arguments, self.timeout_s))]
         except BaseException as error:
             if handle := getattr(error, "handle", None):
@@ -350,8 +351,9 @@ class Task:
 
     def watch(self) -> None:
         """Leaves the rest to the library's thread."""
-        if handles := self._handles:
-            handles[-1].add_done_callback(functools.partial(self._collect, handles))
+        handles = self._handles
+        if handles and not handles[-1].watch(functools.partial(self._collect, handles)):
+            return self._collect(handles)
         with self._ledger.lock:
             self._set_clock()
 
