@@ -105,7 +105,6 @@ def shard(model: nn.Module, parallelism: str, replicas: int) -> None:
         parallelize_module(layer, mesh["tp"], {"0": ColwiseParallel(), "2": RowwiseParallel()})
     for module in (*model.children(), model):
         fully_shard(module, mesh=mesh["replicate", "shard"] if replicas > 1 else mesh["shard"])
-        module.set_allocate_memory_from_process_group_for_comm(True)
 
 
 def rail_groups() -> list[dist.ProcessGroup]:

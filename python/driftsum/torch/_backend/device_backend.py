@@ -14,14 +14,13 @@ from torch._C._distributed_c10d import Backend, DebugLevel, Store, get_debug_lev
 
 from driftsum.torch._backend import callers
 from driftsum.torch._backend.group import NAME, ProcessGroup
-from driftsum.torch._backend.memory import FsdpOffer
 from driftsum.torch._backend.recorder import recorder
 from driftsum.torch._backend.work import uncompiled
 
 _FORWARDED = """
     allreduce allreduce_coalesced reduce broadcast scatter barrier gather gather_single
     allgather allgather_coalesced all_gather_single all_gather_single_coalesced
-    reduce_scatter reduce_scatter_single_coalesced
+    reduce_scatter reduce_scatter_single reduce_scatter_single_coalesced
     alltoall all_to_all_single send recv recv_anysource set_timeout abort
     supports_tensor_alloc allocate_tensor _get_sequence_number_for_group
 """
@@ -54,11 +53,6 @@ class DeviceBackend(Backend):
         """`destroy_process_group` calls this. The group is freed once its operations have ended."""
         self.group.shutdown()
         self.group._context.backends.discard(self)
-
-    def reduce_scatter_single(self, output: Any, input: Any, opts: Any = None) -> Any:
-        """This is how we learn that FSDP2 may be using the group."""
-        fsdp_offer.renew()
-        return self.group.reduce_scatter([output], [[input]], opts)
 
     def allreduce_sparse(self, tensors: Any, opts: Any) -> Any:
         return self.group.allreduce(tensors, opts)
@@ -131,9 +125,6 @@ def ours(group: dist.ProcessGroup) -> list[ProcessGroup | None]:
     # TORCH_DISTRIBUTED_DEBUG=DETAIL wraps them.
     backends = [getattr(backend, "wrapped_pg", backend) for backend in backends]
     return [it.group if isinstance(it, DeviceBackend) else None for it in backends] or [None]
-
-
-fsdp_offer = FsdpOffer(lambda group: isinstance(group, _Named | ProcessGroup))
 
 
 def _is_mixed() -> bool:

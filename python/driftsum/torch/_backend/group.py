@@ -18,7 +18,7 @@ from torch.distributed.constants import default_pg_timeout
 from torch.distributed.distributed_c10d import _world
 
 import driftsum
-from driftsum.torch._backend import callers, collectives
+from driftsum.torch._backend import callers, collectives, fsdp
 from driftsum.torch._backend.channel import Channel, Operation
 from driftsum.torch._backend.collectives import Tensors, taken
 from driftsum.torch._backend.context import Context
@@ -236,6 +236,7 @@ class ProcessGroup(dist.ProcessGroup):
         to: int | None = None,
     ) -> Work:
         self._context.check_state()
+        fsdp.notice_modules()
         task = Task(line, operation, outputs, inputs, opts)
         work, name = Work(task, results, self._context.pid), operation.__name__  # type: ignore[attr-defined]
         if _profiler_enabled():

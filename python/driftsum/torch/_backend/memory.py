@@ -1,17 +1,13 @@
 """Tensors in shared memory, which the agent reads where they are, and other views of memory."""
 
-import contextlib
 import os
-import sys
 import threading
 import weakref
 from collections import Counter, defaultdict
-from collections.abc import Callable
 
 import numpy as np
 import numpy.typing as npt
 import torch
-import torch.distributed as dist
 
 import driftsum
 from driftsum import _arrays, _native
@@ -110,26 +106,3 @@ def offer_to_ddp() -> None:
     """Has DDP allocate from its group. The switch is process-wide, so only without GPUs."""
     if not torch.cuda.device_count():
         os.environ.setdefault("DDP_DISABLE_COMM_MEM", "0")
-
-
-class FsdpOffer:
-    """Has FSDP2 take its CPU buffers from those of its groups that are ours."""
-
-    def __init__(self, is_ours: Callable[[dist.ProcessGroup], bool]) -> None:
-        self._is_ours, self._modules_seen = is_ours, 0
-
-    def renew(self) -> None:
-        """Costs next to nothing, unless the process has sharded modules since the last time."""
-        registry = sys.modules.get("torch.distributed._composable_state")
-        states = getattr(registry, "_module_state_mapping", {})
-        if len(states) == self._modules_seen:
-            return
-        self._modules_seen = len(states)
-        for state in list(states.values()):
-            # PyTorch 2.11 has one group of parameters for each module.
-            several = getattr(state(), "_fsdp_param_groups", None)
-            for it in several or filter(None, [getattr(state(), "_fsdp_param_group", None)]):
-                # It refuses if it has custom collectives, or if it shards nothing.
-                with contextlib.suppress(AssertionError):
-                    if it.device.type == "cpu" and self._is_ours(it._reduce_scatter_process_group):
-                        it.set_allocate_memory_from_process_group(True)

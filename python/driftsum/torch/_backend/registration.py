@@ -9,7 +9,7 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.distributed_c10d import _get_default_group, _get_default_store
 
 import driftsum
-from driftsum.torch._backend import callers, inside, overlap, stores
+from driftsum.torch._backend import callers, inside, stores
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.device_backend import for_pytorch, ours
 from driftsum.torch._backend.group import NAME, ProcessGroup, chosen, is_generated
@@ -68,7 +68,6 @@ def group_or_default(group: dist.ProcessGroup | None) -> ProcessGroup:
 
 
 def _create(options: Any, _: object) -> Backend | dist.ProcessGroup:
-    overlap.install()
     ranks = options.global_ranks_in_group or None
     context = _job_of_default_group(options) if _is_in_it(options) else _job_of_its_own(options)
     comm, members = context.comm, (context is _context and ranks) or None

@@ -18,7 +18,8 @@ from torch import nn
 import driftsum
 from driftsum.torch._backend import inside
 from driftsum.torch._backend.context import Context
-from driftsum.torch._backend.device_backend import fsdp_offer, ours
+from driftsum.torch._backend.device_backend import ours
+from driftsum.torch._backend.fsdp import notice_modules
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.registration import context
 from driftsum.torch._checkpoint.contents import Contents
@@ -122,7 +123,7 @@ class Replica:
         agree = None
         if self.group and size > 1 and None in ours(self.group):
             agree = functools.partial(inside.minimum, self.group)
-        fsdp_offer.renew()
+        notice_modules()
         if policy.may_lose_replicas and not is_apart:
             sharded.average_over_present(policy)
 
