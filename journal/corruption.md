@@ -45,7 +45,7 @@ loopback, where processors are the only limit.
 | 280 MB | 110 to 122 ms | 128 to 139 ms | 1.22 times |
 | 280 MB, shared | 79 to 82 ms | 123 to 124 ms | 1.53 times |
 
-So a shared array has lost most of its lead over an ordinary one. That is the first thing for the data path's redesign to win back.
+So a shared array has lost most of its lead over an ordinary one. [One pass](one-pass.md) has since put every CRC into the loop that adds or copies its bytes.
 
 The rest of this section has ranges of three alternating runs, on a busy 32-core EPYC with AVX-512, with the development profile (`opt-level = 2`). They show sizes, and not small differences.
 
