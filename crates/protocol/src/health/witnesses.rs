@@ -29,7 +29,7 @@ const SCHEDULING_S: f32 = 2e-3;
 /// A NIC is at fault if it loses this many packets in a thousand, and this many times as many as its siblings. Loss on
 /// all of them is congestion.
 const LEAST_LOSS_PER_MILLE: u8 = 10;
-const UNUSUAL_LOSS: f32 = 4.0;
+const UNUSUAL_LOSS: f32 = 8.0;
 /// The share of the bytes sent to a neighbour that is remembered from one window to the next.
 const MEMORY: f32 = 0.95;
 /// A neighbour has a vote if it has lately been sent at least this share of what the second busiest has.

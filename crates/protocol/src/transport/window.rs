@@ -56,6 +56,20 @@ pub(super) fn budget(queue: Queue, rails: usize, rates: Rates, base_rtt: Duratio
     of_remaining.max(keeps_busy).max(covers_jitter).min(rates.queue_bytes(base_rtt) as f32)
 }
 
+/// The part of that which may wait in this host's own NIC: no more than covers a late wake-up.
+pub(super) fn nic_budget(queue: Queue, rails: usize, rates: Rates, base_rtt: Duration) -> f32 {
+    let time = tuning::OWN_QUEUE_TIME + base_rtt.mul_f32(tuning::OWN_QUEUE_RTTS);
+    let keeps_busy = (tuning::FEW_FRAMES - 0.5) * queue.frame_bytes as f32;
+    budget(queue, rails, rates, base_rtt).min(time.as_secs_f32() * rates.nic).max(keeps_busy)
+}
+
+/// The bandwidth-delay product with headroom, if a frame that made so many bytes in flight took `rtt`.
+pub(super) fn path_bytes(bytes_in_flight: u64, rtt: Duration, base_rtt: Duration) -> u64 {
+    // By Little's law, the rate is bytes_in_flight / rtt.
+    let on_path = base_rtt.div_duration_f32(rtt).min(1.0);
+    (tuning::RTT_HEADROOM * on_path * bytes_in_flight as f32) as u64
+}
+
 /// One lane's window.
 pub(super) struct Window {
     /// The bandwidth-delay product, with headroom: the first term of the formula above.
@@ -87,9 +101,7 @@ impl Window {
 
     /// A frame was acknowledged `rtt` after it had brought the bytes in flight to `bytes_in_flight`.
     pub fn handle_ack(&mut self, bytes_in_flight: u64, rtt: Duration, base_rtt: Duration) {
-        // By Little's law, the rate is bytes_in_flight / rtt.
-        let on_path = base_rtt.div_duration_f32(rtt).min(1.0);
-        self.path_bytes = (tuning::RTT_HEADROOM * on_path * bytes_in_flight as f32) as u64;
+        self.path_bytes = path_bytes(bytes_in_flight, rtt, base_rtt);
     }
 }
 

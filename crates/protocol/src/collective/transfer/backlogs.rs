@@ -4,6 +4,8 @@
 //! by receivers: a host's outward backlog is its row's sum, and its inward backlog is its column's. Every packet
 //! carries the sender's two sums, and the one entry that the receiver needs for its own.
 
+use std::collections::BTreeMap;
+
 use super::Context;
 use super::rule::{self, Standing};
 use crate::collective::GroupView;
@@ -28,8 +30,10 @@ pub(crate) struct Backlogs {
     heard: Vec<Load>,
     /// The bytes that peers have queued for this host.
     pub inward: u64,
-    /// The bytes of results that this host still lacks. Few of them are in any queue yet, and row peers lack as many.
+    /// The bytes of results that this host still lacks. Few of them are in any queue yet.
     pub lacking: u64,
+    /// For each row peer, the part of that in the groups that the two don't share. Empty while there is only one group.
+    pub apart: BTreeMap<Host, u64>,
     /// What has lately waited to cross between this host and the other rows, in KiB.
     pub across_kib: u32,
     random: u64,
@@ -37,11 +41,29 @@ pub(crate) struct Backlogs {
 
 impl Backlogs {
     pub fn new(seed: u64) -> Backlogs {
-        Backlogs { heard: Vec::new(), inward: 0, lacking: 0, across_kib: 0, random: seed }
+        Backlogs {
+            heard: Vec::new(),
+            inward: 0,
+            lacking: 0,
+            apart: BTreeMap::new(),
+            across_kib: 0,
+            random: seed,
+        }
     }
 
     pub fn heard(&self, host: Host) -> Load {
         self.heard.get(host as usize).copied().unwrap_or_default()
+    }
+
+    pub fn apart_from(&self, host: Host) -> u64 {
+        self.apart.get(&host).copied().unwrap_or(0)
+    }
+
+    /// The results that a row peer lacks. In the groups that the two share it is taken to lack as many as this host: its
+    /// own count would leave out the steps that its late ranks have yet to call.
+    pub fn lacking_at(&self, host: Host) -> u64 {
+        let shared = self.lacking.saturating_sub(self.apart_from(host));
+        shared + (u64::from(self.heard(host).apart_kib) << 10)
     }
 
     pub fn handle_load(&mut self, from: Host, load: Load) {
@@ -70,6 +92,11 @@ impl Backlogs {
         &mut self.heard[host as usize]
     }
 
+    /// A random number from 0 to 1.
+    pub(super) fn draw_fraction(&mut self) -> f32 {
+        self.draw() as f32 / u32::MAX as f32
+    }
+
     /// Knuth's linear congruential generator: choices need only differ between hosts, and replay in the simulator.
     fn draw(&mut self) -> u32 {
         self.random =
@@ -92,13 +119,12 @@ impl<M: Memory> Context<'_, M> {
         Standing { backlog: bytes as f32, speed: self.transport.speed() }
     }
 
-    /// Of a few random row peers in `among` with good paths, the column that would finish `more` bytes first, and how
+    /// Of a few random row peers in `among` with good paths, the column that would have sent `more` bytes first, and how
     /// it stands without them.
     pub(super) fn idlest(
         &mut self,
         group_view: &GroupView,
         among: Set,
-        way: Way,
         more: u64,
     ) -> Option<(u32, Standing)> {
         let mut among = among.and(!self.troubled(group_view));
@@ -106,7 +132,7 @@ impl<M: Memory> Context<'_, M> {
             let column =
                 among.iter().nth(self.backlogs.draw().checked_rem(among.len())? as usize)?;
             among.remove(column);
-            Some((column, self.standing(group_view.host_in(column), way)))
+            Some((column, self.standing(group_view.host_in(column), Way::Out)))
         });
         candidates.min_by(|a, b| a.1.with(more).finish().total_cmp(&b.1.with(more).finish()))
     }

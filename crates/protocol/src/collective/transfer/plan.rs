@@ -209,6 +209,22 @@ impl Plan {
         Route { input, offset: route.offset.map(|offset| offset + skipped), ..*route }
     }
 
+    /// How far into the step a slice lies, in bytes, if all routes advance together. A round of an all-reduce's slices,
+    /// one for each of so many `owners`, shares a place.
+    pub fn place(&self, slice: u32, owners: u32) -> u64 {
+        let nth = slice - self.first_of_route(slice);
+        let slices = match self.routes.len() as u64 - 1 {
+            0 => (nth - nth % owners).into(),
+            beside_the_barrier => u64::from(nth) * beside_the_barrier,
+        };
+        slices.saturating_mul(self.slice_bytes)
+    }
+
+    /// About as many bytes as all of its routes have.
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.slices) * self.slice_bytes
+    }
+
     pub fn route_of(&self, slice: u32) -> &Route {
         &self.find(slice).1
     }
