@@ -66,6 +66,12 @@ def test_streams(gpu, checks):
     run_on_hosts([2, 1, 1], "python", "tests/backend/cuda_checks.py", "cuda", *checks.split())
 
 
+def test_the_staged_path_gives_right_results_on_an_imitated_gpu():
+    checks = """reductions exact_bits awkward_tensors many_in_flight derived_collectives exchanges
+        groups unsorted_group reuses_pinned_memory"""
+    run_on_hosts([2, 1, 1], "python", "tests/backend/imitated_gpu.py", "cpu", *checks.split())
+
+
 def test_an_init_method_names_the_seed(tmp_path):
     program = """if True:
         import os, torch, torch.distributed as dist, driftsum.torch

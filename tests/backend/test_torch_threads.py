@@ -1,11 +1,16 @@
 """An operation has no thread of its own: the caller's and a fixed few do all the work."""
 
+import contextlib
 import os
 import queue
+import random
 import signal
 import subprocess
 import sys
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import pytest
 from harness import HANG_SECONDS, MEMORY, until
@@ -122,6 +127,74 @@ def test_a_signals_handler_may_make_a_call_inside_the_wait_for_another(job):
 
     job[1].start(lambda _: (dist.recv(torch.ones(1), 0), total(10), total(20)))
     assert job[0].run(run) == [11, 22]
+
+
+def test_a_signals_handler_never_waits_for_the_operation_that_it_has_interrupted(job):
+    def handler(*_):
+        with pytest.raises(driftsum.ConfigError, match="signal's handler"):
+            dist.barrier()
+        dist.destroy_process_group()
+
+    def run(_):
+        def pack(tensors):
+            signal.raise_signal(signal.SIGUSR1)
+            return tensors[0]
+
+        signal.signal(signal.SIGUSR1, handler)
+        driftsum.torch._backend.collectives._pack = pack
+        with pytest.raises(driftsum.Closed):
+            dist.all_reduce(torch.ones(1))
+
+    job[0].run(run)
+
+
+def test_every_sum_is_right_however_each_rank_waits_for_it(launch):
+    """The ranks dawdle for about as long as their timeout, so results race with timeouts."""
+
+    def patiently(wait):
+        while True:
+            try:
+                return wait()
+            except RuntimeError as error:
+                assert isinstance(error, driftsum.Timeout) or "Timeout" in str(error)
+
+    def at_once(tensor):
+        try:
+            dist.all_reduce(tensor)
+        except driftsum.Timeout as error:
+            patiently(error.handle.wait)
+
+    def run(_):
+        draw, elsewhere = random.Random(dist.get_rank()), ThreadPoolExecutor(1)
+        waits = [
+            lambda work: work.wait(),
+            lambda work: work.wait(timedelta(milliseconds=1)),
+            lambda work: work.get_future().wait(),
+            lambda work: work.is_completed() or work.wait(),
+            lambda work: elsewhere.submit(work.wait).result(),
+        ]
+        dist.group.WORLD.set_timeout(timedelta(milliseconds=20))
+        unchecked = []
+        for step in range(1500):
+            time.sleep(draw.uniform(0, 0.2) if draw.random() < 0.02 else 0)
+            tensor = strided(step) if draw.random() < 0.5 else torch.full((12,), float(step))
+            unchecked.append((step, tensor))
+            way = draw.randrange(-3, len(waits) + 1) if step % 100 < 99 else 0
+            if way == len(waits):
+                at_once(tensor)
+            else:
+                work = dist.all_reduce(tensor, async_op=True)
+                if way < 0:
+                    continue
+                with contextlib.suppress(RuntimeError):
+                    waits[way](work)
+                patiently(work.wait)
+            # Earlier results are in place too, though nobody has waited for them.
+            while unchecked:
+                at, result = unchecked.pop()
+                assert result.eq(3 * at).all()
+
+    started(launch, [[0, 1], [2]], replica_size=None, patience=HANG_SECONDS).run(run)
 
 
 def test_the_callers_modes_change_no_result(job):
