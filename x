@@ -15,9 +15,11 @@ task_demo() {
 
 ## test           every check: lints, then the Rust tests, then the Python tests
 task_test() {
-    task_lint
-    task_rust
-    task_python
+    local task failed=()
+    for task in lint rust python; do
+        ./x $task || failed+=("./x $task")
+    done
+    ((${#failed[@]} == 0)) || die "these failed: ${failed[*]}"
 }
 
 ## install        an optimised build in .venv, as `pip install .` makes it
@@ -102,7 +104,7 @@ task_lint() {
 task_rust() {
     make_venv
     step cargo build --locked --package driftsum-cli --package driftsum-testing
-    step cargo test --locked --workspace "$@"
+    step cargo test --locked --workspace --no-fail-fast "$@"
 }
 
 ## python [ARGS]  the Python tests, against the installed package; ARGS go to pytest
