@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, get_args
 import numpy as np
 
 from driftsum._errors import InvalidArgument
+from driftsum._native import address_of
 from driftsum._reference import Array, Op
 
 if TYPE_CHECKING:
@@ -77,7 +78,7 @@ def counts(name: str, array: Array, sizes: Sequence[int]) -> list[int]:
 
 
 def locate(array: Array) -> "Bytes":
-    return array.ctypes.data, array.nbytes
+    return address_of(array), array.nbytes
 
 
 def at_address(address: int, size: int, owner: object = None, *, read_only: bool = False) -> Array:

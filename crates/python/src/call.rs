@@ -1,14 +1,16 @@
 //! Calls, and the handles of those that are under way.
 
 use std::cell::Cell;
+use std::ffi::{c_char, c_int};
 use std::time::Duration;
 
 use driftsum::{
     Borrowed, Collective, DataType, Op, Origin, Rank, RawCall, Region, Report, Splits, Step,
 };
 use pyo3::exceptions::PyValueError;
+use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyCapsule, PyTuple};
 
 use crate::errors::waited;
 use crate::owner::{Owner, release_dropped};
@@ -32,6 +34,27 @@ thread_local! {
 #[pyfunction]
 pub fn is_background() -> bool {
     IS_BACKGROUND.get()
+}
+
+/// The address of an array's first byte. `array.ctypes.data` takes several times as long.
+#[pyfunction]
+pub fn address_of(array: &Bound<'_, PyAny>) -> PyResult<usize> {
+    /// The start of NumPy's `PyArrayInterface`.
+    #[repr(C)]
+    struct Interface {
+        two: c_int,
+        dimensions: c_int,
+        kind: c_char,
+        item_bytes: c_int,
+        flags: c_int,
+        shape: *const isize,
+        strides: *const isize,
+        data: *mut u8,
+    }
+    let capsule = array.getattr(intern!(array.py(), "__array_struct__"))?;
+    let interface = capsule.cast::<PyCapsule>()?.pointer_checked(None)?.cast::<Interface>();
+    // SAFETY: the array interface protocol says what this capsule points to, and the capsule keeps that alive.
+    Ok(unsafe { interface.as_ref() }.data.expose_provenance())
 }
 
 pub fn duration(seconds: f64) -> Duration {
