@@ -43,15 +43,25 @@ impl Input {
     }
 }
 
-/// Tracks the parts of a result that were copied to the caller before the step committed.
+/// How a result gets into the caller's buffer. Its CRC is known only once all of it has been read, and after an error
+/// the buffer must be as it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Delivery {
+    /// Parts are copied as they come, since the staged input can restore the buffer.
+    Undoable,
+    /// One pass after the commit. In an iteration, the buffer of a call that fails need not be as it was.
+    Provisional,
+    /// Parts are checked as they come, and the whole is copied after the commit.
+    CheckedFirst,
+}
+
+/// Tracks the parts of a result that were read before the step committed.
 #[derive(Debug, Default)]
 struct Early {
     attempt: u64,
     ranges: Vec<Range<usize>>,
-    /// What `ranges` contributed to the result's CRC as they were copied.
+    /// What `ranges` contributed to the result's CRC as they were read.
     checksum: u32,
-    /// The ranges that earlier attempts wrote to.
-    outdated: Vec<Range<usize>>,
 }
 
 #[derive(Debug)]
@@ -70,13 +80,13 @@ pub(crate) struct Buffers {
     /// `None` if the call borrows its result, and once the caller has taken its buffer back.
     output: Option<Region>,
     borrows: bool,
-    /// Whether parts of the result may be copied before the commit. That needs a staged copy of the input, from which the
-    /// caller's buffer can be restored if the step fails.
-    streams: bool,
+    delivery: Delivery,
     /// While this is held, the agent sends `Partial` notices.
     pub interest: Option<Interest>,
     pub copier: Copier,
-    early: Option<Early>,
+    early: Early,
+    /// The parts of the caller's buffer that a failure must restore.
+    overwritten: Vec<Range<usize>>,
     claims: [Option<Claim>; 2],
     _owner: Option<Box<dyn Any + Send>>,
 }
@@ -86,9 +96,10 @@ impl Buffers {
     /// The call's input must be readable until it is filled, and its output writable until this is dropped or
     /// [`Buffers::redirect`]ed.
     pub unsafe fn new(call: RawCall, input: Input, claims: [Option<Claim>; 2]) -> Buffers {
-        let streams = matches!(input, Input::Staged(_)) && Some(call.input) == call.output;
+        let is_undoable = matches!(input, Input::Staged(_)) && Some(call.input) == call.output;
+        let delivery = if is_undoable { Delivery::Undoable } else { Delivery::CheckedFirst };
         let (source, output, _owner) = (call.input, call.output, call.owner);
-        let (pace, heard, early, borrows) = (None, 0, None, output.is_none());
+        let (pace, heard, early, borrows) = (None, 0, Early::default(), output.is_none());
         Buffers {
             input,
             source,
@@ -99,7 +110,8 @@ impl Buffers {
             heard,
             output,
             borrows,
-            streams,
+            delivery,
+            overwritten: Vec::new(),
             interest: None,
             copier: Copier::default(),
             early,
@@ -108,9 +120,17 @@ impl Buffers {
         }
     }
 
-    /// Whether parts of the result would be copied early, if the agent told of them.
+    /// The call is part of an iteration.
+    pub fn make_provisional(&mut self) {
+        if self.delivery == Delivery::CheckedFirst {
+            self.delivery = Delivery::Provisional;
+        }
+    }
+
+    /// Whether parts of the result would be read early, if the agent told of them. A borrowed result is checked only once, and
+    /// so as late as can be.
     pub fn streams(&self) -> bool {
-        self.streams
+        self.output.is_some() && self.delivery != Delivery::Provisional
     }
 
     /// When the next chunk of the input must be copied, if any is left and there is a pace to keep.
@@ -158,31 +178,45 @@ impl Buffers {
         })
     }
 
-    /// Copies part of a result that isn't final, if that can be undone.
+    /// Reads part of a result that isn't final, and copies it if that can be undone.
     ///
     /// # Safety
     /// `result` must be readable.
     pub unsafe fn stream(&mut self, attempt: u64, result: Region, bytes: Range<usize>) {
         self.heard = self.heard.saturating_add(bytes.len());
-        let Some(output) = self.output.filter(|_| self.streams) else { return };
+        let Some(output) = self.output.filter(|_| self.streams()) else { return };
         if result.len() != output.len()
             || output.get(bytes.clone()).is_none()
-            || bytes.end > self.filled
+            || self.delivery == Delivery::Undoable && bytes.end > self.filled
         {
             return;
         }
-        let early = self.early.get_or_insert_default();
-        if std::mem::replace(&mut early.attempt, attempt) != attempt {
-            early.outdated.append(&mut early.ranges);
-            early.checksum = 0;
-        }
-        // SAFETY: `new`'s caller vouched for the output, and ours for the result.
-        early.checksum ^= unsafe { self.copier.read_out(result, Some(output), bytes.clone()) };
-        early.ranges.push(bytes);
+        // SAFETY: our caller's promise is the same.
+        unsafe { self.read(attempt, result, [bytes]) };
     }
 
-    /// Copies whatever the caller doesn't have yet of its `part` of the final result. If the part does not have this
-    /// [`checksum`](driftsum_ipc::ToRank::Checksum), it copies nothing more, and returns false.
+    /// The first pass over these ranges of the caller's part of a result.
+    ///
+    /// # Safety
+    /// `part` must be readable.
+    unsafe fn read(
+        &mut self,
+        attempt: u64,
+        part: Region,
+        ranges: impl IntoIterator<Item = Range<usize>>,
+    ) {
+        let to = self.output.filter(|_| self.delivery != Delivery::CheckedFirst);
+        let early = self.early.of(attempt);
+        for range in ranges {
+            // SAFETY: `new`'s caller vouched for the output, and ours for the result.
+            early.checksum ^= unsafe { self.copier.read_out(part, to, range.clone()) };
+            self.overwritten.extend((self.delivery == Delivery::Undoable).then(|| range.clone()));
+            early.ranges.push(range);
+        }
+    }
+
+    /// Copies whatever the caller doesn't have yet of its `part` of the final result. Returns false if the part does not
+    /// have this [`checksum`](driftsum_ipc::ToRank::Checksum), and [`Buffers::rewind`] must then follow.
     ///
     /// # Safety
     /// `result` must be readable.
@@ -195,36 +229,32 @@ impl Buffers {
         checksum: u32,
     ) -> bool {
         let (following, part) = ((result.len() - part.end) as u64, result.part(part));
-        let early = self.early.as_ref().filter(|early| early.attempt == attempt);
-        let lacking = gaps(early.map_or(Vec::new(), |early| early.ranges.clone()), part.len());
-        let read_out = |to| {
-            // SAFETY: `new`'s caller vouched for the output, and ours for the result.
-            let read = |gap: &Range<usize>| unsafe { self.copier.read_out(part, to, gap.clone()) };
-            lacking.iter().map(read).fold(0, |all, share| all ^ share)
-        };
-        // Check before the copy too, since there may be nothing to restore the caller's buffer from.
-        let found = read_out(None);
-        if checksum::shift(found ^ early.map_or(0, |early| early.checksum), following) != checksum {
+        let lacking = gaps(self.early.of(attempt).ranges.clone(), part.len());
+        // SAFETY: our caller's promise is the same.
+        unsafe { self.read(attempt, part, lacking) };
+        if checksum::shift(self.early.checksum, following) != checksum {
             return false;
         }
-        if self.output.is_some() && read_out(self.output) != found {
-            crash("a result changed while it was copied");
+        // SAFETY: `new`'s caller vouched for the output, and ours for the result.
+        let copy = || unsafe { self.copier.read_out(part, self.output, 0..part.len()) };
+        let must_copy = self.delivery == Delivery::CheckedFirst && self.output.is_some();
+        if must_copy && part.len() > 0 && copy() != self.early.checksum {
+            crash("a result changed between its check and its copy");
         }
-        self.early = None;
+        self.overwritten.clear();
         true
     }
 
     /// Restores the caller's buffer from the staged input. Early copying stops for good, because the caller may now
     /// change the buffer.
     pub fn rewind(&mut self) {
-        self.streams = false;
-        let (Some(early), Some(output), Input::Staged(copy)) =
-            (self.early.take(), self.output, &self.input)
-        else {
-            return;
-        };
+        self.early = Early::default();
+        if self.delivery == Delivery::Undoable {
+            self.delivery = Delivery::CheckedFirst;
+        }
+        let (Some(output), Input::Staged(copy)) = (self.output, &self.input) else { return };
         // The rest of the copy is left out. A bit that has flipped there may be the reason why the call has failed.
-        for range in early.ranges.into_iter().chain(early.outdated) {
+        for range in self.overwritten.drain(..) {
             let (copy, to) = (copy.region(), Some(output));
             // SAFETY: `new`'s caller vouched for the output, and the copy is ours.
             let is_intact = unsafe {
@@ -264,6 +294,16 @@ impl Buffers {
     pub unsafe fn redirect(&mut self, output: Option<Region>, claims: [Option<Claim>; 2]) {
         self.withdraw();
         (self.output, self.claims) = (output, claims);
+    }
+}
+
+impl Early {
+    /// Forgets what was read of any other attempt's result.
+    fn of(&mut self, attempt: u64) -> &mut Early {
+        if self.attempt != attempt {
+            *self = Early { attempt, ..Early::default() };
+        }
+        self
     }
 }
 
@@ -355,6 +395,40 @@ mod tests {
             });
             assert_eq!(bytes, [1; 6]);
         }
+    }
+
+    #[test]
+    fn a_buffer_that_cannot_be_restored_gets_only_a_whole_and_sound_result() {
+        for (early, rest, expected) in [(4, 4, 4), (5, 4, 1), (4, 5, 1)] {
+            let bytes = after(|buffers| {
+                buffers.delivery = Delivery::CheckedFirst;
+                stream(buffers, 1, 2, 3..5);
+                stream(buffers, 2, early, 0..2);
+                assert_eq!(deliver(buffers, 2, rest, [4; 6]), expected == 4);
+                buffers.rewind();
+            });
+            assert_eq!(bytes, [expected; 6]);
+        }
+    }
+
+    #[test]
+    #[should_panic = "memory is corrupt"]
+    fn a_part_that_is_damaged_after_its_early_check_is_never_returned() {
+        after(|buffers| {
+            buffers.delivery = Delivery::CheckedFirst;
+            stream(buffers, 1, 4, 0..6);
+            let _ = deliver(buffers, 1, 5, [4; 6]);
+        });
+    }
+
+    #[test]
+    fn a_damaged_result_fails_its_call_in_an_iteration_too() {
+        let bytes = after(|buffers| {
+            buffers.delivery = Delivery::Provisional;
+            stream(buffers, 1, 4, 0..6);
+            assert!(!deliver(buffers, 1, 5, [4; 6]) && deliver(buffers, 2, 4, [4; 6]));
+        });
+        assert_eq!(bytes, [4; 6]);
     }
 
     #[test]
