@@ -6,6 +6,7 @@
 use std::any::Any;
 use std::io::Write;
 use std::ops::Range;
+use std::slice;
 use std::time::Instant;
 
 use driftsum_ipc::Manifest;
@@ -20,8 +21,8 @@ use crate::{RawCall, Region};
 
 /// Small, so that the network starts at once.
 const FIRST_CHUNK_BYTES: usize = 256 << 10;
-/// Chunks double up to this size, so that a large input takes few messages.
-const MAX_CHUNK_BYTES: usize = 4 << 20;
+/// Chunks double up to this size, so that a large input takes few messages, and several threads can share a chunk.
+const MAX_CHUNK_BYTES: usize = 16 << 20;
 
 /// What the agent reads.
 #[derive(Debug)]
@@ -146,16 +147,12 @@ impl Buffers {
         let chunk =
             self.filled.max(FIRST_CHUNK_BYTES).min(most).next_multiple_of(Prefixes::BLOCK_BYTES);
         let bytes = self.filled..exported.len.min(self.filled + chunk);
-        if let Input::Staged(copy) = &self.input {
-            copy.prepare(bytes.clone());
-            // SAFETY: `new`'s caller vouched for the source, and the agent reads none of the copy beyond `filled`.
-            unsafe {
-                self.copier.copy_in(self.source, copy.region(), bytes.clone(), &mut self.prefixes)
-            };
-        } else {
-            // SAFETY: the export keeps its bytes mapped.
-            self.prefixes.append(unsafe { exported.region().part(bytes.clone()).as_slice() });
-        }
+        let copy = matches!(self.input, Input::Staged(_)).then(|| {
+            exported.prepare(bytes.clone());
+            exported.region()
+        });
+        // SAFETY: `new`'s caller vouched for the source, and the agent reads none of a copy beyond `filled`.
+        unsafe { self.copier.take_in(self.source, copy, bytes.clone(), &mut self.prefixes) };
         self.filled = bytes.end;
         !bytes.is_empty()
     }
@@ -178,41 +175,33 @@ impl Buffers {
         })
     }
 
-    /// Reads part of a result that isn't final, and copies it if that can be undone.
+    /// Reads parts of a result that isn't final, and copies them if that can be undone.
     ///
     /// # Safety
     /// `result` must be readable.
-    pub unsafe fn stream(&mut self, attempt: u64, result: Region, bytes: Range<usize>) {
-        self.heard = self.heard.saturating_add(bytes.len());
-        let Some(output) = self.output.filter(|_| self.streams()) else { return };
-        if result.len() != output.len()
-            || output.get(bytes.clone()).is_none()
-            || self.delivery == Delivery::Undoable && bytes.end > self.filled
-        {
-            return;
+    pub unsafe fn stream(&mut self, attempt: u64, result: Region, mut parts: Vec<Range<usize>>) {
+        self.heard = parts.iter().map(Range::len).fold(self.heard, usize::saturating_add);
+        if self.streams() && self.output.is_some_and(|output| output.len() == result.len()) {
+            let end = if self.delivery == Delivery::Undoable { self.filled } else { result.len() };
+            parts.retain(|part| part.start <= part.end && part.end <= end);
+            // SAFETY: our caller's promise is the same.
+            unsafe { self.read(attempt, result, parts) };
         }
-        // SAFETY: our caller's promise is the same.
-        unsafe { self.read(attempt, result, [bytes]) };
     }
 
     /// The first pass over these ranges of the caller's part of a result.
     ///
     /// # Safety
     /// `part` must be readable.
-    unsafe fn read(
-        &mut self,
-        attempt: u64,
-        part: Region,
-        ranges: impl IntoIterator<Item = Range<usize>>,
-    ) {
+    unsafe fn read(&mut self, attempt: u64, part: Region, ranges: Vec<Range<usize>>) {
         let to = self.output.filter(|_| self.delivery != Delivery::CheckedFirst);
         let early = self.early.of(attempt);
-        for range in ranges {
-            // SAFETY: `new`'s caller vouched for the output, and ours for the result.
-            early.checksum ^= unsafe { self.copier.read_out(part, to, range.clone()) };
-            self.overwritten.extend((self.delivery == Delivery::Undoable).then(|| range.clone()));
-            early.ranges.push(range);
+        // SAFETY: `new`'s caller vouched for the output, and ours for the result.
+        early.checksum ^= unsafe { self.copier.read_out(part, to, &ranges) };
+        if self.delivery == Delivery::Undoable {
+            self.overwritten.extend_from_slice(&ranges);
         }
+        early.ranges.extend(ranges);
     }
 
     /// Copies whatever the caller doesn't have yet of its `part` of the final result. Returns false if the part does not
@@ -236,7 +225,9 @@ impl Buffers {
             return false;
         }
         // SAFETY: `new`'s caller vouched for the output, and ours for the result.
-        let copy = || unsafe { self.copier.read_out(part, self.output, 0..part.len()) };
+        let copy = || unsafe {
+            self.copier.read_out(part, self.output, slice::from_ref(&(0..part.len())))
+        };
         let must_copy = self.delivery == Delivery::CheckedFirst && self.output.is_some();
         if must_copy && part.len() > 0 && copy() != self.early.checksum {
             crash("a result changed between its check and its copy");
@@ -258,7 +249,8 @@ impl Buffers {
             let (copy, to) = (copy.region(), Some(output));
             // SAFETY: `new`'s caller vouched for the output, and the copy is ours.
             let is_intact = unsafe {
-                let crc = self.copier.read_out(copy.part(0..range.end), to, range.clone());
+                let crc =
+                    self.copier.read_out(copy.part(0..range.end), to, slice::from_ref(&range));
                 self.prefixes.confirm(copy.as_slice(), range, crc)
             };
             if !is_intact {
@@ -354,7 +346,7 @@ mod tests {
 
     fn stream(buffers: &mut Buffers, attempt: u64, value: u8, bytes: Range<usize>) {
         // SAFETY: the array lives until the end of the statement.
-        unsafe { buffers.stream(attempt, Region::of(&[value; 6]), bytes) }
+        unsafe { buffers.stream(attempt, Region::of(&[value; 6]), vec![bytes]) }
     }
 
     /// Delivers six times `value`, and claims that the caller will then have `whole`.
@@ -460,8 +452,12 @@ mod tests {
         unsafe {
             let mut buffers = Buffers::new(call, input, [None, None]);
             buffers.fill();
-            buffers.stream(1, Region::of(&result), 0..FIRST_CHUNK_BYTES);
-            buffers.stream(1, Region::of(&result), FIRST_CHUNK_BYTES..result.len());
+            buffers.stream(1, Region::of(&result), Vec::from_iter(Some(0..FIRST_CHUNK_BYTES)));
+            buffers.stream(
+                1,
+                Region::of(&result),
+                Vec::from_iter(Some(FIRST_CHUNK_BYTES..result.len())),
+            );
             buffers.rewind();
         }
         assert!(bytes.iter().all(|&byte| byte == 1));
@@ -479,7 +475,7 @@ mod tests {
         buffers.pace = Pace::new(began, input.len(), 1.0, Duration::from_secs(1));
         assert!(buffers.fill() && buffers.fill() && buffers.due() > Some(began));
         // SAFETY: the vector is readable.
-        unsafe { buffers.stream(1, input, 0..FIRST_CHUNK_BYTES) };
+        unsafe { buffers.stream(1, input, Vec::from_iter(Some(0..FIRST_CHUNK_BYTES))) };
         assert_eq!(buffers.due(), Some(began));
     }
 

@@ -1,8 +1,10 @@
 //! How a call's bytes are copied between the caller's memory and the agent's, and their CRCs taken on the way.
+//!
+//! One thread is slower than a fast network, so whatever is due at once is shared out among several.
 
-use std::ops::Range;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::ops::{BitXor, Range};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{LazyLock, OnceLock};
 use std::thread;
 
 use driftsum_ipc::checksum::{self, Prefixes};
@@ -29,34 +31,50 @@ pub(crate) struct Copier {
 }
 
 impl Copier {
-    /// Copies the next blocks of an input to the same place in `to`, and appends them to `prefixes`.
+    /// Appends the next blocks of an input to `prefixes`, and copies them to the same place in `to` if that is given.
     ///
     /// The program may be writing to `from`, as when one array is in two calls. That must not look like corruption, so the
     /// CRCs are of the very bytes that were stored.
     ///
     /// # Safety
     /// `from` must be readable and `to` writable, and they must not overlap.
-    pub unsafe fn copy_in(
+    pub unsafe fn take_in(
         self,
         from: Region,
-        to: Region,
+        to: Option<Region>,
         bytes: Range<usize>,
         prefixes: &mut Prefixes,
     ) {
-        let [source, copy] = [from, to].map(|it| it.part(bytes.clone()).as_ptr());
-        // SAFETY: our caller vouches for both regions.
-        unsafe { prefixes.append_copying(&Stores::new(self.in_use(to)), source, copy, bytes.len()) }
+        let append = |task: Range<usize>, prefixes: &mut Prefixes| {
+            let source = from.part(task.clone());
+            // SAFETY: our caller's promise is the same, and no two threads get the same task.
+            unsafe {
+                match to.map(|to| (to.part(task).as_ptr(), Stores::new(self.in_use(to)))) {
+                    Some((to, stores)) => {
+                        prefixes.append_copying(&stores, source.as_ptr(), to, source.len())
+                    }
+                    None => prefixes.append(source.as_slice()),
+                }
+            }
+        };
+        let threads = self.threads_for(bytes.len());
+        if threads == 1 {
+            return append(bytes, prefixes);
+        }
+        let parts = share_out(threads, &[bytes], |task| {
+            let mut part = Prefixes::default();
+            append(task.clone(), &mut part);
+            (part, task.len())
+        });
+        parts.for_each(|(part, len)| prefixes.append_part(&part, len));
     }
 
-    /// Reads a range of `from`, and copies it to the same place in `to` if that is given. Returns what the range
-    /// contributes to the CRC of `from`, as it was read for the copy.
-    ///
-    /// A long range is shared out among threads: it is a result that could not be copied before the commit, so the network
-    /// is idle and the caller waits.
+    /// Reads ranges of `from`, and copies them to the same places in `to` if that is given. Returns what they contribute to
+    /// the CRC of `from`, as they were read for the copy.
     ///
     /// # Safety
-    /// `from` must be readable and `to` writable, and they must not overlap.
-    pub unsafe fn read_out(self, from: Region, to: Option<Region>, bytes: Range<usize>) -> u32 {
+    /// `from` must be readable and `to` writable. They must not overlap, and nor must the ranges.
+    pub unsafe fn read_out(self, from: Region, to: Option<Region>, ranges: &[Range<usize>]) -> u32 {
         let read = |task: Range<usize>| {
             let following = (from.len() - task.end) as u64;
             let source = from.part(task.clone());
@@ -69,26 +87,17 @@ impl Copier {
             };
             checksum::shift(crc, following)
         };
-        let wanted = (bytes.len() / BYTES_PER_THREAD).min(MAX_THREADS);
-        if wanted < 2 {
-            return read(bytes);
+        match self.threads_for(ranges.iter().map(Range::len).sum()) {
+            1 => ranges.iter().cloned().map(read).fold(0, u32::bitxor),
+            threads => share_out(threads, ranges, read).fold(0, u32::bitxor),
         }
-        let (next, all) = (AtomicUsize::new(bytes.start), AtomicU32::new(0));
-        let work = || {
-            let starts = std::iter::repeat_with(|| next.fetch_add(TASK_BYTES, Ordering::Relaxed));
-            for start in starts.take_while(|&start| start < bytes.end) {
-                all.fetch_xor(read(start..bytes.end.min(start + TASK_BYTES)), Ordering::Relaxed);
-            }
-        };
-        thread::scope(|scope| {
-            for _ in 1..wanted.min(*PROCESSORS / self.local_ranks.max(1)) {
-                // If it can't start, the others do its share.
-                let _ =
-                    thread::Builder::new().name("driftsum-copy".into()).spawn_scoped(scope, work);
-            }
-            work();
-        });
-        all.into_inner()
+    }
+
+    fn threads_for(self, bytes: usize) -> usize {
+        match bytes / BYTES_PER_THREAD {
+            0 | 1 => 1,
+            wanted => wanted.min(*PROCESSORS / self.local_ranks.max(1)).clamp(1, MAX_THREADS),
+        }
     }
 
     /// How many bytes compete for the cache while `to` is written.
@@ -97,9 +106,52 @@ impl Copier {
     }
 }
 
+/// Cuts ranges into tasks for this thread and others, and returns the tasks' outcomes in order.
+fn share_out<T: Send + Sync, F: Fn(Range<usize>) -> T + Sync>(
+    threads: usize,
+    ranges: &[Range<usize>],
+    run: F,
+) -> impl Iterator<Item = T> + use<T, F> {
+    let cut = |range: Range<usize>| {
+        range.clone().step_by(TASK_BYTES).map(move |at| at..range.end.min(at + TASK_BYTES))
+    };
+    let tasks =
+        Vec::from_iter(ranges.iter().cloned().flat_map(cut).map(|task| (task, OnceLock::new())));
+    let next = AtomicUsize::new(0);
+    let work = || {
+        while let Some((task, outcome)) = tasks.get(next.fetch_add(1, Ordering::Relaxed)) {
+            outcome.get_or_init(|| run(task.clone()));
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 1..threads {
+            // If it can't start, the others do its share.
+            let _ = thread::Builder::new().name("driftsum-copy".into()).spawn_scoped(scope, work);
+        }
+        work();
+    });
+    tasks.into_iter().map(|(_, outcome)| outcome.into_inner().expect("every task has been run"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn threads_give_an_input_the_prefixes_that_one_would() {
+        let from = Vec::from_iter((0..3 * BYTES_PER_THREAD + 77).map(|at| (at % 251) as u8));
+        let (mut to, mut expected) = (vec![0; from.len()], Prefixes::default());
+        expected.append(&from);
+        for to in [None, Some(Region::of_mut(&mut to))] {
+            let mut prefixes = Prefixes::default();
+            for bytes in [0..8192, 8192..from.len()] {
+                // SAFETY: both vectors outlive the copy.
+                unsafe { Copier::default().take_in(Region::of(&from), to, bytes, &mut prefixes) };
+            }
+            assert!(prefixes.0 == expected.0);
+        }
+        assert!(to == from);
+    }
 
     #[test]
     fn threads_copy_exactly_the_range() {
@@ -110,7 +162,7 @@ mod tests {
             Copier::default().read_out(
                 Region::of(&from),
                 Some(Region::of_mut(&mut to)),
-                bytes.clone(),
+                std::slice::from_ref(&bytes),
             )
         };
         assert_eq!(share, checksum::shift(checksum::crc(&from[bytes.clone()]), 70));

@@ -38,6 +38,22 @@ pub fn shift(mut crc: u32, following: u64) -> u32 {
     crc
 }
 
+/// [`shift`] by one block of [`Prefixes`], ten times as fast.
+fn shift_by_block(crc: u32) -> u32 {
+    static BY_BYTE: [[u32; 256]; 4] = {
+        let (mut table, factor, mut at) = ([[0; 256]; 4], power_of_x(8 * Prefixes::BLOCK_BYTES), 0);
+        while at < 4 * 256 {
+            table[at / 256][at % 256] = multiply((at as u32 % 256) << (at / 256 * 8), factor);
+            at += 1;
+        }
+        table
+    };
+    BY_BYTE
+        .iter()
+        .zip(crc.to_le_bytes())
+        .fold(0, |all, (table, byte)| all ^ table[usize::from(byte)])
+}
+
 /// The product of two polynomials, modulo that of CRC-32C. The highest bit is the coefficient of x^0.
 const fn multiply(mut a: u32, mut b: u32) -> u32 {
     const POLYNOMIAL: u32 = 0x82f6_3b78;
@@ -108,6 +124,18 @@ impl Prefixes {
         }
     }
 
+    /// Takes in the prefixes of the input's next `bytes`, which were made as if nothing came before those.
+    pub fn append_part(&mut self, part: &Prefixes, bytes: usize) {
+        let mut before = self.so_far();
+        for (at, prefix) in (0..bytes).step_by(Prefixes::BLOCK_BYTES).zip(&part.0) {
+            before = match bytes - at {
+                Prefixes::BLOCK_BYTES.. => shift_by_block(before),
+                rest => shift(before, rest as u64),
+            };
+            self.0.push(before ^ prefix);
+        }
+    }
+
     /// The CRC that `range` of `input` had when it was appended. It reads only the blocks in which the range begins or
     /// ends, and returns `None` if one of them has changed.
     pub fn crc_of(&self, input: &[u8], range: Range<usize>) -> Option<u32> {
@@ -169,6 +197,18 @@ mod tests {
             assert_eq!(extend(crc(a), b), crc(&bytes));
             assert_eq!(shift(crc(a), b.len() as u64) ^ crc(b), crc(&bytes));
         }
+    }
+
+    #[test]
+    fn parts_give_the_prefixes_of_the_whole() {
+        let (input, [mut whole, mut joined]) = (noise(70_000), <[Prefixes; 2]>::default());
+        whole.append(&input);
+        for bytes in input.chunks(5 * Prefixes::BLOCK_BYTES) {
+            let mut part = Prefixes::default();
+            part.append(bytes);
+            joined.append_part(&part, bytes.len());
+        }
+        assert_eq!(joined.0, whole.0);
     }
 
     #[test]

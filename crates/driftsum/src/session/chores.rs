@@ -66,10 +66,10 @@ impl Session {
         let mut locked = call.buffers.lock();
         let Some(buffers) = &mut *locked else { return };
         let outcome = match chore {
-            Chore::Stream { attempt, result, bytes } => {
-                let bytes = bytes.start as usize..bytes.end as usize;
+            Chore::Stream { attempt, result, parts } => {
+                let parts = parts.iter().map(|it| it.start as usize..it.end as usize).collect();
                 // SAFETY: the loan keeps the result mapped.
-                return unsafe { buffers.stream(attempt, result.region, bytes) };
+                return unsafe { buffers.stream(attempt, result.region, parts) };
             }
             Chore::Withdraw => {
                 self.fill_the_rest(call, buffers);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftsum_protocol::client::{Failure, Misfit};
 use driftsum_protocol::local::{Completed, Notice};
 
-use super::{Locked, Session, lifecycle};
+use super::{Locked, Session, State, lifecycle};
 use crate::ErrorKind;
 use crate::agent_channel::{AgentReceiver, Loan};
 
@@ -64,15 +64,32 @@ impl Session {
         self.act_on_all(from_agent).map(|()| any)
     }
 
+    /// A rank that has fallen behind a result finds many `Partial`s. It takes them all before it reads any of their bytes,
+    /// so that several threads can share that work.
     fn act_on_all(&self, from_agent: &mut AgentReceiver) -> io::Result<()> {
-        while let Some(notice) = from_agent.next()? {
-            self.act_on(from_agent.resolve(notice)?)?;
+        let mut partials = Vec::new();
+        loop {
+            let notice = match from_agent.next()? {
+                Some(partial @ Notice::Partial { .. }) => {
+                    partials.push(from_agent.resolve(partial)?);
+                    continue;
+                }
+                Some(notice) => Some(from_agent.resolve(notice)?),
+                None if partials.is_empty() => return Ok(()),
+                None if from_agent.read()? => continue,
+                None => None,
+            };
+            let (mut state, is_last) = (self.state.lock(), notice.is_none());
+            let acted =
+                partials.drain(..).chain(notice).try_for_each(|it| self.act_on(&mut state, it));
+            self.settle(&mut state);
+            if is_last || acted.is_err() {
+                return acted;
+            }
         }
-        Ok(())
     }
 
-    fn act_on(&self, notice: Notice<Loan>) -> io::Result<()> {
-        let mut state = self.state.lock();
+    fn act_on(&self, state: &mut State, notice: Notice<Loan>) -> io::Result<()> {
         match &notice {
             Notice::Done { group, step, outcome: Ok(Completed { result, offset, .. }) } => {
                 let wanted =
@@ -90,9 +107,7 @@ impl Session {
             Notice::Refused(fault) => return Err(io::Error::other(Failure::from(fault.clone()))),
             _ => {}
         }
-        state.client.handle_notice(self.now(), notice).map_err(io::Error::other)?;
-        self.settle(&mut state);
-        Ok(())
+        state.client.handle_notice(self.now(), notice).map_err(io::Error::other)
     }
 }
 

@@ -48,9 +48,9 @@ impl Binding {
 /// Work on one call's buffers. Threads may do two chores of a call in either order, and the first outcome stands.
 #[derive(Debug)]
 pub enum Chore<B> {
-    /// As [`crate::local::Notice::Partial`]. It is optional, and is not reported as done.
+    /// One or more [`crate::local::Notice::Partial`]s. It is optional, and is not reported as done.
     #[allow(missing_docs)]
-    Stream { attempt: u64, result: B, bytes: Range<u64> },
+    Stream { attempt: u64, result: B, parts: Vec<Range<u64>> },
     /// Give the program its buffers back as they were, while the agent keeps the input. The call goes on.
     Withdraw,
     /// End the call with the agent's answer. After an error the buffers must be as they were.
@@ -109,7 +109,7 @@ pub(super) struct Calls<D: Driver> {
     count: u64,
     /// How long a wait lasts, unless it has a limit of its own.
     timeout: Duration,
-    chores: Vec<(D::Call, Chore<D::Output>)>,
+    chores: Vec<(CallId, Chore<D::Output>)>,
 }
 
 impl<D: Driver> Calls<D> {
@@ -251,8 +251,12 @@ impl<D: Driver> Calls<D> {
         result: D::Output,
         bytes: Range<u64>,
     ) {
-        self.chores
-            .push((self.records[&id].call.clone(), Chore::Stream { attempt, result, bytes }));
+        match self.chores.iter_mut().rfind(|(other, _)| *other == id) {
+            Some((_, Chore::Stream { attempt: last, parts, .. })) if *last == attempt => {
+                parts.push(bytes)
+            }
+            _ => self.chores.push((id, Chore::Stream { attempt, result, parts: vec![bytes] })),
+        }
     }
 
     pub fn handle_answer(&mut self, id: CallId, answer: Result<Completed<D::Output>, Failure>) {
@@ -298,7 +302,7 @@ impl<D: Driver> Calls<D> {
     }
 
     pub fn take_chores(&mut self) -> Vec<(D::Call, Chore<D::Output>)> {
-        std::mem::take(&mut self.chores)
+        self.chores.drain(..).map(|(id, chore)| (self.records[&id].call.clone(), chore)).collect()
     }
 
     /// Returns whether the call's callbacks are due.
@@ -328,6 +332,8 @@ impl<D: Driver> Calls<D> {
     fn assign(&mut self, id: CallId, chore: Chore<D::Output>) {
         let record = self.records.get_mut(&id).expect("the caller has found it");
         record.chores += 1;
-        self.chores.push((record.call.clone(), chore));
+        // Parts that are still unread are best read together with the rest.
+        self.chores.pop_if(|(other, last)| *other == id && matches!(last, Chore::Stream { .. }));
+        self.chores.push((id, chore));
     }
 }

@@ -178,6 +178,21 @@ fn the_program_hears_nothing_of_a_call_while_its_bytes_are_being_moved() {
 }
 
 #[test]
+fn parts_that_pile_up_make_one_chore_and_none_once_the_answer_has_come() {
+    let mut rank = Rank::new(None);
+    let call @ Binding { group, step, .. } = rank.call();
+    let part = |attempt, bytes| Notice::Partial { group, step, attempt, result: (), bytes };
+    let mut chores_of = |notices: [Notice<()>; 2]| {
+        notices.into_iter().for_each(|it| rank.client.handle_notice(Time::ZERO, it).unwrap());
+        rank.client.take_chores()
+    };
+    let merged = chores_of([part(1, 0..4), part(1, 8..12)]);
+    assert!(matches!(&merged[..], [(_, Chore::Stream { parts, .. })] if *parts == [0..4, 8..12]));
+    assert_eq!(chores_of([part(1, 4..8), part(2, 0..4)]).len(), 2);
+    assert!(matches!(chores_of([part(2, 4..8), success(call)])[..], [(_, Chore::Deliver(_))]));
+}
+
+#[test]
 fn a_call_that_finds_no_room_uses_no_step() {
     let mut rank = Rank::new(None);
     let calls = Vec::from_iter((0..MAX_CALLS_IN_FLIGHT).map(|_| rank.call()));
