@@ -87,13 +87,6 @@ impl Handle {
         self.0.session.is_done(&self.0.call)
     }
 
-    /// For a binding that waits for every call on a thread of its own: whether the program itself is waiting too.
-    ///
-    /// A rank isn't dropped for lateness while its program waits, and by default any wait counts as that.
-    pub fn set_awaited(&self, is_awaited: bool) {
-        self.0.session.with_client(|client| client.set_awaited(self.0.call.id(), is_awaited));
-    }
-
     /// Makes the call time out this long from now, unless it has ended or timed out already.
     ///
     /// `None` is for a call that the program has yet to wait for, such as a receive that is posted long ahead. It never

@@ -299,11 +299,6 @@ impl<D: Driver> Client<D> {
         self.calls.watch(id, false);
     }
 
-    /// Whether a wait for this call means that the program itself is waiting, as it does at first.
-    pub fn set_awaited(&mut self, id: CallId, is_awaited: bool) {
-        self.calls.set_awaited(id, is_awaited);
-    }
-
     /// Makes a call time out this long from now, unless it has ended or timed out already. With `None` it never does,
     /// and its callbacks don't mean that the program is waiting.
     pub fn set_timeout(&mut self, now: Time, id: CallId, timeout: Option<Duration>) {
