@@ -19,10 +19,16 @@ from pathlib import Path
 from statistics import mean
 
 TABLE = Path("scenarios/gate.txt")
-ROW = re.compile(r"^ *([\d.]+) +([\d.]+) +(\d+)  (.+)$", re.MULTILINE)
-SUMMARY = re.compile(r"([\d.]+) x the floor, worst step ([\d.]+), bytes ([\d.]+)")
+ROW = re.compile(r"^(?P<figures>(?: +[\d.]+){4}) +(?P<seeds>\d+)  (?P<arguments>.+)$", re.MULTILINE)
+SUMMARY = re.compile(r"([\d.]+) x the floor, .* bytes ([\d.]+)")
+# The floor and the ratio of any step but the first, which isn't timed.
+STEP = re.compile(r"^ *[1-9]\d*(?: +[\d.]+){2} +([\d.]+) +([\d.]+)", re.MULTILINE)
 # In floors, for each whole floor that a row takes.
 MOST_LOSS = 0.01
+# As a share of the worst step, which depends on where in the step a fault happens to fall.
+MOST_WORST_LOSS = 0.25
+# A call with a shorter floor, in milliseconds, waits for round trips and not for bandwidth.
+LEAST_FLOOR_MS = 5
 LAB_CORES = 32
 # The rows of 1,000 ranks take most of the time, so a machine with fewer cores leaves them out.
 CORES_FOR_THOUSAND = 8
@@ -38,7 +44,10 @@ def simulate(executable: str, arguments: str, charged: bool, seed: int) -> list[
         hosts = int(re.findall(r"^hosts = (\d+)", path.read_text(), re.MULTILINE)[0])
         options += [f"--cores={max(LAB_CORES // hosts, 1)}", f"--machine-cores={LAB_CORES}"]
     command = [executable, "sim", str(path), f"--seed={seed}", *options]
-    return [float(it) for it in SUMMARY.findall(subprocess.check_output(command, text=True))[0]]
+    output = subprocess.check_output(command, text=True)
+    wait, traffic = map(float, SUMMARY.findall(output)[0])
+    steps = [float(it) for floor, it in STEP.findall(output) if float(floor) >= LEAST_FLOOR_MS]
+    return [wait, max(steps), traffic]
 
 
 def main() -> None:
@@ -49,35 +58,40 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     args = parser.parse_args()
     table = TABLE.read_text()
-    rows = [it for it in ROW.finditer(table) if not args.rows or it[4].split()[0] in args.rows]
+    rows = [
+        it for it in ROW.finditer(table) if not args.rows or it["arguments"].split()[0] in args.rows
+    ]
     if not args.rows and args.jobs < CORES_FOR_THOUSAND:
-        rows = [it for it in rows if not it[4].startswith("thousand")]
+        rows = [it for it in rows if not it["arguments"].startswith("thousand")]
 
     lost = []
-    print(f"{'':44}{'free: mean (recorded), worst step, bytes':44}charged")
+    print(f"{'':44}{'free: mean, worst step (recorded), bytes':44}charged")
     with ThreadPoolExecutor(args.jobs) as pool:
 
         def start(row: re.Match[str], charged: bool) -> list:
-            seeds = range(1, int(row[3]) + 1)
-            return [pool.submit(simulate, args.executable, row[4], charged, it) for it in seeds]
+            seeds = range(1, int(row["seeds"]) + 1)
+            return [
+                pool.submit(simulate, args.executable, row["arguments"], charged, it)
+                for it in seeds
+            ]
 
         for row, *kinds in [(row, start(row, False), start(row, True)) for row in rows]:
-            line, means = f"{row[4]:44}", []
-            for recorded, runs in zip(map(float, row.group(1, 2)), kinds, strict=True):
-                waits, worsts, traffic = zip(*(run.result() for run in runs), strict=True)
-                means.append(round(mean(waits), 3))
-                has_lost = means[-1] > round(recorded + MOST_LOSS * int(recorded), 3)
-                lost += [row[4]] * has_lost
-                cell = f"{means[-1]:.3f} ({recorded:.3f}) {max(worsts):6.2f} {mean(traffic):6.2f}"
+            name, figures = row["arguments"], [float(it) for it in row["figures"].split()]
+            line, record = f"{name:44}", ""
+            for (old_wait, old_worst), runs in zip([figures[:2], figures[2:]], kinds, strict=True):
+                wait, worst, traffic = map(mean, zip(*(run.result() for run in runs), strict=True))
+                has_lost = round(wait, 3) > round(old_wait + MOST_LOSS * int(old_wait), 3)
+                has_lost |= worst > old_worst * (1 + MOST_WORST_LOSS)
+                lost += [name] * has_lost
+                cell = f"{wait:.3f} ({old_wait:.3f}) {worst:5.2f} ({old_worst:.2f}) {traffic:5.2f}"
                 line += f"{cell + '  LOST' * has_lost:44}"
+                record += f" {wait:6.3f} {worst:5.2f}"
             print(line.rstrip(), flush=True)
-            table = table.replace(
-                f"{row[0]}\n", f"{means[0]:6.3f} {means[1]:7.3f} {row[3]:>5}  {row[4]}\n"
-            )
+            table = table.replace(f"{row[0]}\n", f"{record} {row['seeds']:>5}  {name}\n")
     if args.record:
         TABLE.write_text(table)
     elif lost:
-        sys.exit(f"Slower by more than {MOST_LOSS} floors: {', '.join(dict.fromkeys(lost))}")
+        sys.exit(f"Slower than recorded: {', '.join(dict.fromkeys(lost))}")
 
 
 if __name__ == "__main__":
