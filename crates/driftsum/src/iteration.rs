@@ -2,11 +2,12 @@
 
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use driftsum_protocol::client::{BlockId, Entered};
 use driftsum_protocol::iteration::{Entry, Heal};
-use driftsum_protocol::{Rank, Step};
+use driftsum_protocol::{Rank, Ranks, Step};
 use parking_lot::Mutex;
 
 use crate::communicator::GroupMember;
@@ -111,6 +112,7 @@ impl Communicator {
             comm: self.clone(),
             block_id,
             entry,
+            missing: OnceLock::new(),
             run,
             enter_by: self.session().instant_of(deadline).into(),
         }))
@@ -123,6 +125,8 @@ pub struct Iteration {
     comm: Communicator,
     block_id: BlockId,
     entry: Entry,
+    /// Set once the program has asked, or the attempt has committed.
+    missing: OnceLock<Ranks>,
     run: u64,
     /// The deadline of the entering that led here. If no body runs in this attempt, the next one inherits it.
     enter_by: Mutex<Instant>,
@@ -135,8 +139,22 @@ impl Iteration {
     }
 
     /// The job's ranks that take no part in this attempt, ascending. They are whole replicas.
+    ///
+    /// The answer never changes. So once the body has asked, the loss of a replica aborts the attempt, which could
+    /// otherwise have gone on without it. Ask in `update`, or after the commit, if that is soon enough.
     pub fn missing(&self) -> &[Rank] {
-        &self.entry.missing.0
+        if self.missing.get().is_none() {
+            let latest = self.session().read_missing(self.block_id);
+            self.missing.get_or_init(|| latest.unwrap_or_else(|| self.entry.missing.clone()));
+        }
+        &self.missing.get().expect("it has just been set").0
+    }
+
+    /// For a library whose own calls begin an attempt: their results, which it has waited for, stay good if replicas are
+    /// lost. So they don't keep the attempt from going on without those. All ranks must call it at the same point.
+    #[doc(hidden)]
+    pub fn keep_results(&self) {
+        self.session().with_client(|client| client.keep_results(self.block_id));
     }
 
     /// The job's ranks that take part in this attempt, ascending.
@@ -145,15 +163,16 @@ impl Iteration {
         ranks.filter(|rank| self.missing().binary_search(rank).is_err())
     }
 
-    /// A number from 1 to 2^62 that is the same on all ranks that are in this attempt, and on no others.
+    /// A number from 1 to 2^62 that is the same on all ranks that have entered this attempt with the same members, and on
+    /// no others.
     pub fn id(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
-        (self.run, self.entry.attempt).hash(&mut hasher);
+        (self.run, self.entry.attempt, self.entry.to.epoch).hash(&mut hasher);
         (hasher.finish() >> 2) + 1
     }
 
-    /// The number of the view that the attempt is in. If two commits have the same, no rank came, left or was healed
-    /// between them.
+    /// The number of the view in which the attempt began. If two commits have the same, no rank came or was healed between
+    /// them.
     pub fn epoch(&self) -> u64 {
         self.entry.attempt.epoch.into()
     }
@@ -223,6 +242,8 @@ impl Iteration {
         if !session.decide(self.block_id)? {
             return Ok(false);
         }
+        // The session forgets the final members with the block.
+        self.missing();
         self.change_state(update)?;
         session.with_client(|client| client.updated(self.block_id));
         Ok(true)

@@ -185,7 +185,7 @@ impl Ledger {
             Notice::Refused(_) => self.forget(rank),
             Notice::Iteration(iteration::Notice::Entered(entry)) => self.enter(now, entry.attempt),
             Notice::Iteration(iteration::Notice::Committed) => self.commit(now),
-            Notice::Iteration(iteration::Notice::Aborted) => {
+            Notice::Iteration(iteration::Notice::Aborted) if !self.goes_on_without(rank) => {
                 // Each local rank is told, and the first counts.
                 let Some(open) = self.open.take() else { return };
                 self.costs.aborts.inc();
@@ -193,6 +193,13 @@ impl Ledger {
             }
             _ => {}
         }
+    }
+
+    /// Whether the job's attempt has been carried over, and has only ended for this rank's replica.
+    fn goes_on_without(&self, rank: Rank) -> bool {
+        self.period.as_ref().is_some_and(|Period { view, .. }| {
+            view.carries_over() && view.replicas.iter().all(|it| !it.takes_part(rank))
+        })
     }
 
     fn enter(&mut self, now: Time, attempt: Attempt) {

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::iteration::{Attempt, Entry, MAX_ATTEMPTS, Stage};
 use crate::local::Request;
-use crate::{Fault, GroupId, Step, Time};
+use crate::{Epoch, Fault, GroupId, Ranks, Step, Time};
 
 /// How long an abort waits for the agent to answer the attempt's calls. After that they are detached from their
 /// buffers, so that the program can safely reuse those.
@@ -30,6 +30,8 @@ pub struct BlockId(u64);
 /// It lasts from entering an attempt until `update` has run or the attempt is aborted.
 struct OpenBlock {
     attempt: Attempt,
+    /// The view that the attempt was in as the block opened.
+    opened_in: Epoch,
     /// The calls made in it that have not succeeded: each is under way, or has failed.
     calls: BTreeMap<(GroupId, Step), Result<CallId, Failure>>,
 }
@@ -207,7 +209,8 @@ impl<D: Driver> Client<D> {
             self.forget_sequence(last);
         }
         self.blocks.latest.0 += 1;
-        self.blocks.open = Some(OpenBlock { attempt: entry.attempt, calls: BTreeMap::new() });
+        let (attempt, opened_in) = (entry.attempt, entry.to.epoch);
+        self.blocks.open = Some(OpenBlock { attempt, opened_in, calls: BTreeMap::new() });
         let run = self.run().expect("a rank that runs has heard of its run");
         Entered { block_id: self.blocks.latest, entry, run, deadline }
     }
@@ -223,6 +226,25 @@ impl<D: Driver> Client<D> {
     /// Whether the block has yet to be closed.
     pub fn is_open(&self, block: BlockId) -> bool {
         self.blocks.is_open(block)
+    }
+
+    /// Tells the program which ranks the attempt lacks: see [`crate::iteration::Participant::read_missing`]. `None` means
+    /// those that it lacked as the block opened.
+    pub fn read_missing(&mut self, block: BlockId) -> Option<Ranks> {
+        let was_carried = self.blocks.get(block)?.opened_in != self.participant.entry()?.to.epoch;
+        // The answer may decide the program's calls in another library, and the rank's mates may have asked earlier.
+        if was_carried && self.standing.is_tied() && !self.has_voted() {
+            self.participant.redo();
+            return None;
+        }
+        self.participant.read_missing().cloned()
+    }
+
+    /// See [`crate::iteration::Participant::keep_results`].
+    pub fn keep_results(&mut self, block: BlockId) {
+        if self.blocks.is_open(block) {
+            self.participant.keep_results();
+        }
     }
 
     /// Whether the rank must still give or take the program's state.
@@ -465,7 +487,7 @@ impl<D: Driver> Client<D> {
             return self.resign();
         }
         let is_latest = block == self.blocks.latest;
-        let Some(OpenBlock { attempt, calls }) = self.blocks.open.take_if(|_| is_latest) else {
+        let Some(OpenBlock { attempt, calls, .. }) = self.blocks.open.take_if(|_| is_latest) else {
             return;
         };
         for id in calls.into_values().flatten() {

@@ -213,7 +213,7 @@ impl<D: Driver> Client<D> {
         now: Time,
         group: GroupId,
         step: Step,
-        outcome: Result<Completed<D::Output>, Fault>,
+        mut outcome: Result<Completed<D::Output>, Fault>,
     ) -> Result<(), Misfit> {
         let host_rate = outcome.as_ref().ok().map(|it| it.host_rate);
         let Some(id) = self.groups.handle_answer(group, step, host_rate)? else { return Ok(()) };
@@ -226,6 +226,7 @@ impl<D: Driver> Client<D> {
             self.standing.strand(fault.clone().into());
         }
         if let Some(attempt) = self.calls.binding(id).and_then(|it| it.made_in) {
+            outcome = self.participant.screen(attempt, outcome);
             self.participant.handle_answer(attempt, outcome.as_ref().err());
         }
         let outcome = outcome.map_err(|fault| self.failure(group, fault));

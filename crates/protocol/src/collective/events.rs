@@ -12,6 +12,8 @@ pub(crate) enum Event<B> {
     Opened,
     /// These ranks, by the group's numbering, have called a step that is taking long.
     Arrivals(GroupId, Step, Bits),
+    /// This host takes no further part in the attempt that was carried over, so the view has to end.
+    Halted,
     Block(Block<B>),
     Committed(Committed<B>),
     /// Follows the `Committed` of an iteration's votes. `ends_view`: a view change was waiting for this commit.

@@ -21,6 +21,8 @@ pub(crate) struct GroupView {
     pub local: Vec<(u32, Rank)>,
     /// The group's ranks that are not in its sums.
     pub absent: Ranks,
+    /// Whether the group has ranks of several replicas, so that its results depend on which are present.
+    pub spans_replicas: bool,
     /// `hosts`, the other way round, ascending by host.
     positions: Vec<(Host, u32)>,
 }
@@ -49,8 +51,10 @@ impl GroupView {
         let racks = Vec::from_iter(hosts.iter().map(|&host| view.agent(host)?.rack));
         let grid = Grid::following(&racks, |at| takes_part[at as usize]);
         let me = position_of[me as usize]?;
+        let (first, last) = (group.ranks.first()?, group.ranks.last()?);
         Some(GroupView {
             tag,
+            spans_replicas: view.replicas.iter().any(|it| first / it.size() != last / it.size()),
             group: group.clone(),
             row: Row::new(&grid, me),
             grid,
@@ -79,6 +83,7 @@ impl GroupView {
             me: 0,
             local: vec![(0, 0)],
             absent: Ranks(Vec::new()),
+            spans_replicas: false,
             positions: (0..hosts).zip(0..hosts).collect(),
         }
     }

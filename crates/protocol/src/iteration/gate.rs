@@ -1,6 +1,7 @@
-//! An agent's side of one rank's iterations: it binds each attempt to a view, and tells how the attempt ended.
+//! An agent's side of one rank's iterations: it binds each attempt to a view, carries it over to the next if the rank
+//! depends on no replica that may be lost, and tells how it ended.
 
-use super::{Attempt, Entry, Notice, Request};
+use super::{Entry, Notice, Request};
 use crate::view::View;
 use crate::{Epoch, Fault, Holding, Rank, StateName, Step};
 
@@ -11,6 +12,8 @@ pub enum Duty {
     Vote(Step),
     /// Ask for a view change, for this cause.
     Abort(String),
+    /// Take no further part in the attempt, and ask for a view change.
+    Redo,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -31,13 +34,24 @@ pub struct Gate {
     /// The view whose attempt it has aborted, and which it may not enter again.
     barred: Option<Epoch>,
     holding: Holding,
+    ties: Ties,
+}
+
+/// What ties a rank to the members of its open attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Ties {
+    has_read_members: bool,
+    /// It has been given the result of a step with other replicas.
+    has_shared_result: bool,
+    /// How many [`Notice::CarriedOver`] it has yet to answer.
+    unheard: u32,
 }
 
 impl Gate {
     /// For a rank that holds this. If that includes a vote, the rank is owed its outcome.
     pub fn new(holding: Holding) -> Gate {
         let position = holding.vote.map_or(Position::Outside, Position::Voted);
-        Gate { position, barred: None, holding }
+        Gate { position, holding, ..Gate::default() }
     }
 
     /// What the rank holds, or will once it has acted on the notices that it was sent.
@@ -56,7 +70,7 @@ impl Gate {
             self.holding.state.is_some_and(|it| it.count > 0 && it.epoch == self.holding.epoch);
         self.position == Position::Outside
             && has_committed
-            && self.barred != Some(self.holding.epoch)
+            && self.barred < Some(self.holding.epoch)
     }
 
     /// Whether the rank waits to enter. If it is no member, the agent then asks for it to be admitted.
@@ -64,10 +78,10 @@ impl Gate {
         self.position == Position::Waiting
     }
 
-    /// The attempt that takes the rank's provisional calls. Without one they are answered as aborted.
-    pub fn attempt(&self) -> Option<Attempt> {
+    /// The iteration that takes the rank's provisional calls. Without one they are answered as aborted.
+    pub fn iteration(&self) -> Option<Step> {
         match self.position {
-            Position::Inside(_, to) => Some(Attempt { epoch: to.epoch, number: to.count - 1 }),
+            Position::Inside(_, to) => Some(to.count - 1),
             _ => None,
         }
     }
@@ -76,12 +90,34 @@ impl Gate {
     pub fn handle_request(&mut self, request: Request) -> Option<Duty> {
         match (request, self.position) {
             (Request::Enter, Position::Outside | Position::Inside(..)) => {
-                self.position = Position::Waiting;
+                (self.position, self.ties) = (Position::Waiting, Ties::default());
                 None
             }
             // The attempt may have ended meanwhile, but the rank can't have entered another.
             (Request::Loaded, _) => {
                 self.holding.known.state.into_iter().for_each(|from| self.holding.load(from));
+                None
+            }
+            (Request::Vote | Request::ReadMembers, Position::Inside(..))
+                if self.ties.unheard > 0 =>
+            {
+                tracing::debug!("a rank has counted on the old members of its attempt");
+                self.handle_request(Request::Redo)
+            }
+            (Request::Redo, Position::Inside(_, to)) => {
+                self.barred = Some(to.epoch);
+                Some(Duty::Redo)
+            }
+            (Request::ReadMembers, Position::Inside(..)) => {
+                self.ties.has_read_members = true;
+                None
+            }
+            (Request::KeepResults, _) => {
+                self.ties.has_shared_result = false;
+                None
+            }
+            (Request::Heard, _) => {
+                self.ties.unheard = self.ties.unheard.saturating_sub(1);
                 None
             }
             (Request::Vote, Position::Inside(from, to)) => {
@@ -95,6 +131,40 @@ impl Gate {
             }
             _ => None,
         }
+    }
+
+    /// The agent has answered one of the attempt's calls, in a group with ranks of other replicas.
+    pub fn handle_shared_result(&mut self) {
+        self.ties.has_shared_result = true;
+    }
+
+    /// Whether this rank lets the open attempt of the view `epoch` be carried over, if that view ends after `commits`.
+    pub fn can_go_on(&self, epoch: Epoch, commits: Step) -> bool {
+        let is_free = match self.position {
+            Position::Outside | Position::Waiting => true,
+            Position::Inside(..) => !self.ties.has_read_members && !self.ties.has_shared_result,
+            // A vote names its view.
+            Position::Voted(to) => to.count <= commits,
+        };
+        is_free && self.barred != Some(epoch)
+    }
+
+    /// In place of [`Gate::handle_view`], if `view` carries the attempt over with this rank in it. `goes_on`: all such ranks
+    /// of this host [can](Gate::can_go_on).
+    pub fn carry_over(&mut self, view: &View, goes_on: bool) -> Option<Notice> {
+        if !goes_on {
+            // The rank would begin anew an attempt that those of other hosts are halfway through.
+            self.barred = Some(view.epoch);
+            return self.handle_view(view);
+        }
+        let (Position::Inside(from, old), Some(replicas)) = (self.position, &view.replicas) else {
+            return self.handle_view(view);
+        };
+        let to = view.state_after(old.count);
+        self.position = Position::Inside(from, to);
+        self.holding.enter(from, to);
+        self.ties.unheard += 1;
+        Some(Notice::CarriedOver { to, missing: replicas.missing() })
     }
 
     /// The agent has released the commit of this iteration, in the view that is installed.
@@ -119,7 +189,7 @@ impl Gate {
     }
 
     fn end_attempt(&mut self, committed: bool) -> Notice {
-        self.position = Position::Outside;
+        (self.position, self.ties) = (Position::Outside, Ties::default());
         self.holding.settle(committed);
         if committed { Notice::Committed } else { Notice::Aborted }
     }
@@ -141,7 +211,7 @@ impl Gate {
         }
         let number =
             next.filter(|_| replicas.takes_part(rank) && self.barred != Some(view.epoch))?;
-        let attempt = Attempt { epoch: view.epoch, number };
+        let attempt = view.attempt(number);
         // The view says who lacks the state only until its first commit, after which every present rank has it.
         let heal = replicas.heal(attempt, rank).filter(|_| number == view.commits());
         let (from, to) = (view.state_after(number), view.state_after(number + 1));

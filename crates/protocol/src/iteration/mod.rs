@@ -3,7 +3,7 @@
 //! | machine | runs in | decides |
 //! |---|---|---|
 //! | [`Participant`] | a rank | when it may enter, call, vote and update |
-//! | [`Gate`] | an agent, one for each rank | which view an attempt is bound to, and how it ended |
+//! | [`Gate`] | an agent, one for each rank | which view an attempt is in, whether it can go on in the next, and how it ended |
 //! | [`Replicas`] | a view | who is present, who holds the state, and who sends it to whom |
 //!
 //! The first two talk in [`Request`]s and [`Notice`]s, on a channel that is reliable and ordered. So neither names
@@ -46,6 +46,14 @@ pub enum Request {
     /// The rank can't vote, for this cause, and so asks for a view change. After a vote it asks for the same, and the
     /// attempt is aborted unless the view's cut shows that it has committed.
     Abort(String),
+    /// The program has been told who takes part in this attempt, so that may not change any more.
+    ReadMembers,
+    /// The results that the rank has had in this attempt stay good if replicas are lost.
+    KeepResults,
+    /// Answers [`Notice::CarriedOver`]. Whatever the rank said before this, it said of the old members.
+    Heard,
+    /// As `Abort`, but only because the attempt was carried over, so it doesn't count towards [`MAX_ATTEMPTS`].
+    Redo,
 }
 
 /// From a [`Gate`] to its [`Participant`].
@@ -53,6 +61,13 @@ pub enum Request {
 pub enum Notice {
     /// An attempt has begun.
     Entered(Entry),
+    /// The attempt goes on in a new view, with fewer replicas. Its unanswered calls are being done again.
+    CarriedOver {
+        /// Replaces [`Entry::to`].
+        to: StateName,
+        /// Replaces [`Entry::missing`].
+        missing: Ranks,
+    },
     /// No rank will enter another iteration in this run, unless ranks that have left for good are replaced after all.
     Denied(Fault),
     /// The attempt has committed. A rank that connects with a vote gets this or `Aborted` unasked, after `Ready`, as soon

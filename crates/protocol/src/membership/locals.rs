@@ -22,6 +22,7 @@ pub(super) struct Locals {
     /// Members to drop if `max_missing` allows.
     pub late: Vec<Rank>,
     pub abort: Option<Abort>,
+    pub redo: bool,
     pub sweep: bool,
 }
 
@@ -38,7 +39,7 @@ impl Locals {
 
     pub fn installed(&mut self, view: &View) {
         self.late.clear();
-        (self.abort, self.sweep) = (None, false);
+        (self.abort, self.redo, self.sweep) = (None, false, false);
         let member =
             |rank: &Rank| view.members[*rank as usize] == self.incarnations.get(rank).copied();
         self.applied.retain(|rank| !member(rank));
@@ -73,7 +74,7 @@ impl Locals {
         if !requests.late.is_empty() && !voters.can_afford(&missing()) {
             requests.late.clear();
         }
-        ChangeRequests { sweep: self.sweep, ..requests }
+        ChangeRequests { redo: self.redo, sweep: self.sweep, ..requests }
     }
 
     /// Whether this host has done its part in a transactional job, and ranks that are out may be waiting to hear so.

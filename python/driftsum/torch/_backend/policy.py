@@ -62,8 +62,8 @@ class Policy:
         """Whether the body is a function of `Replica.record`, which can wait for all replicas."""
         self.partial_sums = False
         """The user has said that a sum over the rest is right too, whatever it is used for."""
-        self.absent: frozenset[int] = frozenset()
-        """The ranks that take no part in the open attempt, or took none in the last."""
+        self.attempt: driftsum.Iteration | None = None
+        """A `Replica`'s open attempt, or its last."""
         self.disturbed = False
         """Whether a fault has met a call since the body, or `on_commit`, began."""
         self.calls = self.direct_calls = 0
@@ -75,6 +75,11 @@ class Policy:
         self.on_counted: Callable[[str, Sequence[Tensor]], None] = lambda name, tensors: None
         """Hears of each `SUM` across replicas in the body, and may refuse it."""
         self.seed_broadcast = setup.SeedBroadcast()
+
+    @property
+    def absent(self) -> frozenset[int]:
+        """The ranks that `attempt` lacks. Once a body has asked, a lost replica aborts it."""
+        return frozenset(self.attempt.missing if self.attempt else ())
 
     @property
     def unguarded(self) -> str | None:

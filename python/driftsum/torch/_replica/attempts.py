@@ -74,7 +74,6 @@ class Attempts:
         self.number = len(position.models) + 1
         """Of the `Replica` in its process."""
         self.updates = Count()
-        self.present = list(range(comm.world_size // (comm.replica_size or 1)))
         self.current: driftsum.Iteration | None = None
         """The open attempt, or the last."""
         self.is_cut_off = False
@@ -87,6 +86,13 @@ class Attempts:
         self._is_split = False
 
     @property
+    def present(self) -> list[int]:
+        """The replicas of `current`. Once that has been asked, the loss of one aborts it."""
+        if self.current:
+            return self.current.replicas
+        return list(range(self.comm.world_size // (self.comm.replica_size or 1)))
+
+    @property
     def is_aborted(self) -> bool:
         """Whether the attempt is known not to commit, so that its results may be stand-ins."""
         return self.current is None or self.current._attempt.is_aborted()
@@ -97,7 +103,7 @@ class Attempts:
 
     @property
     def epoch(self) -> int:
-        """Changes whenever a rank comes or goes."""
+        """Changes by the next attempt whenever a rank comes or goes."""
         return self._epoch
 
     @contextlib.contextmanager
@@ -135,8 +141,8 @@ class Attempts:
         self._at_commit = []
         try:
             with self.comm.iteration(self._update, agree=self.agree) as attempt:
-                self.current, self.present, self.is_cut_off = attempt, attempt.replicas, False
-                self.policy.absent = frozenset(attempt.missing)
+                self.current = self.policy.attempt = attempt
+                self.is_cut_off = False
                 if attempt._attempt.epoch != self._epoch and not self.agree:
                     pipelines.begin_again()
                 self._epoch = attempt._attempt.epoch
@@ -153,6 +159,11 @@ class Attempts:
 
     def at_commit(self, action: Callable[[], object]) -> None:
         self._at_commit.append(action)
+
+    def keep_agreement(self) -> None:
+        """What the ranks have agreed on so far holds among fewer, so a loss needn't abort."""
+        if self.current and self.policy.may_lose_replicas:
+            self.current._attempt.keep_results()
 
     def resign(self) -> None:
         """For `at_commit`. The job then counts this rank as crashed, and heals it at its return."""

@@ -153,6 +153,7 @@ class Training:
         if attempts.updates.value == 0 and self.initial.are_awaited():
             time.sleep(IDLE_S)
             return None
+        attempts.keep_agreement()
         return is_due or fewest < _WATCHED
 
     def _apply(self) -> None:

@@ -30,6 +30,10 @@ enum Action {
         cause_bytes: u16,
     },
     Rejoin,
+    ReadMembers,
+    KeepResults,
+    Heard,
+    Redo,
 }
 
 pub fn play(job: &mut Job, Round { except, action }: Round) {
@@ -41,6 +45,10 @@ pub fn play(job: &mut Job, Round { except, action }: Round) {
         let mut say = |request| job.request(rank, Request::Iteration(request));
         match action {
             Action::Enter => say(iteration::Request::Enter),
+            Action::ReadMembers => say(iteration::Request::ReadMembers),
+            Action::KeepResults => say(iteration::Request::KeepResults),
+            Action::Heard => say(iteration::Request::Heard),
+            Action::Redo => say(iteration::Request::Redo),
             Action::Vote => say(iteration::Request::Vote),
             Action::Abort { cause_bytes } => {
                 say(iteration::Request::Abort("?".repeat(usize::from(cause_bytes / 32))));

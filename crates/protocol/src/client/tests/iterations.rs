@@ -138,3 +138,22 @@ fn a_state_that_is_lost_after_it_was_offered_is_taken_back_from_the_new_agent() 
     rank.client.confirm();
     assert_eq!(rank.count(|it| matches!(it, Request::Rejoin { .. })), 1);
 }
+
+#[test]
+fn a_body_that_has_read_its_members_gets_no_result_that_lacks_one() {
+    for has_read in [false, true] {
+        let mut rank = Rank::new(Some(1));
+        let (block, call) = (rank.enter(1), rank.call());
+        if has_read {
+            assert_eq!(rank.client.read_missing(block), Some(Ranks::default()));
+        }
+        let (to, missing) =
+            (StateName { epoch: 2, count: 1, ..StateName::default() }, Ranks(vec![1]));
+        rank.hear(Notice::Iteration(iteration::Notice::CarriedOver { to, missing }));
+        rank.client.handle_notice(rank.now, success(call)).unwrap();
+        let chores = rank.client.take_chores();
+        assert!(matches!(&chores[..], [(_, Chore::Deliver(it))] if it.is_err() == has_read));
+        assert_eq!(rank.client.read_missing(block).unwrap().0.is_empty(), has_read);
+        assert_eq!(rank.client.is_live(block), !has_read);
+    }
+}
