@@ -73,6 +73,30 @@ fn another_library_joins_the_ranks_of_a_replica() {
 }
 
 #[test]
+fn a_body_reads_its_members_while_they_change() {
+    let kinds = vec![RankCrash, Lateness, Exception];
+    explore(Scenario { readers: vec![0, 1], kinds, ..three_replicas_of_one() });
+}
+
+#[test]
+fn hosts_object_only_once_an_attempt_has_been_carried_over() {
+    explore(Scenario { objects_late: true, ..three_replicas_of_one() });
+}
+
+#[test]
+fn an_attempt_is_carried_over_twice_or_meets_an_abort() {
+    explore(Scenario {
+        kinds: vec![RankCrash, Exception],
+        faults: 2,
+        max_missing: 2,
+        iterations: 1,
+        readers: vec![0],
+        objects_late: true,
+        ..three_replicas_of_one()
+    });
+}
+
+#[test]
 fn a_withdrawn_vote_meets_another_fault() {
     let kinds = vec![Withdrawal, Exception, RankCrash, Silence];
     explore(Scenario { kinds, faults: 2, ..three_replicas_of_one() });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftsum_protocol::{Collective, Group, Rank, Signature, Splits, Step};
 
-use crate::memory::digest;
+use crate::memory::{StepName, digest};
 
 /// One call of a round, made by every rank of its group.
 #[derive(Clone, Debug)]
@@ -72,6 +72,10 @@ pub struct Training {
     pub waits_for_results: bool,
     /// A worker thread submits the calls, so those of an aborted attempt may be submitted during the next.
     pub has_worker: bool,
+    /// Ranks ask who takes part, before some of their calls.
+    pub reads_members: bool,
+    /// A blocking call of the world that begins a body holds among fewer replicas too, as `Replica`'s own first call does.
+    pub keeps_first_result: bool,
 }
 
 /// What every rank runs.
@@ -137,6 +141,20 @@ impl Program {
     pub fn spans_shard(&self, group: usize, rank: Rank, replica_size: u32) -> bool {
         let world = rank % replica_size..self.groups[0].ranks.len() as Rank;
         world.step_by(replica_size as usize).all(|it| self.groups[group].index_of(it).is_some())
+    }
+
+    /// See [`Training::reads_members`].
+    pub fn reads_members_before(&self, rank: Rank, step: StepName) -> bool {
+        self.training.iter().any(|it| it.reads_members) && digest((rank, step)).is_multiple_of(4)
+    }
+
+    /// See [`Training::keeps_first_result`].
+    pub fn is_kept(&self, step: StepName) -> bool {
+        let Round { calls, window, .. } = self.round(step.iteration);
+        self.training.iter().any(|it| it.keeps_first_result)
+            && (step.epoch.is_some() && step.group == 0 && step.index == 0)
+            && (*window == 1 && self.posted_ahead.is_empty())
+            && calls.first().is_some_and(|first| first.group == 0)
     }
 
     pub fn extra_delay(&self, rank: Rank, round: u64) -> Duration {

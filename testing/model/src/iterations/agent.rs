@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use driftsum_protocol::commit::Commit;
 use driftsum_protocol::grid::Grid;
 use driftsum_protocol::iteration::{Abort, Attempt, Duty};
+use driftsum_protocol::view::View;
 use driftsum_protocol::{AgentId, Epoch, Host, PeerAddress, Rank, Step};
 
 use super::job::{Input, Job, OUTSIDE};
@@ -18,11 +19,18 @@ pub struct Agent {
     /// The logs in which it takes part.
     pub logs: BTreeMap<Log, Commit>,
     pub abort: Option<Abort>,
+    pub redo: bool,
 }
 
 impl Agent {
     pub fn new(id: u32) -> Agent {
-        Agent { id: AgentId(id.into()), epoch: None, logs: BTreeMap::new(), abort: None }
+        Agent {
+            id: AgentId(id.into()),
+            epoch: None,
+            logs: BTreeMap::new(),
+            abort: None,
+            redo: false,
+        }
     }
 
     pub fn addr(&self) -> PeerAddress {
@@ -64,6 +72,7 @@ impl Job {
                 Some(Duty::Abort(cause)) => {
                     self.agents[host].edit().abort = Some(Abort { rank, cause })
                 }
+                Some(Duty::Redo) => self.agents[host].edit().redo = true,
                 None => {}
             }
         }
@@ -163,6 +172,18 @@ impl Job {
         }
     }
 
+    fn takes_part(&self, rank: Rank, view: &View) -> bool {
+        self.is_member(rank, view) && view.replicas.iter().any(|it| it.takes_part(rank))
+    }
+
+    /// Whether one of a host's ranks in `view` keeps the attempt of `epoch` from going on, after so many `commits`.
+    pub(super) fn objects(&self, host: Host, view: &View, epoch: Epoch, commits: Step) -> bool {
+        view.layout.hosts()[host as usize].iter().any(|&rank| {
+            self.takes_part(rank, view)
+                && !self.processes[rank as usize].gate.can_go_on(epoch, commits)
+        })
+    }
+
     pub(super) fn install(&mut self, scenario: &Scenario, host: Host, epoch: Epoch) -> Option<()> {
         let view = self.views[epoch as usize].clone();
         let votes = self.votes(host, &view);
@@ -174,7 +195,7 @@ impl Job {
             agent.logs.get(&Log::Outside).filter(|_| before.map(|it| it + 1) == Some(epoch));
         let released =
             outside.map_or(0, |it| it.prepared().min(view.cut(scenario.id(Log::Outside))));
-        agent.abort = None;
+        (agent.abort, agent.redo) = (None, false);
         agent.logs.clear();
         for log in scenario.logs().filter(|_| votes) {
             let ranks = view.participants(scenario.id(log), &scenario.group(log));
@@ -184,16 +205,25 @@ impl Job {
             let commit = || (log, Commit::new(grid(), host, view.cut(scenario.id(log))));
             agent.logs.extend(takes_part(host).then(commit));
         }
+        let is_carried = votes && before.map(|it| it + 1) == Some(epoch) && view.carries_over();
+        let objects = is_carried && self.objects(host, &view, epoch - 1, view.commits());
+        self.agents[host as usize].edit().redo = objects;
         for &rank in &scenario.hosts[host as usize] {
+            let stays = is_carried && self.takes_part(rank, &view);
             let process = self.processes[rank as usize].edit();
             if before.is_none() {
                 process.participant.handle_ready(None, view.commits());
             }
-            process.install(&view);
+            let notice = match stays {
+                true => process.gate.carry_over(&view, !objects),
+                false => process.gate.handle_view(&view),
+            };
+            process.notify(notice, scenario.readers.contains(&rank));
             if process.outside.is_some_and(|(step, _)| step < released) {
                 self.end_outside(rank, Some(true));
             }
             self.submit_outside(scenario, rank);
+            self.repeat_sum(rank);
             self.serve(scenario, rank);
         }
         Some(())

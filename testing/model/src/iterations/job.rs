@@ -16,6 +16,7 @@ use crate::shared::Shared;
 
 pub(super) const FOLD: &str = "a current rank's state is the fold of the committed iterations";
 pub(super) const ATOMIC: &str = "an iteration commits once, with the vote of every present rank";
+pub(super) const MEMBERS: &str = "a commit has the members of its sums, and those that were read";
 pub(super) const LIMIT: &str = "no attempt lacks more than max_missing";
 pub(super) const OUTSIDE: &str = "a call outside an iteration ends alike for all survivors";
 pub(super) const LOSS: &str = "the state is lost only with its holders";
@@ -65,6 +66,7 @@ impl Model for Scenario {
         let (ranks, hosts) = (0..self.world_size(), 0..self.hosts.len() as Host);
         let latest = job.view().epoch;
         turns.extend(ranks.clone().map(Turn::Proceed));
+        turns.extend(self.readers.iter().copied().map(Turn::Read));
         let firsts = ranks.clone().step_by(self.replica_size as usize);
         turns.extend(firsts.filter(|_| self.other_library).map(Turn::Meet));
         for host in hosts.clone() {
@@ -97,6 +99,7 @@ impl Model for Scenario {
         let mut job = before.clone();
         match turn {
             Turn::Proceed(rank) => job.proceed(self, rank)?,
+            Turn::Read(rank) => job.read(self, rank)?,
             Turn::Meet(rank) => job.meet(self, rank)?,
             Turn::Prepare(host, log) => job.prepare(self, host, log)?,
             Turn::Release(host, log) => job.release(self, host, log)?,
@@ -115,6 +118,7 @@ impl Model for Scenario {
         vec![
             Property::always(FOLD, |_, job: &Job| job.broken != Some(FOLD)),
             Property::always(ATOMIC, |_, job: &Job| job.broken != Some(ATOMIC)),
+            Property::always(MEMBERS, |_, job: &Job| job.broken != Some(MEMBERS)),
             Property::always(LIMIT, |_, job: &Job| job.broken != Some(LIMIT)),
             Property::always(OUTSIDE, |_, job: &Job| job.broken != Some(OUTSIDE)),
             Property::always(LOSS, |_, job: &Job| job.broken != Some(LOSS)),
@@ -124,6 +128,17 @@ impl Model for Scenario {
                 let has_healed = |process: &Process| process.is_healed_by(it.iterations);
                 job.processes.iter().any(|process| has_healed(process))
             }),
+            Property::sometimes(
+                "an attempt outlives a view, and commits",
+                |it: &Self, job: &Job| {
+                    let is_carried = |(number, &epoch): (Step, &Epoch)| {
+                        job.views[epoch as usize].attempt(number).epoch < epoch
+                    };
+                    let may_carry = it.max_missing >= it.replica_size && it.crashed.is_empty();
+                    let may_lose = it.kinds.contains(&Kind::RankCrash);
+                    !(may_carry && may_lose) || (0..).zip(&job.commits).any(is_carried)
+                },
+            ),
         ]
     }
 }

@@ -10,7 +10,8 @@
 //!   earlier is one that took no turn to acknowledge.
 //! - Once a view is chosen, an agent in an older one does nothing but install another. Whatever else it might do, it
 //!   could have done before the choice, with the same reports.
-//! - A rank and its agent hear each other at once. The simulator delays those messages.
+//! - A rank and its agent hear each other at once, except that a reader may be late to hear that its attempt is carried
+//!   over. The simulator delays all those messages.
 //!
 //! Faults and iterations are both limited, so every path ends, and one that ends too early is a hang.
 
@@ -44,6 +45,10 @@ pub struct Scenario {
     pub outside: Vec<Rank>,
     /// Whether each replica's ranks also meet in another library, which knows nothing of views.
     pub other_library: bool,
+    /// The ranks whose bodies may read who takes part, at any moment.
+    pub readers: Vec<Rank>,
+    /// Hosts don't say as they wedge that the attempt can't go on, as if that had come about only afterwards.
+    pub objects_late: bool,
 }
 
 /// A kind of fault.
@@ -77,6 +82,8 @@ pub enum Log {
 pub enum Turn {
     /// A rank's program goes on until it next waits.
     Proceed(Rank),
+    /// A rank's body reads who takes part.
+    Read(Rank),
     /// The ranks of this rank's replica meet in the other library.
     Meet(Rank),
     /// A host holds the next step of a log, and acknowledges it.

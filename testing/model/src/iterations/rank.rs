@@ -1,11 +1,10 @@
 //! A rank's program: in each iteration, one sum across the replicas, and perhaps one call outside it.
 
 use driftsum_protocol::commit::Commit;
-use driftsum_protocol::iteration::{Attempt, Gate, Participant, Stage};
-use driftsum_protocol::view::View;
-use driftsum_protocol::{Fault, Group, GroupId, Incarnation, Rank, Step};
+use driftsum_protocol::iteration::{Gate, Notice, Participant, Stage};
+use driftsum_protocol::{Fault, Group, GroupId, Incarnation, Rank, Ranks, Step};
 
-use super::job::{ATOMIC, FOLD, Input, Job, LIMIT};
+use super::job::{ATOMIC, FOLD, Input, Job, LIMIT, MEMBERS};
 use super::{Log, Scenario};
 
 /// A collective of another library, in which the ranks of a replica wait for each other.
@@ -23,8 +22,10 @@ struct Program {
     meeting: Option<Meeting>,
     /// Its gradient is on the way.
     awaits_sum: bool,
-    /// It has the sum of gradients that were all computed from the right state.
-    has_sum: bool,
+    /// It has the sum of gradients that were all computed from the right state, which lacks these ranks' replicas.
+    sum: Option<Ranks>,
+    /// Whom the body has been told that the attempt lacks.
+    read: Option<Ranks>,
 }
 
 /// One process of a rank, and its agent's gate for it.
@@ -41,6 +42,7 @@ pub struct Process {
     /// Its unanswered call outside an iteration: the step, and how many commits it follows.
     pub outside: Option<(Step, Step)>,
     program: Program,
+    unread: Vec<Notice>,
     has_loaded: bool,
 }
 
@@ -54,6 +56,7 @@ impl Process {
             is_holder: true,
             outside: None,
             program: Program { owes_call, ..Program::default() },
+            unread: Vec::new(),
             has_loaded: false,
         }
     }
@@ -68,9 +71,21 @@ impl Process {
         self.outside.is_none() && (is_outside || self.program.meeting.is_some())
     }
 
-    /// Its agent installs a view, which discards all provisional steps.
-    pub fn install(&mut self, view: &View) {
-        let Some(notice) = self.gate.handle_view(view) else { return };
+    fn catch_up(&mut self) {
+        self.unread.drain(..).for_each(|notice| self.participant.handle_notice(notice));
+    }
+
+    /// Its agent has installed a view, which discards all provisional steps, unless the attempt is carried over.
+    pub fn notify(&mut self, notice: Option<Notice>, is_slow: bool) {
+        let Some(notice) = notice else { return };
+        if let Notice::CarriedOver { .. } = notice {
+            return if is_slow {
+                self.unread.push(notice)
+            } else {
+                self.participant.handle_notice(notice)
+            };
+        }
+        self.catch_up();
         if let Some(attempt) = self.participant.attempt().filter(|_| self.program.awaits_sum) {
             let fault = Fault::Aborted { iteration: attempt.number };
             self.participant.handle_answer(attempt, Some(&fault));
@@ -129,11 +144,28 @@ impl Job {
         Some(())
     }
 
+    pub(super) fn read(&mut self, scenario: &Scenario, rank: Rank) -> Option<()> {
+        let Process { participant, program, .. } = self.processes[rank as usize].edit();
+        (participant.stage() == Stage::Draining && !participant.is_aborted()).then_some(())?;
+        program.read = participant.read_missing().cloned();
+        self.serve(scenario, rank);
+        Some(())
+    }
+
+    /// A call whose attempt has been carried over is done again, from the same input.
+    pub(super) fn repeat_sum(&mut self, rank: Rank) {
+        let Process { gate, program, state, .. } = &*self.processes[rank as usize];
+        if let Some(number) = gate.iteration().filter(|_| program.awaits_sum) {
+            self.send(rank, Input::Gradient(number, *state));
+        }
+    }
+
     pub(super) fn proceed(&mut self, scenario: &Scenario, rank: Rank) -> Option<()> {
         let process = &self.processes[rank as usize];
         self.agents[self.home(rank) as usize].epoch?;
         (process.outside.is_none() && process.program.meeting.is_none()).then_some(())?;
         match process.participant.stage() {
+            _ if !process.unread.is_empty() => self.processes[rank as usize].edit().catch_up(),
             _ if process.program.awaits_sum => self.take_sum(scenario, rank)?,
             Stage::Healing => self.load(scenario, rank)?,
             Stage::Updating => {
@@ -150,7 +182,7 @@ impl Job {
     /// Tries the call outside an iteration, whether the last attempt committed or not, or else asks to enter.
     fn go_on_between(&mut self, scenario: &Scenario, rank: Rank) {
         let Process { participant, program, outside, .. } = self.processes[rank as usize].edit();
-        program.has_sum = false;
+        (program.sum, program.read) = (None, None);
 
         let call = std::mem::take(&mut program.owes_call).then(|| scenario.id(Log::Outside));
         if let Some((_, commits)) = call.and_then(|id| participant.call(id, None).ok()) {
@@ -236,19 +268,26 @@ impl Job {
         };
         let ranks = self.view().participants(GroupId::WORLD.provisional(), &group);
         (!ranks.is_empty() && ranks.iter().all(has_called)).then_some(())?;
-        let Process { participant, program, .. } = self.processes[rank as usize].edit();
-        (program.awaits_sum, program.has_sum) = (false, true);
+        let missing = self.replicas().missing();
+        let Process { participant, program, gate, .. } = self.processes[rank as usize].edit();
+        (program.awaits_sum, program.sum) = (false, Some(missing));
+        gate.handle_shared_result();
         participant.handle_answer(attempt, None);
         Some(())
     }
 
     fn update(&mut self, rank: Rank) -> Option<()> {
         let process = self.processes[rank as usize].edit();
-        let Attempt { epoch, number } = process.participant.attempt()?;
-        let is_fold = process.program.has_sum && process.state == Some(number);
+        let entry = process.participant.entry()?;
+        let (epoch, number) = (entry.to.epoch, entry.attempt.number);
+        let Program { sum, read, .. } = &process.program;
+        let is_fold = sum.is_some() && process.state == Some(number);
+        let missing = self.views[epoch as usize].replicas.as_ref()?.missing();
+        let is_as_told = sum.iter().chain(read).chain([&entry.missing]).all(|it| *it == missing);
         process.state = Some(number + 1);
         process.participant.updated();
         self.require(FOLD, is_fold);
+        self.require(MEMBERS, is_as_told);
         self.require(ATOMIC, self.commits.get(number as usize) == Some(&epoch));
         Some(())
     }

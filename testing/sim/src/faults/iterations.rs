@@ -23,6 +23,8 @@ use crate::world::World;
 struct Record {
     /// How many of each rank's calls in the body have succeeded.
     results: BTreeMap<Rank, usize>,
+    /// Whom ranks have been told that each group lacks, by a result or by asking, and may therefore count on.
+    told: BTreeSet<(Rank, usize, Vec<Rank>)>,
     votes: BTreeSet<Rank>,
     last_vote: Time,
     /// Some rank has asked to abort it.
@@ -42,10 +44,14 @@ pub struct Iterations {
     first: Arc<View>,
     /// When the run formed, or was last seen to commit.
     moved_at: Time,
-    /// By iteration and epoch.
+    /// By iteration, and the epoch in which they began.
     attempts: BTreeMap<(Step, Epoch), Record>,
     /// The epoch in which each of the run's own iterations committed.
     log: Vec<Epoch>,
+    /// The epoch in which each of those attempts began.
+    began: Vec<Epoch>,
+    /// The iteration and the epoch of each vote.
+    voted: BTreeSet<(Step, Epoch)>,
     /// Each shard's state on entering each of them.
     folds: Vec<Vec<State>>,
     /// The calls outside iterations that failed for a rank which was a member throughout.
@@ -55,12 +61,14 @@ pub struct Iterations {
 impl Iterations {
     /// `state` has each shard's part of what the run begins from.
     pub fn new(now: Time, first: &Arc<View>, state: Vec<State>) -> Iterations {
-        let (attempts, log, failed) = Default::default();
+        let (attempts, log, began, voted, failed) = Default::default();
         Iterations {
             first: first.clone(),
             moved_at: now,
             attempts,
             log,
+            began,
+            voted,
             folds: vec![state],
             failed,
         }
@@ -106,13 +114,12 @@ impl Iterations {
 
     /// Whether some rank has voted for the attempt that would lead to this state.
     pub fn was_voted(&self, name: StateName) -> bool {
-        let record = name.count.checked_sub(1).and_then(|it| self.attempts.get(&(it, name.epoch)));
         name.generation == self.first.origin.generation
-            && record.is_some_and(|it| !it.votes.is_empty())
+            && name.count.checked_sub(1).is_some_and(|it| self.voted.contains(&(it, name.epoch)))
     }
 
     fn last_commit(&self) -> Option<&Record> {
-        let &epoch = self.log.last()?;
+        let &epoch = self.began.last()?;
         self.attempts.get(&(self.commits() - 1, epoch))
     }
 
@@ -123,7 +130,7 @@ impl Iterations {
 
     /// Whether a rank voted for one of the run's last two commits. Before the first, every founder counts.
     pub fn is_among_the_last_voters(&self, rank: Rank) -> bool {
-        let mut last = (0..self.commits()).rev().zip(self.log.iter().rev()).take(2);
+        let mut last = (0..self.commits()).rev().zip(self.began.iter().rev()).take(2);
         self.commits() == 0
             || last.any(|(number, &epoch)| self.attempts[&(number, epoch)].votes.contains(&rank))
     }
@@ -159,13 +166,31 @@ impl Iterations {
             Milestone::Running(attempt, state) => {
                 return self.check_state(rank, attempt.number, state);
             }
-            Milestone::Voted(attempt) => {
+            Milestone::Read(attempt, ref missing) => {
+                self.record(attempt).told.insert((rank, 0, missing.0.clone()));
+                // A commit checks what was read before it.
+                let at = attempt.number.wrapping_sub(self.base()) as usize;
+                let epoch = self.log.get(at).filter(|_| self.began[at] == attempt.epoch);
+                let view = epoch.map(|&epoch| &cx.views.since(epoch)[0]);
+                let view = view.filter(|view| cx.views.is_present(view, rank));
+                return require(
+                    view.is_none_or(|it| absent(cx, it, 0) == missing.0),
+                    Rule::Atomic,
+                    || {
+                        format!(
+                            "rank {rank} is told that the commit of {attempt:?} lacks {missing}"
+                        )
+                    },
+                );
+            }
+            Milestone::Voted(attempt, epoch) => {
+                self.voted.insert((attempt.number, epoch));
                 let record = self.record(attempt);
                 record.votes.insert(rank);
                 record.last_vote = cx.world.now();
             }
             Milestone::GaveUp(attempt) => self.record(attempt).given_up = true,
-            Milestone::Committed(attempt) => return self.commit(cx, attempt),
+            Milestone::Committed(attempt, epoch) => return self.commit(cx, attempt, epoch),
             Milestone::Updated(attempt, state) => {
                 return self.check_state(rank, attempt.number + 1, state);
             }
@@ -185,7 +210,7 @@ impl Iterations {
             format!("view {} undoes iteration {cut}, which some rank has applied", view.epoch)
         })?;
         if cut > self.commits() {
-            self.commit(cx, Attempt { epoch: view.epoch - 1, number: cut - 1 })?;
+            self.commit_in(cx, view.epoch - 1, cut - 1)?;
         }
         for rank in (0..view.members.len() as Rank).filter(|&it| replicas.is_current(it)) {
             let process = cx.world.member(view, rank);
@@ -211,14 +236,22 @@ impl Iterations {
     pub fn answered(&mut self, cx: Context, call: Call, answer: Result<&Ranks, &Fault>) -> Verdict {
         let Some(attempt) = call.step.attempt() else { return self.outside(cx, call, answer) };
         let Ok(missing) = answer else { return Ok(()) };
-        let (program, view) = (&cx.world.program, &cx.views.since(attempt.epoch)[0]);
-        let ranks = program.groups[call.step.group].ranks.iter().copied();
-        let absent = Ranks::from_iter(ranks.filter(|&rank| !cx.views.is_present(view, rank)));
-        if program.own_groups().any(|(group, _)| group == call.step.group) {
-            *self.record(attempt).results.entry(call.rank).or_default() += 1;
+        let (group, record) = (call.step.group, self.record(attempt));
+        if cx.world.program.own_groups().any(|(own, _)| own == group) {
+            *record.results.entry(call.rank).or_default() += 1;
         }
-        require(*missing == absent, Rule::Atomic, || {
-            format!("{call} lacks {missing}, but its attempt lacks {absent}")
+        let is_of = |view: &Arc<View>| absent(cx, view, group) == missing.0;
+        require(cx.views.of(attempt).iter().any(is_of), Rule::Atomic, || {
+            format!("{call} lacks {missing}, as no view of its attempt does")
+        })?;
+        if cx.world.program.is_kept(call.step) {
+            return Ok(());
+        }
+        record.told.insert((call.rank, group, missing.0.clone()));
+        let own = record.told.range((call.rank, 0, Vec::new())..(call.rank + 1, 0, Vec::new()));
+        let fits = |view: &Arc<View>| own.clone().all(|it| absent(cx, view, it.1) == it.2);
+        require(cx.views.of(attempt).iter().any(fits), Rule::Atomic, || {
+            format!("{call} lacks {missing}, which doesn't fit what the rank was told before")
         })
     }
 
@@ -267,12 +300,19 @@ impl Iterations {
 
     /// A later run says that the attempt which leads to this state has committed.
     pub fn commit_to(&mut self, cx: Context, name: StateName) -> Verdict {
-        self.commit(cx, Attempt { epoch: name.epoch, number: name.count - 1 })
+        self.commit_in(cx, name.epoch, name.count - 1)
     }
 
-    /// Some rank or view says that this attempt has committed.
-    fn commit(&mut self, cx: Context, attempt: Attempt) -> Verdict {
-        let (Attempt { epoch, number }, program) = (attempt, &cx.world.program);
+    fn commit_in(&mut self, cx: Context, epoch: Epoch, number: Step) -> Verdict {
+        self.commit(cx, cx.views.since(epoch)[0].attempt(number), epoch)
+    }
+
+    /// Some rank or view says that this attempt has committed, in the view of this `epoch`.
+    fn commit(&mut self, cx: Context, attempt: Attempt, epoch: Epoch) -> Verdict {
+        let (number, program) = (attempt.number, &cx.world.program);
+        require(cx.views.of(attempt).iter().any(|it| it.epoch == epoch), Rule::Atomic, || {
+            format!("{attempt:?} commits in view {epoch}, which has not carried it over")
+        })?;
         if let Some(&known) = self.log.get(number.wrapping_sub(self.base()) as usize) {
             return require(known == epoch, Rule::Atomic, || {
                 format!("iteration {number} committed in epoch {known}, and in epoch {epoch}")
@@ -289,6 +329,11 @@ impl Iterations {
                 format!("{attempt:?} commits without rank {rank}'s vote, or one of its results")
             })?;
         }
+        let mut told = record.told.iter().filter(|it| cx.views.is_present(view, it.0));
+        let misled = told.find(|it| absent(cx, view, it.1) != it.2);
+        require(misled.is_none(), Rule::Atomic, || {
+            format!("{attempt:?} commits with other members than {misled:?} were told of")
+        })?;
         let (steps, size) = (steps_of(program, run, attempt), cx.views.replica_size);
         let fold = |(shard, state): (Rank, &State)| {
             let shared = steps.iter().filter(|step| program.spans_shard(step.group, shard, size));
@@ -296,9 +341,16 @@ impl Iterations {
         };
         self.folds.push((0..).zip(self.folds(number)).map(fold).collect());
         self.log.push(epoch);
+        self.began.push(attempt.epoch);
         self.moved_at = cx.world.now();
         Ok(())
     }
+}
+
+/// The ranks of one of the program's groups whose replicas a view lacks.
+fn absent(cx: Context, view: &View, group: usize) -> Vec<Rank> {
+    let ranks = cx.world.program.groups[group].ranks.iter().copied();
+    ranks.filter(|&rank| !cx.views.is_present(view, rank)).collect()
 }
 
 /// The steps of an attempt's body, in all groups.
@@ -316,7 +368,7 @@ fn steps_of(program: &Program, run: u64, attempt: Attempt) -> BTreeSet<StepName>
 /// Checks that an attempt lacks exactly the absent replicas, and no more than `max_missing` ranks.
 fn check_entry(cx: Context, rank: Rank, entry: &Entry) -> Verdict {
     let (Entry { attempt, missing, .. }, settings) = (entry, &cx.world.cluster.settings);
-    let view = &cx.views.since(attempt.epoch)[0];
+    let view = &cx.views.since(entry.to.epoch)[0];
     let absent = (0..settings.world_size).filter(|&rank| !cx.views.is_present(view, rank));
     let shown = || format!("rank {rank} entered {attempt:?} without {missing}");
     require(*missing == absent.collect() && !missing.0.contains(&rank), Rule::Atomic, shown)?;

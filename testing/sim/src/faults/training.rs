@@ -95,6 +95,8 @@ fn program(rng: &mut Rng, cluster: &Cluster, size: u32) -> Program {
         update: rng.micros(1, 100_000),
         waits_for_results: rng.chance(50),
         has_worker: rng.chance(30),
+        reads_members: most_bytes.is_multiple_of(3),
+        keeps_first_result: most_bytes.is_multiple_of(2),
     });
     let rest = draw::program(rng, cluster);
     let copy_chunk_bytes = rest.copy_chunk_bytes.max(most_bytes / 8);

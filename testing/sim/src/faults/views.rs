@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use driftsum_protocol::iteration::Attempt;
 use driftsum_protocol::view::View;
 use driftsum_protocol::{Epoch, Incarnation, Rank};
 
@@ -36,6 +37,12 @@ impl Views {
     /// The views from this epoch on.
     pub fn since(&self, epoch: Epoch) -> &[Arc<View>] {
         &self.views[self.views.partition_point(|view| view.epoch < epoch)..]
+    }
+
+    /// The views that an attempt has been in so far: the one in which it began, and those that have carried it over.
+    pub fn of(&self, attempt: Attempt) -> &[Arc<View>] {
+        let views = self.since(attempt.epoch);
+        &views[..1 + views[1..].iter().take_while(|view| is_in(attempt, view)).count()]
     }
 
     /// Whether all of a rank's replica are members.
@@ -86,6 +93,11 @@ impl Views {
         first.is_some_and(|it| self.has_stayed(rank, it, epoch))
             && views.iter().all(|view| self.is_present(view, rank))
     }
+}
+
+/// Whether an attempt has begun in this view, or has been carried over to it.
+pub fn is_in(attempt: Attempt, view: &View) -> bool {
+    view.attempt(attempt.number) == attempt
 }
 
 fn is_current(view: &View, rank: Rank) -> bool {

@@ -376,6 +376,9 @@ impl<M: Simulated> Process<M> {
         let Some((step, signature)) = self.to_call.pop_front() else {
             return self.await_call(now, program);
         };
+        if part == Part::Body && program.reads_members_before(self.rank, step) {
+            self.read_members();
+        }
         let group = &program.groups[step.group];
         // The agent knows the world, and makes a heal's group itself.
         let is_own = part != Part::Healing && step.group != 0;

@@ -46,7 +46,10 @@ impl<M: Simulated> Process<M> {
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.
             _ if self.activity == Activity::Rejoining => {}
-            Notice::Iteration(notice) => tracing::debug!("hears {notice:?}"),
+            Notice::Iteration(notice) => {
+                tracing::debug!("hears {notice:?}");
+                self.follow_attempt();
+            }
             Notice::Partial { group, step, attempt, result, bytes } => {
                 match self.calls.copy_early(now, (group, step), attempt, &bytes, program) {
                     Some(call) => {
@@ -99,6 +102,13 @@ impl<M: Simulated> Process<M> {
         else {
             return self.confused(format!("answered for call {number}, which it doesn't await"));
         };
+        let outcome = match call.step.attempt() {
+            Some(attempt) => self.client.participant().screen(attempt, outcome),
+            None => outcome,
+        };
+        if program.is_kept(call.step) {
+            self.client.keep_results(self.block);
+        }
         match &outcome {
             Ok(completed) => tracing::debug!("has {}, lacking {}", call.step, completed.missing),
             Err(fault) => tracing::debug!("fails in {}: {fault}", call.step),

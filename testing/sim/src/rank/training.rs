@@ -2,7 +2,7 @@
 
 use driftsum_protocol::client::{Cause, Entered, Progress};
 use driftsum_protocol::iteration::{self, Attempt, Entry, Heal, Stage};
-use driftsum_protocol::{Collective, DataType, Fault, Signature, Time};
+use driftsum_protocol::{Collective, DataType, Epoch, Fault, Ranks, Signature, Time};
 
 use super::client::note_timeout;
 use super::{Activity, Effect, Part, Process};
@@ -31,11 +31,14 @@ pub enum Milestone {
     Entered(Entry),
     /// It begins the body of an attempt that may yet commit, from this state.
     Running(Attempt, State),
-    Voted(Attempt),
+    /// Its body has asked which ranks the attempt lacks.
+    Read(Attempt, Ranks),
+    /// It has voted, for a commit in this view.
+    Voted(Attempt, Epoch),
     /// It has asked for the attempt to be aborted.
     GaveUp(Attempt),
-    /// It has heard that the attempt committed, and is about to run `update`.
-    Committed(Attempt),
+    /// It has heard that the attempt committed in this view, and is about to run `update`.
+    Committed(Attempt, Epoch),
     /// It has run `update`, which gave this state.
     Updated(Attempt, State),
     /// It has left an attempt, and won't run `update`.
@@ -53,10 +56,12 @@ impl<M: Simulated> Process<M> {
     pub(super) fn note_request(&mut self, request: &iteration::Request) {
         tracing::debug!("says {request:?}");
         match (request, self.attempt) {
-            (iteration::Request::Vote, Some(it)) => self.reach(Milestone::Voted(it)),
+            (iteration::Request::Vote, Some(it)) => {
+                self.reach(Milestone::Voted(it, self.aim.1.epoch))
+            }
             (iteration::Request::Abort(_), Some(it)) => self.reach(Milestone::GaveUp(it)),
-            (iteration::Request::Loaded, _) => {}
-            _ => self.reach(Milestone::Asked),
+            (iteration::Request::Enter, _) => self.reach(Milestone::Asked),
+            _ => {}
         }
     }
 
@@ -118,6 +123,20 @@ impl<M: Simulated> Process<M> {
         self.compute(now, program);
     }
 
+    pub(super) fn read_members(&mut self) {
+        if let Some((attempt, missing)) = self.attempt.zip(self.client.read_missing(self.block)) {
+            self.reach(Milestone::Read(attempt, missing));
+        }
+    }
+
+    /// An attempt that is carried over leads to a state of another name.
+    pub(super) fn follow_attempt(&mut self) {
+        let entry = self.client.participant().entry();
+        if let Some(entry) = entry.filter(|it| Some(it.attempt) == self.attempt) {
+            self.aim.1 = entry.to;
+        }
+    }
+
     /// The program waits to leave its block.
     pub(super) fn await_exit(&mut self, now: Time, program: &Program) -> bool {
         let exit = self.exit.as_mut().expect("the program has begun to leave");
@@ -132,7 +151,11 @@ impl<M: Simulated> Process<M> {
         match progress {
             Ok(Progress::Needs(need)) => return self.meet(need),
             Ok(Progress::Ready(true)) => {
-                self.reach(Milestone::Committed(self.attempt.expect("it has voted")));
+                self.read_members();
+                self.reach(Milestone::Committed(
+                    self.attempt.expect("it has voted"),
+                    self.aim.1.epoch,
+                ));
                 let update = program.training.as_ref().expect("it trains").update;
                 self.busy_until(Activity::Updating, self.calls.copied_at.max(now) + update);
                 return true;
