@@ -95,6 +95,7 @@ def test_a_host_dies_and_its_replica_is_healed(launch):
     name = job[3].settings["host"]
 
     job.run(lambda _: MEMORY.trainer.begin())
+    job.run(lambda _: MEMORY.trainer.attempt.members)  # So a loss aborts the attempt.
     time.sleep(0.2)
     kill_host(job, 3)
     assert job.run(lambda _: MEMORY.trainer.finish(), [0, 1, 2]) == [False] * 3

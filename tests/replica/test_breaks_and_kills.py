@@ -69,6 +69,7 @@ def alone_to_the_end():
     replica = linear()[1]
     for i in replica.iterations(9):
         if i == 3:
+            assert replica.present == [0, 1, 2]  # So the kill aborts the attempt.
             (MEMORY.folder / f"has come {replica.index}").touch()
             until(lambda: len(list(MEMORY.folder.glob("has *"))) == 3)
             point("break")
@@ -172,6 +173,7 @@ model = torch.nn.Linear(1, 1)
 replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters()))
 steps = [replica.iterations(8)]
 for i in steps[0] if sys.argv[1] == "kept" else steps.pop():
+    torch.distributed.barrier()  # Or the attempt would go on without rank 1.
     if (i, comm.rank) == (3, 1):
         os.kill(os.getpid(), 9)
     model(torch.ones(1)).sum().backward()
