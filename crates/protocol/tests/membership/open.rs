@@ -46,21 +46,6 @@ fn still_open_a_crash_during_a_long_pause_ends_the_job_if_the_paused_host_is_rep
     assert_eq!(ask_for(&mut world, 0..1, 65), 0, "the fault no longer shows");
 }
 
-/// Each dead host has a row and a column of its own, and so 30 neighbours that notice.
-#[test]
-fn still_open_most_hosts_probe_a_seed_when_a_few_die() {
-    const HOSTS: usize = 256;
-    let mut world = World::started(HOSTS as u32, 1, 8);
-    world.agents[0].probed_by.clear();
-    world.run(ms(2000));
-    assert!(world.agents[0].probed_by.is_empty(), "a whole job leaves its seed alone");
-    let dead = (1..=8).map(|row| row * 17);
-    dead.clone().for_each(|host| world.kill(host as usize));
-    world.run_until(ms(2000), |world| world.lacks(dead.clone()));
-    let probers = world.agents[0].probed_by.len();
-    assert!(probers > HOSTS / 2, "the fault no longer shows: {probers} hosts probed the seed");
-}
-
 /// Hosts 0 to 2 are in an iteration, which needs neither of the others.
 #[test]
 fn still_open_a_rank_that_waits_outside_aborts_an_attempt_for_a_silent_host_without_members() {

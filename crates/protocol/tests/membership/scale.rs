@@ -60,3 +60,18 @@ fn the_busiest_host_handles_a_square_root_of_messages() {
         assert_eq!(world.views.len(), 4);
     }
 }
+
+/// Each dead host has a row and a column of its own, and so 30 neighbours that notice. Four on either side of it search.
+#[test]
+fn few_hosts_probe_a_seed_when_a_few_die() {
+    const HOSTS: usize = 256;
+    let mut world = World::started(HOSTS as u32, 1, 8);
+    world.agents[0].probed_by.clear();
+    world.run(ms(2000));
+    assert!(world.agents[0].probed_by.is_empty(), "a whole job leaves its seed alone");
+    let dead = (1..=8).map(|row| row * 17);
+    dead.clone().for_each(|host| world.kill(host as usize));
+    world.run_until(ms(2000), |world| world.lacks(dead.clone()));
+    let probers = world.agents[0].probed_by.len();
+    assert!(probers <= 8 * 8 + 3, "{probers} hosts probed the seed");
+}
