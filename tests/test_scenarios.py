@@ -19,6 +19,10 @@ def test_the_promises_hold(name: str) -> None:
     assert_passed(run_lab(SCENARIOS / f"{name}.toml"))
 
 
+def test_a_host_behind_a_clogged_nic_stays_in() -> None:
+    assert_passed(run_lab(SCENARIOS / "clogged.toml"))
+
+
 def test_the_promises_hold_in_chaos() -> None:
     summary = run_lab(SCENARIOS / "crash.toml", "--chaos", 1, "--duration", "20s")
     assert_passed(summary)

@@ -118,6 +118,10 @@ impl Budget {
         }
     }
 
+    pub fn heard_since(&self, time: Time) -> impl Iterator<Item = Host> {
+        self.peers.iter().filter(move |peer| peer.heard > time).map(|peer| peer.host)
+    }
+
     /// Whether to probe this peer, which is not done if it has just been heard, or still owes an answer.
     pub fn probe(&mut self, now: Time, host: Host) -> bool {
         let is_quiet = |it: &Peer| it.asked.is_none() && it.heard + HEARD_EVERY <= now;

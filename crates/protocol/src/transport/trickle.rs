@@ -5,6 +5,7 @@
 //! now and then at the counts of its quiet peers. If one has grown, both ends are alive, and it tells the peer so.
 //!
 //! TCP may give such a connection up, and the next can't open until the queue has drained. So the evidence is kept for a while.
+//! So is that of the last frames which did get through, if they took long.
 
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ const LEAST_BYTES: u64 = 1000;
 
 /// An ack that comes within this time shows that nothing is clogged any more.
 const QUICK: Duration = Duration::from_millis(100);
+
+/// A link that still carries frames, but keeps an ack waiting for this long, is clogged.
+const SLOW: Duration = Duration::from_millis(400);
 
 /// What a host knows of the bytes that trickle between it and one peer.
 #[derive(Default)]
@@ -41,6 +45,11 @@ impl Trickle {
 
     pub fn handle_ack(&mut self, delay: Duration) {
         self.found.take_if(|_| delay < QUICK);
+    }
+
+    /// A frame or its ack has come, by a lane on which some message has waited so long.
+    pub fn handle_frame(&mut self, now: Time, delay: Duration) {
+        self.handle_report(now, delay >= SLOW);
     }
 
     pub fn handle_report(&mut self, now: Time, trickles: bool) {

@@ -30,6 +30,9 @@ const FETCH_GAP: Duration = Duration::from_millis(100);
 /// While a host is absent, this many voters probe the seeds: it may be restarted with only itself for a seed.
 const SEARCHERS: usize = 3;
 
+/// In a job of up to so many hosts, each that finds another dead probes them.
+const ALL_SEARCH_UP_TO: u32 = 16;
+
 /// How many voters a learner without ranks asks whether the job still has any.
 const SPONSORS: usize = 8;
 
@@ -48,6 +51,8 @@ pub(super) struct Run {
     pub admitted: bool,
     /// Whether it is one of the voters that probe the seeds for a host that the view lacks.
     searches: bool,
+    /// The same for a host that refuses connections.
+    searches_for_dead: bool,
     /// The last agent of each absent host, and how far the probes have come through their addresses.
     former: BTreeMap<Host, PeerAddress>,
     former_probes: usize,
@@ -95,6 +100,7 @@ impl Run {
             host: last.as_ref().and_then(|last| last.host),
             admitted: last.is_some(),
             searches: false,
+            searches_for_dead: false,
             former: BTreeMap::new(),
             former_probes: 0,
             contact: None,
@@ -243,7 +249,11 @@ impl Run {
     /// And an agent that reaches too few of its view may have missed the views in which they were all replaced.
     pub fn searches(&self) -> bool {
         match &self.role {
-            Role::Voter(voter) => self.searches || voter.is_cut_off() || !self.refusals.is_empty(),
+            Role::Voter(voter) => {
+                self.searches
+                    || voter.is_cut_off()
+                    || self.searches_for_dead && !self.refusals.is_empty()
+            }
             Role::Learner(learner) => learner.is_ignored(),
         }
     }
@@ -282,7 +292,18 @@ impl Run {
         let is_final =
             !local.expects_replacements && !self.has_departed(host) && !self.could_lose(host);
         let grace = if is_final { local.settings.patience } else { Duration::ZERO };
+        self.suspect_death(now, host, agent, grace);
+    }
+
+    /// All of a dead host's neighbours find that out at once. In a large job, only the nearest look for its replacement.
+    fn suspect_death(&mut self, now: Time, host: Host, agent: AgentId, grace: Duration) {
+        self.searches_for_dead &= !self.refusals.is_empty();
         self.dirty |= self.refusals.handle_refused(now, agent, grace);
+        let me = self.host.unwrap_or(host);
+        let between = (host.min(me) + 1..host.max(me)).filter_map(|it| self.view().agent(it));
+        let is_near =
+            between.filter(|it| !self.refusals.has_refused(it.id)).nth(SEARCHERS).is_none();
+        self.searches_for_dead |= is_near || self.voters.hosts() <= ALL_SEARCH_UP_TO;
     }
 
     /// Whether steps and view changes could go on without this host, and those that are taken for dead already.
@@ -331,10 +352,11 @@ impl Run {
                     self.install(now, new, None, local, out);
                 }
             }
-            Body::Departed(mut counts, commits) => {
+            Body::Departed(counts, commits) => {
                 self.heard_commits = self.heard_commits.max(commits.min(MAX_STEPS));
-                counts.retain(|&rank, _| rank < local.settings.world_size);
-                self.departures.merge(counts);
+                if counts.fits(local.settings.world_size) {
+                    self.departures.merge(&counts);
+                }
             }
             Body::Closed(rank, incarnation) if rank < local.settings.world_size => {
                 self.closed.insert(rank, incarnation);
@@ -442,7 +464,9 @@ impl Run {
     pub fn quorum_lost_with(&self, now: Time) -> Option<Bits> {
         let gone: Bits =
             self.silent(now).0.into_iter().filter(|&it| self.has_departed(it)).collect();
-        (!self.voters.is_quorum(&self.voters.all.minus(&gone))).then_some(gone)
+        // A host that is far behind may hear that others have finished before their last acks of its own step arrive.
+        let is_behind = matches!(&self.role, Role::Voter(it) if it.detector.hears_any(now, &gone));
+        (!is_behind && !self.voters.is_quorum(&self.voters.all.minus(&gone))).then_some(gone)
     }
 
     /// Whether a member on another host is known to have closed.
@@ -468,7 +492,7 @@ impl Run {
 
     /// The agent that has this place has died before a witness.
     fn bury(&mut self, now: Time, host: Host, agent: AgentId) {
-        self.dirty |= self.refusals.handle_refused(now, agent, Duration::ZERO);
+        self.suspect_death(now, host, agent, Duration::ZERO);
         self.voter().into_iter().for_each(|voter| voter.bury(now, host));
     }
 
