@@ -17,7 +17,7 @@ fn groups_a_host(bencher: Bencher, groups: u32) {
 fn hosts(bencher: Bencher, hosts: u32) {
     time_frames(
         bencher,
-        Shape { hosts, groups: 1, calls: 8, call_bytes: 3_500_000, idle_hosts: 0 },
+        Shape { hosts, groups: 1, calls: 8, call_bytes: 3_500_000, ..Shape::SHARDS },
     );
 }
 

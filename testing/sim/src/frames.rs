@@ -17,16 +17,20 @@ use driftsum_simnet::{Loopback, Polled};
 
 use crate::{Length, Lengths};
 
-const RAILS: usize = 4;
 const NIC_BYTES_PER_SECOND: f64 = 500e6 / 8.0;
 const TIMERS_EVERY: Duration = Duration::from_micros(500);
+
+/// By then the largest job has dialled all its lanes.
+const SETTLED: Time = Time::from_secs(1);
 
 /// What a job sums.
 #[derive(Clone, Copy)]
 pub struct Shape {
     /// The hosts that make calls.
     pub hosts: u32,
-    /// Each of them has a rank in every group.
+    /// The NICs of each host.
+    pub rails: usize,
+    /// Each host has a rank in every group.
     pub groups: u32,
     /// How many calls each group has in flight.
     pub calls: u64,
@@ -39,7 +43,7 @@ pub struct Shape {
 impl Shape {
     /// One set of a sharded job's hosts.
     pub const SHARDS: Shape =
-        Shape { hosts: 8, groups: 8, calls: 80, call_bytes: 200_000, idle_hosts: 0 };
+        Shape { hosts: 8, rails: 4, groups: 8, calls: 80, call_bytes: 200_000, idle_hosts: 0 };
 }
 
 /// A job that never runs out of frames.
@@ -57,7 +61,7 @@ impl Job {
     /// A job that has formed, and whose ranks have each had an answer.
     pub fn start(shape: Shape) -> Job {
         let (mut job, ranks) = (Job::new(shape), shape.hosts * shape.groups);
-        while job.ready < ranks + shape.idle_hosts * shape.groups {
+        while job.ready < ranks + shape.idle_hosts * shape.groups || job.nodes.now < SETTLED {
             job.nodes.now += Duration::from_millis(10);
             job.wake_all();
             while job.deliver_packet().is_some() {}
@@ -93,7 +97,7 @@ impl Job {
             max_slowdown: None,
             replica_size: None,
         };
-        let mut nodes = Loopback::new(hosts as usize, RAILS, &settings, patience);
+        let mut nodes = Loopback::new(hosts as usize, shape.rails, &settings, patience);
         for rank in 0..world_size {
             nodes.with_node((rank / shape.groups) as usize, |node, now| {
                 node.handle_rank_joined(
@@ -132,7 +136,7 @@ impl Job {
     /// Delivers the next packet, if there is one, and says whether it had a payload.
     fn deliver_packet(&mut self) -> Option<bool> {
         let (to, lane, packet, payload) = self.packets.pop_front()?;
-        let rate = NIC_BYTES_PER_SECOND * (RAILS * self.shape.hosts as usize) as f64;
+        let rate = NIC_BYTES_PER_SECOND * (self.shape.rails * self.shape.hosts as usize) as f64;
         self.nodes.now += Duration::from_secs_f64(payload.map_or(0.0, |it| it.wire.into()) / rate);
         self.nodes.deliver(to, lane, packet, payload);
         self.take_turn(to);

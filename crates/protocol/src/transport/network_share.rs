@@ -47,13 +47,16 @@ impl<V> Lane<V> {
     }
 }
 
-impl<V> Transport<V> {
+impl<V: Clone> Transport<V> {
     /// See [`crate::Node::measure_lanes`].
     pub fn measure_lanes(&mut self, now: Time, mut backlog: impl FnMut(LaneId) -> Option<u64>) {
         if self.estimates.at != now {
             return;
         }
-        for lane in self.peers.values_mut().flat_map(|peer| &mut peer.lanes) {
+        let is_at_work = self.work_filter(now);
+        for lane in
+            self.peers.values_mut().filter(|it| is_at_work(it)).flat_map(|peer| &mut peer.lanes)
+        {
             // A system call would add much to the cost of a small frame, so it is made only for a lane that is late.
             let is_wanted = self.nics[lane.rail].frame_bytes as f32 >= tuning::WORKER_BYTES
                 || lane.delay(now) > lane.far_nic.usual.mul_f32(tuning::LATE);
