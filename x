@@ -167,6 +167,12 @@ task_memory() {
     in_guests tests/rdma/memory_limit.py "$@"
 }
 
+## verbs [ARGS]   the plugin for NCCL over NCCL's own verbs transport, in emulated hosts; as `rdma`
+task_verbs() {
+    install_tools
+    in_guests tests/rdma/nccl_verbs.py "$@"
+}
+
 ## deep           mutations, fuzz, gate and families, side by side; --no-gate leaves that out
 task_deep() {
     install_tools

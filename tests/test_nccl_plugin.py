@@ -123,6 +123,7 @@ def test_sums_are_right_under_random_faults(wire, start, size, variables):
     assert ring.changes()
 
 
+@pytest.mark.alone
 def test_late_and_stopped_ranks_raise_no_alarm(wire, start):
     ring = start(wire(hosts=3), LARGE, RING_LATE_MS=300)
     ring.make_calls(2)

@@ -6,6 +6,7 @@ import re
 import subprocess
 import tempfile
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -66,7 +67,38 @@ def plain_tcp(network: Network) -> dict[str, str]:
     return {"PLAINTCP_NICS": rails, "PLAINTCP_MBIT": mbit, "NCCL_SOCKET_IFNAME": f"={rails}"}
 
 
-class Ring:
+class Log(ABC):
+    """What a ring and the plugin have printed."""
+
+    @abstractmethod
+    def text(self) -> str: ...
+
+    @abstractmethod
+    def is_running(self) -> bool: ...
+
+    def calls(self) -> list[Call]:
+        return [Call(float(at), float(ms)) for at, ms in CALL.findall(self.text())]
+
+    def changes(self) -> list[Change]:
+        found = CHANGE.findall(self.text())
+        return [Change(float(at), nic, bool(well)) for at, nic, well in found]
+
+    def remarks(self) -> str:
+        return CALL.sub("", self.text())[-4000:]
+
+    def until(self, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + HANG_SECONDS
+        while not condition():
+            assert self.is_running(), f"the ring has failed:\n{self.remarks()}"
+            assert time.monotonic() < deadline, f"the ring hangs:\n{self.remarks()}"
+            time.sleep(0.05)
+
+    def make_calls(self, count: int) -> None:
+        goal = len(self.calls()) + count
+        self.until(lambda: len(self.calls()) >= goal)
+
+
+class Ring(Log):
     """All-reduces, one after the other, of which every element is checked."""
 
     def __init__(
@@ -96,26 +128,11 @@ class Ring:
         self.process.wait()
         self.folder.cleanup()
 
-    def calls(self) -> list[Call]:
-        return [Call(float(at), float(ms)) for at, ms in CALL.findall(self.log.read_text())]
+    def text(self) -> str:
+        return self.log.read_text()
 
-    def changes(self) -> list[Change]:
-        found = CHANGE.findall(self.log.read_text())
-        return [Change(float(at), nic, bool(well)) for at, nic, well in found]
-
-    def remarks(self) -> str:
-        return CALL.sub("", self.log.read_text())[-4000:]
-
-    def until(self, condition: Callable[[], object]) -> None:
-        deadline = time.monotonic() + HANG_SECONDS
-        while not condition():
-            assert self.process.poll() is None, f"the ring has failed:\n{self.remarks()}"
-            assert time.monotonic() < deadline, f"the ring hangs:\n{self.remarks()}"
-            time.sleep(0.05)
-
-    def make_calls(self, count: int) -> None:
-        goal = len(self.calls()) + count
-        self.until(lambda: len(self.calls()) >= goal)
+    def is_running(self) -> bool:
+        return self.process.poll() is None
 
     def finish(self) -> None:
         Path(self.folder.name, "stop").write_text("0" * 9)

@@ -9,6 +9,7 @@ use driftsum_protocol::health::NcclReading;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::turnstile::Turnstile;
 
 /// The most NICs of one host.
 pub const MOST_NICS: usize = 32;
@@ -31,7 +32,7 @@ const RELAPSE: Duration = Duration::from_secs(1);
 pub struct Board {
     host: AtomicU64,
     /// Counts the messages that have been placed one by one.
-    turns: AtomicU64,
+    placements: AtomicU64,
     nics: [Nic; MOST_NICS],
     /// A hash table of the paths that are or have been unwell.
     paths: [[Path; 32]; 32],
@@ -51,7 +52,9 @@ struct Nic {
     /// The rate of the unwell path to it that was measured last.
     slow_rate: AtomicU64,
     nominal_rate: AtomicU64,
-    last_turn: AtomicU64,
+    /// [`Board::placements`] when it was last chosen to receive a message.
+    last_placement: AtomicU64,
+    turnstile: Turnstile,
     /// A hash of its name, or 0 if the place is free.
     key: AtomicU64,
     name: [AtomicU8; 32],
@@ -80,8 +83,8 @@ pub(crate) enum Way {
 pub struct Meter {
     /// The sizes of the messages that have arrived.
     pub bytes: u64,
-    /// At each beat, each lane adds the size of the message that it is moving.
-    pub waiting: u64,
+    /// At each beat, each lane adds the size of the message that it is moving. This has both directions.
+    pub waiting: [u64; 2],
     /// At each beat, each connection that avoids this NIC as its home adds 1, whichever its direction.
     pub avoided: u64,
 }
@@ -90,13 +93,13 @@ impl Meter {
     pub(crate) fn since(self, earlier: Meter) -> Meter {
         Meter {
             bytes: self.bytes.saturating_sub(earlier.bytes),
-            waiting: self.waiting.saturating_sub(earlier.waiting),
+            waiting: [0, 1].map(|way| self.waiting[way].saturating_sub(earlier.waiting[way])),
             avoided: self.avoided.saturating_sub(earlier.avoided),
         }
     }
 }
 
-fn micros(time: Time) -> u64 {
+pub(crate) fn micros(time: Time) -> u64 {
     time.as_micros() as u64
 }
 
@@ -132,11 +135,15 @@ impl Board {
         nics.enumerate().map(reading).collect()
     }
 
+    pub(crate) fn turnstile(&self, nic: usize) -> &Turnstile {
+        &self.nics[nic].turnstile
+    }
+
     pub(crate) fn meter(&self, nic: usize, way: Way) -> Meter {
         let Nic { bytes, waiting, avoided, .. } = &self.nics[nic];
         Meter {
             bytes: bytes[way as usize].load(Relaxed),
-            waiting: waiting[way as usize].load(Relaxed),
+            waiting: waiting.each_ref().map(|it| it.load(Relaxed)),
             avoided: avoided.load(Relaxed),
         }
     }
@@ -153,12 +160,12 @@ impl Board {
         self.nics[nic].avoided.fetch_add(1, Relaxed);
     }
 
-    pub(crate) fn last_turn(&self, nic: usize) -> u64 {
-        self.nics[nic].last_turn.load(Relaxed)
+    pub(crate) fn last_placement(&self, nic: usize) -> u64 {
+        self.nics[nic].last_placement.load(Relaxed)
     }
 
-    pub(crate) fn take_turn(&self, nic: usize) {
-        self.nics[nic].last_turn.store(self.turns.fetch_add(1, Relaxed) + 1, Relaxed);
+    pub(crate) fn count_placement(&self, nic: usize) {
+        self.nics[nic].last_placement.store(self.placements.fetch_add(1, Relaxed) + 1, Relaxed);
     }
 
     /// A NIC has been seen to receive at this rate. With a time, that was all that its own ranks could get from it then.

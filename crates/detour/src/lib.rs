@@ -25,6 +25,7 @@ mod notes;
 mod receiver;
 mod routes;
 mod sender;
+mod turnstile;
 mod watch;
 
 use std::time::Duration;
@@ -45,6 +46,8 @@ pub const MOST_ROUTES: usize = 16;
 pub const HOME: usize = 0;
 /// How often a sender reports while any message has yet to arrive. Each such report is a *beat*.
 pub const BEAT: Duration = Duration::from_millis(5);
+/// How often it does while nobody waits for acknowledgements, and they keep up. Small messages cost less than a beat.
+pub const QUIET_BEAT: Duration = Duration::from_millis(30);
 
 /// How often a note is repeated to a peer that has long been silent.
 const REPEAT: Duration = Duration::from_millis(100);

@@ -14,7 +14,7 @@ use crate::{
 
 /// With no more than these, a plan fits one packet.
 const INVITATIONS_A_PLAN: usize = 6;
-/// Fewer bytes than this may be under way at every beat only because of latency, which is no fault.
+/// Fewer bytes than this may be under way at every beat only because of latency.
 const BULK: u64 = 128 << 10;
 /// The connection fails once so many lanes have broken, over so long, with no arrival. An error that every lane has, such
 /// as a message that is too large for its buffer, must reach NCCL in the end.
@@ -51,9 +51,8 @@ impl<R> Lane<R> {
         let first = self.queue.front().copied().filter(|_| due > 0 && !self.requests.is_empty());
         let is_stuck = std::mem::replace(&mut self.awaited, first) == first;
         match first {
-            Some(_) if is_stuck || due as u64 * u64::from(report.largest) >= BULK => {
-                Activity::Moving
-            }
+            Some(_) if due as u64 * u64::from(report.largest) >= BULK => Activity::Moving,
+            Some(_) if is_stuck => Activity::Stuck,
             None if due > 0 || !self.is_open => Activity::Preparing,
             _ => Activity::Idle,
         }

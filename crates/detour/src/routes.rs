@@ -123,8 +123,8 @@ impl<'a> Routes<'a> {
         match choice {
             Choice::LastResort(_) => among.max_by(|&a, &b| rate(a).total_cmp(&rate(b))),
             _ => among
-                .min_by_key(|&route| self.board.last_turn(nic(route)))
-                .inspect(|&route| self.board.take_turn(nic(route))),
+                .min_by_key(|&route| self.board.last_placement(nic(route)))
+                .inspect(|&route| self.board.count_placement(nic(route))),
         }
     }
 
@@ -170,7 +170,7 @@ impl<'a> Routes<'a> {
         report: &Report,
     ) -> bool {
         let (nic, yardstick) = (self.states[route].route.to, self.yardstick(now, route));
-        if activity == Activity::Moving {
+        if matches!(activity, Activity::Stuck | Activity::Moving) {
             self.board.count_waiting(nic, Way::In, report.largest);
         }
         let theirs = report.meters.iter().find(|it| it.0 == route).map(|it| it.1);

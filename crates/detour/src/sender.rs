@@ -6,15 +6,16 @@ use std::time::Duration;
 use crate::attention::Attention;
 use crate::board::Way;
 use crate::copies::Copies;
+use crate::turnstile::Pass;
 use crate::{
     BEAT, Board, Broken, Failure, HOME, LaneId, Lanes, MOST_REQUESTS, MOST_UNANSWERED, Opening,
-    Plan, Report, Time, repeat_after,
+    Plan, QUIET_BEAT, Report, Time, repeat_after,
 };
 
 /// The most messages that may be unacknowledged.
 pub(crate) const WINDOW: usize = 256;
 
-struct Message<B> {
+struct Message<'a, B> {
     buffer: B,
     size: usize,
     copy: Option<B>,
@@ -24,14 +25,17 @@ struct Message<B> {
     issued: Option<(LaneId, usize)>,
     /// A lane has finished reading it.
     was_read: bool,
+    pass: Pass<'a>,
 }
 
 struct Lane<R> {
     id: LaneId,
     route: usize,
     is_open: bool,
-    /// It has refused a message in this pass, and so may not be offered a later one.
+    /// A message could not be given to it this time, and so no later one may be.
     is_full: bool,
+    /// Since when its next message has waited for a turn at the NIC.
+    waits_since: Option<Time>,
     /// Each with its message's number.
     requests: VecDeque<(u64, R)>,
 }
@@ -39,11 +43,11 @@ struct Lane<R> {
 /// The sending end of a connection. After any other call, the driver sends what [`Sender::poll_report`] gives.
 pub struct Sender<'a, L: Lanes> {
     board: &'a Board,
-    /// This host's NIC on each route.
-    nics: Vec<usize>,
+    /// This host's NIC on each route, and its nominal rate.
+    nics: Vec<(usize, f32)>,
     plan: Plan,
     /// From `plan.arrived` on.
-    messages: VecDeque<Message<L::Buffer>>,
+    messages: VecDeque<Message<'a, L::Buffer>>,
     /// So many of the first messages are known to be on the lanes that the plan has for them.
     issued: usize,
     /// The messages whose end NCCL has yet to be told of, ascending.
@@ -56,6 +60,9 @@ pub struct Sender<'a, L: Lanes> {
     version: u64,
     beat: u64,
     next_beat: Time,
+    posted_at_beat: u64,
+    /// At the last beat a lane was broken, or a message from before the one before had yet to be acknowledged.
+    is_behind: bool,
     wants_acks: bool,
     owes_report: bool,
     /// NCCL has closed the connection, but copies may have yet to arrive.
@@ -64,8 +71,8 @@ pub struct Sender<'a, L: Lanes> {
 }
 
 impl<'a, L: Lanes> Sender<'a, L> {
-    /// `nics` has this host's NIC on each route, by its place on the `board`.
-    pub fn new(board: &'a Board, nics: Vec<usize>) -> Self {
+    /// `nics` has this host's NIC on each route, by its place on the `board`, and the bytes a second that it claims.
+    pub fn new(board: &'a Board, nics: Vec<(usize, f32)>) -> Self {
         Sender {
             board,
             nics,
@@ -81,6 +88,8 @@ impl<'a, L: Lanes> Sender<'a, L> {
             version: 0,
             beat: 0,
             next_beat: Time::ZERO,
+            posted_at_beat: 0,
+            is_behind: false,
             wants_acks: false,
             owes_report: false,
             is_closed: false,
@@ -102,14 +111,23 @@ impl<'a, L: Lanes> Sender<'a, L> {
         let has_room = open < MOST_REQUESTS && self.messages.len() < WINDOW;
         if has_room {
             if self.messages.is_empty() && self.next_beat <= now {
-                self.next_beat = now + BEAT;
+                self.next_beat = now + QUIET_BEAT;
             }
             let copy = self.copies.add(size, |offset| io.copy(buffer, offset));
-            if copy.is_none() && !self.wants_acks {
-                (self.wants_acks, self.owes_report) = (true, true);
+            if copy.is_none() {
+                self.owes_report |= !std::mem::replace(&mut self.wants_acks, true);
+                self.next_beat = self.next_beat.min(now + BEAT);
             }
             let copies_end = self.copies.end();
-            let message = Message { buffer, size, copy, copies_end, issued: None, was_read: false };
+            let message = Message {
+                buffer,
+                size,
+                copy,
+                copies_end,
+                issued: None,
+                was_read: false,
+                pass: Pass::default(),
+            };
             self.messages.push_back(message);
             self.requests.push_back(number);
         }
@@ -150,16 +168,19 @@ impl<'a, L: Lanes> Sender<'a, L> {
         for message in self.messages.drain(..(plan.arrived - self.plan.arrived) as usize) {
             self.copies.free_up_to(message.copies_end);
             if let Some((_, route)) = message.issued {
-                self.board.count_arrival(self.nics[route], Way::Out, message.size);
+                self.board.count_arrival(self.nics[route].0, Way::Out, message.size);
             }
         }
+        // A message whose receive is late is not using its NIC.
+        self.messages.iter_mut().skip(plan.grants.len()).for_each(|it| it.pass = Pass::default());
         self.close_lanes(io, |lane| !plan.lanes.contains(&lane.id));
         for invitation in &plan.invitations {
             if invitation.lane > self.invited && self.end.is_none() {
                 self.invited = invitation.lane;
                 io.connect(invitation);
                 let (id, route, requests) = (invitation.lane, invitation.route, VecDeque::new());
-                let lane = Lane { id, route, is_open: false, is_full: false, requests };
+                let lane =
+                    Lane { id, route, is_open: false, is_full: false, waits_since: None, requests };
                 self.lanes.extend(invitation.probe.is_none().then_some(lane));
             }
         }
@@ -177,7 +198,7 @@ impl<'a, L: Lanes> Sender<'a, L> {
             return;
         }
         self.attention.handle_poll(now);
-        while let Err(lane) = self.issue(io).and_then(|()| self.reap(io)) {
+        while let Err(lane) = self.issue(now, io).and_then(|()| self.reap(io)) {
             self.close_lanes(io, |it| it.id == lane);
             self.owes_report = true;
         }
@@ -189,7 +210,7 @@ impl<'a, L: Lanes> Sender<'a, L> {
     }
 
     /// Gives messages to their lanes. Fails with a lane that has broken.
-    fn issue(&mut self, io: &mut L) -> Result<(), LaneId> {
+    fn issue(&mut self, now: Time, io: &mut L) -> Result<(), LaneId> {
         for lane in &mut self.lanes {
             lane.is_open =
                 lane.is_open || io.opening(lane.id).map_err(|Broken| lane.id)? == Opening::Open;
@@ -201,15 +222,21 @@ impl<'a, L: Lanes> Sender<'a, L> {
             if message.issued.is_none_or(|(lane, _)| lane != id) {
                 let lane = self.lanes.iter_mut().find(|lane| lane.id == id && !lane.is_full);
                 let Some(lane) = lane else { continue };
+                let (nic, nominal_rate) = self.nics[lane.route];
+                let time = Duration::from_secs_f32(message.size as f32 / nominal_rate);
+                let since = *lane.waits_since.get_or_insert(now);
+                let pass = self.board.turnstile(nic).enter(now, since, time, lane.route != HOME);
                 // The first attempt reads NCCL's buffer, so the copies need no registration while all is well.
-                let copy = message.copy.filter(|_| message.issued.is_some());
-                let posted = io.post(id, copy.unwrap_or(message.buffer)).map_err(|Broken| id)?;
-                let Some(request) = posted else {
+                let buffer =
+                    message.copy.filter(|_| message.issued.is_some()).unwrap_or(message.buffer);
+                let posted = if pass.is_some() { io.post(id, buffer) } else { Ok(None) };
+                let Some((pass, request)) = pass.zip(posted.map_err(|Broken| id)?) else {
                     lane.is_full = true;
                     continue;
                 };
                 lane.requests.push_back((number, request));
-                message.issued = Some((id, lane.route));
+                lane.waits_since = None;
+                (message.issued, message.pass) = (Some((id, lane.route)), pass);
             }
             self.issued += usize::from(self.issued == index);
         }
@@ -239,18 +266,21 @@ impl<'a, L: Lanes> Sender<'a, L> {
         if self.unanswered() >= MOST_UNANSWERED && (has_broken || self.is_closed) {
             return self.finish(io, Failure::PeerGone);
         }
-        self.next_beat = now + repeat_after(self.unanswered());
         (self.beat, self.owes_report) = (self.beat + 1, true);
         self.attended = self.attention.take();
         self.wants_acks = self.messages.iter().any(|message| message.copy.is_none());
+        self.is_behind = self.plan.arrived < self.posted_at_beat || has_broken;
+        self.posted_at_beat = self.posted();
+        let is_quiet = !self.wants_acks && !self.is_behind;
+        self.next_beat = now + if is_quiet { QUIET_BEAT } else { repeat_after(self.unanswered()) };
         for lane in &self.lanes {
             let is_on_lane = |it: &&Message<_>| it.issued == Some((lane.id, lane.route));
             if let Some(message) = self.messages.iter().find(is_on_lane) {
-                self.board.count_waiting(self.nics[lane.route], Way::Out, message.size as u32);
+                self.board.count_waiting(self.nics[lane.route].0, Way::Out, message.size as u32);
             }
         }
         if self.plan.avoids_home {
-            self.board.count_avoidance(self.nics[HOME]);
+            self.board.count_avoidance(self.nics[HOME].0);
         }
     }
 
@@ -260,7 +290,7 @@ impl<'a, L: Lanes> Sender<'a, L> {
             return None;
         }
         self.version += 1;
-        let meter = |route: usize| (route, self.board.meter(self.nics[route], Way::Out));
+        let meter = |route: usize| (route, self.board.meter(self.nics[route].0, Way::Out));
         let abandoned = self.requests.front().filter(|_| self.end.is_some());
         Some(Report {
             version: self.version,
@@ -311,6 +341,11 @@ impl<'a, L: Lanes> Sender<'a, L> {
     /// Whether a message that NCCL takes for sent may have to be sent again.
     pub fn owes_messages(&self) -> bool {
         self.end.is_none() && self.plan.arrived < *self.requests.front().unwrap_or(&self.posted())
+    }
+
+    /// Whether the driver should advance it every [`BEAT`]. Otherwise every [`QUIET_BEAT`] will do.
+    pub fn needs_haste(&self) -> bool {
+        self.is_behind && !self.has_requests() && self.owes_messages()
     }
 
     /// Whether any lane takes messages.

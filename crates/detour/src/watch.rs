@@ -29,7 +29,9 @@ pub(crate) enum Activity {
     Idle,
     /// It has yet to open, or to take a receive. That may take long on a NIC that is well.
     Preparing,
-    /// Both ends wait for the network.
+    /// Both ends wait for a few bytes, as they did at the last beat. That may be mere latency, which is no fault.
+    Stuck,
+    /// Both ends wait for many bytes.
     Moving,
 }
 
@@ -83,6 +85,8 @@ pub(crate) struct Watch {
     /// Since the route began to fall behind.
     in_doubt: Work,
     window: Work,
+    /// For how many seconds it has been [`Activity::Stuck`] while its NICs moved nothing.
+    stuck: f32,
     /// The share of its patience that the lane has used up since it last delivered.
     silence: f32,
     /// How many lanes in a row were given up as silent. Each doubles the patience, so even the slowest route delivers.
@@ -104,8 +108,9 @@ impl Watch {
         let fresh = [0, 1].map(|end| Some(meters[end]?.since(before[end]?)));
         let fresh = fresh.map(Option::unwrap_or_default);
         let waited = if activity == Activity::Moving { attended.as_secs_f32() } else { 0.0 };
-        // Messages that share a NIC all end at about the same time, and until then its meter stands still.
-        let bunch = fresh[0].waiting.max(fresh[1].waiting) as f32 / yardstick;
+        // Messages that share a NIC all end at about the same time, and until then its meter stands still. Those that go
+        // the other way hold up the wrapped plugin's own acknowledgements.
+        let bunch = fresh.iter().flat_map(|it| it.waiting).fold(0, u64::max) as f32 / yardstick;
         let mut findings = Findings::default();
 
         let counted = self.in_doubt.bytes();
@@ -119,6 +124,12 @@ impl Watch {
         }
         if !self.verdict.is_suspect() {
             self.in_doubt = Work::default();
+        }
+
+        let is_stuck = activity == Activity::Stuck && fresh.iter().all(|it| it.bytes == 0);
+        self.stuck = if is_stuck { self.stuck + attended.as_secs_f32() } else { 0.0 };
+        if self.stuck > GRACE + 2.0 * bunch {
+            findings.slow = Some(0.0);
         }
 
         self.window.add(fresh, waited);

@@ -14,11 +14,12 @@ use crate::abi::{Config, HOST_MEMORY, Handle, Pointer, Result, SYSTEM_ERROR};
 use crate::inner::{Aligned, End, Inner, Region};
 use crate::lock;
 
-const PROBE_MESSAGE_BYTES: usize = 1 << 20;
-/// How long a probe takes on a path that is well, unless one message takes longer.
+/// A probe moves what a path that is well does in this time, and at least this much.
 const PROBE_SECONDS: f32 = 0.004;
+const LEAST_PROBE_BYTES: usize = 1 << 20;
+/// How many of its messages are under way. Each lasts half of [`PROBE_SECONDS`] if it can, so that they build no long queue.
 const PROBE_DEPTH: usize = 4;
-/// How long a probe waits for its connection or a message, on top of 12 times the message's nominal time.
+/// How long a probe waits for its connection, and how long each of its two parts may take.
 const PROBE_PATIENCE: Duration = Duration::from_millis(1500);
 
 static THREADS: AtomicUsize = AtomicUsize::new(0);
@@ -125,9 +126,10 @@ fn open(inner: Arc<Inner>, side: Side, slot: &Weak<Slot>, is_probe: bool) -> Res
     Ok(Open { inner, end: end?, memories: Vec::new() })
 }
 
-/// Moves some scratch bytes. The first message only warms the connection up, and starts the clock.
+/// Moves some scratch bytes. A first part only warms the connection up.
 fn time_probe(open: Open, nominal_rate: f32) -> Result<f32> {
-    let mut scratch = vec![0u8; PROBE_MESSAGE_BYTES];
+    let bytes = (PROBE_SECONDS * nominal_rate) as usize;
+    let mut scratch = vec![0u8; (bytes / 2).clamp(8 << 10, 1 << 20)];
     // The connection must close before the scratch bytes are freed.
     let mut open = open;
     let (data, size) = (Pointer::to(scratch.as_mut_ptr()), scratch.len());
@@ -135,11 +137,9 @@ fn time_probe(open: Open, nominal_rate: f32) -> Result<f32> {
     let memory = open.inner.register(open.end, &region)?;
     open.memories.push((0, memory));
 
-    let message_time = Duration::from_secs_f32(size as f32 / nominal_rate);
-    let is_patient = |time| time < PROBE_PATIENCE + 12 * message_time;
     let transfer = |count: usize| {
-        let mut requests = Vec::new();
-        (0..count).try_for_each(|next| {
+        let (mut requests, began) = (Vec::new(), Instant::now());
+        for next in 0..count {
             let attempt = || {
                 while requests.len() < count.min(next + PROBE_DEPTH)
                     && let Some(request) = open.inner.post(open.end, (data, size, 0), memory)?
@@ -148,11 +148,12 @@ fn time_probe(open: Open, nominal_rate: f32) -> Result<f32> {
                 }
                 requests.get(next).map_or(Ok(None), |&request| open.inner.test(request))
             };
-            persist(is_patient, attempt).map(drop)
-        })
+            let rate_so_far = |_| (next * size) as f32 / began.elapsed().as_secs_f32();
+            persist(|_| began.elapsed() < PROBE_PATIENCE, attempt).map_err(rate_so_far)?;
+        }
+        Ok((count * size) as f32 / began.elapsed().as_secs_f32())
     };
-    transfer(1)?;
-    let (count, began) = ((PROBE_SECONDS / message_time.as_secs_f32()).ceil(), Instant::now());
-    transfer(count as usize)?;
-    Ok(count * size as f32 / began.elapsed().as_secs_f32())
+    let count = bytes.max(LEAST_PROBE_BYTES).div_ceil(size);
+    let (Ok(rate) | Err(rate)) = transfer(count.div_ceil(4)).and_then(|_| transfer(count));
+    Ok(rate)
 }

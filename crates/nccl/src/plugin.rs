@@ -9,7 +9,9 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use driftsum_detour::{BEAT, Board, MOST_NICS, MOST_ROUTES, Receiver, Route, Sender, Time};
+use driftsum_detour::{
+    BEAT, Board, MOST_NICS, MOST_ROUTES, QUIET_BEAT, Receiver, Route, Sender, Time,
+};
 use driftsum_ipc::auth::Nonce;
 use driftsum_ipc::{Commons, Token, random};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -188,12 +190,13 @@ impl Plugin {
             return Err(explain(INVALID_USAGE, reason));
         };
         let devices = self.devices(&inner, device)?;
+        let nics = Vec::from_iter(devices.iter().map(|device| (device.nic, device.nominal_rate)));
         let hello = Note::Hello(Hello {
             contact: self.sockets.contact.clone(),
             host: self.board.host(new_id()),
-            nics: devices.iter().map(|device| (device.nic, device.nominal_rate)).collect(),
+            nics: nics.clone(),
         });
-        let (id, nics) = (new_id(), devices.iter().map(|device| device.nic).collect());
+        let id = new_id();
         let connection = Arc::new(Mutex::new(Connection {
             machine: Machine::Sender(Sender::new(&self.board, nics)),
             lanes: InnerLanes::new(inner, config, devices),
@@ -224,17 +227,20 @@ impl Plugin {
                     Err(_) => self.wait_for_datagram(next_round),
                 }
             }
+            let mut needs_haste = false;
             for shared in self.connections() {
                 // If NCCL's thread has it, that does all that is due.
                 let Ok(mut connection) = shared.try_lock() else { continue };
                 connection.attend();
+                needs_haste |=
+                    matches!(&connection.machine, Machine::Sender(it) if it.needs_haste());
                 if connection.is_over() {
                     let id = connection.line.ours;
                     drop(connection);
                     lock(&self.ends).connections.remove(&id);
                 }
             }
-            next_round = now() + BEAT;
+            next_round = now() + if needs_haste { BEAT } else { QUIET_BEAT };
         }
     }
 

@@ -146,7 +146,10 @@ impl<'a> World<'a> {
             };
             Connection {
                 receiver: Receiver::new(&boards[next], (host as u64 + 1) << 32, &routes),
-                sender: Sender::new(&boards[host], order),
+                sender: Sender::new(
+                    &boards[host],
+                    order.iter().map(|&it| (it, nominal_rate)).collect(),
+                ),
                 ends: [SENDER, RECEIVER].map(end),
             }
         };
