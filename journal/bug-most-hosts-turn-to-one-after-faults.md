@@ -1,6 +1,8 @@
 # When a few hosts die, most of the others connect to each seed
 
-Status: open
+Status: fixed
+
+**Fixed** by [leaving the search to a dead host's nearest neighbours](control-traffic.md#formations). The test is `few_hosts_probe_a_seed_when_a_few_die`. A host that wakes from a long pause may still have extra peers for a while.
 
 **How it showed.** `python -m testing.checks.paced FOLDER 2 --seconds 120` ended with an agent that had 82 sockets, where its bound is 49.5. All sums were right, and the job was whole again in time.
 In the last faults, host 0, which is a seed, had been paused for 31 s while two other hosts lost their agents. [P10](../docs/promises.md) says that no host handles more than about sqrt(hosts) peers' messages.

@@ -1,6 +1,8 @@
 # A host whose NIC can't send a few frames within `patience` is evicted as silent
 
-Status: open
+Status: fixed
+
+**Fixed** by [counting the bytes that trickle](a-short-limit-for-silence.md#a-clogged-nic), in both directions. The tests are in `testing/sim/src/faults/regressions/silence.rs` and `scenarios/clogged.toml`.
 
 **How it showed.** In the simulator, a host's only NIC sent 240 KB/s, with a `patience` of 0.5 s and no `max_slowdown`. The seed that first showed it
 now passes, but only by its timing. No sum is wrong, and the report names the missing ranks.

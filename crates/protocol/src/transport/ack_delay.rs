@@ -13,6 +13,7 @@ const LONGEST: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct AckDelay {
     samples: [(Option<AgentId>, Duration); PEERS],
+    median: Duration,
 }
 
 impl AckDelay {
@@ -20,11 +21,14 @@ impl AckDelay {
         let at = self.samples.iter().position(|&(peer, _)| peer == Some(from)).unwrap_or(0);
         self.samples[at..].rotate_left(1);
         self.samples[PEERS - 1] = (Some(from), delay.min(LONGEST));
+        let mut delays = self.samples.map(|(_, delay)| delay);
+        delays.sort_unstable();
+        self.median = delays[PEERS / 2];
     }
 
     /// Their median, so that no two peers can move it.
     pub fn get(&self) -> Duration {
-        *self.samples.map(|(_, delay)| delay).select_nth_unstable(PEERS / 2).1
+        self.median
     }
 }
 

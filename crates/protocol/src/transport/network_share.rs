@@ -47,24 +47,25 @@ impl<V> Lane<V> {
     }
 }
 
-impl<V: Clone> Transport<V> {
+impl<V> Transport<V> {
     /// See [`crate::Node::measure_lanes`].
     pub fn measure_lanes(&mut self, now: Time, mut backlog: impl FnMut(LaneId) -> Option<u64>) {
         if self.estimates.at != now {
             return;
         }
-        let is_at_work = self.work_filter(now);
-        for lane in
-            self.peers.values_mut().filter(|it| is_at_work(it)).flat_map(|peer| &mut peer.lanes)
-        {
-            // A system call would add much to the cost of a small frame, so it is made only for a lane that is late.
-            let is_wanted = self.nics[lane.rail].frame_bytes as f32 >= tuning::WORKER_BYTES
-                || lane.delay(now) > lane.far_nic.usual.mul_f32(tuning::LATE);
-            // This turn's frames have not reached a socket yet.
-            let earlier = lane.in_flight.iter().take_while(|entry| is_wanted && entry.sent != now);
-            let in_flight: u64 = earlier.map(|entry| entry.msg.bytes).sum();
-            let in_network = (in_flight > 0).then(|| backlog(lane.id)).flatten();
-            lane.network_share.observe(in_network.map_or(1.0, |it| it as f32 / in_flight as f32));
+        for agent in &self.at_work {
+            for lane in self.peers.get_mut(agent).into_iter().flat_map(|peer| &mut peer.lanes) {
+                // A system call would add much to the cost of a small frame, so it is made only for a lane that is late.
+                let is_wanted = self.nics[lane.rail].frame_bytes as f32 >= tuning::WORKER_BYTES
+                    || lane.delay(now) > lane.far_nic.usual.mul_f32(tuning::LATE);
+                // This turn's frames have not reached a socket yet.
+                let earlier =
+                    lane.in_flight.iter().take_while(|entry| is_wanted && entry.sent != now);
+                let in_flight: u64 = earlier.map(|entry| entry.msg.bytes).sum();
+                let in_network = (in_flight > 0).then(|| backlog(lane.id)).flatten();
+                lane.network_share
+                    .observe(in_network.map_or(1.0, |it| it as f32 / in_flight as f32));
+            }
         }
     }
 }

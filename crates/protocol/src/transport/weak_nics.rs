@@ -96,8 +96,7 @@ impl<V: Clone> Transport<V> {
     ) -> bool {
         let round_trip = self.round_trip();
         let (mut late, mut timely) = (0, 0);
-        let is_at_work = self.work_filter(now);
-        for peer in self.peers.values().filter(|it| is_at_work(it)) {
+        for peer in self.at_work.iter().map(|agent| &self.peers[agent]) {
             let Some(lane) = peer.lanes.iter().find(|lane| lane.rail == rail) else { continue };
             if !lane.has_frames() && now > lane.measured + lane.rtt.max(round_trip) {
                 continue;
