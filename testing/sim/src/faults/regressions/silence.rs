@@ -8,6 +8,7 @@ use super::*;
 /// that only after cuts and losses, so it ends a few runs early.
 #[test]
 fn a_host_whose_frames_take_longer_than_patience_stays_in() {
+    let mut standstills = 0;
     let run = |seed| {
         let run = run_adjusted(seed, None, |case| {
             reshape(case, &[&[0], &[1], &[2], &[3], &[4]], 1);
@@ -17,6 +18,7 @@ fn a_host_whose_frames_take_longer_than_patience_stays_in() {
             case.cluster.settings.patience = Duration::from_millis(500);
             case.schedule = vec![at_once(Kind::SlowNic, 1, ms(3000))];
         });
+        standstills += u64::from(run.outcome.is_err());
         if let Some(violation) = run.outcome.err().filter(|it| !it.detail.contains("stands still"))
         {
             panic!("\nbroken: {:?} in a regression case\nseed {seed}: {violation}", violation.rule);
@@ -24,6 +26,7 @@ fn a_host_whose_frames_take_longer_than_patience_stays_in() {
         run.marks
     };
     Runs((0..SEEDS).map(run).collect()).reach(&["bytes trickle in"]);
+    assert!(standstills <= SEEDS / 20, "{standstills} runs end early, where about 2 did");
 }
 
 #[test]
