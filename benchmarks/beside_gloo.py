@@ -97,7 +97,7 @@ def calls(names: list[str], sizes: list[int], store: dist.Store) -> Samples:
         for name, (call, output, expected) in cases(data).items():
             if name not in (names or [name]) or (name == "barrier" and size != sizes[0]):
                 continue
-            repeats = int(np.clip(1e8 / size, 4, 10 if name == "buckets" else 150))
+            repeats = int(np.clip(1e8 / size, 4, 6 if name == "buckets" else 60))
             for turn in range(-2, repeats):
                 for backend, group in groups.items():
                     for tensor in {data, output}:
