@@ -25,7 +25,7 @@ import driftsum
 from driftsum import _job
 
 TICKETS, NAME = "driftsum/tickets", "driftsum/job"
-FIRST_POLL_S, LONGEST_POLL_S = 0.005, 0.25
+FIRST_POLL_S, LONGEST_POLL_S = 0.001, 0.25
 REPORT_AFTER_S = 5
 
 
