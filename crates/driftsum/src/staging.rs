@@ -17,6 +17,9 @@ const MIN_SLAB_BYTES: usize = 256 << 10;
 const MAX_DOUBLING_BYTES: usize = 64 << 20;
 const KEEP_IDLE: Duration = Duration::from_secs(60);
 
+/// A copy of this size gets huge pages, which are cheaper to fill, to add and to send.
+const LEAST_HUGE_BYTES: usize = 8 << 20;
+
 /// Bytes that the agent can read. They stay as they are until this is dropped.
 #[derive(Clone, Debug)]
 pub(crate) struct Exported {
@@ -37,7 +40,7 @@ impl Exported {
         let [start, end] =
             [bytes.start.max(self.fresh_from), bytes.end].map(|at| (self.offset + at) as u64);
         if start < end {
-            self.export.segment.populate_small(start..end);
+            self.export.segment.populate_range(start..end, self.len >= LEAST_HUGE_BYTES);
         }
     }
 
