@@ -5,7 +5,6 @@ import os
 import queue
 import random
 import signal
-import subprocess
 import sys
 import threading
 import time
@@ -14,6 +13,7 @@ from datetime import timedelta
 
 import pytest
 from harness import HANG_SECONDS, MEMORY, until
+from launching import run_on_hosts
 
 torch = pytest.importorskip("torch")
 
@@ -211,7 +211,22 @@ def test_the_callers_modes_change_no_result(job):
     assert job.run(run) == [[2, 4, 2, 4, 4]] * 2
 
 
-def test_the_backend_imports_none_of_pytorchs_slow_parts():
-    program = "import sys, driftsum.torch; print(*sys.modules)"
-    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert not {"torch._dynamo", "torch.distributed.tensor", "torch.distributed.fsdp"} & {*modules}
+def test_the_backend_imports_none_of_pytorchs_slow_parts(tmp_path):
+    """Neither to start, nor to write the flight recorder's stacks at a timeout."""
+    program = """if True:
+        import datetime, os, pathlib, pickle, sys, pytest, torch.distributed as dist, driftsum.torch
+        os.environ["TORCH_FR_DUMP_TEMP_FILE"] = sys.argv[1]
+        os.environ.pop("TORCH_INCLUDE_STACK_TRACE", None)
+        comm = driftsum.torch.init_process_group()
+        group = dist.new_group(timeout=datetime.timedelta(seconds=60 if comm.rank else 0.1))
+        if comm.rank == 0:
+            pytest.raises(driftsum.Timeout, dist.barrier, group)
+            dump = pickle.loads(pathlib.Path(sys.argv[1] + "0").read_bytes())
+            assert dump["entries"][-1]["frames"]
+        dist.barrier()
+        if comm.rank == 1:
+            dist.barrier(group)
+        slow = "_dynamo", "_inductor", "distributed.tensor", "distributed.fsdp"
+        assert not [name for name in slow if f"torch.{name}" in sys.modules]
+    """
+    run_on_hosts([2], "python", "-c", program, str(tmp_path / "trace"))

@@ -85,7 +85,28 @@ def _stacks_left_to_us() -> Iterator[None]:
             _has_dumped.set()
             only_active = is_on("TORCH_INCLUDE_ONLY_ACTIVE", False)
             dump = torch._C._distributed_c10d._dump_fr_trace_file
-            dump(dist.get_rank(), True, True, only_active, "driftsum")
+            with _compiler_left_unimported():
+                dump(dist.get_rank(), True, True, only_active, "driftsum")
+
+
+@contextlib.contextmanager
+def _compiler_left_unimported() -> Iterator[None]:
+    """To name frames of compiled code, PyTorch asks whether it has the attribute `_inductor`.
+
+    If nothing was compiled, that question would import the compiler, which takes seconds.
+    """
+    import_lazily, thread = torch.__getattr__, threading.current_thread()
+
+    def get_attribute(name: str) -> object:
+        if name == "_inductor" and threading.current_thread() is thread:
+            raise AttributeError(name)
+        return import_lazily(name)
+
+    vars(torch)["__getattr__"] = get_attribute
+    try:
+        yield
+    finally:
+        vars(torch)["__getattr__"] = import_lazily
 
 
 def is_on(variable: str, default: bool) -> bool:
