@@ -73,7 +73,7 @@ fn after_a_failed_wait_nothing_is_written_until_the_next() {
     rank.wait(call).unwrap_err();
     assert!(!rank.client.is_done(rank.now, call.id));
     rank.answer(call);
-    assert_eq!(rank.chores, [(0, "withdraw")]);
+    assert_eq!(rank.chores, [(0, "withdraw")], "\nbroken: a buffer is written after its error");
     assert!(rank.client.is_done(rank.now, call.id));
     rank.wait(call).unwrap();
     assert_eq!(rank.chores, [(0, "withdraw"), (0, "deliver")]);
@@ -171,7 +171,8 @@ fn the_program_hears_nothing_of_a_call_while_its_bytes_are_being_moved() {
     let call = rank.call();
     rank.client.handle_notice(rank.now, success(call)).unwrap();
     let mut wait = rank.client.begin_call_wait(rank.now, call.id, None);
-    assert!(is_asleep(&rank.client.poll_call(rank.now, &mut wait)));
+    let progress = rank.client.poll_call(rank.now, &mut wait);
+    assert!(is_asleep(&progress), "\nbroken: a wait ends before its result is copied");
     assert!(!rank.client.is_done(rank.now, call.id) && rank.client.promise(call.id));
     rank.settle();
     assert_eq!(rank.callbacks, [0]);
@@ -188,7 +189,11 @@ fn parts_that_pile_up_make_one_chore_and_none_once_the_answer_has_come() {
     };
     let merged = chores_of([part(1, 0..4), part(1, 8..12)]);
     assert!(matches!(&merged[..], [(_, Chore::Stream { parts, .. })] if *parts == [0..4, 8..12]));
-    assert_eq!(chores_of([part(1, 4..8), part(2, 0..4)]).len(), 2);
+    assert_eq!(
+        chores_of([part(1, 4..8), part(2, 0..4)]).len(),
+        2,
+        "\nbroken: two attempts are mixed"
+    );
     assert!(matches!(chores_of([part(2, 4..8), success(call)])[..], [(_, Chore::Deliver(_))]));
 }
 

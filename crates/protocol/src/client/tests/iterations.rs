@@ -68,7 +68,7 @@ fn an_abort_detaches_the_calls_that_the_agent_does_not_answer_in_time() {
     assert_eq!(rank.leave(TIMEOUT, &mut exit), Ok(Progress::Ready(false)));
     assert_eq!(rank.now, ABORT_GRACE);
     rank.answer(call);
-    assert_eq!(rank.chores, [(0, "detach"), (0, "release")]);
+    assert_eq!(rank.chores, [(0, "detach"), (0, "release")], "\nbroken: a call outlasts its block");
 }
 
 #[test]
