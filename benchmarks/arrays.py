@@ -113,7 +113,10 @@ def run_in_lab(args: argparse.Namespace) -> None:
         scenario.write_text(f"hosts = {args.hosts}\nranks_per_host = 1\n{links}")
         lab = [str(Path(sys.executable).with_name("driftsum")), "lab", str(scenario)]
         rank = [sys.executable, *sys.argv, f"--rank-into={folder}"]
-        done = subprocess.run([*lab, "--", *rank], capture_output=True, text=True)
+        # The C library looks for its agent's executable there.
+        path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+        env = os.environ | {"PATH": path}
+        done = subprocess.run([*lab, "--", *rank], env=env, capture_output=True, text=True)
         if done.returncode:
             sys.exit(done.stdout + done.stderr)
         ranks = [json.loads(file.read_text()) for file in Path(folder).glob("*.json")]
