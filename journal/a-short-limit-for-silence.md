@@ -5,6 +5,9 @@ A silent host cost `patience`, which has to cover the slowest rank's checkpoint.
 It is the default only in a transactional job that may lack ranks, where a wrong eviction costs a heal. Whatever can't be undone still takes `patience`: a claim to the host's place, a refusal that would end the run, and a stall,
 which leads to a formation. A silent host that no step needs also keeps `patience`, since [a change for its sake aborts an attempt](bug-an-outsiders-wait-aborts-an-attempt.md).
 
+`driftsum lab scenarios/peak.toml --set silence_s=2` cuts a host off 0.7 s into a step of 1.05 s. That step took 4.12, 4.15 and 4.17 s, or 3.9 to 4.0 healthy steps, on a busy machine and in a build with debug assertions.
+That is the lost 0.7 s, 2.4 s until the next view, and the step again. At 2e0c33d it had taken 12.1 s, in other runs.
+
 ## A clogged NIC
 
 A prototype evicted a host whose NIC fell from 10 Gbit/s to 1 Mbit/s. Its probes and answers waited behind half a minute of frames. That was [a known fault](bug-very-slow-nic-is-taken-for-silent.md), now five times nearer.

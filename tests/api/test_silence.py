@@ -1,0 +1,40 @@
+"""A host that answers nobody has a limit of its own."""
+
+import numpy as np
+import pytest
+from harness import pause
+
+import driftsum
+
+
+def who_is_missing(comm):
+    if comm.replica_size is None:
+        return comm.all_reduce(np.ones(4)).missing
+    committed = comm.committed
+    while comm.committed == committed:
+        with comm.iteration(lambda: None):
+            missing = comm.all_reduce(np.ones(4)).missing
+    return missing
+
+
+@pytest.mark.parametrize("settings", [{"replica_size": 1}, {"silence": "2s"}], ids=str)
+def test_a_frozen_host_is_left_out_however_long_patience_is(launch, settings):
+    job = launch([[0], [1], [2]], max_missing=1, patience="1h", **settings)
+    assert job.run(who_is_missing) == [[]] * 3
+    pause(job.agent(2))
+    assert job.run(who_is_missing, range(2)) == [[2]] * 2
+
+
+def test_ranks_must_agree_on_it(launch):
+    job = launch([[0], [1]], init=False)
+    job[0].start_init(silence="1s")
+    job[1].start_init(silence="3s")
+    for rank in job:
+        rank.error(driftsum.Mismatch, "DRIFTSUM_SILENCE")
+
+
+@pytest.mark.parametrize("value", ["soon", -1, 0])
+def test_it_must_be_a_time(launch, value):
+    job = launch([[0]], init=False)
+    job[0].start_init(silence=value)
+    job[0].error(driftsum.ConfigError, "silence")
