@@ -62,6 +62,7 @@ impl<M: Simulated> Process<M> {
 
     /// Sees to what a wait needs, and says whether the program can go on at once.
     pub(super) fn meet(&mut self, need: Need) -> bool {
+        self.computing_since = None;
         match need {
             Need::Sleep(until) | Need::Linger(until) => {
                 if until < self.tick_at {

@@ -125,6 +125,8 @@ pub struct Process<M: Simulated> {
     exception: Option<Exception>,
     /// When the next [`RankEvent::Tick`] comes.
     tick_at: Time,
+    /// Since when the program has made no call, and has waited for nothing.
+    computing_since: Option<Time>,
     run: Option<u64>,
     /// Whether a launcher sees its exit code.
     is_launched: bool,
@@ -162,6 +164,7 @@ impl<M: Simulated> Process<M> {
             skipped: 0,
             exception: None,
             tick_at: Time::MAX,
+            computing_since: None,
             run: None,
             replica_size,
             rng,
@@ -197,6 +200,11 @@ impl<M: Simulated> Process<M> {
 
     pub fn is_disconnected(&self) -> bool {
         self.client.lacks_agent()
+    }
+
+    /// For how long the program has done nothing but compute.
+    pub fn computed_for(&self, now: Time) -> Duration {
+        self.computing_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn is_denied(&self) -> bool {
@@ -306,6 +314,7 @@ impl<M: Simulated> Process<M> {
 
     fn compute(&mut self, now: Time, program: &Program) {
         let compute = program.compute + self.rng.up_to(program.compute_jitter);
+        self.computing_since.get_or_insert(now);
         self.busy_until(Activity::Computing, now + compute);
     }
 
@@ -394,6 +403,7 @@ impl<M: Simulated> Process<M> {
         let signature = Signature { iteration: binding.iteration, ..signature };
         let call = Call { rank, incarnation, step, signature, round, state };
         tracing::debug!("calls {signature} as {step}");
+        self.computing_since = None;
         self.observe(Observation::Called(call));
         let request = self.calls.make(binding, call, program);
         self.request(request);

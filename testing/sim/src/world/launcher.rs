@@ -262,7 +262,8 @@ impl<M: Simulated> World<M> {
     fn dismiss(&mut self, site @ (_, rank): Site, why: Dismissal) {
         if let Some(process) = self.kill(site) {
             tracing::debug!(rank, "kills a rank: {why:?}");
-            self.observations.push_back(Observation::Dismissed { site, why, had: process.copy() });
+            let (had, computed_for) = (process.copy(), process.computed_for(self.now()));
+            self.observations.push_back(Observation::Dismissed { site, why, had, computed_for });
         }
     }
 }
