@@ -145,6 +145,40 @@ def test_nccl_loads_each_version(wire, start, programs, version):
     ring.finish()
 
 
+@pytest.mark.parametrize("version", [11, 12])
+def test_it_wraps_the_newer_versions(wire, start, programs, version):
+    inner = programs / f"tcp{version}.so"
+    ring = start(network := wire(), LARGE, DRIFTSUM_NCCL_INNER=inner, RING_FUSE=1)
+    network.change(0, 0, "dead")
+    ring.make_calls(3)
+    ring.finish()
+
+
+def test_communicators_come_and_go_and_nccl_unloads_the_plugin_between_them(programs):
+    script = """if True:
+        import _ctypes, os, struct
+        from ctypes import *
+        def call(index, *arguments):
+            assert CFUNCTYPE(c_int)(table[index])(*arguments) == 0
+        INIT, PROPERTIES, FINALIZE = 1, 3, 20
+        live = c_int.in_dll(CDLL(os.environ["DRIFTSUM_NCCL_INNER"]), "live_contexts")
+        for _ in range(3):
+            library, contexts = CDLL(os.environ["NCCL_NET_PLUGIN"]), [c_void_p(), c_void_p()]
+            table = (c_void_p * 22).in_dll(library, "ncclNetPlugin_v12")
+            for context in contexts:
+                call(INIT, byref(context), c_uint64(5), byref(c_int(-1)), None, None)
+            call(FINALIZE, contexts[0])
+            call(PROPERTIES, 0, properties := create_string_buffer(128))
+            assert struct.unpack_from("QQihh", properties, 104) == (1 << 30, 1 << 30, 1, 7, 9)
+            assert live.value == 1
+            call(FINALIZE, contexts[1])
+            assert live.value == 0
+            _ctypes.dlclose(library._handle)
+    """
+    command = ["driftsum", "run", "--nccl-detour", "--", sys.executable, "-c", script]
+    run_together(command, nccl_inner=programs / "tcp12.so")
+
+
 def test_stray_datagrams_change_nothing(wire, start):
     ring = start(network := wire(), SMALL)
     ring.make_calls(2)

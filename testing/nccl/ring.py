@@ -42,13 +42,18 @@ def shipped_plugin() -> Path:
 
 
 def build(folder: Path) -> None:
-    """Makes `ring`, the plugins `tcp.so` and `builtin.so`, and `libcuda.so.1`."""
     library = ["-shared", "-fPIC", "-Wl,-Bsymbolic"]
-    outputs = {"ring": "ring", "tcp": "tcp.so", "builtin": "builtin.so", "cuda": "libcuda.so.1"}
-    for stem, output in outputs.items():
-        command = ["cc", "-O3", str(Path(__file__).with_name(f"{stem}.c")), "-ldl"]
-        command += library if stem != "ring" else []
-        subprocess.run([*command, "-o", folder / output], check=True)
+    outputs = {
+        "ring": ["ring.c"],
+        "tcp.so": ["tcp.c", *library],
+        "tcp11.so": ["newer.c", "-DVERSION=11", *library],
+        "tcp12.so": ["newer.c", "-DVERSION=12", *library],
+        "builtin.so": ["builtin.c", *library],
+        "libcuda.so.1": ["cuda.c", *library],
+    }
+    for output, arguments in outputs.items():
+        command = ["cc", "-O3", *arguments, "-ldl", "-o", str(folder.resolve() / output)]
+        subprocess.run(command, cwd=Path(__file__).parent, check=True)
 
 
 def part_of_nccl(name: str) -> dict[str, str]:
