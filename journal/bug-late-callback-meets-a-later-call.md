@@ -1,5 +1,7 @@
 # A callback's call that was refused on one rank was summed with that rank's later call
 
+**Superseded in part:** later operations [no longer wait for callbacks](a-thin-backend.md#wrong-guesses-and-what-failed).
+
 Status: fixed
 
 **How it showed.** A future's callback made an all-reduce of 1, and the main thread one of 100. On one rank the callback came first. On the

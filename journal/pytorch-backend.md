@@ -1,5 +1,7 @@
 # The PyTorch backend, and why `Replica` is not DDP
 
+**Superseded in part** by [a backend with no thread for each operation](a-thin-backend.md).
+
 **A `ProcessGroup` in Python.** A C++ backend would have to be built against each version of
 PyTorch, and make it a build dependency. Version 2.16 can also subclass `Backend` in Python, which
 would bring its hooks and mixed device strings, but we wanted one path that older versions have too.
