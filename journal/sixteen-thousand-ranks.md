@@ -29,3 +29,16 @@ What the simulator had not shown, and what was done about each:
 - **The news of ranks that had left** was a list of all ranks, copied for each of 94 neighbours. It held up whoever was still in the last step, and took 80 MB. It is now a bitmap.
 - **Three ranks got `TooManyMissing` for the last step**, though their host's other five got its result. By my reading, that host had heard that most ranks had left, and nobody had answered its roll for a second. It now gives that error only if it hears none of those hosts.
 - **Both ends dialled every lane as soon as they had the view**, while that was still on its way to others. And ranks that had waited for the job to form counted as a long wait, which called the roll at once.
+
+## The second sitting
+
+The question was whether those changes mend it. This was bb8848e8, optimised, on other and older machines, so the two sittings don't compare exactly. [scale.md](../docs/scale.md#sixteen-thousand-ranks) has the figures.
+
+**The collapse is gone, but the goals are missed**: forming met its 3 s in three runs of five, and neither a step nor a crash met theirs. No sum was wrong, and no healthy host was evicted. The plain job's last step took 1.4 to 2.1 s, like any other.
+
+- An agent used 60 to 110 ms in most healthy steps. With 64 agents on 8 cores, that alone is 0.5 to 0.9 s. A prototype with no roll calls or tail probes had used 27 ms, on yet other machines. I did not find what the rest is.
+- One run had two steps of 5.0 and 6.8 s. It had no counters, so the cause is unknown.
+- With three seeds, one agent had 3,147 descriptors open for some seconds.
+- In the sharded job, the last commit took under a second on 27 machines, and 8.1 s on one. And in both sittings, the lost replica's other 2,040 ranks had not ended when the tool's 90 s were up, as at 2e0c33d. On 64 hosts they get `Closed`. Neither was traced.
+
+What I would try next: acks that wait longer for a packet to ride on when D is large, since they are about half of all packets; a budget for each peer, so that an overloaded machine is sent less; and a view change that doesn't flood while its two hops are still moving.
