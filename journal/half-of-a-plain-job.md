@@ -15,6 +15,8 @@ Silence and refused connections are no witnesses. An operator who evicts both si
 **More than half** can't be decided: the dead may have chosen a view without the survivors, and have done steps in it. Only `--restart-job` now starts such a job again. Otherwise the survivors get
 `NoQuorum`, with their memory whole. In 6,000 seeds of `outages`, 32 end so. In the first 1,500, the jobs that start again fell from 328 to 299.
 
+An independent check then killed every agent at once. No new agent had been in the run, so they started the job again, and killed ranks that had caught `AgentLost`. A rank that is older than its agent now forbids that too.
+
 ## Found on the way
 
 80,000 fresh seeds of `outages` and `consents` found more. The 18,200 before them had found none of these, so that sweep was too small to show that no state is lost.

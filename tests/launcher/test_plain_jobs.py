@@ -85,6 +85,29 @@ def test_without_restart_job_the_loss_of_most_hosts_is_an_error(hosts):  # noqa:
     assert "members [" not in job.log(3) + job.log(4), job.logs()
 
 
+def test_ranks_that_outlive_every_agent_are_not_killed(hosts):  # noqa: F811
+    program = """
+import os, time, driftsum
+del os.environ["DRIFTSUM_REPLICA_SIZE"]
+comm = driftsum.init()
+try:
+    while True:
+        print("members", list(comm.barrier().members), flush=True)
+        time.sleep(0.05)
+except driftsum.AgentLost:
+    try:
+        comm.rejoin()
+    except driftsum.Error:
+        print("saves its progress", flush=True)
+"""
+    job = hosts(2, "--restart", program=program, timeout="15s")
+    job.until(0, "members [0, 1]")
+    others = {pid for host in (0, 1) for pid in (job.launchers[host].pid, *job.ranks(host))}
+    send({*job.processes(0), *job.processes(1)} - others, signal.SIGKILL)
+    job.until(0, "saves its progress")
+    job.until(1, "saves its progress")
+
+
 # Its ranks meet at MASTER_ADDR, and none can be replaced alone.
 DDP = """
 import datetime, os, time, torch, torch.distributed as dist, driftsum.torch

@@ -133,7 +133,9 @@ impl Membership {
             is_unsettled: local.is_unsettled(),
             is_over: condition >= Condition::Over,
             is_broken: condition == Condition::Broken,
-            must_not_go_back: !local.may_go_back() && run.as_ref().is_some_and(|run| run.admitted),
+            must_not_go_back: !local.may_go_back()
+                && (run.as_ref().is_some_and(|run| run.admitted)
+                    || post.is_some_and(|post| !post.elders.is_empty())),
             finished: finished.iter().copied().collect(),
             failed_after_closing: post
                 .iter()

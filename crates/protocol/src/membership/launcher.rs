@@ -88,6 +88,7 @@ impl Membership {
             return if exit.succeeded { Fate::Leave } else { Fate::Restart };
         };
         post.settle(rank);
+        post.elders.remove(&rank);
         if exit.succeeded {
             self.handle_rank_departed(now, rank);
             return Fate::Leave;

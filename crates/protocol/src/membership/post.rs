@@ -18,6 +18,8 @@ pub(super) struct Post {
     pub began: Time,
     /// The ranks that aren't connected, and that may hold a state or have finished, each with when to stop waiting.
     pub unsettled: BTreeMap<Rank, Time>,
+    /// The ranks whose processes are older than this agent, and have yet to exit.
+    pub elders: BTreeSet<Rank>,
     /// The ranks that have left for good.
     pub finished: BTreeSet<Rank>,
     /// The ranks that closed after a commit, and then failed.
@@ -39,6 +41,7 @@ impl Post {
             assignment: launch.record.assignment.clone(),
             began: now,
             unsettled: launch.survivors.0.iter().map(|&rank| (rank, Time::MAX)).collect(),
+            elders: launch.survivors.0.iter().copied().collect(),
             finished: launch.record.finished.0.iter().copied().collect(),
             failed_after_closing: BTreeSet::new(),
             reached: BTreeMap::new(),
@@ -106,6 +109,7 @@ impl Post {
             tracing::debug!(?new.place, new.seating.restarts, "the launcher gets other ranks to run");
             self.unsettled.clear();
             self.launch.survivors.0.clear();
+            self.elders.clear();
             self.finished.clear();
             self.failed_after_closing.clear();
             self.reached.clear();

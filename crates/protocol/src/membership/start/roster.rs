@@ -47,7 +47,7 @@ pub struct Offer {
     pub is_over: bool,
     /// It knows that the ranks can't go on either, and have to start again.
     pub is_broken: bool,
-    /// It has been in the run of a plain job whose ranks are replaced singly, and nobody has asked for that to start again.
+    /// It or a living rank of its host has been in the run of a plain job that nobody has asked to start again.
     pub must_not_go_back: bool,
     /// Its own ranks that have left for good, and how many commits it knew of when it last heard that any rank had.
     pub finished: Ranks,
