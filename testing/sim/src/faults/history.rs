@@ -344,8 +344,9 @@ fn may_start_again(Facts { world, log }: Facts, record: &Record) -> bool {
     });
     let silence: Duration = silences.iter().map(|it| length(&since(it))).sum();
     if launchers.restarts_ranks && !launchers.restarts_job {
-        // No rank is killed unasked, so each must have failed, or lost its agent.
-        return last.cuts[&GroupId::WORLD].lost
+        // No rank with a result is killed unasked, so each must have failed, or lost its agent.
+        return record.worked.is_none() && is_lost
+            || last.cuts[&GroupId::WORLD].lost
             || dead.count() == last.agents.iter().flatten().count();
     } else if launchers.restarts_ranks {
         return is_lost || silence >= launchers.give_up_after.mul_f64(0.75);
