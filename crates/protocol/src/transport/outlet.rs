@@ -55,6 +55,11 @@ impl Outlet {
         (is_full && now < self.until).then_some(self.until)
     }
 
+    /// It is 0 while the agent keeps up, and grows as that is short of processor time.
+    pub fn stretch(&self) -> f32 {
+        self.stretch
+    }
+
     pub fn set_limit(&mut self, queue_bytes: u64, until: Time) {
         (self.queue_bytes, self.until) = (queue_bytes, until);
     }

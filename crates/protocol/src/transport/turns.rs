@@ -30,35 +30,57 @@ pub(crate) enum Urgency {
     Usual,
 }
 
-/// The peers that have a frame waiting, each with the rails on which its lanes have room.
-///
+/// A peer that has a frame waiting.
+#[derive(Clone, Copy)]
+struct Waiter {
+    agent: AgentId,
+    turn: Turn,
+    /// Those on which its lanes have room.
+    rails: Rails,
+    /// Those of them on which it is owed an ack, and when that was so.
+    owed: (Rails, Time),
+}
+
 /// A host has few peers, and most changes are to the first. So a scan costs less than keeping them sorted.
 #[derive(Default)]
-pub(super) struct Waiting(Vec<(Turn, AgentId, Rails)>);
+pub(super) struct Waiting(Vec<Waiter>);
 
 impl Waiting {
-    fn set(&mut self, agent: AgentId, entry: Option<(Turn, Rails)>) {
-        if let Some(at) = self.0.iter().position(|&(_, other, _)| other == agent) {
+    fn set(&mut self, agent: AgentId, waiter: Option<Waiter>) {
+        if let Some(at) = self.0.iter().position(|it| it.agent == agent) {
             self.0.swap_remove(at);
         }
-        self.0.extend(entry.map(|(turn, rails)| (turn, agent, rails)));
+        self.0.extend(waiter);
     }
 
-    /// The first that can use one of these rails.
-    fn first(&self, among: Rails) -> Option<AgentId> {
-        let able = self.0.iter().filter(|(_, _, rails)| rails.meets(among));
-        able.map(|&(turn, agent, _)| (turn, agent)).min().map(|(_, agent)| agent)
+    /// Whose frame goes next, and on which of the `free` rails it may.
+    ///
+    /// A packet costs both ends much the same whatever its size. So a frame that can carry an ack, which would otherwise
+    /// go alone, may jump `slack` bytes ahead.
+    fn first(&self, now: Time, free: Rails, slack: u64) -> Option<(AgentId, Rails)> {
+        let bids = self.0.iter().filter(|it| !it.rails.and(free).is_empty()).map(|it| {
+            let owed = it.owed.0.and(free);
+            match it.owed.1 == now && !owed.is_empty() {
+                true => (it.turn, it.agent, owed),
+                false => {
+                    (Turn { place: it.turn.place.saturating_add(slack), ..it.turn }, it.agent, free)
+                }
+            }
+        });
+        bids.min_by_key(|&(turn, agent, _)| (turn, agent)).map(|(_, agent, rails)| (agent, rails))
     }
 }
 
 impl<V: Clone> Transport<V> {
     /// Brings a peer's place in the order up to date.
     pub(super) fn line_up(&mut self, now: Time, agent: AgentId, source: &impl FrameSource<V>) {
-        let entry = self.peers.get(&agent).and_then(|peer| {
+        let waiter = self.peers.get(&agent).and_then(|peer| {
             let queue = peer.queue(source)?;
-            Some((queue.turn, peer.rails_for(now, &self.estimates, queue)))
+            let rails = peer.rails_for(now, &self.estimates, queue);
+            let owed = peer.lanes.iter().filter(|lane| !lane.unacked.is_empty()).map(|it| it.rail);
+            Some(Waiter { agent, turn: queue.turn, rails, owed: (rails.and(owed.collect()), now) })
         });
-        self.waiting.set(agent, entry.filter(|(_, rails)| !rails.is_empty()));
+        self.waiting.set(agent, waiter.filter(|it| !it.rails.is_empty()));
     }
 
     /// Sends frames in their order while a NIC has room, and adds their peers to `served`.
@@ -69,16 +91,19 @@ impl<V: Clone> Transport<V> {
         served: &mut Vec<AgentId>,
     ) {
         self.outlets.iter_mut().for_each(Outlet::handle_turn);
+        let stretch = self.outlets.iter().map(Outlet::stretch).fold(0.0, f32::max);
+        let slack = ((tuning::ACK_SLACK_RTTS + stretch) * self.round_trip_bytes()) as u64;
         while !self.waiting.0.is_empty() {
             let rails = 0..self.outlets.len();
             let free = rails.filter(|&it| self.outlets[it].full_until(now).is_none()).collect();
-            let Some(agent) = self.waiting.first(free) else {
-                let wanted = self.waiting.0.iter().fold(Rails::default(), |all, it| all.or(it.2));
+            let Some((agent, rails)) = self.waiting.first(now, free, slack) else {
+                let wanted =
+                    self.waiting.0.iter().fold(Rails::default(), |all, it| all.or(it.rails));
                 wanted.iter().for_each(|rail| self.outlets[rail].handle_wait());
                 let lapse = self.outlets.iter().filter_map(|it| it.full_until(now)).min();
-                return self.set_alarm(self.waiting.0[0].1, lapse.expect("its NICs are full"));
+                return self.set_alarm(self.waiting.0[0].agent, lapse.expect("its NICs are full"));
             };
-            served.extend(self.send_frame(now, agent, free, source).map(|()| agent));
+            served.extend(self.send_frame(now, agent, rails, source).map(|()| agent));
             self.line_up(now, agent, source);
         }
     }
@@ -121,18 +146,30 @@ impl<V: Clone> Transport<V> {
 mod tests {
     use super::*;
 
+    fn wait(waiting: &mut Waiting, agent: u64, urgency: Urgency, place: u64, rails: [&[usize]; 2]) {
+        let [rails, owed] = rails.map(|it| it.iter().copied().collect());
+        let (agent, turn) = (AgentId(agent), Turn { urgency, place, rotation: 0 });
+        waiting.set(agent, Some(Waiter { agent, turn, rails, owed: (owed, Time::ZERO) }));
+    }
+
     #[test]
     fn a_nic_takes_the_most_pressing_frame_that_can_use_it() {
-        let mut waiting = Waiting::default();
-        let mut wait = |agent, urgency, place, rails: &[usize]| {
-            let turn = Turn { urgency, place, rotation: 0 };
-            waiting.set(AgentId(agent), Some((turn, rails.iter().copied().collect())));
-        };
-        wait(1, Urgency::Usual, 0, &[0, 1, 2, 3]);
-        wait(2, Urgency::Usual, 5, &[0, 1]);
-        wait(3, Urgency::Onward, 9, &[0]);
-        wait(1, Urgency::Usual, 7, &[0, 1, 2]);
-        let first = [0, 1, 2, 3].map(|it| waiting.first(Rails::from_iter([it])).map(|it| it.0));
-        assert_eq!(first, [Some(3), Some(2), Some(1), None]);
+        let waiting = &mut Waiting::default();
+        wait(waiting, 1, Urgency::Usual, 0, [&[0, 1, 2, 3], &[]]);
+        wait(waiting, 2, Urgency::Usual, 5, [&[0, 1], &[]]);
+        wait(waiting, 3, Urgency::Onward, 9, [&[0], &[]]);
+        wait(waiting, 1, Urgency::Usual, 7, [&[0, 1, 2], &[]]);
+        let first = |rail| Some(waiting.first(Time::ZERO, Rails::from_iter([rail]), 0)?.0.0);
+        assert_eq!([0, 1, 2, 3].map(first), [Some(3), Some(2), Some(1), None]);
+    }
+
+    #[test]
+    fn a_frame_that_can_carry_an_ack_jumps_ahead_but_not_far() {
+        let (waiting, both) = (&mut Waiting::default(), Rails::from_iter([0, 1]));
+        wait(waiting, 1, Urgency::Usual, 0, [&[0, 1], &[]]);
+        wait(waiting, 2, Urgency::Usual, 5, [&[0, 1], &[1]]);
+        assert_eq!(waiting.first(Time::ZERO, both, 6), Some((AgentId(2), Rails::from_iter([1]))));
+        assert_eq!(waiting.first(Time::ZERO, both, 4), Some((AgentId(1), both)));
+        assert_eq!(waiting.first(Time::from_millis(1), both, 6), Some((AgentId(1), both)));
     }
 }
