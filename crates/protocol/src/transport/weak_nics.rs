@@ -33,6 +33,9 @@ const LAST_RAIL_RTTS: u32 = 4;
 /// The least and the most time between two dials on a silent NIC. In between it is this fraction of the silence so far.
 const DIAL_GAPS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
 const DIAL_GAP_DIVISOR: u32 = 32;
+/// A NIC that is found slow again within this many estimates has relapsed. At four a round trip, they outlast the start of
+/// a step, when little comes in.
+const RELAPSE_ESTIMATES: u32 = 256;
 
 /// What a host knows of its own NICs.
 pub(super) struct NicWatch {
@@ -52,6 +55,29 @@ struct Signs {
     /// When it last dialled while silent, and how often it has.
     dialled: Time,
     dials: usize,
+    relapse: Relapse,
+}
+
+/// A NIC that is slow only inward sends at full speed while its queue is short, and so seems to have recovered. All peers
+/// then flood it. So after a relapse it counts as slow until it has not lagged for a while.
+#[derive(Clone, Copy, Default)]
+struct Relapse {
+    /// For how many more estimates slowness would be a relapse, and for how many the NIC is held to be slow.
+    watched: u32,
+    held: u32,
+}
+
+impl Relapse {
+    /// Whether the NIC is slow, given whether it was, and whether its capacity says so.
+    fn judge(&mut self, was_slow: bool, seems_slow: bool) -> bool {
+        if seems_slow && (self.held > 0 || !was_slow && self.watched > 0) {
+            self.held = RELAPSE_ESTIMATES;
+        }
+        self.held = self.held.saturating_sub(1);
+        let is_slow = seems_slow || self.held > 0;
+        self.watched = if is_slow { RELAPSE_ESTIMATES } else { self.watched.saturating_sub(1) };
+        is_slow
+    }
 }
 
 impl NicWatch {
@@ -121,8 +147,10 @@ impl<V: Clone> Transport<V> {
         let best = self.nics.iter().map(|nic| nic.capacity()).fold(0.0, f32::max);
         for rail in 0..self.nics.len() {
             let nic = &self.nics[rail];
-            let bar = tuning::SLOW_NIC[usize::from(weak.slow.contains(rail))];
-            weak.slow.set(rail, nic.line > 0.0 && nic.capacity() < bar * best);
+            let was_slow = weak.slow.contains(rail);
+            let bar = tuning::SLOW_NIC[usize::from(was_slow)];
+            let seems_slow = nic.line > 0.0 && nic.capacity() < bar * best;
+            weak.slow.set(rail, self.watch.nics[rail].relapse.judge(was_slow, seems_slow));
             if weak.silent.contains(rail) {
                 self.dial_silent(now, rail);
             } else if nic.line > 0.0 {
@@ -146,6 +174,7 @@ impl<V: Clone> Transport<V> {
             return;
         }
         weak.silent.set(rail, false);
+        self.watch.nics[rail].relapse = Relapse::default();
         // At a NIC that is only very slow, a handshake would have waited behind packets.
         if is_new_lane {
             weak.slow.set(rail, false);
@@ -291,6 +320,20 @@ impl<V> Peer<V> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_first_recovery_is_believed_at_once_and_one_after_a_relapse_is_not() {
+        let (mut relapse, mut is_slow) = (Relapse::default(), false);
+        let mut slow_for = |seems_slow, estimates| {
+            let mut judge = || {
+                is_slow = relapse.judge(is_slow, seems_slow);
+                is_slow
+            };
+            (0..estimates).filter(|_| judge()).count()
+        };
+        let spells = [(true, 9), (false, 9), (true, 9), (false, 999), (true, 9), (false, 9)];
+        assert_eq!(spells.map(|(seems, count)| slow_for(seems, count)), [9, 0, 9, 254, 9, 0]);
+    }
 
     #[test]
     fn invitations_follow_the_backlogs_one_at_a_time() {
