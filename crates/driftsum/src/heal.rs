@@ -1,15 +1,16 @@
 //! Carries the application's state from a donor to newcomers, as provisional broadcasts.
 //!
-//! The first broadcast gives the number of parts, their total size and their CRC. The rest are pieces of one stream: each part's
-//! length, and then the parts. Only a window of pieces is under way, so the donor never copies the whole state, and a
-//! newcomer holds one copy of it.
+//! The first broadcast gives the number of parts and their total size, and the last their CRC. The rest are pieces of one
+//! stream: each part's length, and then the parts. Only a window of pieces is under way, so the donor never copies the
+//! whole state, and a newcomer holds one copy of it.
 
 use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::sync::Arc;
+use std::thread;
 use std::time::Instant;
 
-use driftsum_ipc::checksum;
+use driftsum_ipc::{HUGE_PAGE_BYTES, Stores, checksum};
 use driftsum_protocol::{Collective, DataType};
 use parking_lot::Mutex;
 
@@ -55,33 +56,48 @@ impl Transfer<'_> {
     pub fn send(&self, parts: Option<&[Part]>) -> Result<()> {
         let slices = Vec::from_iter(parts.unwrap_or_default().iter().map(|it| (**it).as_ref()));
         let lengths = Vec::from_iter(slices.iter().flat_map(|it| (it.len() as u64).to_le_bytes()));
-        let crc = crc_of(&slices);
-        let mut stream = VecDeque::from_iter([&lengths[..]].into_iter().chain(slices));
-        let total = stream.iter().map(|slice| slice.len()).sum::<usize>();
-        let count = parts.map_or(NO_STATE, |parts| parts.len() as u64);
-
-        let header = [count, total as u64, crc].map(u64::to_le_bytes);
-        let fill = |piece: &mut [u8]| piece.copy_from_slice(header.as_flattened());
-        self.broadcast(3 * WORD, fill, |_| Ok(()))?;
-        self.stream(total, |piece| gather(&mut stream, piece), |_| Ok(()))
+        let slices = [&[&lengths[..]], &slices[..]].concat();
+        let total = slices.iter().map(|slice| slice.len()).sum::<usize>();
+        self.share_words([parts.map_or(NO_STATE, |parts| parts.len() as u64), total as u64])?;
+        if parts.is_none() {
+            return Ok(());
+        }
+        // Each call guards its own piece. This also guards the pieces while they wait, before and after their calls. It is a
+        // reading of its own, so that it shows if the program writes to the state meanwhile.
+        let read = || slices.iter().fold(0, |crc, slice| checksum::extend(crc, slice));
+        let crc = thread::scope(|scope| {
+            let reader =
+                thread::Builder::new().name("driftsum-heal".into()).spawn_scoped(scope, read);
+            let mut stream = VecDeque::from(slices.clone());
+            self.stream(total, |piece| gather(&mut stream, piece), |_| Ok(()))?;
+            Ok::<_, Error>(
+                reader.map_or_else(|_| read(), |it| it.join().expect("a CRC can't fail")),
+            )
+        })?;
+        self.share_words([crc.into()]).map(drop)
     }
 
     pub fn receive(&self) -> Result<Option<Vec<Vec<u8>>>> {
-        let mut header = [0; 3 * WORD];
-        self.broadcast(3 * WORD, |_| {}, |mut piece| piece.read_exact(&mut header))?;
-        let [count, total, crc] = [0, 1, 2].map(|at| u64::from_le_bytes(header.as_chunks().0[at]));
+        let [count, total] = self.share_words([0; 2])?;
         if count == NO_STATE {
             return Ok(None);
         }
         let mut parts = Assembly::new(count as usize);
         self.stream(total as usize, |_| {}, |piece| parts.extend(piece))?;
         let broken = || Error::config("the donor's state is not as long as it had announced");
+        let is_intact = self.share_words([0])? == [parts.crc.into()];
         let parts = parts.finish().ok_or_else(broken)?;
         let changed = "the state changed on its way from the donor: memory is corrupt on one of the two \
                        hosts, or another thread of the donor wrote to what `save` had returned";
-        (crc_of(&parts) == crc)
-            .then_some(Some(parts))
-            .ok_or_else(|| Error::new(ErrorKind::Aborted, changed))
+        is_intact.then_some(Some(parts)).ok_or_else(|| Error::new(ErrorKind::Aborted, changed))
+    }
+
+    /// Gives the donor's `words`.
+    fn share_words<const N: usize>(&self, words: [u64; N]) -> Result<[u64; N]> {
+        let (own, mut got) = (words.map(u64::to_le_bytes), [[0; WORD]; N]);
+        let fill = |piece: &mut [u8]| piece.copy_from_slice(own.as_flattened());
+        self.broadcast(N * WORD, fill, |mut piece| piece.read_exact(got.as_flattened_mut()))?;
+        Ok(got.map(u64::from_le_bytes))
     }
 
     /// Broadcasts the state itself, which alone postpones the deadline.
@@ -106,11 +122,11 @@ impl Transfer<'_> {
         mut fill: impl FnMut(&mut [u8]),
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<()> {
-        let mut window = VecDeque::<(Arc<Call>, Piece, usize)>::new();
-        let mut finish = |(call, piece, len): (Arc<Call>, Piece, usize)| -> Result<Piece> {
+        let mut window = VecDeque::<(Arc<Call>, Piece)>::new();
+        let mut finish = |(call, piece): (Arc<Call>, Piece)| -> Result<Piece> {
             let left = self.deadline.lock().saturating_duration_since(Instant::now());
-            self.session.wait_in_attempt(&call, Some(left))?;
-            take(&piece.lock()[..len]).map_err(|cause| {
+            let report = self.session.wait_in_attempt(&call, Some(left))?;
+            take(&report.result.expect("the call borrows its result")).map_err(|cause| {
                 Error::new(ErrorKind::OutOfMemory, format!("no room for the job's state: {cause}"))
             })?;
             Ok(piece)
@@ -122,7 +138,7 @@ impl Transfer<'_> {
                 None => Arc::new(Mutex::new(self.session.shared.allocate(len)?)),
             };
             fill(&mut piece.lock()[..len]);
-            window.push_back((self.submit(&piece, len)?, piece, len));
+            window.push_back((self.submit(&piece, len)?, piece));
         }
         window.into_iter().try_for_each(|oldest| finish(oldest).map(drop))
     }
@@ -130,19 +146,21 @@ impl Transfer<'_> {
     fn submit(&self, piece: &Piece, len: usize) -> Result<Arc<Call>> {
         let region = Region::of_mut(&mut piece.lock()[..len]);
         let collective = Collective::Broadcast { root: self.root };
-        let mut call = RawCall::new(collective, DataType::U8, region, region);
+        let mut call = RawCall::borrowing(collective, DataType::U8, region);
         call.owner = Some(Box::new(piece.clone()));
         // SAFETY: the call keeps the piece alive, and nothing else touches it until the call has succeeded.
         unsafe { self.session.submit(&self.member, call, Caller::GoesOn) }
     }
 }
 
-/// Each call guards its own piece. This also guards the pieces while they wait, before and after their calls.
-fn crc_of(parts: &[impl AsRef<[u8]>]) -> u64 {
-    let with_length = |crc, part: &[u8]| {
-        checksum::extend(checksum::extend(crc, &(part.len() as u64).to_le_bytes()), part)
-    };
-    parts.iter().map(AsRef::as_ref).fold(0, with_length).into()
+/// Asks for huge pages under a part that is about to be written. Faults of small ones would take longer than the copy.
+fn prefer_huge_pages(part: &mut Vec<u8>) {
+    if part.capacity() >= 2 * HUGE_PAGE_BYTES {
+        let skipped = part.as_ptr().align_offset(HUGE_PAGE_BYTES);
+        let bytes = (part.capacity() - skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        // SAFETY: the range lies in the vector's allocation, and the advice changes none of its bytes.
+        unsafe { libc::madvise(part.as_mut_ptr().add(skipped).cast(), bytes, libc::MADV_HUGEPAGE) };
+    }
 }
 
 /// Fills `piece` from the front of `stream`, which has enough.
@@ -165,24 +183,33 @@ struct Assembly {
     parts: Vec<Vec<u8>>,
     /// How many bytes the last of them still lacks.
     lacking: usize,
+    /// The CRC of the stream so far.
+    crc: u32,
 }
 
 impl Assembly {
     fn new(count: usize) -> Assembly {
-        Assembly { count, lengths: Vec::new(), parts: Vec::new(), lacking: 0 }
+        Assembly { count, lengths: Vec::new(), parts: Vec::new(), lacking: 0, crc: 0 }
     }
 
     fn extend(&mut self, piece: &[u8]) -> io::Result<()> {
         let wanted = self.count.saturating_mul(WORD) - self.lengths.len();
         let (lengths, mut piece) = piece.split_at(wanted.min(piece.len()));
         self.lengths.extend_from_slice(lengths);
+        self.crc = checksum::extend(self.crc, lengths);
         if lengths.len() < wanted {
             return Ok(());
         }
         loop {
             if let Some(part) = self.parts.last_mut() {
                 let (bytes, rest) = piece.split_at(self.lacking.min(piece.len()));
-                part.extend_from_slice(bytes);
+                let (stores, len) = (Stores::new(part.capacity()), part.len() + bytes.len());
+                let room = part.spare_capacity_mut()[..bytes.len()].as_mut_ptr().cast();
+                // SAFETY: the room is as long as `bytes`, and the copy fills it.
+                unsafe {
+                    self.crc = stores.copy(self.crc, bytes.as_ptr(), room, bytes.len());
+                    part.set_len(len);
+                }
                 (self.lacking, piece) = (self.lacking - bytes.len(), rest);
             }
             let next = self.lengths.as_chunks().0.get(self.parts.len());
@@ -190,6 +217,7 @@ impl Assembly {
             self.lacking = u64::from_le_bytes(length) as usize;
             let mut part = Vec::new();
             part.try_reserve_exact(self.lacking)?;
+            prefer_huge_pages(&mut part);
             self.parts.push(part);
         }
     }
@@ -218,6 +246,7 @@ mod tests {
                 gather(&mut stream, &mut piece);
                 assembly.extend(&piece).unwrap();
             }
+            prop_assert_eq!(assembly.crc, checksum::crc(&[lengths.clone(), parts.concat()].concat()));
             prop_assert_eq!(assembly.finish(), Some(parts));
         }
 
