@@ -57,6 +57,12 @@ def test_a_step_ends_with_the_members_that_it_began_with() -> None:
     assert missing[:4] == [[], [], [], [2]] and missing[-1] == []
 
 
+def test_a_replica_that_is_lost_while_all_compute_leaves_right_sums() -> None:
+    summary = run_lab(SCENARIOS / "heal-long.toml")
+    assert_passed(summary)
+    assert [len(step["missing"]) for step in summary["steps"]] == [0, 0, 4, 8]
+
+
 def test_stragglers_change_no_bit() -> None:
     names = ["healthy", "moving"]
     healthy, moving = (run_lab(SCENARIOS / f"{name}.toml", "--steps", 6) for name in names)
