@@ -13,7 +13,7 @@ use crate::membership::Reports;
 use crate::{GroupId, Memory, Step, Time};
 
 /// Steps that get no frame for this long may be waiting for the view change itself. It outlasts TCP's
-/// shortest timeout.
+/// shortest timeout. A step that has taken longer gets as long again, since that is what starting it anew would cost.
 const QUIET: Duration = Duration::from_millis(250);
 
 type Logs<M> = BTreeMap<GroupId, CommitLog<<M as Memory>::Buffer>>;
@@ -51,7 +51,8 @@ impl Grace {
             let log = &logs[&group];
             let hosts = log.group_view().expect("it has had an open step").working_hosts();
             let steps = log.prepared()..reports.highest_cut(group, &hosts).min(end);
-            steps.filter_map(|step| open.get(group, step)).any(|it| now < it.moved_at + QUIET)
+            let mut moves = steps.filter_map(|step| open.get(group, step)?.moved);
+            moves.any(|(first, last)| now < last + QUIET.max(last.saturating_sub(first)))
         };
         now < self.limit && self.ends.iter().any(is_moving)
     }
