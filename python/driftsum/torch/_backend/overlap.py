@@ -111,7 +111,8 @@ class _Sum:
                 work.wait()
             done = _Done(tensor)
             stand_ins = {
-                "prepare_reduce_scatter_inputs": lambda *_, **__: lambda _: None,
+                # An empty input costs nothing to divide or copy.
+                "prepare_reduce_scatter_inputs": lambda *_, **__: lambda it: it.resize_(0),
                 "reduce_scatter_comm": done,
                 "all_reduce_comm": done,
                 "partial_reduce_output": None,
