@@ -54,7 +54,9 @@ def test_without_restart_job_all_hosts_end_and_the_spare_too(hosts):  # noqa: F8
 def test_a_job_whose_state_is_lost_with_a_host_starts_again_once_that_is_back(hosts):  # noqa: F811
     job = hosts(4, "--restart-job", timeout="1h")
     job.until(0, "run 0 has 4 ranks")
-    send(job.processes(0) + job.ranks(2), signal.SIGKILL)
+    # An agent that saw its launcher die first would declare the host dead.
+    send(job.processes(0), signal.SIGSTOP)
+    send(sorted(job.processes(0), key=job.launchers[0].pid.__eq__) + job.ranks(2), signal.SIGKILL)
     job.until(1, "the job waits for its state, which may be on host 0")
     job.launchers[0].wait()
     job.boot(0)
