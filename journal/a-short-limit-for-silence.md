@@ -7,6 +7,7 @@ which leads to a formation. A silent host that no step needs also keeps `patienc
 
 `driftsum lab scenarios/peak.toml --set silence_s=2` cuts a host off 0.7 s into a step of 1.05 s. That step took 4.12, 4.15 and 4.17 s, or 3.9 to 4.0 healthy steps, on a busy machine and in a build with debug assertions.
 That is the lost 0.7 s, 2.4 s until the next view, and the step again. At 2e0c33d it had taken 12.1 s, in other runs.
+On a quiet machine, `peak-frozen` had gaps of 4.05, 4.16 and 4.30 s between steps, where 1.20 to 1.25 is usual.
 
 ## A clogged NIC
 
