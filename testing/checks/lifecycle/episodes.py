@@ -12,7 +12,9 @@ from contextlib import contextmanager
 
 from . import faults
 from .faults import Fault
-from .job import HOST_TIMEOUT, LONG_PAUSE, PATIENCE
+from .history import History
+from .job import FIRST_HALVING_SEED, HOST_TIMEOUT, LONG_PAUSE, PATIENCE
+from .record import Reader
 from .site import Process, Site
 
 # For a view change, a spare's start and the back-off of a rank that was dropped several times.
@@ -42,9 +44,14 @@ class Episodes:
             while time.time() < end and not site.is_lost:
                 site.wait(rng.uniform(0.1, 1))
                 episode = rng.choice([self.storm] * 5 + [self.loss] * 2 + [self.nuisance] * 2)
+                if self.job.seed >= FIRST_HALVING_SEED:
+                    episode = self.halving
                 site.note("episode", name=episode.__name__)
                 episode()
-                self.owe("every repair", whole=True)
+                history = History(self.job, Reader(site.folder).news())
+                site.may_lack_quorum = history.may_end_without_quorum(time.time())
+                self.owe("every repair", whole=True, delay=site.may_lack_quorum * self.job.timeout)
+                site.may_lack_quorum = False
             site.is_ending = True
             site.note("episode", name="ending")
             self.await_exits(self.everyone) if site.is_lost else self.ending()
@@ -147,6 +154,15 @@ class Episodes:
 
         delays = [rng.uniform(0, rng.choice([0.02, 0.3, 3, 6])) for _ in range(rng.randint(0, 3))]
         faults.play(site, [(delay, fault()) for delay in [0, *delays]])
+
+    def halving(self) -> None:
+        """Half of the agents are killed or drained, so their launchers see them die."""
+        site, rng = self.site, self.rng
+        half = rng.sample(self.hosts_of(site.members), self.job.places // 2)
+        drained = [host for host in half if rng.random() < 0.4]
+        deaths = [faults.end_launcher(site, host, True, self.duration()) for host in drained]
+        deaths.append(faults.kill_agents(site, [host for host in half if host not in drained]))
+        faults.play(site, [(rng.uniform(0, rng.choice([0, 0.05])), it) for it in deaths])
 
     def loss(self) -> None:
         """Hosts stay away until the job has gone on without them, if it is said to be able to."""

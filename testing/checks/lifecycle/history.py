@@ -92,6 +92,16 @@ class History:
         start = self.episode_start(at)
         return [fault for fault in self.faults if start <= fault["at"] <= at]
 
+    def working_hosts(self, at: float) -> set[int]:
+        """Those that had ranks when the job was last whole."""
+        start = self.episode_start(at)
+        members = next((it.senders for it in reversed(self.commits) if it.sent < start), [])
+        return {life.host for life in members}
+
+    def may_end_without_quorum(self, at: float) -> bool:
+        dead = self.working_hosts(at) & self.harmed("ends", at)
+        return self.job.must_not_start_again and 2 * len(dead) > self.job.places
+
     def harmed(self, how: str, at: float) -> set[int]:
         """The processes or hosts that those faults name under `how`."""
         return {victim for fault in self.faults_before(at) for victim in fault.get(how, [])}

@@ -8,6 +8,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 PATIENCE, HOST_TIMEOUT, LONG_PAUSE = 2, 4, 30
+# From here on, jobs are plain and under `--restart`, and half of their agents die again and again.
+FIRST_HALVING_SEED = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,11 @@ class Job:
     def hosts(self) -> int:
         return self.places + self.spares
 
+    @property
+    def must_not_start_again(self) -> bool:
+        """A plain job whose ranks are replaced singly needs `--restart-job` for that."""
+        return self.launcher == "--restart" and self.replacements and not self.replica_size
+
     def ranks_at(self, places: Collection[int]) -> set[int]:
         return {rank for rank in range(self.world) if rank // self.slots in places}
 
@@ -61,6 +68,8 @@ class Job:
         # The run itself can replace a minority. Without replacements, a new one must form.
         if self.replacements and 2 * absent < self.places:
             return True
+        if self.must_not_start_again:
+            return False
         too_few_to_change_a_view = absent < (self.places // 2 + 1) // 2 + 1
         return too_few_to_change_a_view and absent < self.hosts_to_commit()
 
@@ -68,11 +77,15 @@ class Job:
 def draw(seed: int) -> Job:
     rng = random.Random(f"lifecycle {seed}")
     places, slots = rng.choice([2, 2, 3, 3, 4, 4, 4, 5, 6, 6, 7, 8]), rng.choice([1, 1, 2])
+    is_halved = seed >= FIRST_HALVING_SEED
+    places -= is_halved and places % 2
     world = places * slots
     launcher = rng.choice(["--restart-job"] * 4 + ["--restart"] * 3 + [""])
     sizes = [size for size in range(1, world) if world % size == 0]
     replica_size = rng.choice([0, 1, world, *rng.choices(sizes, k=5)])
     replacements = bool(replica_size or not launcher or rng.random() < 0.5)
+    if is_halved:
+        launcher, replica_size, replacements = "--restart", 0, True
     unit = replica_size or 1
     most = (world // unit - 1) * unit if replica_size else (world - 1) // 2
     has_long_pauses = rng.random() < 0.2

@@ -37,7 +37,7 @@ class Site:
         self.launchers: dict[int, subprocess.Popen[bytes]] = {}
         self.living: dict[str, Process] = {}
         self.members: list[Process] = []  # Of the last commit that lacked nobody.
-        self.is_lost = self.is_ending = False
+        self.is_lost = self.is_ending = self.may_lack_quorum = False
         # When the first rank began the last commit, and the last one that lacked nobody.
         self.progress = self.whole_progress = 0.0
         self._senders: dict[int, tuple[float, Process]] = {}
@@ -139,7 +139,7 @@ class Site:
         for host, launcher in list(self.launchers.items()):
             if (code := launcher.poll()) is not None:
                 self.note("exited", host=host, code=code)
-                self.is_lost |= code == JOB_IS_LOST
+                self.is_lost |= code == JOB_IS_LOST or (code == 1 and self.may_lack_quorum)
                 del self.launchers[host]
         for host, machine in enumerate(self.machines):
             for rank, started in list(machine.ranks.items()):

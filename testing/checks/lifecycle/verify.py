@@ -128,10 +128,20 @@ def may_start_again(history: History, at: float) -> bool:
         harmful = [it for it in faults if it.get("kills") or it.get("ends")]
         silent = [it for it in faults if it.get("silences") or it.get("stops")]
         return bool(harmful or (silent and at - silent[0]["at"] > PATIENCE - SLACK))
-    start = history.episode_start(at)
-    members = next((it.senders for it in reversed(history.commits) if it.sent < start), [])
     gone = history.harmed("ends", at) | history.harmed("silences", at)
-    return 2 * len({life.host for life in members} & gone) >= job.places
+    lost = len(history.working_hosts(at) & gone)
+    # Half of a job goes on if launchers have seen the agents of the other half die.
+    is_witnessed = job.launcher and all(it["kind"] in ("kill_agents", "drain") for it in faults)
+    return 2 * lost > job.places or (2 * lost == job.places and not is_witnessed)
+
+
+def is_unasked(history: History, tip: Commit, at: float) -> bool:
+    """Whether a plain job that needs `--restart-job` for it has ended a sound rank of `tip`."""
+    killed = history.harmed("kills", at)
+    return history.job.must_not_start_again and not all(
+        life.pid in killed or life.first("failed") or has_hung(history, life, at)
+        for life in tip.senders
+    )
 
 
 def may_be_lost(history: History, at: float) -> bool:
@@ -170,7 +180,8 @@ def forks(history: History, counts: Counter[str]) -> Findings:
                 counts["began anew"] += 1
             elif commit.number <= tip.number:
                 counts["started again"] += 1
-                if not may_start_again(history, commit.began):
+                at = commit.began
+                if not may_start_again(history, at) or is_unasked(history, tip, at):
                     yield f"lost state: step {commit.number} came after step {tip.number}"
             elif commit.number > tip.number + 1 and not history.faults_before(commit.sent):
                 yield f"wrong order: step {commit.number} came after step {tip.number}"
@@ -203,6 +214,9 @@ def stalls(history: History) -> Findings:
     for life in [] if history.job.launcher else history.lives.values():
         if (failure := life.first("failed")) and failure["name"] in ("StateLost", "GroupLost"):
             verdicts.append(failure["at"])
+    # `wrong_exits` sees to it that the other launchers follow.
+    errors = [it["at"] for it in history.notes["exited"] if it["code"] == 1]
+    verdicts += filter(history.may_end_without_quorum, errors)
     for it in history.notes["owed"]:
         has_gone_on = any(
             it["since"] < commit.began and commit.seen < it["at"]
