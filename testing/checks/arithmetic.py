@@ -2,14 +2,18 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 import numpy as np
 
 from .workload import FLOATS, Call, period, repeat
 
 
-def expected(call: Call, salts: dict[int, int], hosts: list[list[int]]) -> np.ndarray:
+def expected(
+    call: Call, salts: dict[int, int], hosts: list[list[int]], start: Callable = period
+) -> np.ndarray:
     """The whole result of a step. `salts` has the members, `hosts` all the group's ranks."""
-    parts = {rank: period(call, salt) for rank, salt in salts.items()}
+    parts = {rank: start(call, salt) for rank, salt in salts.items()}
     if call.kind == "barrier":
         return np.empty(0, np.uint8)
     if call.kind == "broadcast":
