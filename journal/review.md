@@ -480,3 +480,49 @@ restored. It did not run the mutations, and took the late updates' tests, whose 
 | 59e312c Break out of loops with no barrier in the checkpoints' tests; 3f0163f Count the job's restarts in the metrics of a real job; bd732a4 Fork the ranks of PyTorch's tests from a warm process; 0a30fb3 Run the check of whole jobs with the other families | As strict, or more. |
 
 The other commits that take lines out of tests only move them, or follow a name. The reader's own two changes to checks only add conditions, and have had no other reader.
+
+## Second readings after 1fdbd60
+
+The reader wrote none of these commits, and read them while [the check](checking-the-faster-paths.md) ran. A star marks one that changes a test or a promise without saying so in its title.
+
+### Objections
+
+| commit | objection | now |
+|---|---|---|
+| e6a96ae Check that no job goes back or gives up unasked | Stricter on state, and its two false alarms were false. But it lets `--restart` kill live ranks once all agents have died, which the manual doesn't. Real processes did so. | a2c73c1 Kill no rank of a plain job that has outlived every agent. The check of whole jobs demands that. The simulator's excuse is still there. |
+| 38155de Demand that a host behind a very slow NIC stays | Any number of its runs could end early, at a standstill. | b51f805 Bound the runs that a clogged NIC's standstill ends: one in twenty. |
+| \*14cbaa5 Gate the worst step too, and uneven clusters | Its new figures were placeholders, which assert nothing. It also gave three rows more seeds, of which two had just failed. Their authors' means over 16 and 20 seeds show no loss, and the reader didn't repeat those. | They were still to be recorded when this was written. |
+
+### Agreed
+
+| commit | remark |
+|---|---|
+| 22001f2 Check attempts that outlive their view; \*36fbcb8 (P57) | A result may now fit any view of its attempt, but all that one rank was told must fit one view, and a commit's ranks that of the commit. Only the kept first result is exempt. |
+| 2261662 Keep three tests on the path of an abort; b71ab1d Keep a cut-off host's vote in the case that needs it; 6a8a0c6 (its sibling) | Each restores the path that its test is about. The assertions are the same. |
+| 0e514bb Reach the discarding of results with a lost host too | The old schedule still runs, and a second one must reach the old marks. |
+| 5e7aee9 Judge an eviction by the limit for silence | Weaker exactly where the promise is. A replacement and an ending still need `patience`. |
+| 2ccce18 Count a plain job that may not start again with those that do | The shares are the same, and the ending needs most voters dead. |
+| 01cb2ba Let a run of replacements say that the state is lost | Only a view that has an ending may have the placeholder, and the ending is judged as before. |
+| 7123852 Let timeouts use up an iteration's attempts | The case was new. It counts a run's timeouts, not one iteration's, but the ending has a proof of its own. |
+| ef8825e Let the model of a slice shed to any row peer; d233e05 Demand that few hosts probe a seed when some die | More moves, and a bound in place of a known fault. |
+| 7cc82cf Fit the backend's tests to its new parts | As strict on results. **The product is weaker:** a slow callback's call now raises where later operations used to wait 5 s for it. PowerSGD and the quantizing hook ran right with eight layers in small buckets. The changed CUDA check has not run. |
+| \*af441ca Keep a place whose ranks are a commit ahead of a new run | It changes the fault and timing of a case that was minutes old, from a hang to a pause with a close aimed at the wedge. That is the harder moment. No mutation shows that either form catches the bug. |
+| 5e26394 Let a launcher kill a rank that computes past its limit; 305d580 Let a plain run that never had a result start again | Each excuse checks its condition. |
+| 1baef05 List the peers at work where a test fakes an update; 2bb19cb Kill all of a host's processes at one moment | Set-up only. The second removes a race that made the fault another one. |
+| \*076a19a, \*3d26e18, \*bb8848e, \*9dca4d1 | They add cases or messages, and accept nothing new. |
+| dada0dc Test again the outcomes that went with their mechanisms; 72e2195 Fuzz formations | They only add. |
+| 1d0fab5 Refresh the mutations; 19187de Refresh a mutation's context | Context and one hint. `drop-the-last-holder` now breaks slightly more than it did. |
+| ee54ade Record what the first whole run found; 43462bd Record the check of whole jobs | Records. The first narrows the README's claim, rightly. |
+
+### The library's changes
+
+These were read for wrong answers and lost state. None was found by reading.
+
+| commit | remark |
+|---|---|
+| 0ca08a1 Let half of a plain job go on once the other half has died before a witness | The argument holds. A half meets every majority. An agent never buries itself, so whoever counts a half is in it, and is alive after all of the other half have died. Both halves can't have such an agent, in either phase of Paxos. One false witness is harmless too, since the other half is then no majority. Two are not: an operator who evicts each side of a split from the other. |
+| 8a0c58b Replace a plain job's ranks one by one where that is allowed | It restarts fewer ranks than before. |
+| 84a8836 Let spares take the places of hosts that died before any rank had started | The guess is used only if no agent knows of a state and no host is absent. It gives seats, and its settings aren't adopted. |
+| d09262e Heal an earlier model's modules even if the script has dropped their container | It follows the modules that a model had when its `Replica` was made. One that is added later is covered only by a later `Replica`, which training it needs anyway. |
+| 36fbcb8 Let an attempt go on without a lost replica | A reading or a vote that crosses the news of a carry ends the attempt on both sides. A rank can't say that its results are kept while it has a call unanswered. |
+| 1257a9f Copy a state once on each side of a heal | The CRC still covers the lengths and every part, and is compared before `load`. It is now taken beside the copy, so it is less likely to notice a thread that writes to the donor's state, which the manual forbids. |
