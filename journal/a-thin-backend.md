@@ -35,6 +35,9 @@ This sitting came before the work on the cost of a byte, and 2e0c33d has no chec
 
 On one host, start-up with a store that is up already went from 196 times Gloo's 8 ms to 4.5. A tiny iteration took 0.39 to 0.60 of DDP's on Gloo, and 0.75 to 0.97 under `Replica`.
 
+**Small calls between hosts are missing from that sitting, and lose on a busy machine.** With every core taken, on 4 hosts at 4 KiB and 1 MiB, two single runs gave 0.5 to 2.6 for `all_reduce`,
+0.6 to 1.3 for `all_gather`, 1.5 to 5.4 for `broadcast`, `all_to_all`, `gather` and `scatter`, and 2.8 to 10.5 for messages. At 280 MB, `all_reduce`, `reduce_scatter` and `all_gather` took 0.14 to 0.22 there.
+
 ## Each change by itself
 These are from a busy machine, and rough.
 
