@@ -8,6 +8,31 @@ and idle cores.
 Unless a section says otherwise, all hosts share 18 cores of a quiet virtual EPYC without AVX-512, and results are borrowed. A figure is the median of six steps in ms, with the agent's
 processor-seconds a GB in brackets. **Two runs of one build differ by up to 10%**, so only the first two rows below are clear by themselves.
 
+## Where it ends
+
+**With one rank of a group on each host, the agent's byte is a fifth to a third cheaper than at 2e0c33d, which had no check for corruption. But steps are hardly faster, and one large call is 8 to 17% slower.**
+Three runs in turn, of 8 to 15 steps with shortened compute times, as in `taskset -c 14-31 driftsum lab scenarios/open-2.toml --steps 10 --set compute_ms=120`. Times are medians after the third step.
+Other tenants disturbed the first run of each build.
+
+| | 2e0c33d | now | bare TCP |
+|---|---|---|---|
+| `open-2`, in place | 74, 69, 72 (1.51) | 70, 78, 78 (1.02) | 38, 38, 37 |
+| in an iteration | 71, 66, 67 (1.40) | 70, 75, 78 (0.97) | |
+| borrowed | 58, 57, 54 (1.47) | 66, 66, 71 (0.92) | |
+| in place, with 2 ranks a host | 93, 90, 92 (1.72) | 110, 103, 107 (1.70) | |
+| `open-shards-2` with 30 buckets, in place | 209, 215, 190 (1.59) | 207, 183, 222 (1.25) | 114, 105, 126 |
+| in an iteration | 232, 248, 209 (1.73) | 186, 193, 180 (1.25) | |
+| borrowed | | 218, 161, 157 (1.11) | |
+| `unshaped` with 100 MB | 161, 138, 144 (2.54) | 158, 167, 143 (2.71) | |
+| `fast`, in floors | 2.51, 1.49, 1.34 | 1.38, 1.43, 1.37 | |
+| `fast-moving` | 2.40, 1.41, 1.40 | 1.61, 1.36, 1.34 | |
+| the shards on 8 NICs of 5 Gbit/s, with one at a tenth and a late rank | 2.48, 1.64, 1.65 | 1.69, 1.92, 1.54 | |
+
+Open MPI took 239, 165 and 185 ms for the shards. Gloo was not run. Every result was right, and both builds gave the same bits.
+
+In `open-2` an agent now keeps 4 cores busy, where it kept 6 or 7. So something other than its work limits that call, and I have not found what. The first suspect is the rank, which
+reads its whole input and its whole result for their CRCs. At 2e0c33d it read neither.
+
 ## What is in
 
 Each row turns one change off. `open-2` ran twice. The shards are `open-shards-2` with 30 buckets, and ran once, but twice with everything on.
@@ -53,7 +78,7 @@ Each row turns one change off. `open-2` ran twice. The shards are `open-shards-2
 
 **The wrong guess behind the second half.** In `open-2` a host used under 5 of its 9 cores, and yet its threads waited for a core 60% as long as they ran. This virtual machine's kernel is set
 to pack waking threads onto few cores. I expected a third from spreading them. Real-time priority cut that wait to 10%, but each byte then cost 15 to 30% more, and the step stayed about as long.
-So the idle virtual cores add little. Probably they share memory bandwidth or real cores with the busy ones.
+So that wait is not the limit.
 
 `fast` keeps only a fifth of its bytes in flight in the network, so `MOST_WINDOW_GROWTH` binds. Raising it from 2 to 4 and 8 gave 207, 210 and 211 ms (three runs each, a busy machine).
 On the quiet one its four agents alone fill 13 of the 18 cores.
