@@ -82,4 +82,6 @@ Before these changes `lossy` took 1.139 over 20 seeds, and `hosts-3`, charged, 1
 - **Fast NICs in one large group.** 64 hosts with 8 NICs of 25 Gbit/s took 1.22 (1.18 before), and 128 took 1.30, before the rule for hard-pressed hosts. We didn't run 512.
 - In the lab, `shards-moving` and `thousand-fast` are short of processor time, which no order of frames cures.
 - `simulated/shards-128`, which has one seed, went from 1.145 to 1.141, and then to 1.160 with the last changes. We don't know whether that is noise.
-- `thousand` took 1.072 and `simulated/ranks-256` 1.088 before the last changes. A row that wasn't run again keeps its older, looser mean in the gate.
+- **`simulated/ranks-256` got slower.** With its one seed it went from 1.142 to 1.088, and then to 1.185 with the last changes. Its bytes fell from 1.09 times the ideal to 1.04,
+  so we suspect `HARD_PRESSED`. Try 1.0 for that first.
+- `thousand` took 1.072 before the last changes. It wasn't run again, and keeps its older, looser mean in the gate.
