@@ -27,6 +27,8 @@ None of the losing options was built, so their figures are arithmetic.
 ## What went wrong on the way
 
 - `it.missing` gave the old members if it was first read after the block. The client now fixes them at the commit. The simulator reads them after every commit.
+- The model misses four of the five mutations that were written for it: its body votes as soon as it has its one sum, and its sums have no step numbers. The simulator catches three of those.
+  The fourth forgets an abort that comes too late for the view change. A short search of seeds didn't catch it, so that rule has no mutation yet.
 - The simulator's new check blamed ranks of the lost replica for what they had been told. They are in no commit.
 - About 40 existing tests lose a rank before anybody depends on it, and so now take the new path. Three of them were about aborts, and now read the members or make a barrier first.
 
