@@ -13,7 +13,8 @@ These figures are from the first 56 minutes of one run on a busy machine, with t
 | **the same, with absent replicas as idle** | 80 to 81% | 89.8% |
 | the longest gap | 10.8 s | 2.9 s |
 
-So the goal is missed. Nearly all of the gain is the limit for silence, since the soak's iterations take only 0.27 s. The two large items that remain are the soak's own settings: a checkpoint every five minutes, and
+The first row's gain is luck: that kill came soon after a checkpoint. With the earlier 7.4%, the two figures would be 90% and 85%. So the goal is missed.
+Nearly all of the real gain is the limit for silence, since the soak's iterations take only 0.27 s. The two large items that remain are the soak's own settings: a checkpoint every five minutes, and
 20 s of `--host-timeout` before a spare takes a place. A spare could start its ranks as soon as a host is evicted. That was not built.
 
 ## A heal
