@@ -35,7 +35,25 @@ This sitting came before the work on the cost of a byte, and 2e0c33d has no chec
 
 On one host, start-up with a store that is up already went from 196 times Gloo's 8 ms to 4.5. A tiny iteration took 0.39 to 0.60 of DDP's on Gloo, and 0.75 to 0.97 under `Replica`.
 
-**Small calls between hosts are missing from that sitting, and lose on a busy machine.** With every core taken, on 4 hosts at 4 KiB and 1 MiB, two single runs gave 0.5 to 2.6 for `all_reduce`,
+A second sitting, with all of the work on the data path, had small calls on 4 hosts that shared 12 cores:
+
+| | 4 KiB | 1 MiB |
+|---|---|---|
+| `all_reduce` | 0.33 → 0.21 | 0.97 → 0.75 |
+| `reduce_scatter` | 0.29 → 0.20 | 0.69 → 0.43 |
+| `all_gather` | 1.30 → 0.62 | 1.30 → 0.90 |
+| `broadcast` | 3.43 → 1.11 | 1.52 → 1.25 |
+| `all_to_all` | 2.88 → 0.88 | 2.52 → 1.44 |
+| `send`, `recv` | 6.00 → 1.84 | 2.36 → 1.67 |
+| `reduce` | 0.95 → 0.50 | 1.37 → 1.01 |
+| `gather` | 3.46 → 1.11 | 2.56 → 1.57 |
+| `scatter` | 3.66 → 1.18 | 2.70 → 1.63 |
+| `barrier` | 1.92 → 0.67 | |
+
+Start-up went from 1.6 s to 84 ms there, which is 9 times Gloo's. The independent check's own script takes the slowest rank's time, in separate jobs. Its medians were at most 0.88 for every call of 4 KiB,
+but at 1 MiB 1.17 for `all_reduce`, and up to 1.91. Its start-up includes connecting to the store, and scatters too much to judge: 290 to 980 ms, against Gloo's 14 to 600.
+
+**Small calls between hosts lose more on a busy machine.** With every core taken, on 4 hosts at 4 KiB and 1 MiB, two single runs gave 0.5 to 2.6 for `all_reduce`,
 0.6 to 1.3 for `all_gather`, 1.5 to 5.4 for `broadcast`, `all_to_all`, `gather` and `scatter`, and 2.8 to 10.5 for messages. At 280 MB, `all_reduce`, `reduce_scatter` and `all_gather` took 0.14 to 0.22 there.
 
 ## Each change by itself
