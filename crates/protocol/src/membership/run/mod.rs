@@ -399,7 +399,7 @@ impl Run {
             }
         }
         // This runs at every turn, so it must not look at each rank unless some rank has left.
-        if !self.departures.ranks().is_empty() {
+        if !self.departures.ranks().is_empty() && !self.is_displaced(local) {
             self.departures.set(local.ranks.incarnations.keys().copied(), false);
         }
         if self.departures.take_news() {
@@ -483,6 +483,12 @@ impl Run {
             let hosts = hosts.filter(|&it| Some(it) != self.host);
             out.send_to(view, hosts, Body::Closed(rank, incarnation));
         }
+    }
+
+    /// Whether another seat has this agent's place. The ranks that linger here then replace none that have left there.
+    fn is_displaced(&self, local: &Local) -> bool {
+        let seats = &self.view().seating.seats;
+        self.host.zip(local.seat()).is_some_and(|(host, seat)| seats[host as usize] != seat)
     }
 
     /// The voters, with those that this agent knows to be buried.
