@@ -13,3 +13,4 @@ Of 80,000 seeds of `outages` and `consents`, eight ended so, just after 0ca08a1.
 | 28000733508 | A host is evicted just after a long one-way cut has ended. The checker finds no cause for it. |
 
 A ninth, 28000709091, kept spares out of a broken job that could not start again. They are now let in.
+In a later sweep, the ranks that lingered on a replaced host kept a finished job from counting as over (28000005433 at 08207ae). That is mended too.

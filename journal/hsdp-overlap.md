@@ -14,3 +14,14 @@ It replaces one private function of PyTorch's, and only if that has the paramete
 A sum that won't become the gradient takes memory until it is finished, so at most eight of those are open. Finishing whichever had arrived would be faster, but ranks would then meet an error in different layers.
 
 **A wrong guess.** With replicas of one rank, the second call still allocated and copied a whole layer for nothing. Its input is now empty.
+
+## Figures
+
+A step over one with no sums, in three runs of `benchmarks/hsdp.py`'s jobs at 08207ae, side by side on a quiet machine of 32 cores. The goal was 1.2.
+
+| | float32 | summed in bfloat16 | two passes a step |
+|---|---|---|---|
+| the bare backend | 1.18, 1.18, 1.23 | 1.19, 1.24, 1.25 | 0.93, 1.04, 0.94 |
+| `Replica` | 1.26, 1.15, 1.18 | 0.94, 1.21, 1.14 | 1.03, 1.02, 1.05 |
+
+The step with no sums varies by a tenth, and so some figures are under 1. Steps of one pass took 508 to 574 ms. Gloo took 851 ms, or 1.87, in one run on a busy machine.

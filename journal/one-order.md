@@ -85,3 +85,17 @@ Before these changes `lossy` took 1.139 over 20 seeds, and `hosts-3`, charged, 1
 - **`simulated/ranks-256` got slower.** With its one seed it went from 1.142 to 1.088, and then to 1.185 with the last changes. Its bytes fell from 1.09 times the ideal to 1.04,
   so we suspect `HARD_PRESSED`. Try 1.0 for that first.
 - `thousand` took 1.072 before the last changes. It wasn't run again, and keeps its older, looser mean in the gate.
+
+## In the lab, against 2e0c33d
+
+Floors, in three alternating runs on a quiet machine of 32 cores, with the worst step in brackets. Both builds gave the same bits. 08207ae has every other change of its time too.
+
+| `benchmarks/table.py` | 2e0c33d | 08207ae |
+|---|---|---|
+| `shards-moving` | 1.32, 1.37, 1.22 (2.7) | 1.36, 1.34, 1.27 (3.2) |
+| the same, in ms | 234, 265, 230 | 257, 260, 252 |
+| `moving:12` | 1.065, 1.062, 1.078 (1.12) | 1.063, 1.057, 1.055 (1.08) |
+| `generations-moving:6` | 1.23, 1.24, 1.24 (1.32) | 1.16, 1.16, 1.16 (1.18) |
+| `busy-hosts-moving:6` | 1.29, 1.31, 1.31 (1.45) | 1.21, 1.20, 1.20 (1.31) |
+
+**The main job has gained nothing, and its median is a little worse.** Its agents spend 4.3 processor-seconds a GB, as before, so the fixed cost of a small frame is what is left to cut.
