@@ -491,7 +491,7 @@ The reader wrote none of these commits, and read them while [the check](checking
 |---|---|---|
 | e6a96ae Check that no job goes back or gives up unasked | Stricter on state, and its two false alarms were false. But it lets `--restart` kill live ranks once all agents have died, which the manual doesn't. Real processes did so. | a2c73c1 Kill no rank of a plain job that has outlived every agent. The check of whole jobs demands that. The simulator's excuse is still there. |
 | 38155de Demand that a host behind a very slow NIC stays | Any number of its runs could end early, at a standstill. | b51f805 Bound the runs that a clogged NIC's standstill ends: one in twenty. |
-| \*14cbaa5 Gate the worst step too, and uneven clusters | Its new figures were placeholders, which assert nothing. It also gave three rows more seeds, of which two had just failed. Their authors' means over 16 and 20 seeds show no loss, and the reader didn't repeat those. | They are recorded. Two rows are slower than before, with one seed each: `simulated/ranks-256` and `simulated/shards-128`. That is [still to be mended](one-order.md). |
+| \*14cbaa5 Gate the worst step too, and uneven clusters | Its new figures were placeholders, which assert nothing. It also gave three rows more seeds, of which two had just failed. Their authors' means over 16 and 20 seeds show no loss, and the reader didn't repeat those. | ab19fef and 03a7d19 record them. Compared with the old file, no other row has lost over 0.005. Two rows are slower than before, with one seed each: `simulated/ranks-256` and `simulated/shards-128`. That is [still to be mended](one-order.md). |
 | c3a52b5 Check that half of a plain job goes on, and that none starts again unasked | Read by another than its author. It excuses an error only after most agents have died, as the manual does, and is stricter elsewhere. | Agreed. |
 
 ### Agreed
