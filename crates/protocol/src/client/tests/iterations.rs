@@ -61,6 +61,18 @@ fn a_call_whose_wait_has_failed_aborts_its_attempt_even_if_its_result_has_come()
 }
 
 #[test]
+fn a_call_that_fails_aborts_its_attempt_though_nobody_waits_for_it() {
+    let mut rank = Rank::new(Some(1));
+    let (block, call) = (rank.enter(1), rank.call());
+    rank.fail(call, Fault::Config("the ranks' calls differ".into()));
+    assert_eq!(rank.votes_and_aborts(), (0, 1), "\nbroken: an attempt outlasts a failed call");
+    let mut exit = rank.client.begin_vote(rank.now, block).unwrap();
+    let outcome = rank.leave(SECOND, &mut exit);
+    assert_eq!(rank.votes_and_aborts(), (0, 1), "\nbroken: a rank votes after a failed call");
+    assert_eq!(outcome, Ok(Progress::Ready(false)));
+}
+
+#[test]
 fn an_abort_detaches_the_calls_that_the_agent_does_not_answer_in_time() {
     let mut rank = Rank::new(Some(1));
     let (block, call) = (rank.enter(1), rank.call());
