@@ -25,6 +25,7 @@ PROGRAM = """if True:
         has_failed |= fails
         dist.barrier(inside)
         if fails:
+            dist.barrier()  # After a result from across replicas, a loss aborts the attempt.
             if comm.rank == 5:
                 os.kill(os.getpid(), signal.SIGKILL)
             while not replica.aborted:

@@ -157,6 +157,7 @@ def test_run_drops_an_error_that_follows_an_abort(launch, tmp_path):
 
         def body(iteration):
             calls.append(iteration)
+            dist.barrier()  # After a result from across replicas, a loss aborts the attempt.
             hidden = []
             hook = model.last.register_forward_pre_hook(lambda _, inputs: hidden.extend(inputs))
             loss = model(batch(iteration, dist.get_rank()))
