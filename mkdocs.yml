@@ -13,7 +13,8 @@ validation:
   anchors: warn
 not_in_nav: |
   *
-  !/docs/*.md
+  !/docs/**/*.md
+  /docs/data/*
 
 theme:
   name: material
@@ -53,45 +54,46 @@ plugins:
 
 nav:
   - Overview: README.md
+  - Known issues: docs/known-issues.md
   - Tutorials:
-      - Find a slow cable: docs/tutorial-slow-cable.md
-      - Port a training script: docs/tutorial-porting.md
+      - Find a slow cable: docs/start/tutorial-slow-cable.md
+      - Port a training script: docs/start/tutorial-porting.md
   - Using it:
-      - The API: docs/api.md
-      - PyTorch: docs/pytorch.md
-      - Checkpoints: docs/checkpoints.md
-      - Replica: docs/replica.md
-      - The contract: docs/contract.md
-      - Training frameworks: docs/frameworks.md
-      - C: docs/c.md
-      - Launchers: docs/launchers.md
+      - The API: docs/reference/api.md
+      - PyTorch: docs/guide/pytorch.md
+      - Checkpoints: docs/guide/checkpoints.md
+      - Replica: docs/guide/replica.md
+      - The contract: docs/guide/contract.md
+      - Training frameworks: docs/guide/frameworks.md
+      - C: docs/guide/c.md
+      - Launchers: docs/operate/launchers.md
   - Running it:
-      - Operating a job: docs/operating.md
-      - Security: docs/security.md
-      - Scale: docs/scale.md
-      - Compression: docs/compression.md
-      - RDMA: docs/rdma.md
-      - The plugin for NCCL: docs/nccl.md
+      - Operating a job: docs/operate/operating.md
+      - Security: docs/operate/security.md
+      - Scale: docs/operate/scale.md
+      - Compression: docs/operate/compression.md
+      - RDMA: docs/operate/rdma.md
+      - The plugin for NCCL: docs/operate/nccl.md
   - Reference:
-      - API reference: docs/reference.md
-      - Settings: docs/settings.md
-      - Errors: docs/errors.md
-      - The wire protocol: docs/wire.md
-      - Compatibility: docs/compatibility.md
-      - Glossary: docs/glossary.md
+      - API reference: docs/reference/reference.md
+      - Settings: docs/reference/settings.md
+      - Errors: docs/reference/errors.md
+      - The wire protocol: docs/reference/wire.md
+      - Compatibility: docs/reference/compatibility.md
+      - Glossary: docs/reference/glossary.md
   - How it works:
-      - Architecture: docs/architecture.md
-      - A guided tour: docs/tour.md
-      - Safety: docs/safety.md
-      - Congestion control: docs/congestion.md
-      - The agent: docs/agent.md
-      - Related work: docs/related-work.md
+      - Architecture: docs/internals/architecture.md
+      - A guided tour: docs/internals/tour.md
+      - Safety: docs/internals/safety.md
+      - Congestion control: docs/internals/congestion.md
+      - The agent: docs/internals/agent.md
+      - Related work: docs/internals/related-work.md
       - The design journal: journal/README.md
   - How it is checked:
-      - Every promise: docs/promises.md
-      - The lab: docs/lab.md
+      - Every promise: docs/reference/promises.md
+      - The lab: docs/internals/lab.md
       - Scenarios: scenarios/README.md
-      - The simulator: docs/simulator.md
+      - The simulator: docs/internals/simulator.md
       - An independent check: testing/checks/README.md
   - The project:
       - Contributing: CONTRIBUTING.md

@@ -1,4 +1,4 @@
-"""Draws the pictures of docs/scale.md and docs/agent.md from the tables in docs/data.
+"""Draws the pictures in docs/pictures from the tables in docs/data.
 
 pip install matplotlib && python benchmarks/draw_scale.py
 """

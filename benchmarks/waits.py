@@ -3,7 +3,7 @@
 python benchmarks/waits.py --mbit 200 host0.log host1.log ...
 
 Give one file a host. The wait runs from the last member's call to the slowest member's return, so
-it is only as good as the agreement of the hosts' clocks. The floor is that of docs/lab.md, for one
+it is only as good as the agreement of the hosts' clocks. The floor is the lab's, for one
 group or many. Exits with 1 if any answer was wrong.
 """
 

@@ -13,7 +13,11 @@ import pytest
 pytest.register_assert_rewrite("harness", "training")
 
 from harness import Job  # noqa: E402
+from launching import ROOT  # noqa: E402
 from ports import release_ports  # noqa: E402
+
+# For the programs that tests start.
+os.environ["PYTHONPATH"] = str(ROOT / "tests/support")
 
 # What no installation can supply.
 HARDWARE = re.compile("GPU|CUDA|RDMA|only loopback")
@@ -87,3 +91,10 @@ def device(request):
     if request.param == "cuda":
         request.getfixturevalue("gpu")
     return request.param
+
+
+@pytest.fixture
+def slurm(tmp_path):
+    if os.geteuid() or subprocess.run(["unshare", "--net", "true"]).returncode:
+        pytest.skip("a private Slurm cluster needs root")
+    return [ROOT / "tests/support/slurm.sh", tmp_path]

@@ -1,4 +1,4 @@
-/* Gradient descent in C, on ranks that may be killed and restarted. docs/c.md says how to build it.
+/* Gradient descent in C, on ranks that may be killed and restarted. docs/guide/c.md says how to build it.
  *
  *     driftsum run -n 4 --restart -- ./train
  *

@@ -1,4 +1,4 @@
-"""The bits that docs/api.md defines, worked out without `driftsum.reference_sum`."""
+"""The bits that docs/reference/api.md defines, worked out without `driftsum.reference_sum`."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""The rank program of docs/pytorch.md, for model.py's model. It takes the recorder's arguments.
+"""The rank program of pytorch.md, for model.py's model. It takes the recorder's arguments.
 
 Replicas of several ranks use FSDP2. Those of one use DDP or, with an odd seed, the bare model.
 """

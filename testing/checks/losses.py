@@ -1,4 +1,4 @@
-"""Whether the faults entitled a group to end with `GroupLost`, by the rule in docs/safety.md."""
+"""Whether the faults entitled a group to end with `GroupLost`, by the rule in safety.md."""
 
 from __future__ import annotations
 

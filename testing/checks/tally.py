@@ -1,4 +1,4 @@
-"""A small job and its verifier, written from docs/api.md alone. It shares nothing with the rest.
+"""A small job and its verifier, written from api.md alone. It shares nothing with the rest.
 
     python -m testing.checks.tally run FOLDER     # as each rank, again after each crash
     python -m testing.checks.tally verify FOLDER  # all ranks' files; needs DRIFTSUM_MAX_MISSING

@@ -1,4 +1,4 @@
-"""The trainer, using all that docs/api.md says of iterations. It takes the recorder's arguments.
+"""The trainer, using all that api.md says of iterations. It takes the recorder's arguments.
 
 It calls between iterations, leaves blocks without waiting, calls through groups that are bound to
 old attempts, and fails in its body, `update`, `save` and `load`. If its folder has a `plan.json`,

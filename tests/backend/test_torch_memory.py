@@ -12,18 +12,15 @@ dist = torch.distributed
 
 @pytest.mark.parametrize("replica_size", ["none", "1", "2"])
 def test_buffers_are_shared(replica_size):
-    run_on_hosts(
-        [1, 1], "env", "CUDA_VISIBLE_DEVICES=", "PYTHONPATH=tests", "python", __file__, replica_size
-    )
+    run_on_hosts([1, 1], "env", "CUDA_VISIBLE_DEVICES=", "python", __file__, replica_size)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP asks only a Backend for memory")
 def test_ddps_buckets_are_shared_though_pytorch_has_no_backends_in_python():
     program = f"""if True:
-        import runpy, sys, unittest.mock
+        import runpy, unittest.mock
         from driftsum.torch._backend.device_backend import DeviceBackend
         DeviceBackend.__init__ = unittest.mock.Mock(side_effect=TypeError)
-        sys.path.insert(0, "tests")
         runpy.run_path({__file__!r}, run_name="__main__")
     """
     run_on_hosts([1, 1], "env", "CUDA_VISIBLE_DEVICES=", "python", "-c", program, "none")

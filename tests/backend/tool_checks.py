@@ -64,7 +64,7 @@ def splits():
 
 
 def unsupported():
-    """What docs/pytorch.md lists, as far as it needs no GPU."""
+    """What docs/guide/pytorch.md lists, as far as it needs no GPU."""
     with started("driftsum"):
         world, ones, cpu = dist.group.WORLD, torch.ones(2), torch.device("cpu")
         backend = world._get_backend(cpu)

@@ -5,9 +5,9 @@ from harness import HANG_SECONDS, until
 
 torch = pytest.importorskip("torch")
 
+from asking import status  # noqa: E402
 from saving import saved_weights  # noqa: E402
 from test_lone_saves import save_and_doubt, set_wait, with_no_wait  # noqa: E402
-from test_status import status  # noqa: E402
 from torch_jobs import started  # noqa: E402
 
 

@@ -35,7 +35,7 @@ def on_a_network(story: Callable[..., None]) -> Callable[..., None]:
             pytest.skip("cannot make namespaces")
         command = [*SANDBOX, sys.executable, __file__, story.__module__, story.__name__]
         command.append(json.dumps(parameters))
-        env = environment() | {"PYTHONPATH": str(ROOT / "tests"), "TMPDIR": str(tmp_path)}
+        env = environment() | {"TMPDIR": str(tmp_path)}
         del env["DRIFTSUM_TIMEOUT"]
         how = {"cwd": tmp_path, "stderr": subprocess.PIPE, "text": True, "timeout": LIMIT_S}
         done = subprocess.run(command, env=env, **how)

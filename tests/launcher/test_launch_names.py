@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from harness import until
 from launching import LIMIT_S, environment, free_ports, run_together
-from test_launchers import needs, slurm  # noqa: F401
+from needs import needs
 
 # It sums VALUE in each iteration, until the file "stop" exists.
 RANK = """
@@ -235,7 +235,7 @@ def test_a_second_launcher_of_one_launch_is_refused_before_any_rank_starts(clust
 
 
 @needs("srun", "slurmd", "slurmctld", "ip")
-def test_a_slurm_step_names_one_launch_of_a_command(slurm, tmp_path):  # noqa: F811
+def test_a_slurm_step_names_one_launch_of_a_command(slurm, tmp_path):
     (hosts := tmp_path / "nodes").write_text("node1\nnode2\n")
     launch = f"driftsum run --hostfile {hosts} -- python examples/all_reduce.py"
     own_memory = ["unshare", "--mount", "sh", "-c"]

@@ -7,11 +7,11 @@ import signal
 import subprocess
 
 import pytest
+from asking import page
 from harness import step, until
 from launched import Hosts, hosts, send  # noqa: F401
 from launching import LIMIT_S, environment, free_ports
 from network import Network, on_a_network, shell
-from test_monitoring import page
 
 
 def command(env: dict[str, str], *words: str) -> tuple[int, str]:

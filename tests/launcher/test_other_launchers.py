@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from launching import LIMIT_S, environment, free_ports, run_together
-from test_launchers import needs, needs_torch
+from needs import needs, needs_torch
 
 SUM = """if True:
     import numpy, driftsum

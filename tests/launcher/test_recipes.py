@@ -2,12 +2,12 @@
 
 import pytest
 from launching import ROOT, run_together
-from test_launchers import needs, needs_torch, slurm  # noqa: F401
+from needs import needs, needs_torch
 
 needs_slurm = needs("sbatch", "slurmd", "slurmctld", "ip")
 
 
-def on_slurm(slurm, folder, script, *variables):  # noqa: F811
+def on_slurm(slurm, folder, script, *variables):
     command = ["env", f"HOME={folder}", "bash", "-c", f"cd {folder}; {script}"]
     return run_together(["env", *variables, *slurm, *command])
 
@@ -25,7 +25,7 @@ def on_slurm(slurm, folder, script, *variables):  # noqa: F811
     ],
     ids=["by hand", "torchrun"],
 )
-def test_a_step_for_each_node(slurm, tmp_path, start):  # noqa: F811
+def test_a_step_for_each_node(slurm, tmp_path, start):
     (tmp_path / "job").write_text(f"""#!/bin/bash
         export MASTER_ADDR=node1 MASTER_PORT=29500
         for i in 0 1; do
@@ -38,7 +38,7 @@ def test_a_step_for_each_node(slurm, tmp_path, start):  # noqa: F811
 
 
 @needs_slurm
-def test_a_batch_script_that_forgets_srun_is_told_so(slurm, tmp_path):  # noqa: F811
+def test_a_batch_script_that_forgets_srun_is_told_so(slurm, tmp_path):
     program = f"python {ROOT}/examples/all_reduce.py"
     script = f"sbatch --wait -n2 -N1 -o out --wrap '{program}; driftsum run -- {program}'; cat out"
     output = on_slurm(slurm, tmp_path, script)
@@ -65,7 +65,7 @@ with driftsum.init(replica_size=1, max_missing=1, patience=2) as comm:
 
 
 @needs_slurm
-def test_the_slurm_recipe_outlives_its_first_node_and_ends(slurm, tmp_path):  # noqa: F811
+def test_the_slurm_recipe_outlives_its_first_node_and_ends(slurm, tmp_path):
     (tmp_path / "train.py").write_text(TRAIN)
     script = f"""
         RANKS_PER_NODE=1 SPARES=1 sbatch -N5 -o out {ROOT}/deploy/slurm.sbatch python train.py

@@ -91,7 +91,7 @@ def test_a_killed_launchers_place_goes_to_a_spare_at_once(net: Network) -> None:
 
 # The first host's rank flips bits in what its agent has received for a sum.
 FLIPS = """
-from test_corruption import VALUES, flip, places
+from bit_flips import VALUES, flip, places
 array = numpy.zeros(600_000, numpy.float32)
 while comm.committed < 3:
     with comm.iteration(lambda: None) as it:
@@ -106,9 +106,7 @@ while comm.committed < 3:
 
 
 def test_a_host_whose_memory_is_twice_found_corrupt_gives_its_place_up(hosts):  # noqa: F811
-    tests = Path(__file__).parents[1]
-    program = f"import sys; sys.path += {[str(tests), str(tests / 'api')]}"
-    program += RANK.replace("stop = numpy", FLIPS + "stop = numpy")
+    program = RANK.replace("stop = numpy", FLIPS + "stop = numpy")
     job = hosts(4, "--restart", "--spares=1", program=program, replica_size=1, patience="60s")
     job.until(3, "[0] run 0 has 3 ranks")
     assert job.exit_codes(0) == [1] and job.log(0).count("memory is corrupt") == 2, job.logs()

@@ -11,7 +11,7 @@ import driftsum
 
 torch = pytest.importorskip("torch")
 
-from test_status import status  # noqa: E402
+from asking import status  # noqa: E402
 from torch_jobs import die, replace, start, started, started_warm  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402

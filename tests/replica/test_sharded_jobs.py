@@ -25,14 +25,14 @@ expect = "survivors"
 def in_lab(folder, settings, *events, options=()):
     scenario = folder / "scenario.toml"
     scenario.write_text(f"{CLUSTER}{settings}\nevents = [{', '.join(events)}]")
-    output = run_in_lab(scenario, "python", "tests/sharded.py", folder, *options)
+    output = run_in_lab(scenario, "python", "tests/support/sharded.py", folder, *options)
     assert output.count("injected at") == len(events), output
     assert_replays(folder, log := recorded_log(folder))
     return log
 
 
 def launched(folder, *options, **settings):
-    program = ["python", "tests/sharded.py", folder, *options]
+    program = ["python", "tests/support/sharded.py", folder, *options]
     return run_on_hosts(HOSTS, *program, options=["--restart"], timeout="240s", **settings)
 
 
@@ -92,7 +92,7 @@ def test_a_rank_is_killed_in_the_last_iteration(tmp_path):
 
 @pytest.mark.parametrize("inside", ["driftsum", "gloo"])
 def test_a_job_that_ends_without_a_replica_is_no_failure(tmp_path, inside):
-    program = ["python", "tests/sharded.py", tmp_path, f"--inside={inside}", "--wait=0"]
+    program = ["python", "tests/support/sharded.py", tmp_path, f"--inside={inside}", "--wait=0"]
     program += ["--kill=6@9", "--iterations=10"]
     launcher = ["driftsum", "run", "-n12", "--restart", "--"]
     output = run_together([*launcher, *program], max_missing=4, patience="60s")

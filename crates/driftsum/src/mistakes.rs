@@ -42,7 +42,9 @@ pub(crate) fn check_environment() -> Result<()> {
     let unknown = unknown_variables(names.filter(|name| variables::given(name).is_some()))?;
     if !unknown.is_empty() {
         let names = unknown.join(", ");
-        WARNED.call_once(|| warn(&format!("there is no setting {names}; see docs/settings.md")));
+        WARNED.call_once(|| {
+            warn(&format!("there is no setting {names}; see docs/reference/settings.md"))
+        });
     }
     Ok(())
 }
@@ -120,7 +122,7 @@ mod tests {
 
     #[test]
     fn every_documented_variable_is_known() {
-        let words = include_str!("../../../docs/settings.md").split('`');
+        let words = include_str!("../../../docs/reference/settings.md").split('`');
         let names = words.filter_map(|word| word.strip_prefix(PREFIX));
         for name in names.filter(|name| name.chars().all(|c| c == '_' || c.is_ascii_uppercase())) {
             assert_eq!(check(name).unwrap(), [""; 0]);

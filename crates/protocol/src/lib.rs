@@ -2,7 +2,7 @@
 //!
 //! A [`Node`] is one host's share of a job. Its driver (the agent, or the simulator) reports each input and the time
 //! through a `handle_*` method, then calls [`Node::poll`] until there is nothing left to do. A node never touches a
-//! gradient's bytes: it only names them, through [`Memory`]. `docs/tour.md` follows one slice and one recovery.
+//! gradient's bytes: it only names them, through [`Memory`]. `docs/internals/tour.md` follows one slice and one recovery.
 //!
 //! Each module owns its state, and imports only from those below it. `tests/layers.rs` checks that.
 //!

@@ -100,7 +100,7 @@ fn with_encryption_the_attacker_reads_nothing_and_spoils_no_result() {
     assert!(forgeries >= 20);
 }
 
-/// The control, which shows that the attack works. docs/security.md warns of it.
+/// The control, which shows that the attack works. docs/operate/security.md warns of it.
 #[test]
 fn without_encryption_the_same_attacker_succeeds() {
     let [_, reads_with_plaintext, wrong_results] = run_job(false);

@@ -67,7 +67,7 @@ class Replica:
     The model may be plain, wrapped in DDP, or sharded. HSDP averages its own gradients across
     replicas. The replica does so for all other parameters, and `backward()` returns with that done.
 
-    The script must keep the contract in `docs/contract.md`. `Replica` refuses the common mistakes,
+    The script must keep to `docs/guide/contract.md`. `Replica` refuses the common mistakes,
     and compares the replicas now and then. A rank whose values differ from most others' is healed.
     Any other difference raises `driftsum.Diverged`.
 

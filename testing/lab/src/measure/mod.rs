@@ -98,7 +98,7 @@ impl Ratios {
     }
 }
 
-/// What `--json` prints. `docs/lab.md` defines each figure.
+/// What `--json` prints. `docs/internals/lab.md` defines each figure.
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub scenario: String,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::Coder;
 
-/// A host's rates, in bytes a second, up to which each coder is used. See journal/lossless.md.
+/// A host's rates, in bytes a second, up to which each coder is used. See journal/design/lossless.md.
 const PLANES_BELOW: f32 = 80e6;
 const PATCHED_BELOW: f32 = 3e9;
 

@@ -1,58 +1,0 @@
-# Should the PyTorch layer guess what a script means, or state a contract?
-
-A contract: [docs/contract.md](../docs/contract.md).
-
-## The problem
-Between f7d8a68 and 2e0c33d, `python/` grew from 3,969 lines to 13,962, and the open bugs from 33 to 58, while 253 were fixed. `Replica` read a script's source, bytecode, frames and heap,
-to learn where a replacement belonged and which state the script had forgotten to register. Every guess had a counterexample, and each mended guess made a new one.
-An independent check wrote 15 ordinary scripts, each with one fault. 2e0c33d got 4 right. Seven of the others exited with 0 and a wrong result.
-
-## Options
-| option | the 15 scripts | cost |
-|---|---|---|
-| mend each guess | not tried again | the last round's history |
-| a contract, and no new check | 15 right | three mistakes that had been refused became silent; a kill at a `break` ended the job; early stopping between loops could not heal |
-| that, with three checks, `record` and a rule for `break` (chosen) | 15 right | about 1,100 more lines, with [outvoting](outvoting-a-rank.md) and the split into files |
-
-torchft, Horovod and torchelastic also move only what is registered, and have the script read its place from that.
-
-## The three checks
-**Inputs.** A hook keeps up to 4,096 values of each tensor that the model is first called with, and a retry must give the same. It must sample every body, since nobody knows which will be aborted.
-Inputs may rightly change with the replicas that are present, so a body that has made a call or read `replica.present` before its forward pass is not judged.
-To run every job's first body twice would show the mistake without a fault, but would change what each healthy script prints and counts. So this refusal comes only at a fault.
-
-**Trained parameters outside the model.** The walk of backward's graph ran only in the first body. It now runs in each that is compared. In between, an optimizer's hook sees a parameter get its first gradient.
-One that is stepped by hand, and only in iterations that nobody watches, is still missed.
-
-**Teachers.** Peers compare the digests of unregistered modules that a body calls, and a healed rank that differs is refused. Two designs failed on paper:
-- To send the donor's digests with the heal needs no call. But after a kill between two loops the donor has never called its new reference model, which is just the case of DPO.
-- To overwrite the healed rank's module would spare it the error. But the module has no name, so it would be matched by class and shape, which is a guess.
-
-A refusal at the first fault may come after days. So a module that has a trained parameter's digest in one body, and keeps it while the model moves on, is refused in a healthy run.
-
-*Wrong guess:* that a hook which returns at once under `torch.compile` is invisible to it. Dynamo guards on the keys of the table of global hooks, and 10 iterations compiled a model up to 6 times.
-The hook now has a fixed key, and stays once anything was compiled with it. If something was compiled before the first body, the check is off.
-
-## `record`
-The function could run between attempts, as `on_commit` does. But then a kill in it gives a mean over fewer replicas, and a result that some ranks have and others lack.
-So it runs as a body, and the commit adds the result to the history. A test kills a rank before, in and after it, and gets an undisturbed run's losses.
-Its place is named by the iteration at which the last training loop ended. `replica.iteration` would not do, since a replacement loads no checkpoint.
-
-A process that is behind has loaded a state that its replay may change. So it resigns, and does not merely abort: the job must not take it for a holder.
-
-## DTensor's generator
-DTensor has none of its own, and reads the GPU's. TorchTitan seeds that alike within a stage and tells DTensor, so seeding each body from the script's seed keeps those ranks alike. Its 11 tests pass, on CPUs.
-But a script that doesn't tell DTensor gets one broadcast of rank 0's generator, at the first random operation. Reseeding would undo that in the next body, and a replacement never takes part in it:
-tensor-parallel ranks would drop different elements, in silence. So a seed that all ranks are seen to have is now part of the history.
-That is tested only with a CPU generator in the GPU's place (`tests/replica/test_dtensor_seed.py`).
-
-## `Module.to`
-`parameter.grad` was the bucket's own view, and `to()` gives that very tensor new storage. From then on the bucket was summed without the gradient, for up to 200 iterations.
-Each parameter now gets an alias, and the buckets are laid out again if a parameter's type, device or strides change. `tests/replica/test_conversions.py` tries ten such changes in three places.
-
-## What a first user found
-- **A checkpoint lacked the history.** A resumed script ran its past evaluations again on one set of weights, stopped early, and exited with 0. A checkpoint now has the loops that ended before its last update, and their results.
-  One that `stop()` ended at that very iteration goes on, since stop, save and resume is how a job handles pre-emption.
-- **A gather was refused in `record`,** as in a body. Now the job waits for the replica that is out, and runs the function again.
-- **A batch norm's statistics were each replica's own,** so a moving average in `state`, which copies them, raised `Diverged` with no fault. They are now the first present replica's after each body, at the cost of one small broadcast.
-  Other buffers are left alone: a cache may have another shape in each replica, and a queue of samples is meant to differ.

@@ -1,0 +1,293 @@
+# Fixed bugs
+
+Each page says how the bug showed, its cause, the fix, its test and its cost.
+
+- [An unsaved buffer that was set to None came back in a load or a heal](a-buffer-set-to-none-comes-back.md)
+- [A right script is refused if its call is made by a later item of the `with` that catches the error](a-call-in-the-head-of-a-with-is-refused.md)
+- [`Replica` raised `AttributeError` for a `ChainedScheduler`](a-chained-scheduler-crashes-the-loop.md)
+- [A checkpoint was reported as written, and did not resume the run](a-checkpoint-does-not-resume-the-run.md)
+- [After a timeout from leaving a block, a checkpoint may get a count that is ahead of its state](a-checkpoint-passes-for-the-loops-test.md)
+- [An unsaved buffer that was removed with `del` came back in a load or a heal](a-deleted-buffer-comes-back.md)
+- [A replacement trains with the body of a loop that the job has left by an exception](a-failed-run-looks-like-a-second-try.md)
+- [A group of PyTorch's `fake` backend counted as another library](a-fake-group-counts-as-another-library.md)
+- [After a `break`, gathering an inner FSDP2 module reshards the root](a-gather-by-hand-after-a-break-is-undone.md)
+- [A donor fails if it heals in the middle of an FSDP2 pass after a `break`](a-heal-after-a-break-reshards-in-a-pass.md)
+- [A donor fails if it heals after a `break`, in a pass of one of FSDP2's registered methods](a-heal-after-a-break-spoils-a-registered-method.md)
+- [A host that wakes alone ends a plain job that spares have begun](a-host-that-wakes-alone-ends-a-plain-job.md)
+- [A checkpoint's writer that began alone and then hung ended a job that could have spared it](a-hung-lone-writer-ends-the-job.md)
+- [With `--restart-job` and spares, a job that finishes during a split may be trained again](a-job-that-finishes-during-a-split-runs-again.md)
+- [A save by all was refused if a rank came 2 s late, with an asynchronous collective under way](a-late-rank-is-taken-for-a-deserter.md)
+- [When every rank leaves a `Replica`'s loop with `break`, one that was late waited until `timeout`](a-late-rank-misses-the-break.md)
+- [The error of a late `update` misses the `try` of a loop that reads the count after every block](a-late-updates-error-misses-the-loops-try.md)
+- [Going back to a checkpoint under a later `Replica` keeps a buffer's later value](a-later-replica-goes-back-without-a-buffer.md)
+- [A second `Replica`'s checkpoint left out an unsaved buffer that had changed under the first](a-later-replica-leaves-out-a-changed-buffer.md)
+- [A launch without `--restart` made its host forget which earlier launches to stay out of](a-launch-without-restarts-forgets-the-others.md)
+- [After a lone save, the second of two replicas was dropped if it computed for `patience`](a-lone-save-can-cost-a-replica.md)
+- [A save by all that followed a lone one from the same line was only warned of](a-lone-save-from-the-same-line.md)
+- [The other replicas took a lone save for the one by all that followed it](a-lone-save-is-taken-for-the-next.md)
+- [A loss during a partial save left the ranks of a replica waiting for each other](a-loss-parts-the-ranks-of-a-saving-replica.md)
+- [`Replica` refused a moving average of the model that got gradients](a-moving-average-is-taken-for-a-stray.md)
+- [A new layer is refused even if `Replica` need not average its gradients](a-new-layer-that-needs-no-averaging-is-refused.md)
+- [A new layer with a new optimizer of its own trained apart in each replica, with no error](a-new-optimizers-new-layer-is-not-averaged.md)
+- [A replacement drew another replica's random numbers, if the script had lately seeded the two apart](a-new-seed-is-seen-late.md)
+- [A master weight with a row of padding may be refused if the script changes what it copies](a-padded-master-weight-that-is-clamped-is-refused.md)
+- [`Replica` missed an outside parameter that seldom trains, and a loader beside a loop of one iteration](a-parameter-that-seldom-trains-goes-unseen.md)
+- [With Gloo inside, a pass after a `break` took away what one rank was about to use](a-pass-after-a-break-reshards-with-gloo-inside.md)
+- [In a plain job, a host that wakes unseats a spare that works](a-plain-jobs-spare-stays-on-trial.md)
+- [After a split, a plain job begun on spares displaced the one that had gone on](a-plain-jobs-spares-pass-their-trial-in-a-new-job.md)
+- [A C program whose `main` ended with `pthread_exit` never exited, and ignored SIGTERM](a-program-outlives-its-last-thread.md)
+- [A quantized tensor in an exception ends the next donor](a-quantized-tensor-in-an-error-kills-the-donor.md)
+- [A rank that comes back around the first collective after a `break` stalls the job](a-rank-that-returns-after-a-break-stalls-the-job.md)
+- [A second launch that was started again joined the first, which it had stayed out of](a-repaired-second-launch-joins-the-first.md)
+- [Replacing a layer between loops gave a bare `KeyError`](a-replaced-layer-gives-a-key-error.md)
+- [A replacement could not join the training of a second, unrelated model](a-replacement-cannot-join-a-second-model.md)
+- [A replacement fails in the handler of an exception that has ended an earlier loop](a-replacement-fails-in-a-handler.md)
+- [A rank that is replaced between two ranks' breaks can mislead a later replacement](a-replacement-forgets-the-breaks.md)
+- [One kill hung the job, since the replacement was at an earlier line of the script](a-replacement-is-at-an-earlier-line.md)
+- [A replacement joins the wrong sum after a `break`](a-replacement-joins-the-wrong-sum-after-a-break.md)
+- [A replacement trains with the body of a loop that an exception from `on_commit` has ended](a-replacement-misses-an-error-from-on-commit.md)
+- [A replacement trained with the body of a loop that the job had left by `break`](a-replacement-trains-in-a-loop-that-was-left.md)
+- [A replacement's teacher or reference model was uninitialised memory](a-replacements-teacher-is-uninitialised.md)
+- [`load_checkpoint` between two loops did nothing on a rank that had ever been restarted](a-restarted-rank-ignores-a-rollback.md)
+- [Going back to a checkpoint kept a buffer's later value](a-rollback-keeps-a-later-buffer.md)
+- [Going back to a checkpoint from before the first loop kept a later value of an unsaved buffer](a-rollback-to-the-start-keeps-a-buffer.md)
+- [An embedding outside the model passed for a master weight if both had a row of padding](a-row-of-padding-passes-for-a-master-weight.md)
+- [A running mean in an unsaved buffer was taken for a cache, and lost in a heal or a checkpoint](a-running-mean-is-taken-for-a-cache.md)
+- [A save by all didn't wait for a very late first replica, so a load after it gave the old checkpoint](a-save-by-all-did-not-wait-for-a-very-late-replica.md)
+- [A checkpoint left out an unsaved buffer that had its built value again](a-save-leaves-out-a-reset-buffer.md)
+- [A `save_checkpoint` that only the first replica called stopped the job](a-save-on-one-rank-stops-the-job.md)
+- [A save wrote over the last good checkpoint, even over one that was reported as written later](a-save-spoils-the-last-checkpoint.md)
+- [After a lone save had been given up, the next save by all hung](a-save-that-was-given-up-stops-the-next.md)
+- [If the writer's disk hung, `save_checkpoint` waited for twice `timeout`](a-save-waits-twice-the-timeout.md)
+- [A scheduler with an attribute `_schedulers` of its own raised `KeyError`](a-schedulers-own-table-is-taken-for-a-chain.md)
+- [A new layer in an optimizer in `state` trained apart in each replica, with no error](a-second-optimizers-new-layer-is-not-averaged.md)
+- [An `update` that could reach FSDP2's gradients raised "invalid python storage"](a-shard-at-an-offset-cannot-be-searched.md)
+- [`model.to(...)` failed for a sharded model once it had a `Replica`](a-sharded-model-cannot-be-converted.md)
+- [A sharded replica wrote no checkpoint after `break`, an exception or `NoQuorum`](a-sharded-replica-cannot-save-after-a-failure.md)
+- [A plain job's spare can pass its trial before it hears of the others](a-spare-passes-its-trial-before-it-hears-of-others.md)
+- [The side of a split that has the spares can take the job for lost](a-split-that-looks-like-a-lost-job.md)
+- [With NCCL inside each replica, a rank could hang for 30 minutes at the start](a-start-with-nccl-inside-hangs.md)
+- [An `optimizer.step()` between loops applied the last gradients again](a-step-between-loops-is-accepted.md)
+- [A scale that was trained by hand passed for part of a moving average](a-trained-scale-passes-for-an-average.md)
+- [A change that only some bodies make was made twice after an abort, in silence](abort-leaves-a-rare-change.md)
+- [An abort didn't put back the modes and unsaved buffers of a module in `state`](abort-leaves-a-second-models-buffers.md)
+- [An abort undid only a short list of things, so the first fault killed every survivor](abort-undoes-too-little.md)
+- [After a pause of its host of under a second, an agent dropped a rank that had called in time](agent-blames-its-own-short-pause-on-a-rank.md)
+- [The agent panicked when it ran out of addresses, where `OutOfMemory` was promised](agent-panics-without-addresses.md)
+- [An abort brings back an unsaved buffer that the body has deleted, but as a persistent one](an-abort-makes-a-deleted-buffer-persistent.md)
+- [`Replica` may still refuse a moving average in a 16-bit type that gets gradients](an-average-in-a-narrow-type-is-refused.md)
+- [A replacement got other batches if an evaluation shared the sampler's generator](an-evaluation-moves-the-samplers-generator.md)
+- [A rank outlived its launcher under a shell whose file had been replaced](an-upgraded-shell-shields-its-rank.md)
+- [Any user of the machine could freeze an agent, without the token](another-user-freezes-the-agent.md)
+- [Another user could make a job under `driftsum run` overwrite any file of its owner](another-user-overwrites-files-through-the-launchers-folder.md)
+- [The calls of `async_save` met those of the training](async-save-shares-the-trainings-calls.md)
+- [A call to PyTorch's backend after an abort, a destroy or a fork never returned](backend-call-after-close-hangs.md)
+- [Under PyTorch, a copy between tensors of different types succeeded with garbage](backend-copies-one-type-into-another.md)
+- [`Batches` gave other data after a fault than an undisturbed run got, in silence](batches-differ-after-a-fault.md)
+- [If the ranks `break` in different iterations, a replacement may train in the loop that all have left](breaks-in-different-iterations-mislead-a-replacement.md)
+- [`broadcast` wrote to the root's tensor](broadcast-writes-to-the-root.md)
+- [A C call from an `atexit` handler aborted the process](c-call-at-exit-aborts.md)
+- [A callback's call was refused if the ranks had attached its function unequally often, while another callback was pending](callback-counts-drift-apart.md)
+- [Hooks that make calls from a future's callback summed one bucket with another](callbacks-mix-buckets.md)
+- [After an operation failed on one rank, its later ones were summed with the other ranks' earlier ones](calls-shift-after-a-failed-operation.md)
+- [Ranks whose arrays had different types got no `Mismatch`, if those types can't be summed](carried-types-are-not-compared.md)
+- [An iteration committed without a sum, if every rank caught the error of a call that was never made](caught-error-commits-without-a-sum.md)
+- [A newcomer got a plain array where the others had NumPy's `chararray`](chararray-arrives-as-a-plain-array.md)
+- [The simulator's check took a link to work once one end had given its connection up](check-counts-a-broken-link-as-working.md)
+- [The simulator's check gave a relaunch 30 s, where old agents may stay for a minute](check-gives-a-relaunch-half-a-minute.md)
+- [A job wrote no checkpoints, and said nothing](checkpoints-are-silently-missing.md)
+- [CI failed on commits that had passed in their own checkout](ci-failed-by-chance.md)
+- [Peers heard of a close only at the exit if its exception was absorbed unseen](close-during-an-absorbed-error-is-heard-late.md)
+- [`close()` during an exception could raise while it read the program's bytecode](close-raises-while-reading-bytecode.md)
+- [Peers hear of a close only at the exit if the rank wrongly seems to be failing](close-that-seems-to-fail-is-heard-late.md)
+- [A step waited for `timeout` on ranks that had closed](closed-ranks-are-waited-for.md)
+- [A rank that closes on its way out of an error ends the job, in spite of `--restart`](closing-after-an-error-ends-the-job.md)
+- [A coalesced operation wrote to its tensors after it had raised](coalesced-operation-writes-after-its-error.md)
+- [A tensor in `state` that autograd had computed ended a healthy run](computed-tensor-in-state-ends-the-run.md)
+- [A computed tensor inside an object in `state` ended a healthy run](computed-tensor-inside-an-object-ends-the-run.md)
+- [Reading `comm.committed` changed the state that a checkpoint had just copied](count-is-ahead-of-a-copied-state.md)
+- [A crash while half of the hosts are paused ended the job after a minute](crash-during-a-long-pause-ends-the-job.md)
+- [A launcher that is cut off as the whole job starts again gives up after 50 s](cut-off-launcher-gives-up-in-a-whole-restart.md)
+- [A host whose first NIC was dead could not come back](dead-first-nic-blocks-a-comeback.md)
+- [One dead path between two hosts could keep a job from starting](dead-path-blocks-a-start.md)
+- [A run that had lost its majority swallowed its own relaunch](dead-run-swallows-its-relaunch.md)
+- [Two documents described what is not so](documents-describe-what-is-not-so.md)
+- [The error of an operation that nobody waited for was lost, and its partial sum was used](dropped-work-loses-its-error.md)
+- [Once a rank has finished early, no other rank of its host is restarted](early-finish-ends-its-hosts-restarts.md)
+- [One rank that exits with 0 early sent the spares away](early-finish-sends-the-spares-away.md)
+- [A rank that exits with 0 early is taken for the job's end, unless a commit follows](early-finish-with-no-commit-after-it.md)
+- [With `--restart-job`, a closed job is trained again if a rank had finished early without closing](early-rank-that-never-closed-hides-the-close.md)
+- [A right script was refused if its file was edited while it started](edited-script-is-refused.md)
+- [Entering an iteration could take any number of timeouts](entering-outlasts-its-timeout.md)
+- [A newcomer got a plain number or string for an enum or another subclass, with no error](enum-arrives-as-a-number.md)
+- [`Incomplete` said step 0 in iteration 5](error-names-the-wrong-iteration.md)
+- [`sys.exit(1)` still ended the whole job if `multiprocessing` was imported after Driftsum](exit-1-closes-after-importing-multiprocessing.md)
+- [`sys.exit(1)` on one rank ended the whole job, in spite of `--restart`](exit-1-ends-the-job.md)
+- [With Gloo inside each replica, a rank that exits just after a call in Gloo had failed could die of SIGABRT](exit-after-a-failed-gloo-call-aborts.md)
+- [A rank that closed in a handler, and waited for its peers at exit, held them until `timeout`](exit-handler-waits-for-peers-after-a-close.md)
+- [With Gloo inside each replica, a rank that had finished could die of SIGABRT as it exited](exit-just-after-gloo-aborts.md)
+- [An expanded buffer that differed between replicas ended the run with an error from PyTorch](expanded-buffer-cannot-take-another-value.md)
+- [A model with an expanded buffer could not be trained](expanded-buffer-ends-the-run.md)
+- [A module in `state` with an expanded buffer that isn't persistent was refused](expanded-buffer-is-refused.md)
+- [The extra wait for a late `update` let a loop save a copy with a wrong count, or end on a wrong update](extra-wait-comes-between-a-copy-and-its-count.md)
+- [The extra wait for a late `update` delays a loop that gives up, or that would end the stall](extra-wait-delays-a-loop.md)
+- [The extra wait for a late `update` crashed right loops, or let them save a wrong checkpoint](extra-wait-harms-right-loops.md)
+- [A start that had failed once went on failing, with a false error, while ranks were restarted](failed-start-outlives-its-cause.md)
+- [A `Work` that had failed said `is_success()`](failed-work-says-success.md)
+- [A rank that closes on its way out of an error, and decides to fail only later, ends the job](failing-long-after-a-close-ends-the-job.md)
+- [Outside `driftsum run`, `sys.exit(1)` counted as leaving on purpose again](finalizer-closes-a-failing-rank.md)
+- [With `replacements` off, a firewall that resets connections for half a second makes a live rank count as gone](firewall-ends-a-job-without-replacements.md)
+- [A process's first `Timeout` under PyTorch stopped all its Python threads for 15 s](first-timeout-freezes-the-process.md)
+- [After a cut of over 2 s, both ends kept lanes that the other had forgotten, and a reachable host was evicted](forgotten-lanes-evict-a-reachable-host.md)
+- [A forked child's write to a shared array changed its parent's sum](forked-child-changes-the-sum.md)
+- [In a forked child, `comm.committed` and `comm.step` were 0](forked-child-reads-zero.md)
+- [In C and Rust, a rank that frees an iteration which has committed unseen loses its state](freed-vote-commits-all-the-same.md)
+- [In C, freeing an iteration whose commit has timed out throws the rank's state away](freed-vote-loses-the-state.md)
+- [A frozen rank with a posted receive was never dropped](frozen-rank-with-a-receive-is-never-dropped.md)
+- [What FSDP2 held for one iteration outlasted it, so that later ones used old weights or an aborted attempt's gradients](fsdp-outlasts-its-iteration.md)
+- [A later call took the memory that was reserved for waiting partial sums, and the agent died](gather-takes-the-room-of-waiting-sums.md)
+- [A timeout of exactly 30 minutes, and `barrier(timeout=)`, were ignored](given-timeouts-are-ignored.md)
+- [An operation that `rejoin()` gave up just as it timed out raised `Timeout` for ever](given-up-operation-stays-bound.md)
+- [`Replica` trained wrongly under sequence parallelism, and with `channels_last` and a fused optimizer](gradients-lose-their-layout.md)
+- [Groups and tags were never freed, and the 16,384th ejected its rank](groups-are-never-freed.md)
+- [A script that passed a healthy run killed every survivor at the first fault](habits-kill-the-survivors.md)
+- [A heal left out the modes and unsaved buffers of a module in `state`](heal-is-no-exact-copy-of-a-second-model.md)
+- [A heal was no exact copy, so replicas differed in silence](heal-is-no-exact-copy.md)
+- [A state that `load` kept behaved otherwise than the donor's, so replicas differed after a heal](healed-state-behaves-otherwise.md)
+- [A healthy NIC was named slow when most of its neighbours' NICs were](healthy-nic-named-slow.md)
+- [`Replica`'s hooks raced if a model had parameters on two devices](hooks-race-on-two-devices.md)
+- [A job stalled when all neighbours of one host paused](host-without-neighbours-stalls-the-job.md)
+- [Hosts that finished first stopped the ones that were still working](hosts-that-finish-first-stop-the-rest.md)
+- [Hung replicas were dropped one `patience` at a time](hung-replicas-are-dropped-one-at-a-time.md)
+- [A firewall that rejected by ICMP was taken for the agent's death](icmp-rejection-is-taken-for-a-death.md)
+- [An agent with one worker never answered again after two idle minutes](idle-agent-hangs.md)
+- [An agent without ranks gave up its vote after `timeout`, though the job still ran](idle-agents-give-up-their-votes.md)
+- [A pause of 4 s was final while most hosts waited for their ranks to be restarted](idle-agents-leave-during-a-pause.md)
+- [The memory of old results stayed in use for as long as the ranks were idle](idle-ranks-keep-freed-results.md)
+- [Ctrl-C in Driftsum's own Python code lost a borrowed result, or left a block open](interrupt-in-our-own-python.md)
+- [A job without a token let another machine into its sums, if a seed's name resolved late](job-without-a-token-talks-to-another-machine.md)
+- [A borrowed result that was kept pinned 256 MiB more after each idle spell](kept-result-pins-an-arena.md)
+- [A lane that lost bytes while its TCP was healthy stalled the job for good](lane-that-swallows-frames-stalls-the-job.md)
+- [The last message between a rank and its agent was sometimes lost, if the sender closed at once](last-message-before-a-close-is-lost.md)
+- [Under `Replica`, an attempt that was aborted after its block had timed out left its traces](late-abort-is-not-undone.md)
+- [A callback's call that was refused on one rank was summed with that rank's later call](late-callback-meets-a-later-call.md)
+- [With a rank late on another host, an agent took far more memory than it had checked for](late-rank-overruns-memory.md)
+- [A loop tested its count before its late `update`, and lost a batch or overran](late-update-comes-after-the-loops-test.md)
+- [After a late `update`, a `while` that counted by its state lost a pass on that rank alone](late-update-costs-a-loop-a-pass.md)
+- [A late `update` drew other random numbers than one on time, with no error](late-update-draws-other-numbers.md)
+- [Leaving a block raised `TypeError` in place of `Timeout`, if `update` could reach a Cython function](late-update-fails-on-a-cython-function.md)
+- [The loop's own iterator cost a rank its state after a late `update`, and two kinds of tensor raised errors](late-update-is-stopped-needlessly.md)
+- [A late `update` under `autocast` lacked the casts that its block had cached](late-update-lacks-autocasts-cache.md)
+- [A late `update` ran outside the `no_grad` or `autocast` that was around its block](late-update-loses-pytorch-s-modes.md)
+- [A loop that counted by its own state made one iteration too many, if its last `update` was late](late-update-makes-a-loop-overrun.md)
+- [A late `update` read a cleared tensor or another changed object, and was wrong with no error](late-update-reads-a-changed-object.md)
+- [After a timeout on leaving a block, `update` read a gradient that the loop had cleared, or ran once too often](late-update-reads-a-cleared-gradient.md)
+- [A late `update` read a changed file, environment variable, iterator or sparse tensor, and was wrong with no error](late-update-reads-hidden-inputs.md)
+- [A late `update` can still read changed data that Python can't see, or cost the state](late-update-reads-what-no-snapshot-covers.md)
+- [A late `update` spawned other generators than one on time, with no error](late-update-spawns-other-seeds.md)
+- [A late `update` that swaps two buffers left the weights cleared, with no error](late-update-swaps-in-a-cleared-buffer.md)
+- [A later operation completed before an earlier one's result was in its tensor](later-result-comes-first.md)
+- [`driftsum run --restart` exited with 0 after a failure](launcher-exits-0-after-a-failure.md)
+- [`driftsum run` killed healthy ranks in three ways, and left ranks running in a fourth](launcher-kills-healthy-ranks.md)
+- [A rank that `driftsum run` had restarted was taken for a relaunch if paused hosts were replaced too, and the job ended](launcher-s-restart-looks-like-a-relaunch.md)
+- [A launcher that was down when its job ended restarts its ranks up to the limit](launcher-that-missed-the-end-restarts-its-ranks.md)
+- [`driftsum run --restart` trained again from iteration 0, with no word](launcher-trains-again-from-0.md)
+- [Leaving waited for an `irecv` that was never matched, and not for operations that had yet to make their calls](leaving-waits-for-too-much-or-too-little.md)
+- [A `zero_grad()` or a `scheduler.step()` that was left in the body spoilt the training in silence](lines-left-in-the-body.md)
+- [A newcomer kept a plain array where the others had a subclass that computes otherwise](load-keeps-a-base-class.md)
+- [Writing a line of the log killed or stopped the agent, or ejected a rank](log-line-stops-the-agent.md)
+- [A log file that could not be opened, or a wrong level, was ignored in silence](log-settings-are-ignored-in-silence.md)
+- [Hundreds of lone saves slowed a job down more and more](lone-saves-pile-up.md)
+- [A firewall that resets a shard's last holder's connections for longer than `patience` loses the state](long-firewall-loses-the-state.md)
+- [A dialler waited a minute for a handshake that the other end had given up](lost-handshake-costs-a-minute.md)
+- [A link that lost only large packets stalled the job for good](lost-large-packets-stall-the-job.md)
+- [In a job with very many groups, the first crash wedged every host for good](many-groups-make-a-crash-final.md)
+- [The 7,001st shared array ejected its rank](many-shared-arrays-eject-the-rank.md)
+- [When a few hosts die, most of the others connect to each seed](most-hosts-turn-to-one-after-faults.md)
+- [Under MPICH's `mpirun`, each process was a job of one rank](mpich-gives-jobs-of-one-rank.md)
+- [`balance_rails` and `RailGroup` left survivors disagreeing after a crash, and their bits depended on the route](native-path-splits-survivors.md)
+- [A restarted rank was told of a departure that was meant for its predecessor](new-process-gets-its-predecessors-error.md)
+- [With PyTorch 2.11, every `save_checkpoint` raised `AttributeError`](no-checkpoint-on-the-oldest-pytorch.md)
+- [After all ranks have left a `Replica`'s loop early, a collective raises `Aborted`](no-collective-works-after-a-break.md)
+- [With PyTorch 2.11, the flight recorder wrote no file when an operation timed out](no-flight-recorder-on-the-oldest-pytorch.md)
+- [After a `Timeout` in PyTorch's backend, waiting again reported success and left the tensor as it was](no-way-on-after-a-backend-timeout.md)
+- [Two launches of one command, each of which is first on some hosts, are summed with each other](one-command-launched-twice-at-once.md)
+- [A `break` of one rank alone makes a replacement leave the loop too](one-ranks-break-is-taken-for-the-jobs.md)
+- [A job of one replica was refused a new layer with a new optimizer](one-replica-is-refused-a-new-layer.md)
+- [A table that is trained outside the model passes for a copy if its first row does](only-a-tables-first-values-are-compared.md)
+- [By default only one NIC was used, in silence, so a slow one carried all the bytes](only-one-nic-is-used.md)
+- [In the body of `Replica.iterations`, an uncaught `Aborted` from a call of the library's own ends every survivor](own-call-in-a-loop-kills-survivors.md)
+- [The communicator's own calls overtook those of the default process group](own-call-overtakes-the-backend.md)
+- [`init` ran an agent that another user had planted, and gave it the token](planted-agent-is-run.md)
+- [An `irecv` that was posted early timed out unseen, and its message was lost while the `send` succeeded](posted-receive-loses-its-message.md)
+- [`Replica` stalled for minutes if PyTorch was not in `site-packages`](pytorch-outside-site-packages-is-searched-whole.md)
+- [An operation that was queued behind a sparse sum could be left out, and later calls were then paired wrongly](queued-operation-is-left-out.md)
+- [A rank that closed in an exception's handler and then called `os._exit(0)` looked as if it had crashed](quick-exit-after-a-close-looks-like-a-crash.md)
+- [A rank that died between two jobs of one program was not restarted into the second](rank-dies-between-two-jobs.md)
+- [A rank in a process group of its own outlived its launcher](rank-in-its-own-group-outlives-the-launcher.md)
+- [A rank that started over in the same process brought its untrained shard into the running job](rank-starts-over-into-the-running-job.md)
+- [A rank that was paused or cut off as the job ended waited for the whole `timeout`](rank-that-is-out-at-the-end-hangs.md)
+- [The recipe for Ray showed the token to every user of the machine](ray-recipe-shows-the-token.md)
+- [Small RDMA payloads each held a buffer of 1 MiB, and a test was killed for memory](rdma-receive-buffers-exhaust-memory.md)
+- [Reductions of rare types gave wrong numbers or raised, and `reduce` took a root that doesn't exist](reductions-of-rare-types.md)
+- [One refused connection was taken as proof of death, so a firewall lost the state or hung the job](refused-connection-loses-the-state.md)
+- [A replacement that had been refused still evicted the live host, and the state with it](refused-replacement-evicts-the-live-host.md)
+- [After a relaunch under torchrun, a new worker was summed with an orphan of the old launch](relaunch-sums-with-an-orphan.md)
+- [A second launch of one command joined the first if it had another `TMPDIR`](relaunch-with-another-tmpdir-joins-the-last-launch.md)
+- [After a power cut, a relaunch with other seeds waited for the old job's whole `timeout`](relaunch-with-other-seeds-waits-out-the-timeout.md)
+- [Two changes to the protocol for speed had no simulation of their own](reordering-and-moving-rows-were-unchecked.md)
+- [A replacement read its `DataLoader` from the start, in silence](replacement-rereads-its-data.md)
+- [Replayed datagrams of a dead host kept the spare from taking its place](replayed-gossip-keeps-a-spare-waiting.md)
+- [Datagrams that were recorded during one launch could restart a later one](replayed-gossip-restarts-a-later-launch.md)
+- [Six mistakes in a `Replica` script ended with wrong weights and exit code 0](replica-accepts-mistakes.md)
+- [After a restart, the ranks of a tensor-parallel group drew different dropout masks, and came to hold different models](restart-splits-generators.md)
+- [A restarted rank could not learn that its job was over, and held its host for over 100 minutes](restarted-rank-waits-for-a-job-that-is-over.md)
+- [While half of the hosts were paused, ranks that crashed in turn were not taken back, and the job ended](restarted-rank-waits-out-a-pause.md)
+- [A `scheduler.step()` that was left between loops or in `on_commit` spoilt the schedule in silence](scheduler-stepped-outside-the-body.md)
+- [A second `Batches` of one loader shuffled otherwise in a replacement](second-batches-shuffles-otherwise.md)
+- [A second launch was summed with the first if the first one's launcher had been killed on that host, or was a plain job's spare](second-launch-follows-a-killed-launcher.md)
+- [A second launch from another login is summed with the first if the first has failed on that host](second-launch-looks-like-a-repair.md)
+- [A second launch of one command was summed with the first if the first had failed on that host](second-launch-replaces-a-failed-host.md)
+- [When two hosts died together, the second spare could wait another `--host-timeout`](second-spare-waits-for-a-stale-vote.md)
+- [`trunc_normal_`, a barrier before the loop, or a learning rate from NumPy made every replacement fail](set-up-habits-fail-in-a-replacement.md)
+- [Under a copy of bash with another name, a rank missed its launcher's signal](shells-are-told-by-their-names.md)
+- [Under `max_slowdown`, cuts of 60 to 150 ms dropped healthy hosts](short-cuts-drop-healthy-hosts.md)
+- [A signal that a rank handled ended its helper, if a script had started the rank](signal-ends-a-shielded-helper.md)
+- [On older kernels a periodic signal hung a large call for ever, past its timeout](signals-hang-a-large-allocation.md)
+- [After an asynchronous operation timed out without being made, the next one took its step](skipped-operation-shifts-later-calls.md)
+- [A rank that closed on its way out of an error ended the job if its exit was slow, if another launcher had started it, or in C](slow-exit-after-a-close-ends-the-job.md)
+- [`driftsum status` could not ask a job of `deploy/slurm.sbatch`](slurm-recipe-hides-its-token.md)
+- [`Replica` accepts four mistakes that it can't tell from right scripts](some-mistakes-look-like-right-scripts.md)
+- [A `save_checkpoint` that not all ranks called stopped the job](some-partial-saves-stop-the-job.md)
+- [With `--restart-job`, a spare had a job trained again whose ranks had all closed](spare-has-a-closed-job-trained-again.md)
+- [With `--restart-job`, a spare that takes a place after all ranks have closed may have the job trained again](spare-in-a-dead-hosts-place-trains-again.md)
+- [A network split can lose the state if the job has spare hosts](spares-replace-the-side-that-trains.md)
+- [A host that had been cut off came back and evicted a healthy one](stale-accusation-evicts-a-healthy-host.md)
+- [After one stalled lane, the next stall cost twice as long, however much later it came](stall-timeout-stays-doubled.md)
+- [A peer could make a newcomer take its bytes for pointers](state-from-a-peer-becomes-pointers.md)
+- [`StateLost` from a call before the loop did not stop the restarts](state-lost-in-set-up-keeps-restarting.md)
+- [A newcomer got a plain `dict` for a subclass of `Counter`, with no error](subclass-gets-past-the-check.md)
+- [A CPU tensor could not be resized after a collective](tensor-cannot-be-resized.md)
+- [If the first replica was lost in iteration 0, the job kept its weights and lost its buffers](the-first-replica-s-buffers-die-with-it.md)
+- [The job trained from another replica's random weights, and not from the first replica's pretrained ones](the-initial-weights-are-lost.md)
+- [The search for outside parameters ran the `__iter__` of a script's list](the-search-for-strays-iterates-over-data.md)
+- [The search for outside parameters can crash a process in which another thread trains](the-search-for-strays-races-with-a-thread.md)
+- [The watch for parameters outside the model broke two right scripts](the-watch-for-strays-breaks-right-scripts.md)
+- [An empty token, or one that is not UTF-8, gave a job with no secret](token-is-dropped-in-silence.md)
+- [One `TooManyMissing` turned `--restart` off for good](too-many-missing-ends-restarts.md)
+- [Under torchft, a late wait said "the communicator is closed" instead of why it had failed](torchft-hides-why-an-operation-failed.md)
+- [With TorchTitan, a replica that woke from a pause deleted the checkpoint that another was writing](torchtitan-deletes-another-replicas-checkpoint.md)
+- [With TorchTitan, a replica that woke after a later checkpoint was whole failed in its own save](torchtitan-purges-a-very-late-writers-folder.md)
+- [TorchTitan with replicas left a periodic checkpoint out if its writer was killed](torchtitan-skips-a-killed-writers-checkpoint.md)
+- [With TorchTitan, an earlier run's last checkpoint was taken for this run's](torchtitan-trusts-an-earlier-runs-last-checkpoint.md)
+- [TorchTitan with replicas deleted each checkpoint that it had written, and reported success](torchtitans-checkpoints-are-deleted.md)
+- [Two launches of `driftsum run` with one hostfile and one token were one job](two-launches-are-one-job.md)
+- [Two lone saves in one body timed out, instead of being refused](two-lone-saves-in-a-body-time-out.md)
+- [`Replica` accepted data that was zipped with its loop, and a second optimizer outside `state`](two-mistakes-go-unseen.md)
+- [Hosts that are killed before they say that they have finished stop the rest](unannounced-finish-stops-the-rest.md)
+- [Hosts that were given different `-n` waited for `timeout`, and the error blamed `DRIFTSUM_JOB`](unequal-n-is-not-named.md)
+- [An asynchronous call whose timeout nobody saw never got its sum](unheard-timeout-loses-the-result.md)
+- [`Replica` moved parameters that had no gradient, and `backward()` could return before the average](unused-parameters-move.md)
+- [A host whose NIC can't send a few frames within `patience` is evicted as silent](very-slow-nic-is-taken-for-silent.md)
+- [A block was made void though its loop would have gone on, and that rank lost a batch](void-block-costs-a-right-loop-a-batch.md)
+- [A wait after `close()` succeeded with another group's bytes](wait-after-close-gives-other-bytes.md)
