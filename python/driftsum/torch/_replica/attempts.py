@@ -17,7 +17,7 @@ from driftsum.torch._replica.fsdp import ShardedModules
 from driftsum.torch._replica.position import USE_STOP, WAIT, Loop, Position, followed_failure
 
 _Result = TypeVar("_Result")
-_JOIN_SLOTS = 10
+_JOIN_SLOTS = 16
 IDLE_S = 0.05
 """How long a loop that only waits for other ranks sleeps between its attempts."""
 

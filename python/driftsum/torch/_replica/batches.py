@@ -139,8 +139,14 @@ def _set_epoch(loader: object, epoch: int) -> None:
 
 
 def _samplers(loader: object) -> list[object]:
-    batch_sampler = getattr(loader, "batch_sampler", None)
-    return [batch_sampler, *(getattr(it, "sampler", None) for it in (loader, batch_sampler))]
+    """Those of a loader, and those that they wrap in turn."""
+    found = [loader]
+    for outer in found:
+        for name in ("batch_sampler", "sampler"):
+            inner = getattr(outer, name, None)
+            if inner is not None and all(inner is not it for it in found):
+                found.append(inner)
+    return found[1:]
 
 
 def _copy(item: Any) -> Any:

@@ -41,6 +41,8 @@ class Habits:
         self._optimized = {id(it): it for it in parameters_of(optimizer)}
         self._averaged = {id(it): it for it in model.parameters()}
         self._check_loader = check_loader
+        self.framework_steps = False
+        """Whether a framework steps the optimizer, having waited for the commit."""
         self._shared_keys: set[str] = set()
         # The count of updates, and each scheduler's count, after the last loop.
         self._after_loop: tuple[int, list[int]] | None = None
@@ -134,6 +136,8 @@ class Habits:
 
     def _before_step(self, optimizer: Optimizer, *_: object) -> None:
         phase = self._policy.phase
+        if self.framework_steps and optimizer is self._optimizer:
+            return
         if phase is Phase.BODY or (phase is Phase.ON_COMMIT and not is_idle(optimizer)):
             raise ConfigError(_STEPS_ITSELF.format("optimizer"))
 

@@ -24,6 +24,8 @@ class Healing:
         self._attempts, self._position = attempts, attempts.position
         self._shared, self._initial = shared, initial
         self._modules = [it for it in parts if isinstance(it, nn.Module)]
+        self.framework: Stateful | None = None
+        """The place of a framework's loop. It is loaded first, and may disturb all other state."""
 
     def save(self) -> list[Any]:
         assert self._position.has_state, "the library chooses a donor that has committed"
@@ -36,11 +38,13 @@ class Healing:
             if id(it) not in known and has_values(local(it))
         }
         commits = self._attempts.comm.committed
-        return [self._position.state_dict(), commits, are_spread, self._shared.save(), earlier]
+        place, framework = self._position.state_dict(), self.framework
+        progress = framework.state_dict() if framework else None
+        return [place, commits, are_spread, self._shared.save(), earlier, progress]
 
     def load(self, saved: list[Any]) -> None:
         """A process that is behind loads what it can, for its script to read. It has no state."""
-        place, commits, are_spread, state, earlier = saved
+        place, commits, are_spread, state, earlier, progress = saved
         position = self._position
         position.has_state = False
         position.load_state_dict(place)
@@ -50,6 +54,8 @@ class Healing:
                 part = local(tensor)
                 write(tensor, torch.from_numpy(data).view(part.dtype).view(part.shape))
         if (position.job or position.here).replica == self._attempts.number:
+            if self.framework:
+                self.framework.load_state_dict(progress)
             self._initial.heal(lambda: self._shared.load(state), are_spread)
         position.has_state = position.job is None
 

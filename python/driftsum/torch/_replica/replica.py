@@ -86,6 +86,8 @@ class Replica:
         comm: the job, from `driftsum.init`, if `torch.distributed` knows only this one replica.
     """
 
+    _training_class = Training
+
     def __init__(
         self,
         model: nn.Module,
@@ -147,7 +149,7 @@ class Replica:
         )
         self._seeding = Seeding(model, position, policy.seed_broadcast)
         self._healing = Healing(attempts, shared, initial, [model, *state])
-        self._training = Training(
+        self._training = self._training_class(
             attempts=attempts,
             model=model,
             optimizer=optimizer,

@@ -3,7 +3,7 @@
 import contextlib
 import time
 import warnings
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 
 from torch import nn
@@ -26,6 +26,11 @@ from driftsum.torch._state.undo import Undo
 _FAULTS = (driftsum.Incomplete, driftsum.Aborted, driftsum.AgentLost)
 # How many of a loop's first bodies the costly checks watch, besides those that are compared.
 _WATCHED = 2
+
+
+def is_fault(error: BaseException) -> bool:
+    """Whether a lost rank or agent has caused it, and no mistake of the script's."""
+    return isinstance(error, _FAULTS) and not isinstance(error, driftsum.ConfigError)
 
 
 @dataclass(frozen=True)
@@ -96,9 +101,8 @@ class Training:
                     undo, wanted_stop = self.begin(), position.history.wants_stop
                     self.seeding.seed(BODIES, attempts.updates.value)
                     exits.note_body()
-                    checks = self.checks.round_body(is_watched)
                     try:
-                        with self.saving.body(), self.body.run(undo, is_last, checks):
+                        with self._round_body(undo, is_last, is_watched):
                             yield attempts.updates.value
                     except GeneratorExit:
                         exits.leave()
@@ -127,15 +131,27 @@ class Training:
             self.seeding.keep_broadcast_seed()
         return is_whole and attempts.has_committed
 
+    @contextlib.contextmanager
+    def _round_body(self, undo: Undo, is_last: bool, is_watched: bool) -> Iterator[None]:
+        checks = self.checks.round_body(is_watched)
+        with self.saving.body(), self.body.run(undo, is_last, checks):
+            yield
+
+    def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
+        """A subclass may add votes of its own, and give None to leave the attempt empty."""
+        return self.attempts.join(**votes)
+
     def _agree_on_a_body(self, is_last: bool, updates: int, exits: leaving.Leaving) -> bool | None:
         """Says whether the costly checks watch the attempt's body, or None if it has no body."""
         attempts = self.attempts
-        bounds = attempts.join(
+        bounds = self._join(
             stops=attempts.position.history.wants_stop,
             updates=updates,
             **exits.votes(),
             **self.seeding.votes(),
         )
+        if bounds is None:
+            return None
         self.seeding.hear(bounds)
         if exits.decide(bounds):
             return None
@@ -173,8 +189,7 @@ class Training:
                 self.on_commit(Commit(attempts.updates.value - 1, attempts.present))
             self.fence()
         except Exception as error:
-            is_fault = isinstance(error, _FAULTS) and not isinstance(error, driftsum.ConfigError)
-            if not (is_fault or policy.disturbed):
+            if not (is_fault(error) or policy.disturbed):
                 raise
             warnings.warn(f"a lost rank has cut on_commit short: {error!r}", stacklevel=1)
             modes.restore()
