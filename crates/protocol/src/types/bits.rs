@@ -3,8 +3,16 @@
 use serde::{Deserialize, Serialize};
 
 /// A set of small numbers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "`eq` gives what the derived one would")]
 pub struct Bits(Vec<u64>);
+
+/// The derived one calls `memcmp`. With AVX-512 that is very slow for an empty vector, whose address is not mapped.
+impl PartialEq for Bits {
+    fn eq(&self, other: &Bits) -> bool {
+        self.0.iter().eq(&other.0)
+    }
+}
 
 impl Bits {
     /// All numbers from 0 to `limit - 1`.
