@@ -6,6 +6,8 @@ cd "$(dirname "${BASH_SOURCE[0]}")"
 
 export VIRTUAL_ENV=$PWD/.venv PIP_DISABLE_PIP_VERSION_CHECK=1
 export PATH=$VIRTUAL_ENV/bin:$PATH:/usr/sbin:/sbin
+# For work that keeps every core busy: it gets only the time that tests of real processes leave.
+IDLE=(chrt --idle 0)
 
 ## demo [ARGS]    install into .venv, and show what Driftsum does
 task_demo() {
@@ -13,18 +15,38 @@ task_demo() {
     driftsum demo "$@"
 }
 
-## test           every check: lints, then the Rust tests, then the Python tests
+## test           every check: the Python tests, and beside them the lints and the Rust tests
 task_test() {
-    local task failed=()
-    for task in lint rust python; do
-        ./x $task || failed+=("./x $task")
+    task_tools
+    local task failed=() threads=${RUST_TEST_THREADS:-$((($(nproc) * 3 + 3) / 4))}
+    local -A running
+    mkdir --parents target
+    for task in lint rust; do
+        echo "./x $task writes to target/$task.log, which is shown after the Python tests."
+        RUST_TEST_THREADS=$threads ./x $task &>target/$task.log &
+        running[$task]=$!
     done
-    ((${#failed[@]} == 0)) || die "these failed: ${failed[*]}"
+    ./x python --dist worksteal -m "not alone" || failed+=("./x python")
+    for task in lint rust; do
+        wait "${running[$task]}" || failed+=("./x $task")
+        cat target/$task.log
+    done
+    step python -m pytest -m alone || failed+=("./x python -n 0 -m alone")
+    ((${#failed[@]} == 0)) || die "these failed: $(IFS=,; echo "${failed[*]}")"
 }
 
-## install        an optimised build in .venv, as `pip install .` makes it
+## install        an optimised build in .venv, as `pip install .` makes it; NO_INSTALL=1 makes every task skip this
 task_install() {
-    build_package .
+    [[ ${NO_INSTALL-} ]] || build_package .
+}
+
+## tools          PyTorch, pytest and the linters, in .venv
+task_tools() {
+    make_venv
+    cmp --silent packaging/requirements-dev.txt .venv/requirements-dev.txt && return
+    echo "Installing the tools for tests. PyTorch is several GB, so this takes minutes, once."
+    step pip install --quiet --requirement packaging/requirements-dev.txt
+    cp packaging/requirements-dev.txt .venv/
 }
 
 ## dev            a quick build in .venv, which follows edits to python/
@@ -63,7 +85,7 @@ task_docs() {
 
 ## fmt            format all code
 task_fmt() {
-    install_tools
+    task_tools
     cargo fmt --all
     cargo fmt --manifest-path testing/fuzz/Cargo.toml
     ruff check --select I --fix --quiet
@@ -82,7 +104,8 @@ task_wire() {
 
 ## lint           rustfmt, clippy, rustdoc, cargo-deny, ruff, mypy and import-linter; the fuzzers and mutations still fit
 task_lint() {
-    install_tools
+    task_tools
+    chrt --idle --pid 0 $$
     step cargo fmt --all --check
     step cargo clippy --locked --workspace --all-targets -- -D warnings
     RUSTDOCFLAGS="-D warnings" step cargo doc --locked --workspace --no-deps
@@ -103,16 +126,17 @@ task_lint() {
 ## rust [ARGS]    the Rust tests; ARGS go to cargo test
 task_rust() {
     make_venv
-    step cargo build --locked --package driftsum-cli --package driftsum-testing
-    step cargo test --locked --workspace --no-fail-fast "$@"
+    step "${IDLE[@]}" cargo build --locked --workspace --bins --tests
+    step cargo test --locked --workspace --no-fail-fast \
+        --config "target.'cfg(unix)'.runner = ['$PWD/testing/run-test']" "$@"
 }
 
 ## python [ARGS]  the Python tests, against the installed package; ARGS go to pytest
 task_python() {
-    install_tools
+    task_tools
     task_install
     # Each test starts several ranks of its own.
-    local workers=$(($(nproc) / 4 + 1))
+    local workers=$(($(nproc) * 3 / 8 + 1))
     if (($#)); then
         step python -m pytest --numprocesses $workers "$@"
     else
@@ -123,7 +147,7 @@ task_python() {
 
 ## frameworks     TorchTitan, torchft, Accelerate and others, on Driftsum and on Gloo; ARGS go to pytest
 task_frameworks() {
-    install_tools
+    task_tools
     task_install
     # An environment on top of .venv, so that their many packages change nothing in it.
     local own=$VIRTUAL_ENV/frameworks packages=("$VIRTUAL_ENV"/lib/python*/site-packages)
@@ -152,7 +176,7 @@ task_fuzz() {
 
 ## families       run each family of faults in testing/checks/ briefly, on real processes
 task_families() {
-    install_tools
+    task_tools
     task_install
     run_families "$@"
 }
@@ -169,21 +193,18 @@ task_memory() {
 
 ## verbs [ARGS]   the plugin for NCCL over NCCL's own verbs transport, in emulated hosts; as `rdma`
 task_verbs() {
-    install_tools
+    task_tools
     in_guests tests/rdma/nccl_verbs.py "$@"
 }
 
-## deep           mutations, fuzz, gate and families, side by side; --no-gate leaves that out
+## deep           mutations, fuzz, gate and families, side by side
 task_deep() {
-    install_tools
+    task_tools
     task_install
-    # The first three keep every core busy, and the families' processes have deadlines.
     local running=() failed=0 job
-    nice -n 19 testing/mutations/run & running+=($!)
-    nice -n 19 testing/fuzz/run & running+=($!)
-    if [[ ${1-} != --no-gate ]]; then
-        nice -n 19 python benchmarks/gate.py --jobs $(($(nproc) / 4 + 1)) & running+=($!)
-    fi
+    "${IDLE[@]}" testing/mutations/run & running+=($!)
+    "${IDLE[@]}" testing/fuzz/run & running+=($!)
+    "${IDLE[@]}" python benchmarks/gate.py --jobs $(($(nproc) / 4 + 1)) & running+=($!)
     run_families & running+=($!)
     for job in "${running[@]}"; do
         wait "$job" || failed=1
@@ -224,14 +245,6 @@ make_venv() {
     [[ -x .venv/bin/pip ]] || step "${PYTHON:-python3}" -m venv .venv ||
         die "cannot make .venv. On Debian and Ubuntu that needs the package python3-venv"
     [[ -x .venv/bin/maturin ]] || step pip install --quiet --ignore-installed maturin
-}
-
-install_tools() {
-    make_venv
-    cmp --silent packaging/requirements-dev.txt .venv/requirements-dev.txt && return
-    echo "Installing the tools for tests. PyTorch is several GB, so this takes minutes, once."
-    step pip install --quiet --requirement packaging/requirements-dev.txt
-    cp packaging/requirements-dev.txt .venv/
 }
 
 # Without pip's throw-away build environment, cargo can reuse its last build.

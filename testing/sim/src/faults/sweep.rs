@@ -46,6 +46,12 @@ pub fn sweep(
     total.into_inner().expect("adding up doesn't panic")
 }
 
+/// How many threads a test should sweep on: `RUST_TEST_THREADS`, or one a core.
+pub fn test_threads() -> usize {
+    let wanted = std::env::var("RUST_TEST_THREADS").ok().and_then(|it| it.parse().ok());
+    wanted.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from))
+}
+
 impl Sweep {
     fn add(&mut self, seed: u64, run: Run) {
         match run.outcome {
@@ -70,15 +76,16 @@ impl fmt::Display for Sweep {
 
 #[cfg(test)]
 mod tests {
-    use super::sweep;
+    use super::{sweep, test_threads};
 
     /// This is a unit test, like the regression cases, so that each mutation needs only one executable to be built.
     #[test]
     #[ignore = "run by testing/mutations/run"]
     fn the_seeds_in_the_environment_pass() {
         let seeds = crate::command::range(&std::env::var("SEEDS").unwrap()).unwrap();
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        if let Some((seed, violation)) = sweep(seeds, cores, 1, |_, _| {}).failures.pop_first() {
+        if let Some((seed, violation)) =
+            sweep(seeds, test_threads(), 1, |_, _| {}).failures.pop_first()
+        {
             panic!("\nbroken: {:?} in seed {seed}\n{violation}", violation.rule);
         }
     }
