@@ -54,6 +54,7 @@ plugins:
 
 nav:
   - Overview: README.md
+  - Performance: docs/performance.md
   - Known issues: docs/known-issues.md
   - Tutorials:
       - Find a slow cable: docs/start/tutorial-slow-cable.md
@@ -70,7 +71,6 @@ nav:
   - Running it:
       - Operating a job: docs/operate/operating.md
       - Security: docs/operate/security.md
-      - Scale: docs/operate/scale.md
       - Compression: docs/operate/compression.md
       - RDMA: docs/operate/rdma.md
       - The plugin for NCCL: docs/operate/nccl.md
@@ -78,14 +78,15 @@ nav:
       - API reference: docs/reference/reference.md
       - Settings: docs/reference/settings.md
       - Errors: docs/reference/errors.md
-      - The wire protocol: docs/reference/wire.md
+      - The wire protocol: crates/agent/WIRE.md
       - Compatibility: docs/reference/compatibility.md
       - Glossary: docs/reference/glossary.md
   - How it works:
       - Architecture: docs/internals/architecture.md
       - A guided tour: docs/internals/tour.md
       - Safety: docs/internals/safety.md
-      - Congestion control: docs/internals/congestion.md
+      - Why it is safe: crates/protocol/SAFETY.md
+      - Congestion control: crates/protocol/CONGESTION.md
       - The agent: docs/internals/agent.md
       - Related work: docs/internals/related-work.md
       - The design journal: journal/README.md

@@ -67,7 +67,7 @@ unharmed rank was dropped, and its own record shows that it made no call for mor
    and with `max_missing` 0 the job never went on (seed 1001). `b99e882` has a fix, and no seed met it again.
 3. **A slow host stayed out for 40 s after its repair** (seed 1302). The back-off is now documented. It can exceed the 60 s of
    promise 12, so the family `slowdown` may fail a long run unjustly.
-4. **The simulator fails 83 of a million seeds**, none by a wrong sum: see [its page](../../docs/internals/simulator.md#millions-of-seeds).
+4. **The simulator fails 83 of a million seeds**, none by a wrong sum: see [its page](../../testing/sim/README.md).
 
 ## Two more replaced tests
 

@@ -1,7 +1,7 @@
 # Training loops in the simulator
 
 **The problem.** An independent check found sums of two iterations, and ranks that rejoined for ever, after
-[a million seeds](../../docs/internals/simulator.md#millions-of-seeds) had shown no wrong sum. The simulator's program is
+[a million seeds](../../testing/sim/README.md) had shown no wrong sum. The simulator's program is
 [tied to steps](../superseded/emptied-groups.md), so it could not make the first mistake, and its director ended the second.
 
 **The choice.** Changing that program would have changed every seed, and lost lone calls and deliberate mismatches. So the same ranks
@@ -42,7 +42,7 @@ checker judged a paused rank by the round in which it read `Astray`, not the one
 **Results that were freed too soon.** In 29655, healthy ranks had to rejoin though `history` was far from full: a host freed a subgroup's
 results once all members had had them and a later iteration had begun. They are now kept back to the world's last iteration.
 
-**What is left.** Of [the first million loops](../../docs/internals/simulator.md#millions-of-seeds), four fail at `009698a`. None is a wrong sum. Those seeds guided the
+**What is left.** Of [the first million loops](../../testing/sim/README.md), four fail at `009698a`. None is a wrong sum. Those seeds guided the
 fixes, so new ones will fail somewhat more often.
 
 - 497857 breaks `OneIteration`. Two hosts each gave a step up for lack of memory, so neither saw the other's moment.

@@ -1,7 +1,7 @@
 # Two million unseen seeds
 
 The goal was that two million seeds which nobody had run before all pass. **They don't: 18 failed, and 7 of those still do.** None gave a wrong sum or state.
-[simulator.md](../../docs/internals/simulator.md#millions-of-seeds) has the totals, and [failed-runs.md](failed-runs.md) every seed.
+[simulator.md](../../testing/sim/README.md) has the totals, and [failed-runs.md](failed-runs.md) every seed.
 
 | commit | plain, from | transactional, from | exchanges, from | racks, from |
 |---|---|---|---|---|

@@ -6,7 +6,7 @@ check of real processes printed wrongful drops, and failed no run for them.
 
 ## The simulator's excuses
 
-[docs/simulator.md](../../docs/internals/simulator.md#cause-for-a-drop) has the rules. Silence could have been judged in three ways.
+[docs/simulator.md](../../testing/sim/README.md#cause-for-a-drop) has the rules. Silence could have been judged in three ways.
 
 | option | verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # Why did control traffic swamp a huge job, and what bounds it now?
 
-At 16,384 real ranks the first step never ended. Three kinds of control traffic each grew with the delay that they caused. [safety.md](../../docs/internals/safety.md#what-it-costs) has today's budget, and
+At 16,384 real ranks the first step never ended. Three kinds of control traffic each grew with the delay that they caused. [safety.md](../../crates/protocol/SAFETY.md#what-it-costs) has today's budget, and
 [sixteen-thousand-ranks.md](../measurements/sixteen-thousand-ranks.md) the real runs. Figures here are simulated, from one run each. Those marked \* are from the prototypes on 2e0c33d that this work began with.
 
 ## Showing it on one machine

@@ -3,7 +3,7 @@
 **The problem.** A run that lost its quorum, or its last current member of a shard, was over, and so was the job, though live ranks held the whole model. An independent check
 made 30 runs in which half of the hosts or all agents failed, and a copy of each shard lived. The state was lost in 28. The launchers also kept their own opinion of who was alive,
 and acted on it against their agents. [The model of runs](../checking/the-model-of-runs.md) checks the rules that replace this, but a formation is one step there. This page is about making it a protocol.
-The result is in [safety.md](../../docs/internals/safety.md#why-formations-are-safe).
+The result is in [safety.md](../../crates/protocol/SAFETY.md#why-formations-are-safe).
 
 ## Where does a formation run?
 

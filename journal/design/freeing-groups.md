@@ -14,7 +14,7 @@ And a tag is a name that either end may use again at any time, while frames of i
 | Hash tags onto a fixed number of groups | Messages with different tags could no longer pass each other. |
 | **Forget at a view change** | Chosen. It is already a point that all hosts agree on, and its epoch already shuts out late messages. |
 
-Only the last was built. A report gains one bit a group, and [safety.md](../../docs/internals/safety.md#why-it-is-safe) has the argument. A host with many unused groups asks for a view change.
+Only the last was built. A report gains one bit a group, and [safety.md](../../crates/protocol/SAFETY.md#why-it-is-safe) has the argument. A host with many unused groups asks for a view change.
 
 The client has no destructor for a group, which would take the session's lock wherever Python's collector ran. Only making a group can add to them, so that is when
 it frees the unused ones. It also joins a group at the first call: a loop can make groups far faster than view changes can forget them.

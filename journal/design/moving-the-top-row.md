@@ -1,6 +1,6 @@
 # Moving a slice's top row
 
-Figures are simulated mean waits in floors. [safety.md](../../docs/internals/safety.md#moving-duties) has the argument that no sum is lost or completed twice.
+Figures are simulated mean waits in floors. [safety.md](../../crates/protocol/SAFETY.md#moving-duties) has the argument that no sum is lost or completed twice.
 
 ## The problem
 

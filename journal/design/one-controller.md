@@ -1,6 +1,6 @@
 # One congestion controller
 
-Figures are mean wait over floor. They are from the simulator, one run each, unless they say otherwise. [docs/congestion.md](../../docs/internals/congestion.md)
+Figures are mean wait over floor. They are from the simulator, one run each, unless they say otherwise. [docs/congestion.md](../../crates/protocol/CONGESTION.md)
 describes the result, and [the-round-measured.md](../measurements/the-round-measured.md) has it in the lab and on separate VMs.
 
 ## The problem

@@ -1,7 +1,7 @@
 # One order of frames, weak NICs, and shedding to a level
 
 Figures are mean waits in floors, with the worst step's in brackets. They are simulated, with free processors and one seed, unless they say *lab*. Scenarios were cut to their first 2 to 14 steps,
-and a figure moves by 0.01 to 0.03 with the seed. `short-64` is 64 hosts with two NICs of 150 Mbit/s, 7 MB, and moving stragglers. [docs/congestion.md](../../docs/internals/congestion.md) describes the result.
+and a figure moves by 0.01 to 0.03 with the seed. `short-64` is 64 hosts with two NICs of 150 Mbit/s, 7 MB, and moving stragglers. [docs/congestion.md](../../crates/protocol/CONGESTION.md) describes the result.
 [one-order.patch](one-order.patch) has the options that lost, as `T_NAME` environment variables, against f132c304.
 
 ## The problem

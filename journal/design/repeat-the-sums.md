@@ -2,7 +2,7 @@
 
 **The problem.** Any loss aborted the attempt, and an aborted body runs on to its next call or its end. So a fault cost every replica a whole iteration, though most of that is computing which the lost replica had no part in.
 
-**The decision.** A view that only loses replicas carries the attempt over, if every rank that stays has seen just what it would have seen in the new view. [safety.md](../../docs/internals/safety.md#why-iterations-are-safe) has the rule and the argument.
+**The decision.** A view that only loses replicas carries the attempt over, if every rank that stays has seen just what it would have seen in the new view. [safety.md](../../crates/protocol/SAFETY.md#why-iterations-are-safe) has the rule and the argument.
 
 | gap between commits, in ms; three alternating runs on 32 quiet cores | 2e0c33d | now |
 |---|---|---|

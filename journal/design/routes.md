@@ -11,7 +11,7 @@ times theirs. Since [transactions](transactions.md) nobody is handed a past step
 A call is a list of routes, each from everyone (summed) or one rank, to everyone or one rank. `transfer/routes.rs` has a line or a loop for
 each collective, and the rest of the data path sees only routes. The three older calls are routes too, which removed their own arithmetic
 of slices. Every step keeps its empty sum for everyone, the roll, so mismatches, commit and cuts are as they were.
-[safety.md](../../docs/internals/safety.md#why-it-is-safe) has the argument.
+[safety.md](../../crates/protocol/SAFETY.md#why-it-is-safe) has the argument.
 
 ## Who may shed a `reduce_scatter`'s slices
 

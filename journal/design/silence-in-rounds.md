@@ -17,7 +17,7 @@ clock for late ranks, which a silent host can stop, so each stall got one more w
 
 ## The detector
 
-**Options.** Go on patching; or never store an accusation. We chose the second: [safety.md](../../docs/internals/safety.md#why-it-makes-progress) has
+**Options.** Go on patching; or never store an accusation. We chose the second: [safety.md](../../crates/protocol/SAFETY.md#why-it-makes-progress) has
 the rules. A round's number is a clock that runs only where a majority is in touch, and the proposer reads it as it proposes. That took
 about 250 lines and 20 rules out.
 
@@ -54,7 +54,7 @@ A host used to come back when its estimate had been forgotten. In 11 of 96,000 s
 ## Would the checks notice slowness?
 
 They did not. With "a late rank is never dropped", 1,400 seeds and all 50 regression cases passed, since faults end within 30 s and recovery could
-take 90 more. Now [a standstill needs a cause](../../docs/internals/simulator.md#cause-for-a-wait). Seed 88 catches that mutation, and seed 9 an eviction after twice
+take 90 more. Now [a standstill needs a cause](../../testing/sim/README.md#cause-for-a-wait). Seed 88 catches that mutation, and seed 9 an eviction after twice
 `patience`. Recovery gets 30 s, and a drop for slowness needs a warning and a magnitude.
 
 - We first planned a deadline for each straggler. That needs the protocol's own rules on who is blocked. "Nothing at all happened, though it could have" needs far fewer, but

@@ -12,7 +12,7 @@ steps that it had missed, with `lag` telling it when to skip its own computing. 
 its step at that moment ("bearings"), and applied once it had caught up. Claims and horizons sorted out newcomers that had landed in
 different iterations.
 
-**The new one** agrees on the iteration, and keeps nothing: see [the argument](../../docs/internals/safety.md#why-iterations-are-safe). A plain job
+**The new one** agrees on the iteration, and keeps nothing: see [the argument](../../crates/protocol/SAFETY.md#why-iterations-are-safe). A plain job
 keeps its commit and cut, and a rank returns to it at the cut.
 
 | lines, with unit tests | replay | transactions |

@@ -107,3 +107,11 @@ A larger window doesn't bring that back, and another run before the change also 
 | 30 random scenarios, within 1.35 floors | only **simulated**, before the new controller: seeds 7001 to 7030 with `--cores 8` have a mean of 1.11, and 1.24 at worst |
 
 `python benchmarks/calls.py tiny agent halves` repeats the second and third, and the figures for 16-bit floats.
+
+## Speed and cost against threads
+
+![Gbit/s against an agent's threads](../../docs/pictures/threads-speed.svg)
+![Processor-seconds a GB against an agent's threads](../../docs/pictures/threads-cost.svg)
+
+These are unshaped links and borrowed results, one run each, from `benchmarks/threads.py`, as recorded in commit a3f9c84. One thread moves 12 to 13 Gbit/s, and five move 20 to 22.
+More add little while all hosts share one machine, and each byte costs more.

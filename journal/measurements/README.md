@@ -14,3 +14,5 @@
 | [sixteen-thousand-ranks](sixteen-thousand-ranks.md) | Does a job of 16,384 real ranks work with the default settings? |
 | [processor-runs](processor-runs.md) | The log of every run behind the pages on busy processors. |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What did the fixes of bugs cost in speed? |
+| [sensitivity](sensitivity.md) | How much does each of the scheduler's constants matter? |
+| [figures-at-scale](figures-at-scale.md) | What did start-up, control messages and mass losses cost at 1,000 hosts, and what does the simulator predict for Larkspur? |

@@ -1,6 +1,6 @@
 # The bottlenecks at 1,000 hosts, in the order in which they were hit
 
-The figures that came out are in [docs/scale.md](../../docs/operate/scale.md). Other work shared the machine during all of these runs.
+The figures that came out are in [docs/scale.md](figures-at-scale.md). Other work shared the machine during all of these runs.
 
 ## 1. A short last row
 

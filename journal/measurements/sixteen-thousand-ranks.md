@@ -32,7 +32,7 @@ What the simulator had not shown, and what was done about each:
 
 ## The second sitting
 
-The question was whether those changes mend it. This was bb8848e8, optimised, on other and older machines, so the two sittings don't compare exactly. [scale.md](../../docs/operate/scale.md#sixteen-thousand-ranks) has the figures.
+The question was whether those changes mend it. This was bb8848e8, optimised, on other and older machines, so the two sittings don't compare exactly. [scale.md](../../docs/performance.md#sixteen-thousand-ranks) has the figures.
 
 **The collapse is gone, but the goals are missed**: forming met its 3 s in three runs of five, and neither a step nor a crash met theirs. No sum was wrong, and no healthy host was evicted. The plain job's last step took 1.4 to 2.1 s, like any other.
 

@@ -1,7 +1,7 @@
 # Tighter floors, and what they don't excuse
 
 The worst simulated steps of `--random` scenarios took 3 to 27 floors. We guessed that most had a loose floor: a host that slows in
-mid-step, a slow pair of hosts, or a late host with a slow way in. **That guess was mostly wrong.** [docs/lab.md](../../docs/internals/lab.md#two-further-floors)
+mid-step, a slow pair of hosts, or a late host with a slow way in. **That guess was mostly wrong.** [docs/lab.md](../../testing/lab/README.md#two-further-floors)
 has the two bounds that came of it, with their proofs. An independent check found no hole in those, and two corners in the code, both fixed.
 
 ## Each suspect

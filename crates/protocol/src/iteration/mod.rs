@@ -1,4 +1,4 @@
-//! Iterations as transactions: enter, heal, vote, commit or abort. `docs/internals/safety.md` has the argument.
+//! Iterations as transactions: enter, heal, vote, commit or abort. `crates/protocol/SAFETY.md` has the argument.
 //!
 //! | machine | runs in | decides |
 //! |---|---|---|

@@ -1,4 +1,4 @@
-//! The congestion controller: how many bytes a lane may have in flight. docs/internals/congestion.md has the model.
+//! The congestion controller: how many bytes a lane may have in flight. crates/protocol/CONGESTION.md has the model.
 //!
 //! ```text
 //! window = RTT_HEADROOM x rate x base RTT  +  share x budget x speed

@@ -1,4 +1,4 @@
-//! Every interleaving of the rules for offers, formations and spares, which `docs/internals/safety.md` states.
+//! Every interleaving of the rules for offers, formations and spares, which `crates/protocol/SAFETY.md` states.
 //!
 //! This is a model of the rules, and the simulator checks the code. There is no network and no clock. Any set of live
 //! hosts may act together at any moment, which covers every split, pause, firewall and wrong suspicion. A view change

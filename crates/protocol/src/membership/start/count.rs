@@ -1,4 +1,4 @@
-//! The one count that decides whether a run may form. `docs/internals/safety.md` has the argument.
+//! The one count that decides whether a run may form. `crates/protocol/SAFETY.md` has the argument.
 
 use crate::Settings;
 use crate::view::Layout;

@@ -1,4 +1,4 @@
-//! Two bounds for steps whose physical floor can't be reached. docs/internals/lab.md proves them.
+//! Two bounds for steps whose physical floor can't be reached. testing/lab/README.md proves them.
 //!
 //! The *tight* floor holds for every step of any library that adds in Driftsum's order. The *blind*
 //! floor holds for a library that can't foresee a fault, on at least one of the hosts that the fault

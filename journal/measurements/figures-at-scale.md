@@ -1,39 +1,20 @@
-# Scale
+# Figures at scale
 
-Figures come from three places, and each says which: real processes in the [lab](../internals/lab.md), on one machine of 32 cores
-and 125 GB that other work was using too; separate VMs; and the [simulator](../internals/simulator.md). The tables behind the pictures
-are in [data](../data), and `python benchmarks/draw_scale.py` draws them. The [journal](../../journal/measurements/scale.md) has the bottlenecks.
+Figures come from three places, and each says which: real processes in the [lab](../../docs/internals/lab.md), on one machine of 32 cores
+and 125 GB that other work was using too; separate VMs; and the [simulator](../../docs/internals/simulator.md). The tables behind the pictures
+are in [data](../../docs/data), and `python benchmarks/draw_scale.py` draws them. The [journal](scale.md) has the bottlenecks.
 
 Figures that name no commit are from 7aff0b9 or earlier. Commits named here that the history lacks were drafts of 7aff0b9.
-Start-up has since become [a few tenths of a second slower](../../journal/design/noise-and-encryption.md).
+Start-up has since become [a few tenths of a second slower](../design/noise-and-encryption.md).
 
 ## A thousand ranks
 
 125 hosts of 8 ranks and 4 NICs, 32 MiB a step, on a quiet Zen 3 machine, at 0b0a16e. Over all its steps, `driftsum lab scenarios/thousand.toml` takes 1.10 floors in the worst of three runs, and its
-worst step 1.22. The first step is not timed. It takes [1.1 times as long](../../journal/design/first-calls.md) as a later one, or twice as long on a VM that has yet to get its memory from its host. [The journal](../../journal/measurements/the-second-round-measured.md) has the runs.
-
-## Sixteen thousand ranks
-
-16,384 real ranks on 2,048 hosts, at bb8848e8, with the default settings but for `max_missing`. They ran on 32 VMs of 8 cores with a tunnelled network, so **64 hosts shared each machine, and these waits don't describe a real cluster**.
-Every rank checked every element. No sum was wrong, and no healthy host was evicted.
-
-| | one group, 256 KiB, three runs | sharded and transactional, 32 KiB a rank, one run |
-|---|---|---|
-| from the last process's start until all have joined | 2.3 to 4.4 s | 2.4 s |
-| the first step | 2.4 to 2.8 s | 3.9 s |
-| a later healthy step | 0.9 to 2.0 s; two of 24 took 5.0 and 6.8 | 0.03 to 0.31 s, without its commit |
-| from a host's crash to the step's end | 4.1 to 4.5 s | |
-| from a host's freezing to the step's end | 14.1 to 15.0 s, with a `silence` of 10 s | 6.2 s, with one of 2 s |
-
-```sh
-python3 -m testing.fleet run job.json --machines A,B,C --index 0 --hosts 64 --steps 12 --faults 3:rank:100:0 6:host:700:0 9:freeze:1500:0
-```
-
-[The tool](../../testing/fleet/README.md) runs on each machine. [The journal](../../journal/measurements/sixteen-thousand-ranks.md) has what is still slow.
+worst step 1.22. The first step is not timed. It takes [1.1 times as long](../design/first-calls.md) as a later one, or twice as long on a VM that has yet to get its memory from its host. [The journal](the-second-round-measured.md) has the runs.
 
 ## Start-up
 
-![Seconds to the first view and the first step](../pictures/start-up.svg)
+![Seconds to the first view and the first step](../../docs/pictures/start-up.svg)
 
 From the last process's start to the last return of a first step of 4 KiB, with native ranks and the host list, as recorded in commit 35db0f2:
 
@@ -55,7 +36,7 @@ host in turn, and restarts them.
 
 ## Control messages
 
-![Control messages of the busiest host](../pictures/messages.svg)
+![Control messages of the busiest host](../../docs/pictures/messages.svg)
 
 Simulated; sent and received by the busiest host, without acks. Start-up and view changes are from membership alone, with
 8 ranks a host, every host started at the same moment, delays of 0.1 to 1.1 ms, and processors that take no time.
@@ -75,14 +56,14 @@ driftsum sim scenarios/small.toml --hosts 1000 --steps 5
 With a `patience` of 2 s, a paused host is out after 2.12 to 2.15 s at each of these sizes.
 
 All grow with the square root or slower, except what a seed bears: each of three handles about 1.5 messages for every
-host of the job at start-up. All control traffic has [a budget](../internals/safety.md#what-it-costs).
+host of the job at start-up. All control traffic has [a budget](../../crates/protocol/SAFETY.md#what-it-costs).
 
 The few hosts of a short last row would be everyone's contacts, so they join the row before. At 4,097 hosts, the busiest
 handles 106 messages in start-up and 677 in a view change.
 
 ## An agent's footprint
 
-![Sockets of an agent](../pictures/sockets.svg)
+![Sockets of an agent](../../docs/pictures/sockets.svg)
 
 Idle after start-up, on real processes. The largest of any agent:
 
@@ -125,7 +106,7 @@ its copy in shared memory, 31 for two results, 4 for the agent's heap, and under
 - In `thousand-crash` the hosts died while late ranks were still to call, so the wait, which counts from the last call,
   hides the cost. The time between steps bounds it.
 - **Coming back costs more than dying.** The six hosts and their 48 ranks returned over 8 s, in 13 view changes, and each
-  starts the step in flight again. [Fewer changes were no quicker](../../journal/checking/rare-seeds.md#batching-admissions-tried-and-dropped).
+  starts the step in flight again. [Fewer changes were no quicker](../checking/rare-seeds.md#batching-admissions-tried-and-dropped).
 - At 1,000 hosts the machine's processors are the limit, and not its links: steps without a fault take 1.55 floors.
 
 ## Separate machines
@@ -143,11 +124,11 @@ tunnelled, so differences of a few hundredths mean little.
 | the same with 0.3% late, where the floor is as low as 0.11 s | 1.34 to 2.08 |
 
 A later sitting, on VMs that were less disturbed, took 1.07 healthy, 1.27 with late ranks, and 1.13 and 1.31 to 1.36 sharded, in one or two runs each. With up to 8 ms of jitter added on every VM,
-the sharded job with 5% late took 1.25. [Those runs](../../journal/design/late-ranks.md) had a trial form of today's rule for jitter.
+the sharded job with 5% late took 1.25. [Those runs](../design/late-ranks.md) had a trial form of today's rule for jitter.
 
 Gloo had one rank a host. At earlier commits it was level with us on 32 VMs and slower on 64 and 128. On 64, one host at a tenth then took 1.08 floors, and 20 ms more round trip with 1% loss took 1.41.
 
-[The journal](../../journal/measurements/separate-machines.md) has the commands, every run, a job under a power loss, a partition and a pause, and what these VMs distort.
+[The journal](separate-machines.md) has the commands, every run, a job under a power loss, a partition and a pause, and what these VMs distort.
 
 ## What Larkspur should expect, by simulation
 
@@ -170,8 +151,8 @@ and leave the agent as it is, so at 100 Gbit/s the ring takes 56 and 392 ms even
 
 - Stragglers are 5% of NICs at a tenth and 5% of ranks late, drawn anew for each step. The wait counts from the last rank's call, so work done before then is not in it: a healthy sharded step takes about 460 ms.
 - The ring is arithmetic: 2 S (H - 1) / H for each group over eight NICs, at the pace of the slowest, with no processor time.
-- The processor costs are [fitted to one VM](../../journal/measurements/processor-time.md) and to an earlier data path, where they predicted eight of twelve other runs within 15%. No lab run gave a host more than 8 cores, so 32 is an extrapolation.
+- The processor costs are [fitted to one VM](processor-time.md) and to an earlier data path, where they predicted eight of twelve other runs within 15%. No lab run gave a host more than 8 cores, so 32 is an extrapolation.
 - Each figure is one run, of the change that became 5be7556.
 
 Without `--cores`, agents take no time. Those steps with stragglers then take 1.34 and 1.36 floors in one group, and 1.24 and 1.51 sharded (at 9979a53). **These figures measure the scheduler, and describe no real job.**
-An agent sizes frames by [what they cost it](../../journal/design/frame-size.md#measuring-what-a-frame-costs), so one that takes no time sends 380,000 a second, where the fitted agent manages 25,000.
+An agent sizes frames by [what they cost it](../design/frame-size.md#measuring-what-a-frame-costs), so one that takes no time sends 380,000 a second, where the fitted agent manages 25,000.
