@@ -22,7 +22,7 @@ impl check::Ranks for Ranks {
 /// Succeeds if every byte was right.
 pub fn main() -> anyhow::Result<ExitCode> {
     let agent = [std::env::current_exe()?.into_os_string(), "agent".into()];
-    let ranks = Ranks(Options::new().agent_command(agent).init()?);
+    let ranks = Ranks(Options::new().agent_command(agent).checkpoints("").init()?);
     check::run(&ranks).inspect_err(|_| ranks.0.abort())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -53,10 +53,10 @@ pub(crate) struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    pub fn send(&self, parts: Option<&[Part]>) -> Result<()> {
-        let slices = Vec::from_iter(parts.unwrap_or_default().iter().map(|it| (**it).as_ref()));
+    pub fn send(&self, parts: Option<&[&[u8]]>) -> Result<()> {
+        let slices = parts.unwrap_or_default();
         let lengths = Vec::from_iter(slices.iter().flat_map(|it| (it.len() as u64).to_le_bytes()));
-        let slices = [&[&lengths[..]], &slices[..]].concat();
+        let slices = [&[&lengths[..]], slices].concat();
         let total = slices.iter().map(|slice| slice.len()).sum::<usize>();
         self.share_words([parts.map_or(NO_STATE, |parts| parts.len() as u64), total as u64])?;
         if parts.is_none() {
@@ -154,7 +154,7 @@ impl Transfer<'_> {
 }
 
 /// Asks for huge pages under a part that is about to be written. Faults of small ones would take longer than the copy.
-fn prefer_huge_pages(part: &mut Vec<u8>) {
+pub(crate) fn prefer_huge_pages(part: &mut Vec<u8>) {
     if part.capacity() >= 2 * HUGE_PAGE_BYTES {
         let skipped = part.as_ptr().align_offset(HUGE_PAGE_BYTES);
         let bytes = (part.capacity() - skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::communicator::GroupMember;
 use crate::heal::{Sharing, Transfer};
 use crate::session::Session;
-use crate::{BoxError, Communicator, Error, Part, Result};
+use crate::{BoxError, Communicator, Error, ErrorKind, Part, Result};
 
 impl Communicator {
     /// How many ranks hold one copy of the model, if the job is transactional.
@@ -179,7 +179,8 @@ impl Iteration {
 
     /// Whether this rank held the job's state on entering.
     pub fn had_state(&self) -> bool {
-        self.entry.heal.as_ref().is_none_or(|heal| heal.donor == self.session().options.rank)
+        let is_donor = |heal: &Heal| heal.donor == self.session().options.rank;
+        !self.entry.reads_file && self.entry.heal.as_ref().is_none_or(is_donor)
     }
 
     /// Asks the same as [`Iteration::is_aborted`], but first reads what the agent has said. Nothing else does that
@@ -206,10 +207,12 @@ impl Iteration {
     pub fn heal(&self) -> Result<()> {
         let (session, block_id) = (self.session(), self.block_id);
         let must_heal = || session.with_client(|client| client.must_heal(block_id));
-        let Some(heal) = self.entry.heal.as_ref().filter(|_| must_heal()) else {
-            return Ok(());
+        let moved = match &self.entry.heal {
+            heal if self.entry.reads_file && must_heal() => self.resume(heal.as_ref()),
+            Some(heal) if must_heal() => self.transfer(heal),
+            _ => return Ok(()),
         };
-        let Err(error) = self.transfer(heal) else {
+        let Err(error) = moved else {
             session.with_client(|client| client.healed(block_id));
             return Ok(());
         };
@@ -264,18 +267,47 @@ impl Iteration {
         self.comm.session()
     }
 
-    fn transfer(&self, heal: &Heal) -> Result<()> {
+    fn end_of(&self, heal: &Heal) -> Transfer<'_> {
         let (session, Heal { group, donor }) = (self.session(), heal);
         let index = |rank| group.index_of(rank).expect("a transfer's group has its ranks");
         let (ranks, attempt) = (group.ranks.clone(), Some(self.entry.attempt));
         let me = index(session.options.rank);
         let member = GroupMember { group: group.id(), ranks, index: me, attempt, _token: None };
-        let transfer =
-            Transfer { session, member, root: index(*donor) as u32, deadline: &self.enter_by };
+        Transfer { session, member, root: index(*donor) as u32, deadline: &self.enter_by }
+    }
+
+    /// Reads this rank's shard from its checkpoint, sends it to the other ranks that have that shard, and loads it.
+    fn resume(&self, heal: Option<&Heal>) -> Result<()> {
+        let (session, began) = (self.session(), Instant::now());
+        let parts = session.read_checkpoint(self.entry.from).map_err(|unread| {
+            if unread.is_set_aside {
+                session.say(&format!(
+                    "has the job look for another checkpoint, since {}",
+                    unread.text
+                ));
+            }
+            session.with_client(|client| client.lacks_file(self.block_id));
+            let kind = if unread.is_set_aside { ErrorKind::Aborted } else { ErrorKind::Config };
+            Error::new(kind, unread.text)
+        })?;
+        *self.enter_by.lock() += began.elapsed();
+        if let Some(heal) = heal {
+            self.end_of(heal).send(Some(&Vec::from_iter(parts.iter().map(Vec::as_slice))))?;
+        }
+        let mut sharing = session.sharing.lock();
+        let sharing = sharing.as_mut().expect("a job with checkpoints enters only with a state");
+        self.change_state(|| (sharing.load)(parts))
+    }
+
+    fn transfer(&self, heal: &Heal) -> Result<()> {
+        let (session, donor, transfer) = (self.session(), &heal.donor, self.end_of(heal));
         let mut sharing = session.sharing.lock();
         if self.had_state() {
             let parts = sharing.as_mut().map(|it| (it.save)()).transpose();
-            return transfer.send(parts.map_err(Error::interrupted)?.as_deref());
+            let parts = parts.map_err(Error::interrupted)?;
+            let slices =
+                parts.as_ref().map(|it| Vec::from_iter(it.iter().map(|it| (**it).as_ref())));
+            return transfer.send(slices.as_deref());
         }
         match (transfer.receive()?, &mut *sharing) {
             (Some(parts), Some(sharing)) => self.change_state(|| (sharing.load)(parts)),

@@ -24,6 +24,7 @@ mod agent_channel;
 mod borrowed;
 mod buffers;
 mod call;
+mod checkpoints;
 mod collectives;
 mod communicator;
 mod copier;

@@ -54,6 +54,10 @@ pub(crate) fn warn_of_empty_token() {
     warn("DRIFTSUM_TOKEN is empty, so the job has no secret. Any user of this machine can join it");
 }
 
+pub(crate) fn warn_of_no_folder() {
+    warn("DRIFTSUM_CHECKPOINT_EVERY is set, but without DRIFTSUM_CHECKPOINTS nothing is saved");
+}
+
 /// Warns of a tolerance that no fault could ever use. The job can run, so it is not refused: the same script may be
 /// tried on a few ranks first.
 pub(crate) fn warn_of_useless(settings: &Settings) {

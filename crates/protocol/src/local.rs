@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::status::Trouble;
 use crate::{
-    Fault, Group, GroupId, Incarnation, Rank, Ranks, Signature, Splits, StateName, Step, iteration,
+    Fault, Group, GroupId, Incarnation, Listing, Rank, Ranks, Signature, Splits, StateName, Step,
+    iteration,
 };
 
 /// The most calls that a rank may have unanswered in one group. A client holds back any more.
@@ -57,13 +58,17 @@ pub enum Request<I> {
     TiedToReplica,
     /// Undoes `Join`. The rank has no unanswered call to this group, and may join it again.
     Leave(GroupId),
+    /// Answers [`Notice::Save`]: the rank's shard of this state is on the disk. Nothing if it had none, or the write failed.
+    Saved(Option<StateName>),
+    /// Answers [`Notice::List`], unless the folder can't be read.
+    Listed(Listing),
 }
 
 /// From an agent to one of its ranks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Notice<B> {
-    /// The job runs. A `founder` was in the first view of a run that began from nothing, and so holds `state`: see
+    /// The job runs. A `founder` was in the first view of a run whose ranks were all new, and that began from `state`: see
     /// [`crate::Holding::found`]. Any other rank holds what it did before.
     ///
     /// In a plain job the rank is a member, and `step` is the world's next. In a transactional job `step` iterations
@@ -86,6 +91,10 @@ pub enum Notice<B> {
     Rejoined { step: Step },
     /// For the rank's [`iteration::Participant`].
     Iteration(iteration::Notice),
+    /// Write the state with which the rank next enters an iteration, or is waiting to, as its shard of a checkpoint.
+    Save,
+    /// Say which checkpoints the folder holds.
+    List,
 }
 
 impl<B> Notice<B> {
@@ -111,6 +120,8 @@ impl<B> Notice<B> {
             Notice::Rejoined { step } => Notice::Rejoined { step },
             Notice::NewRun { run, step } => Notice::NewRun { run, step },
             Notice::Refused(fault) => Notice::Refused(fault),
+            Notice::Save => Notice::Save,
+            Notice::List => Notice::List,
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
             Notice::Iteration(notice) => Notice::Iteration(notice),
         })

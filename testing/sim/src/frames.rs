@@ -96,6 +96,7 @@ impl Job {
             silence: None,
             max_slowdown: None,
             replica_size: None,
+            checkpoints: None,
         };
         let mut nodes = Loopback::new(hosts as usize, shape.rails, &settings, patience);
         for rank in 0..world_size {

@@ -75,6 +75,7 @@ fn start_agent(
             silence: None,
             max_slowdown: None,
             replica_size: None,
+            checkpoints: None,
         },
         timeout: PATIENCE,
         lifetime: None,

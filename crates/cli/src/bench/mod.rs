@@ -49,7 +49,7 @@ pub fn main(args: Args) -> anyhow::Result<ExitCode> {
         return bare::run(hostfile, &args.bare, &args.steps).map(|()| ExitCode::SUCCESS);
     }
     let agent = [std::env::current_exe()?.into_os_string(), "agent".into()];
-    let mut options = Options::new().agent_command(agent);
+    let mut options = Options::new().agent_command(agent).checkpoints("");
     // Small whole numbers shrink far more than gradients do, which would flatter the network.
     if std::env::var_os("DRIFTSUM_COMPRESS").is_none_or(|it| it.is_empty()) {
         options = options.compress("off");

@@ -58,6 +58,7 @@ impl Job {
                 silence: None,
                 max_slowdown: None,
                 replica_size: None,
+                checkpoints: None,
             },
             timeout: LONG,
             lifetime: None,

@@ -107,7 +107,9 @@ impl Session {
             Notice::Refused(fault) => return Err(io::Error::other(Failure::from(fault.clone()))),
             _ => {}
         }
-        state.client.handle_notice(self.now(), notice).map_err(io::Error::other)
+        state.client.handle_notice(self.now(), notice).map_err(io::Error::other)?;
+        self.list_if_asked(&mut state.client);
+        Ok(())
     }
 }
 

@@ -104,7 +104,7 @@ fn main_thread_has_ended() -> bool {
 
 /// A thread that starts meanwhile never takes a signal, so one that the program blocks in order to wait for it stays
 /// pending.
-fn with_signals_blocked<T>(f: impl FnOnce() -> T) -> T {
+pub(super) fn with_signals_blocked<T>(f: impl FnOnce() -> T) -> T {
     let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
     // SAFETY: both sets are filled before they are read.
     unsafe {

@@ -201,6 +201,7 @@ impl<D: Driver> Client<D> {
     /// Fails every unanswered call, and leaves their inputs to the agent.
     fn end_incarnation(&mut self, next: Phase, failure: &Failure) {
         self.standing.end_incarnation(next);
+        self.saves.end_incarnation();
         for id in self.groups.end_incarnation() {
             self.calls.abandon(id, failure.clone());
         }

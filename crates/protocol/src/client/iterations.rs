@@ -170,6 +170,9 @@ impl<D: Driver> Client<D> {
     /// It gives an attempt that can still commit, and opens its block. `None` if the limit has passed.
     pub fn poll_entering(&mut self, now: Time, entering: &mut Entering) -> Poll<Option<Entered>> {
         let Entering { wait, give_up } = entering;
+        if let Some(state) = self.poll_save(now) {
+            return Ok(Progress::Needs(Need::Save(state)));
+        }
         let is_final =
             self.participant.failure().is_some() && !matches!(self.standing.phase(), Phase::Joined);
         if !is_final && let Progress::Needs(need) = self.poll_running(now, wait)? {
@@ -209,6 +212,7 @@ impl<D: Driver> Client<D> {
             self.forget_sequence(last);
         }
         self.blocks.latest.0 += 1;
+        self.saves.waiting_since = None;
         let (attempt, opened_in) = (entry.attempt, entry.to.epoch);
         self.blocks.open = Some(OpenBlock { attempt, opened_in, calls: BTreeMap::new() });
         let run = self.run().expect("a rank that runs has heard of its run");
@@ -261,6 +265,13 @@ impl<D: Driver> Client<D> {
         }
     }
 
+    /// See [`crate::iteration::Participant::lacks_file`].
+    pub fn lacks_file(&mut self, block: BlockId) {
+        if self.blocks.is_open(block) {
+            self.participant.lacks_file();
+        }
+    }
+
     /// Leaves an attempt in which no body has run, and asks to enter again. It aborts nothing.
     pub fn step_back(&mut self, block: BlockId) {
         if self.blocks.is_open(block) {
@@ -273,6 +284,7 @@ impl<D: Driver> Client<D> {
     pub fn updated(&mut self, block: BlockId) {
         if self.blocks.is_open(block) {
             self.participant.updated();
+            self.saves.updated_to = self.participant.holding().state;
             self.blocks.open = None;
         }
     }
@@ -289,12 +301,12 @@ impl<D: Driver> Client<D> {
 
     /// The attempt that a call belongs to if the program makes it now.
     pub(super) fn attempt_for_call(&self) -> Result<Option<Attempt>, Failure> {
-        match (self.blocks.attempt(), self.participant.stage()) {
-            (Some(_), Stage::Healing | Stage::Updating) => Err(Failure::misuse(
+        match (self.blocks.attempt(), self.participant.stage(), self.saves.is_copying) {
+            (Some(_), Stage::Healing | Stage::Updating, _) | (.., true) => Err(Failure::misuse(
                 "save, load and update can't make calls, since other ranks may not be running them. \
                  Make the call in the iteration's body",
             )),
-            (attempt, _) => Ok(attempt),
+            (attempt, ..) => Ok(attempt),
         }
     }
 }

@@ -11,6 +11,7 @@
 //! | `standing` | whether the rank is in the job, and has an agent |
 //! | `groups` | each group's unanswered calls, and the number of its next |
 //! | `calls` | whether each call may write to the program's buffers, and what the program has been told |
+//! | `saves` | which copies of the state are due, or are being written |
 //! | `inquiries` | what the agent was asked when a wait was about to run out |
 //!
 //! `collectives`, `iterations` and `incarnations` hold the waits, and no state.
@@ -22,6 +23,7 @@ mod groups;
 mod incarnations;
 mod inquiries;
 mod iterations;
+mod saves;
 mod standing;
 #[cfg(test)]
 mod tests;
@@ -38,10 +40,11 @@ pub use self::groups::{GroupToken, Reuse};
 use self::inquiries::{Inquiries, Verdict};
 use self::iterations::Blocks;
 pub use self::iterations::{BlockId, Entered, Entering, Exit};
+use self::saves::Saves;
 use self::standing::{Phase, Standing};
 use crate::iteration::Participant;
 use crate::local::{Completed, Notice, Request, WAITING_EVERY};
-use crate::{Fault, GroupId, Holding, Incarnation, Settings, Step, Time};
+use crate::{Fault, GroupId, Holding, Incarnation, Settings, StateName, Step, Time};
 
 /// How often a wait asks the agent whether it can still end.
 pub const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -84,6 +87,9 @@ pub enum Need {
     Confirmation,
     /// Tell the user this, in the log.
     Warning(String),
+    /// Copy the program's state, which is this one, even if there are chores. Write it in the background, and then call
+    /// [`Client::handle_saved`].
+    Save(StateName),
 }
 
 /// One thread's wait for its agent.
@@ -117,6 +123,7 @@ pub struct Client<D: Driver> {
     inquiries: Inquiries,
     participant: Participant,
     blocks: Blocks,
+    saves: Saves,
     /// When the agent may next be told that the program is waiting.
     next_waiting: Time,
     /// When watched calls may next be asked about, and each group's oldest as of the last time.
@@ -143,6 +150,7 @@ impl<D: Driver> Client<D> {
             inquiries: Inquiries::default(),
             participant: Participant::new(holding),
             blocks: Blocks::default(),
+            saves: Saves::default(),
             next_waiting: Time::ZERO,
             watched: Default::default(),
             requests: VecDeque::new(),
@@ -177,7 +185,9 @@ impl<D: Driver> Client<D> {
             Notice::Rejoined { .. } => {}
             Notice::NewRun { run, .. } => self.standing.handle_run(run),
             // Until the new incarnation has begun, these are about the old one.
-            Notice::Iteration(_) if self.standing.is_rejoining() => {}
+            Notice::Iteration(_) | Notice::Save if self.standing.is_rejoining() => {}
+            Notice::Save => self.saves.asked += 1,
+            Notice::List => self.saves.must_list = true,
             Notice::Iteration(notice) => self.participant.handle_notice(notice),
             Notice::Refused(fault) => self.handle_agent_lost(fault.into()),
         }

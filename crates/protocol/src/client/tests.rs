@@ -42,6 +42,7 @@ impl Rank {
             silence: None,
             max_slowdown: None,
             replica_size,
+            checkpoints: None,
         };
         let client = Client::new(settings, TIMEOUT, Holding::default(), 77, 0);
         let (now, is_agent_frozen, requests, chores, callbacks) = Default::default();

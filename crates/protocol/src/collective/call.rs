@@ -1,6 +1,6 @@
 //! A local rank's call to a collective, and how steps find the calls that are bound to them.
 
-use crate::{GroupId, Rank, Signature, Splits, Step, Time};
+use crate::{GroupId, Rank, SaveMark, Signature, Splits, Step, Time};
 
 /// The unanswered calls of this host's ranks. Steps only read them.
 pub(crate) trait Calls<I> {
@@ -12,6 +12,8 @@ pub(crate) trait Calls<I> {
     fn depth(&self, group: GroupId) -> usize;
     /// Whether any rank has joined a group, or has unanswered calls to it.
     fn is_in_use(&self, group: GroupId) -> bool;
+    /// What goes with the ranks' votes for an iteration.
+    fn save_mark(&self, now: Time) -> SaveMark;
 }
 
 /// One unanswered call.

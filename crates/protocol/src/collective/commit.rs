@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::Step;
 use crate::grid::Grid;
 pub use crate::wire::Ack;
+use crate::{SaveMark, Step};
 
 /// One host's knowledge of how far a group is prepared, in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,6 +23,8 @@ pub struct Commit {
     wedged: bool,
     /// The least count that has been marked as the last.
     limit: Option<Step>,
+    /// The last count that has a mark, with its greatest. Iterations commit one at a time, so no earlier one matters.
+    save: (Step, SaveMark),
 }
 
 impl Commit {
@@ -33,7 +35,8 @@ impl Commit {
         let occupied = (0..).zip(grid.rows()).filter(|(_, row)| !row.is_empty());
         let rows = occupied.map(|(row, _)| (row, cut)).collect();
         let listeners = grid.callers(me).collect();
-        Commit { grid, me, row_peers, rows, listeners, wedged: false, limit: None }
+        let save = (0, SaveMark::None);
+        Commit { grid, me, row_peers, rows, listeners, wedged: false, limit: None, save }
     }
 
     /// This host holds the results of the first `steps` steps. Returns the acknowledgements to send, and to whom.
@@ -60,6 +63,16 @@ impl Commit {
         self.limit.is_some_and(|limit| limit <= self.committed())
     }
 
+    /// Marks the next step. As with [`Commit::finish`], every host that releases it will know.
+    pub fn mark(&mut self, mark: SaveMark) {
+        self.hear(self.prepared() + 1, mark);
+    }
+
+    /// The greatest mark that has been heard for the last of so many steps.
+    pub fn mark_of(&self, steps: Step) -> SaveMark {
+        if self.save.0 == steps { self.save.1 } else { SaveMark::None }
+    }
+
     /// Takes in another host's acknowledgement. Returns the acknowledgements to send, and to whom.
     pub fn receive(&mut self, ack: Ack) -> Vec<(u32, Ack)> {
         if ack.from == self.me { Vec::new() } else { self.record(ack) }
@@ -82,13 +95,20 @@ impl Commit {
     }
 
     fn ack(&self, steps: Step) -> Ack {
-        Ack { from: self.me, steps, last: self.limit == Some(steps) }
+        Ack { from: self.me, steps, last: self.limit == Some(steps), save: self.mark_of(steps) }
+    }
+
+    fn hear(&mut self, steps: Step, mark: SaveMark) {
+        if mark != SaveMark::None {
+            self.save = self.save.max((steps, mark));
+        }
     }
 
     fn record(&mut self, ack: Ack) -> Vec<(u32, Ack)> {
         if ack.last {
             self.limit = Some(self.limit.map_or(ack.steps, |limit| limit.min(ack.steps)));
         }
+        self.hear(ack.steps, ack.save);
         let row = self.grid.row_of(ack.from);
         if row != self.grid.row_of(self.me) {
             self.rows.entry(row).and_modify(|steps| *steps = ack.steps.max(*steps));

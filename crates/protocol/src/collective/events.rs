@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{CommitLog, GroupView, Record};
-use crate::{Bits, GroupId, Step};
+use crate::{Bits, GroupId, SaveMark, Step};
 
 /// What the rest of the node must hear of, in order.
 pub(crate) enum Event<B> {
@@ -16,6 +16,8 @@ pub(crate) enum Event<B> {
     Halted,
     Block(Block<B>),
     Committed(Committed<B>),
+    /// The commit that brings the job to this count has this mark. It comes just before `IterationCommitted`.
+    Marked(Step, SaveMark),
     /// Follows the `Committed` of an iteration's votes. `ends_view`: a view change was waiting for this commit.
     IterationCommitted {
         number: Step,

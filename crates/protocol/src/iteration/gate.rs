@@ -12,6 +12,8 @@ pub enum Duty {
     Vote(Step),
     /// Ask for a view change, for this cause.
     Abort(String),
+    /// The same, since a checkpoint's file can't be read.
+    LacksFile,
     /// Take no further part in the attempt, and ask for a view change.
     Redo,
 }
@@ -107,6 +109,10 @@ impl Gate {
             (Request::Redo, Position::Inside(_, to)) => {
                 self.barred = Some(to.epoch);
                 Some(Duty::Redo)
+            }
+            (Request::LacksFile, Position::Inside(_, to)) => {
+                self.barred = Some(to.epoch);
+                Some(Duty::LacksFile)
             }
             (Request::ReadMembers, Position::Inside(..)) => {
                 self.ties.has_read_members = true;
@@ -214,9 +220,11 @@ impl Gate {
         let attempt = view.attempt(number);
         // The view says who lacks the state only until its first commit, after which every present rank has it.
         let heal = replicas.heal(attempt, rank).filter(|_| number == view.commits());
+        let reads_file = number == view.commits() && replicas.reader(attempt, rank) == Some(rank);
         let (from, to) = (view.state_after(number), view.state_after(number + 1));
         self.position = Position::Inside(from, to);
         self.holding.enter(from, to);
-        Some(Notice::Entered(Entry { attempt, from, to, missing: replicas.missing(), heal }))
+        let missing = replicas.missing();
+        Some(Notice::Entered(Entry { attempt, from, to, missing, heal, reads_file }))
     }
 }

@@ -32,6 +32,8 @@ pub struct Entry {
     pub missing: Ranks,
     /// The state that this rank has to send or receive before the body runs.
     pub heal: Option<Heal>,
+    /// The rank has to read the state from its checkpoint first.
+    pub reads_file: bool,
 }
 
 /// From a [`Participant`] to its [`Gate`].
@@ -54,6 +56,8 @@ pub enum Request {
     Heard,
     /// As `Abort`, but only because the attempt was carried over, so it doesn't count towards [`MAX_ATTEMPTS`].
     Redo,
+    /// As `Abort`, since the rank could not read its file. The run then counts on no file any more.
+    LacksFile,
 }
 
 /// From a [`Gate`] to its [`Participant`].

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::local::Local;
 use super::message::Body;
 use super::run::{Condition, Run};
 use super::start::{
@@ -10,7 +11,7 @@ use super::start::{
 };
 use super::{Action, Membership, watch};
 use crate::view::View;
-use crate::{Assignment, Fault, Head, PeerAddress, Seating, Settings, Time};
+use crate::{Assignment, Fault, Head, Listing, PeerAddress, Seating, Settings, Time};
 
 /// How long a failed start is reported for, from when any agent first found it. Ranks that are restarted out of step would
 /// otherwise keep some agent alive for ever, and that would pass the failure on to each new one.
@@ -54,6 +55,7 @@ impl Membership {
                 Some(Box::new(Start::new(now, self.entry.clone(), self.local.settings.world_size)));
             self.seeds.begin_again();
             (self.invite_at, self.invitations) = (now, 0);
+            (self.files, self.list_at) = (None, now);
         }
         self.invite(now);
     }
@@ -88,7 +90,24 @@ impl Membership {
         awaits_it || self.local.linger.job_is_open(now)
     }
 
+    /// Answers [`Action::List`].
+    pub fn handle_listing(&mut self, listing: Listing) {
+        self.files = Some(listing.shortened(self.local.settings.replica_size.unwrap_or(1)));
+    }
+
+    /// Files come and go, so a listing serves one formation, and is renewed while that lasts.
+    fn renew_listing(&mut self, now: Time) {
+        let Local { settings, ranks, .. } = &self.local;
+        if self.start.is_none() || settings.checkpoints.is_none() || ranks.incarnations.is_empty() {
+            (self.files, self.list_at) = (None, now);
+        } else if self.list_at <= now {
+            self.list_at = now + start::list_every(settings);
+            self.out.push(Action::List);
+        }
+    }
+
     pub(super) fn poll_formation(&mut self, now: Time) {
+        self.renew_listing(now);
         self.update_offer(now);
         let Membership { start: Some(start), run, local, seeds, pledges, out, .. } = self else {
             return;
@@ -145,6 +164,7 @@ impl Membership {
             departed_at: run.as_ref().map_or(unheard_of, |run| run.departed_at),
             deaths: local.deaths.clone(),
             long_dead: local.long_dead(),
+            files: self.files.clone(),
         };
         if offer != self.entry.offer {
             let (addr, version) = (local.me.clone(), self.entry.version + 1);
@@ -365,6 +385,7 @@ impl Membership {
                     .state
                     .filter(|_| view.replicas.as_ref().is_some_and(|it| it.ending().is_none()))
                 {
+                    Some(_) if view.origin.has_founders => tracing::debug!("the job resumes"),
                     Some(state) if view.origin.went_back => tracing::warn!(
                         "a new run goes on after {} iterations. Any later ones were lost with their hosts",
                         state.count

@@ -154,8 +154,8 @@ impl Local {
         if ours != *settings {
             self.refuse(now, out, |rank| {
                 Some(Fault::SettingsDiffer(format!(
-                    "rank {rank} was started with {ours}, but the job with {settings}. Give every \
-                     rank the same settings"
+                    "rank {rank} was started with {ours}, but the job with {settings}. {}",
+                    ours.remedy(settings)
                 )))
             });
             out.push(Action::Reset);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::saving::Saving;
 use crate::collective::Call;
 use crate::iteration::Gate;
 use crate::local::{MAX_CALLS_IN_FLIGHT, WAITING_EVERY};
@@ -59,6 +60,7 @@ pub(crate) struct LocalRank<I> {
     pub is_member: bool,
     pub gate: Gate,
     pub back_off: RejoinBackOff,
+    pub saving: Saving,
     /// Since when the rank has been free to make its next call. Time before that doesn't count as lateness.
     pub free_since: Time,
     /// When its program last asked for something, or said that it was waiting.
@@ -87,6 +89,7 @@ impl<I> LocalRank<I> {
             is_member: false,
             gate: Gate::new(holding),
             back_off: RejoinBackOff::default(),
+            saving: Saving::default(),
             free_since: now,
             heard: now,
             is_tied: false,

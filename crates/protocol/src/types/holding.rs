@@ -23,6 +23,14 @@ pub struct StateName {
     pub count: Step,
 }
 
+impl StateName {
+    /// Orders states from the oldest to the newest. A later run's are newer even with a lower count, since the job has
+    /// then gone back, and has given the others up.
+    pub fn age(self) -> impl Ord {
+        (self.generation, self.count, self.epoch, self.run)
+    }
+}
+
 /// The newest state that some run is known to have had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Head {
@@ -64,9 +72,11 @@ impl Holding {
         Holding { known, ..Holding::default() }
     }
 
-    /// The rank is a founder of a run that begins from nothing, so what it has loaded is this state.
+    /// The rank is a founder of a run that begins from this state. If that has had no iteration, it is whatever the rank has
+    /// loaded. Any other is a checkpoint's, which the rank has yet to take.
     pub fn found(&mut self, state: StateName) {
-        (self.state, self.vote, self.epoch) = (Some(state), None, state.epoch);
+        let own = Some(state).filter(|it| it.count == 0);
+        (self.state, self.vote, self.epoch) = (own, None, own.map_or(0, |it| it.epoch));
         self.known = Head { generation: state.generation, state: Some(state) };
     }
 

@@ -184,6 +184,10 @@ pub enum Need {
     Ranks,
     /// No run can begin any more: all ranks of some place have finished without one.
     Nothing,
+    /// Some rank has to say what the folder of checkpoints holds.
+    Listing,
+    /// That folder has had a whole checkpoint, and has none now.
+    Checkpoint,
     /// Most hosts of a plain job have died, and it may not start again.
     Quorum,
 }
@@ -214,6 +218,14 @@ impl fmt::Display for Stall {
             Need::Quorum => write!(
                 f,
                 "most of the job's agents have died, so it can't go on. With --restart-job it would start again"
+            ),
+            Need::Listing => {
+                write!(f, "the job waits for ranks to list the folder of DRIFTSUM_CHECKPOINTS")
+            }
+            Need::Checkpoint => write!(
+                f,
+                "the job can't resume, since every checkpoint in DRIFTSUM_CHECKPOINTS has a damaged \
+                 or missing file. Restore the files, or use an empty folder to start from iteration 0"
             ),
             Need::Ranks => write!(f, "the job waits for ranks to start"),
         }

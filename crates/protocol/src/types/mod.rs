@@ -1,6 +1,7 @@
 //! Plain data and pure functions that every other module uses. It imports nothing from them.
 
 mod bits;
+mod checkpoints;
 mod coding;
 mod fault;
 pub mod grid;
@@ -14,6 +15,7 @@ mod settings;
 mod signature;
 
 pub use self::bits::Bits;
+pub use self::checkpoints::{Checkpoints, Listing, SaveMark, Stored};
 pub use self::coding::{Coder, Coding, PayloadKind};
 pub use self::fault::{Fault, Ranks};
 pub use self::holding::{Generation, Head, Holding, Past, StateName};

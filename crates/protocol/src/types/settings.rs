@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Launch, MAX_RANKS, PeerAddress};
+use crate::{Checkpoints, Fault, Launch, MAX_RANKS, PeerAddress};
 
 /// The default limit for a silent host in a transactional job.
 const USUAL_SILENCE: Duration = Duration::from_secs(2);
@@ -26,6 +26,8 @@ pub struct Settings {
     pub max_slowdown: Option<f64>,
     /// How many ranks hold one copy of the model. Setting it makes the job transactional.
     pub replica_size: Option<u32>,
+    /// Set if the job saves itself.
+    pub checkpoints: Option<Checkpoints>,
 }
 
 // No setting is NaN.
@@ -45,6 +47,16 @@ impl Settings {
     pub fn silence_limit(&self) -> Duration {
         let limit = self.silence.or(self.replica_size.map(|_| USUAL_SILENCE));
         limit.filter(|_| self.max_missing > 0).map_or(self.patience, |it| it.min(self.patience))
+    }
+
+    /// What to tell a user whose ranks have these settings and those.
+    pub fn remedy(&self, other: &Settings) -> &'static str {
+        match self.checkpoints.zip(other.checkpoints) {
+            Some((ours, theirs)) if ours.folder != theirs.folder => {
+                "They see different folders, but all hosts must share that of DRIFTSUM_CHECKPOINTS"
+            }
+            _ => "Give every rank the same settings",
+        }
     }
 
     /// Fails if no job could run with these settings.
@@ -79,11 +91,15 @@ pub struct Config {
 
 impl fmt::Display for Settings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Settings { world_size, max_missing, patience, silence, max_slowdown, replica_size } =
-            self;
+        let Settings {
+            world_size, max_missing, patience, silence, max_slowdown, replica_size, ..
+        } = self;
         write!(f, "world_size={world_size}, max_missing={max_missing}, patience={patience:?}")?;
         silence.map_or(Ok(()), |limit| write!(f, ", silence={limit:?}"))?;
         replica_size.map_or(Ok(()), |size| write!(f, ", replica_size={size}"))?;
+        if let Some(Checkpoints { folder, every }) = self.checkpoints {
+            write!(f, ", checkpoints=(the folder {folder:016x}), checkpoint_every={every:?}")?;
+        }
         max_slowdown.map_or(Ok(()), |factor| write!(f, ", max_slowdown={factor}"))
     }
 }

@@ -113,6 +113,7 @@ impl World {
                 silence: None,
                 max_slowdown: None,
                 replica_size: None,
+                checkpoints: None,
             },
             timeout: ms(60_000),
             seeds,
@@ -373,6 +374,7 @@ impl World {
 
     fn act(&mut self, at: usize, action: Action) {
         match action {
+            Action::List => unreachable!("these jobs have no checkpoints"),
             Action::ProbeSeed(SocketAddr::V4(seed)) => {
                 if let Some(&to) = self.by_machine.get(&(seed.ip().to_bits() as usize))
                     && self.agents[to].state == State::Running

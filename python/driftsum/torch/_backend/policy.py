@@ -103,7 +103,7 @@ class Policy:
             raise self.refusal
         if self.phase is Phase.SET_UP:
             if name == "barrier" or setup.is_under_way():
-                return not self._comm._joined_late
+                return not self._comm._joined_late or self._comm._native.has_resumed()
             self._comm._note_call(name)
         elif self.phase is Phase.BEHIND:
             warnings.warn(

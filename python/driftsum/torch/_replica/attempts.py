@@ -178,6 +178,7 @@ class Attempts:
         digest = hashlib.sha1(repr(position.here).encode(), usedforsecurity=False).digest()
         mark = int.from_bytes(digest[:7], "little")
         own |= {"loop": mark, "abandoned": history.abandoned, "hearsay": history.is_hearsay}
+        own["behind"] = position.job is not None
         # Ranks that are in different kinds of loop must still make the same call.
         values = np.zeros((2, _JOIN_SLOTS), np.int64)
         names = list(reversed(own))
@@ -186,6 +187,9 @@ class Attempts:
         def ask() -> None:
             if position.job and self.current:
                 # The rest of the replay may change what it has loaded, so it needs another heal.
+                # To resign at once would abort the heals of all others that are behind.
+                with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost):
+                    position.world.all_reduce(values, op="max")
                 self.current._attempt.resign()
             position.check_reachable()
             if position.job or position.is_over(self.updates.value):
@@ -193,6 +197,9 @@ class Attempts:
             # A rank that no state was sent to has joined a job that has yet to commit.
             position.has_state = True
             position.world.all_reduce(values, op="max")
+            if values[1, names.index("behind")]:
+                # It ends as that rank resigns. An abort of our own would count against the job.
+                position.world.barrier()
 
         self.together(ask)
         bounds = {it: (-int(values[0, at]), int(values[1, at])) for at, it in enumerate(names)}

@@ -76,6 +76,7 @@ class Position:
         self.models: list[WeakModel] = []
         """Of each `Replica` so far."""
         self.has_state = not comm._joined_late
+        self._is_resuming = comm._native.has_resumed()
         self.heals = 0
         """How often this process has taken another's state."""
         self.healed_at = -1
@@ -124,7 +125,7 @@ class Position:
             self._skipped = self.here if is_skipped else None
 
     def end(self, iteration: int, *, is_abandoned: bool = False) -> None:
-        history = self.history
+        history, self._is_resuming = self.history, False
         history.abandoned += is_abandoned and self.here not in history.ended
         history.wants_stop = False
         # A checkpoint may have brought an earlier end.
@@ -221,6 +222,10 @@ class Position:
     def load_state_dict(self, state: list[Any]) -> None:
         job, self.history = Loop(*state[0]), History(**state[1])
         self.job = None if job == self.here else job
+        # A script that resumes from the job's own checkpoint may have been given another count.
+        is_alike = job[:3] == self.here[:3] and job.kind == TRAIN
+        if self._is_resuming and is_alike and self.passed_at(0) is None:
+            self.job = None
 
 
 def followed_failure() -> Exception:

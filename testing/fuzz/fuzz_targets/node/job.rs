@@ -69,6 +69,7 @@ impl Job {
             silence: None,
             max_slowdown: Some(2.0),
             replica_size,
+            checkpoints: None,
         };
         let rack = |host: usize| in_racks.then(|| Rack::named(&(host / 2).to_string()));
         let racks = Vec::from_iter((0..hosts).map(rack));

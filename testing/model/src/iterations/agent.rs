@@ -70,8 +70,9 @@ impl Job {
                     self.send(rank, Input::Call(Log::Commits, number, number))
                 }
                 Some(Duty::Abort(cause)) => {
-                    self.agents[host].edit().abort = Some(Abort { rank, cause })
+                    self.agents[host].edit().abort = Some(Abort { lacks_file: false, rank, cause })
                 }
+                Some(Duty::LacksFile) => unreachable!("the model has no checkpoints"),
                 Some(Duty::Redo) => self.agents[host].edit().redo = true,
                 None => {}
             }

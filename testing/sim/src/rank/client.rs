@@ -75,6 +75,7 @@ impl<M: Simulated> Process<M> {
             Need::CatchUp => {}
             Need::Agent(_) => self.reconnect(),
             Need::Confirmation => unreachable!("a run is confirmed as soon as it admits the rank"),
+            Need::Save(_) => unreachable!("no simulated job has a folder"),
             Need::Warning(_) => mark("a vote times out".into()),
         }
         true

@@ -38,6 +38,7 @@ fn run(packet_us: [u32; HOSTS as usize]) -> (u64, Vec<(u64, u64)>) {
         silence: None,
         max_slowdown,
         replica_size,
+        checkpoints: None,
     };
     let mut nodes = Loopback::<Symbolic>::new(HOSTS as usize, RAILS, &settings, patience);
     for rank in 0..HOSTS {

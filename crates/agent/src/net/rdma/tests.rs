@@ -168,6 +168,7 @@ fn workers_send_and_receive_exact_sums() {
                 silence: None,
                 max_slowdown: None,
                 replica_size: None,
+                checkpoints: None,
             },
             timeout: PATIENCE,
             lifetime: None,

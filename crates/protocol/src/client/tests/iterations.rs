@@ -9,7 +9,8 @@ impl Rank {
         assert!(is_asleep(&self.client.poll_entering(self.now, &mut entering)));
         let (attempt, from) = (Attempt { epoch, number: 0 }, StateName::default());
         let to = StateName { epoch, count: 1, ..from };
-        let entry = Entry { attempt, from, to, missing: Ranks::default(), heal: None };
+        let entry =
+            Entry { attempt, from, to, missing: Ranks::default(), heal: None, reads_file: false };
         self.hear(Notice::Iteration(iteration::Notice::Entered(entry)));
         self.finish(|client, now| client.poll_entering(now, &mut entering))
             .unwrap()

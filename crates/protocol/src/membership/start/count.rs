@@ -51,6 +51,7 @@ mod tests {
             silence: None,
             max_slowdown: None,
             replica_size,
+            checkpoints: None,
         };
         let Count { to_commit, to_change_a_view } = Count::new(&layout, &settings);
         (to_commit, to_change_a_view)

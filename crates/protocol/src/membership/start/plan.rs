@@ -10,8 +10,8 @@ use super::roster::{Entry, Offer, Roster};
 use crate::membership::deaths::Deaths;
 use crate::view::{Layout, View};
 use crate::{
-    AgentId, Generation, Head, Launch, MAX_HOSTS, Need, PeerAddress, Seat, Seating, Settings,
-    Stall, Time, digest,
+    AgentId, Generation, Head, Launch, Listing, MAX_HOSTS, Need, PeerAddress, Seat, Seating,
+    Settings, Stall, Time, digest,
 };
 
 /// What all agents of a roster are asked to consent to.
@@ -121,6 +121,8 @@ pub fn decide(
         });
     };
     let newest = offers().map(|offer| offer.promised.max(offer.known.generation)).max();
+    let files = roster.files(settings);
+    let newest = newest.max(files.as_ref().map(Listing::generation));
     let generation = newest.unwrap_or(0).max(promised).saturating_add(1);
     let planner = Planner {
         now,
@@ -134,6 +136,7 @@ pub fn decide(
         restarts,
         deaths,
         absent,
+        files,
     };
     let aim = planner.aim().map_err(|need| Stall { need, absent: planner.absent.clone() })?;
     let aim = match aim {

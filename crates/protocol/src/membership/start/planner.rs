@@ -20,7 +20,8 @@ use super::roster::{Entry, Offer, Offered};
 use crate::membership::deaths::Deaths;
 use crate::view::{Ending, Layout, Origin, Replicas, View};
 use crate::{
-    Bits, Generation, Head, Host, Need, Rank, Ranks, Seat, Seating, Settings, StateName, Time,
+    Bits, Generation, Head, Host, Listing, Need, Rank, Ranks, Seat, Seating, Settings, StateName,
+    Time,
 };
 
 /// Hosts notice a stall at different times. A plan that would do without some waits until none has come for this long.
@@ -43,12 +44,14 @@ pub struct Planner<'a> {
     pub restarts: u32,
     pub deaths: Deaths,
     pub absent: Vec<Seat>,
+    /// The job's checkpoints: see [`super::files`].
+    pub files: Option<Listing>,
 }
 
 /// The agent of each place.
 type Places<'a> = Vec<Option<&'a Entry>>;
 
-fn require(condition: bool, need: Need) -> Result<(), Need> {
+pub(super) fn require(condition: bool, need: Need) -> Result<(), Need> {
     condition.then_some(()).ok_or(need)
 }
 
@@ -64,7 +67,7 @@ impl<'a> Planner<'a> {
     }
 
     /// A run from nothing needs every rank.
-    fn begin(&self) -> Result<Aim, Need> {
+    pub(super) fn begin(&self) -> Result<Aim, Need> {
         if let Some(launch) = self.cx.launch {
             // All who have come may have just booted, while an absent host holds a whole replica.
             let is_known = self.head.generation > 0;
@@ -85,7 +88,7 @@ impl<'a> Planner<'a> {
         require(members.len() == self.settings.world_size as usize, Need::Ranks)?;
         let origin = self.origin(None, self.restarts > 0);
         let view = self.view(&places, &members, origin);
-        Ok(Aim::Run(Arc::new(view.with_settings(self.settings))))
+        self.begin_from_files(view.with_settings(self.settings))
     }
 
     /// A plain job has no state to offer, so the only way on is to start all ranks again.
@@ -117,7 +120,7 @@ impl<'a> Planner<'a> {
         Ok(aim)
     }
 
-    fn go_back(&self) -> Result<Aim, Need> {
+    pub(super) fn go_back(&self) -> Result<Aim, Need> {
         let mut places = self.seat_holders(None);
         self.seat_spares(&mut places, true)?;
         require(places.iter().all(Option::is_some), Need::MoreHosts)?;
@@ -136,12 +139,8 @@ impl<'a> Planner<'a> {
         };
         require(self.has_been_calm_for(calm), Need::Time)?;
 
-        // A rank may leave once it has the last commit, a moment before another host has that.
-        let departures = self.current().filter_map(|entry| entry.offer.departed_at);
-        let is_finishing = departures.max().is_some_and(|at| at.saturating_add(1) >= newest.count);
-        let may_go_back = self.cx.launch.is_some_and(|it| it.restarts_job)
-            && !is_finishing
-            && !self.has_trained(newest, shards);
+        let may_go_back =
+            self.cx.launch.is_some_and(|it| it.restarts_job) && !self.is_ending(shards);
         if self.current().any(|entry| entry.offer.is_broken) {
             return if may_go_back { self.go_back() } else { Ok(self.end(newest, shards)) };
         }
@@ -154,20 +153,40 @@ impl<'a> Planner<'a> {
             .launch
             .is_some_and(|it| it.restarts_job && self.have_lacked_all_for(it.give_up_after));
         require(is_complete || has_given_up, Need::State)?;
+        if self.settings.checkpoints.is_some()
+            && !self.is_ending(shards)
+            && let Some(aim) = self.fall_back_on_files(newest, shards, may_go_back)?
+        {
+            return Ok(aim);
+        }
         // Anything newer is dead or given up, so ending the job would only destroy the best state that there is.
         if self.is_whole(newest, shards) {
             return self.resume(newest, shards, true);
         } else if !may_go_back {
             return Ok(self.end(newest, shards));
         }
+        match self.best_held(shards) {
+            Some(best) => self.resume(best, shards, true),
+            None => self.go_back(),
+        }
+    }
+
+    /// The best whole state that some rank holds.
+    pub(super) fn best_held(&self, shards: u32) -> Option<StateName> {
         let held = self.current().flat_map(|entry| &entry.offer.ranks);
         let mut states = Vec::from_iter(held.filter_map(|it| it.holding.state));
         states.sort_by_key(|&it| (!it.count, !it.generation, it.epoch, it.run));
         states.dedup();
-        match states.into_iter().find(|&state| self.is_whole(state, shards)) {
-            Some(best) => self.resume(best, shards, true),
-            None => self.go_back(),
-        }
+        states.into_iter().find(|&state| self.is_whole(state, shards))
+    }
+
+    /// Whether the job's work seems to be done, so that none of it may be done again.
+    fn is_ending(&self, shards: u32) -> bool {
+        let newest = self.head.state.unwrap_or_default();
+        // A rank may leave once it has the last commit, a moment before another host has that.
+        let departures = self.current().filter_map(|entry| entry.offer.departed_at);
+        let is_finishing = departures.max().is_some_and(|at| at.saturating_add(1) >= newest.count);
+        is_finishing || self.has_trained(newest, shards)
     }
 
     /// How many hosts may have voted for a commit of which no offer knows. If they were too few to commit, every commit had
@@ -197,7 +216,12 @@ impl<'a> Planner<'a> {
     }
 
     /// A run whose members are the ranks that hold this state. All others are admitted later, and heal.
-    fn resume(&self, state: StateName, shards: u32, went_back: bool) -> Result<Aim, Need> {
+    pub(super) fn resume(
+        &self,
+        state: StateName,
+        shards: u32,
+        went_back: bool,
+    ) -> Result<Aim, Need> {
         let mut places = self.seat_holders(Some(state));
         let spares_wait = self.seat_spares(&mut places, false);
         let hosts = || (0..).zip(self.layout.hosts());
@@ -225,6 +249,8 @@ impl<'a> Planner<'a> {
         let members = self.members(&places, |rank| rank.holding.has(state));
         let mut view = self.view(&places, &members, self.origin(Some(state), went_back));
         let replicas = Replicas::first(self.shape(shards), &view.member_ranks(), None);
+        let stored = self.stored_beside(&members, state, shards);
+        let replicas = replicas.with_files(view.member_ranks(), stored);
         (view.unbroken, view.closed) = (Bits::default(), closed);
         Ok(Aim::Run(Arc::new(view.with_state(state, replicas))))
     }
@@ -314,10 +340,19 @@ impl<'a> Planner<'a> {
         outcome
     }
 
-    /// Whether the agents that would get places hold every shard of this state.
-    fn is_whole(&self, state: StateName, shards: u32) -> bool {
+    /// Whether the agents that would get places hold every shard of this state that has no file.
+    pub(super) fn is_whole(&self, state: StateName, shards: u32) -> bool {
         let holders = self.members(&self.seat_holders(Some(state)), |it| it.holding.has(state));
-        Bits::from_iter(holders.iter().map(|it| it.rank % shards)).len() == shards
+        let stored = self.stored_beside(&holders, state, shards);
+        let held = holders.iter().map(|it| it.rank % shards);
+        Bits::from_iter(held.chain(stored.iter())).len() == shards
+    }
+
+    /// The shards of a state that have files, unless its holders need none.
+    fn stored_beside(&self, holders: &[&Offered], state: StateName, shards: u32) -> Bits {
+        let held = Bits::from_iter(holders.iter().map(|it| it.rank % shards));
+        let files = self.files.as_ref().filter(|_| held.len() < shards && !self.is_ending(shards));
+        files.map(|files| files.shards_of(state)).unwrap_or_default()
     }
 
     /// The ranks that run in the places which their agents get, and that pass the test.
@@ -345,7 +380,7 @@ impl<'a> Planner<'a> {
         // An absent host may know of one more view than any that is here.
         let last = self.entries.iter().filter_map(|entry| entry.offer.epoch).max();
         let epoch = last.map_or(0, |last| last.saturating_add(2));
-        Origin { generation: self.generation, epoch, state, went_back }
+        Origin { generation: self.generation, epoch, state, went_back, has_founders: false }
     }
 
     fn seating(&self, places: &Places, restarts: u32) -> Seating {
@@ -355,7 +390,7 @@ impl<'a> Planner<'a> {
         Seating { restarts, seats: (0..).zip(places).map(seat).collect() }
     }
 
-    fn shape(&self, shards: u32) -> (u32, u32, u32) {
+    pub(super) fn shape(&self, shards: u32) -> (u32, u32, u32) {
         (self.settings.world_size, shards, self.settings.max_missing)
     }
 
@@ -379,7 +414,7 @@ impl<'a> Planner<'a> {
         self.entries.iter().map(|entry| &**entry).filter(is_current)
     }
 
-    fn ranks_of(&self, entry: &'a Entry) -> &'a [Offered] {
+    pub(super) fn ranks_of(&self, entry: &'a Entry) -> &'a [Offered] {
         let fits = entry.offer.ranks.last().is_none_or(|it| it.rank < self.settings.world_size);
         if fits && self.is_up_to_date(entry) { &entry.offer.ranks } else { &[] }
     }
@@ -411,7 +446,7 @@ impl<'a> Planner<'a> {
         self.clocks.lacking.values().all(|&since| self.now - since >= time)
     }
 
-    fn has_been_calm_for(&self, time: Duration) -> bool {
+    pub(super) fn has_been_calm_for(&self, time: Duration) -> bool {
         self.now - self.clocks.agents.1 >= time
     }
 }

@@ -132,6 +132,7 @@ mod tests {
             silence: None,
             max_slowdown: None,
             replica_size: None,
+            checkpoints: None,
         };
         let (offers, aim) = (vec![(AgentId(1), 1), (OTHER, 5)], Aim::Seat(Seating::default()));
         Arc::new(Plan { id: generation.into(), generation, author, offers, settings, aim })

@@ -8,8 +8,8 @@ use crate::membership::deaths::Deaths;
 use crate::types::Bits;
 use crate::view::Layout;
 use crate::{
-    AgentId, Epoch, Fault, Generation, Head, Holding, Host, Incarnation, MAX_HOSTS, PeerAddress,
-    Rank, Ranks, Seat, Settings, Step,
+    AgentId, Epoch, Fault, Generation, Head, Holding, Host, Incarnation, Listing, MAX_HOSTS,
+    PeerAddress, Rank, Ranks, Seat, Settings, Step,
 };
 
 /// What one agent says of itself.
@@ -57,6 +57,8 @@ pub struct Offer {
     pub deaths: Deaths,
     /// The dead seats that have voted for nothing after `known`.
     pub long_dead: Vec<Seat>,
+    /// The job's checkpoints, once a rank here has listed them.
+    pub files: Option<Listing>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +165,16 @@ impl Roster {
         known.max_by_key(|offer| offer.known.generation)?.settings.as_ref()
     }
 
+    /// Every file that some host has seen, if any has looked. A host that can't see one fails when it has to read it.
+    pub fn files(&self, settings: &Settings) -> Option<Listing> {
+        let offers = self.0.iter().map(|entry| &entry.offer);
+        let offers = offers.filter(|offer| offer.settings.as_ref() == Some(settings));
+        let mut listings = offers.filter_map(|offer| offer.files.as_ref()).peekable();
+        listings.peek()?;
+        let all = Listing::from_iter(listings.flat_map(Listing::entries).cloned());
+        Some(all.shortened(settings.replica_size?))
+    }
+
     /// Whether the job has yet to run, so that a mistake in how it was launched may end it.
     pub fn is_new_job(&self) -> bool {
         !self.0.iter().any(|entry| entry.offer.has_stake())
@@ -239,6 +251,7 @@ pub fn settings_differ(
     other: (&PeerAddress, &Settings),
 ) -> Option<Fault> {
     let values = |settings: &Settings| {
+        let saves = settings.checkpoints;
         [
             ("WORLD_SIZE", settings.world_size.to_string()),
             ("REPLICA_SIZE", settings.replica_size.map_or("unset".into(), |size| size.to_string())),
@@ -246,11 +259,20 @@ pub fn settings_differ(
             ("PATIENCE", format!("{:?}", settings.patience)),
             ("SILENCE", settings.silence.map_or("unset".into(), |limit| format!("{limit:?}"))),
             ("MAX_SLOWDOWN", settings.max_slowdown.map_or("off".into(), |times| times.to_string())),
+            (
+                "CHECKPOINTS",
+                saves.map_or("unset".into(), |it| format!("folder {:016x}", it.folder)),
+            ),
+            ("CHECKPOINT_EVERY", saves.map_or("unset".into(), |it| format!("{:?}", it.every))),
         ]
     };
     let ((name, this), (_, that)) =
         values(one.1).into_iter().zip(values(other.1)).find(|(a, b)| a != b)?;
-    let hint = if name == "WORLD_SIZE" { ", or every `driftsum run` the same -n" } else { "" };
+    let hint = match name {
+        "WORLD_SIZE" => ", or every `driftsum run` the same -n",
+        "CHECKPOINTS" => ": one folder that all hosts share",
+        _ => "",
+    };
     Some(Fault::SettingsDiffer(format!(
         "ranks disagree on {}: it is {this} on the host at {}, but {that} on the host at {}. Give \
          every rank the same DRIFTSUM_{name}{hint}",

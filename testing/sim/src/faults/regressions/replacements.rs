@@ -219,6 +219,7 @@ fn a_restarted_rank_gets_no_notice_that_was_for_its_last_process() {
         silence: None,
         max_slowdown: None,
         replica_size: None,
+        checkpoints: None,
     };
     let rails = [([127, 0, 0, 1], 1).into()].into();
     let me = PeerAddress { id: AgentId(1), rack: None, order: Default::default(), rails };

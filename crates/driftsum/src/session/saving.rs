@@ -1,0 +1,172 @@
+//! Does the work on the folder of checkpoints that the client asks for. Only copying and reading hold the program up.
+
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use driftsum_protocol::StateName;
+use parking_lot::Mutex;
+
+use super::sweeper::with_signals_blocked;
+use super::wait::TICK;
+use super::{Client, Locked, Session};
+use crate::checkpoints::{Claim, Snapshot, Unread};
+use crate::{Error, Result};
+
+pub(super) struct Saver {
+    claim: Arc<Claim>,
+    session: Weak<Session>,
+    /// The memory of the last copy, once that has been written.
+    spare: Mutex<Snapshot>,
+    /// The thread of the latest write. Each waits for the one before.
+    writer: Mutex<Option<JoinHandle<()>>>,
+    has_failed_to_list: AtomicBool,
+}
+
+impl Saver {
+    pub fn new(claim: Arc<Claim>, session: Weak<Session>) -> Arc<Saver> {
+        let (spare, writer, has_failed_to_list) = Default::default();
+        Arc::new(Saver { claim, session, spare, writer, has_failed_to_list })
+    }
+
+    fn write(&self, state: StateName, mut copy: Snapshot) {
+        let outcome = self.claim.renew().and_then(|()| {
+            let written = self.claim.folder.write(state, &copy);
+            self.claim.folder.tidy_up();
+            written
+        });
+        copy.release();
+        *self.spare.lock() = copy;
+        self.report(state, outcome);
+    }
+
+    fn report(&self, state: StateName, outcome: io::Result<()>) {
+        let Some(session) = self.session.upgrade() else { return };
+        if let Err(error) = &outcome {
+            let folder = &self.claim.folder;
+            let newest = folder.newest().map_or("There is no whole checkpoint".into(), |it| {
+                format!("The newest whole checkpoint has {} iterations", it.count)
+            });
+            session.say(&format!(
+                "failed to save the checkpoint of {} iterations in {}: {error}. {newest}",
+                state.count,
+                folder.path.display()
+            ));
+        }
+        session.with_client(|client| client.handle_saved(state, outcome.is_ok()));
+        session.changed.notify_all();
+    }
+
+    fn list(&self) {
+        let listing = self.claim.renew().and_then(|()| self.claim.folder.list());
+        let Some(session) = self.session.upgrade() else { return };
+        let had_failed = self.has_failed_to_list.swap(listing.is_err(), Ordering::Relaxed);
+        if let (Err(error), false) = (&listing, had_failed) {
+            let path = self.claim.folder.path.display();
+            session.say(&format!("can't list the checkpoints in {path}: {error}"));
+        }
+        session.with_client(|client| client.handle_listing(listing.ok()));
+    }
+}
+
+impl Session {
+    /// Copies the program's state, and starts to write it. Only the program's own `save` can make this fail.
+    pub(super) fn save(&self, state: StateName) -> Result<()> {
+        let saver = self.saver.get().expect("only a job with a folder saves itself");
+        let mut copy = std::mem::take(&mut *saver.spare.lock());
+        let copied = match self.sharing.lock().as_mut().map(|it| (it.save)()).transpose() {
+            Ok(parts) => {
+                copy.take(&Vec::from_iter(parts.iter().flatten().map(|it| (**it).as_ref())))
+            }
+            Err(error) => {
+                self.with_client(|client| client.handle_saved(state, false));
+                return Err(Error::interrupted(error));
+            }
+        };
+        let started = copied.and_then(|()| {
+            let (own, last) = (saver.clone(), saver.writer.lock().take());
+            in_background(move || {
+                let _ = last.map(JoinHandle::join);
+                own.write(state, copy);
+            })
+        });
+        match started {
+            Ok(thread) => *saver.writer.lock() = Some(thread),
+            Err(error) => saver.report(state, Err(error)),
+        }
+        Ok(())
+    }
+
+    /// Starts to list the folder, if the agent has asked.
+    pub(super) fn list_if_asked(&self, client: &mut Client) {
+        if let Some(saver) = self.saver.get().filter(|_| client.poll_listing()).cloned()
+            && in_background(move || saver.list()).is_err()
+        {
+            client.handle_listing(None);
+        }
+    }
+
+    /// This rank's shard of a checkpoint. One rank tells the user where the job's state comes from.
+    pub fn read_checkpoint(&self, state: StateName) -> Result<Vec<Vec<u8>>, Unread> {
+        let folder = &self.saver.get().expect("only a job with a folder resumes").claim.folder;
+        let (header, parts) = folder.read(state)?;
+        if folder.shard == 0 || !self.has_resumed() {
+            self.say(&format!(
+                "resumes after {} iterations, from the checkpoint {}, which job {:?} wrote at {}",
+                state.count,
+                folder.subfolder(state).display(),
+                header.job,
+                header.written_at
+            ));
+        }
+        Ok(parts)
+    }
+
+    /// Follows `init`.
+    pub(super) fn tell_of_empty_folder(&self) {
+        if let Some(saver) =
+            self.saver.get().filter(|_| self.options.rank == 0 && !self.joined_late())
+        {
+            let path = saver.claim.folder.path.display();
+            self.say(&format!("finds no whole checkpoint in {path}, so the job starts afresh"));
+        }
+    }
+
+    /// A job that resumed without a state would go on counting, with the weights that it began with.
+    pub(super) fn check_has_state_to_save(&self) -> Result<()> {
+        let text = "DRIFTSUM_CHECKPOINTS is set, but this rank has no state to save. Call \
+                    share_state() before the first iteration";
+        let has_none = || self.sharing.try_lock().is_some_and(|it| it.is_none());
+        if self.saver.get().is_some() && has_none() { Err(Error::config(text)) } else { Ok(()) }
+    }
+
+    /// The program is closing. A write that is under way gets up to `timeout`. Only an interrupt makes this fail.
+    pub(super) fn finish_saving(&self, state: &mut Locked<'_>) -> Result<()> {
+        let Some(saver) = self.saver.get() else { return Ok(()) };
+        let participant = state.client.participant();
+        if state.client.committed() > 0
+            && !participant.is_aborted()
+            && participant.failure().is_none()
+        {
+            saver.claim.finish();
+        }
+        let deadline = Instant::now() + self.options.agent.timeout;
+        while state.client.is_saving() && Instant::now() < deadline {
+            self.changed.wait_for(state, TICK);
+            Locked::unlocked(state, || self.check_interrupt())?;
+        }
+        Ok(())
+    }
+
+    /// One write, since ranks may share a file. There is nowhere to report its failure.
+    pub fn say(&self, text: &str) {
+        let line = format!("driftsum: rank {} {text}\n", self.options.rank);
+        let _ = io::stderr().write_all(line.as_bytes());
+    }
+}
+
+fn in_background(work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    with_signals_blocked(|| thread::Builder::new().name("driftsum-save".into()).spawn(work))
+}

@@ -1,0 +1,77 @@
+//! What the job's checkpoints add to a formation. A file is one more offer, and a live state that is newer wins.
+//!
+//! | the offers show | the plan |
+//! |---|---|
+//! | no state in any rank | a run from the newest whole checkpoint, or from nothing if the folder never had one |
+//! | the newest state, some shards in ranks and the rest in files | as if ranks held them all |
+//! | less, and a whole checkpoint that is newer than any whole state in ranks | the job goes back to it |
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::plan::Aim;
+use super::planner::{Planner, require};
+use crate::view::{Replicas, View};
+use crate::{Bits, Head, Need, Settings, StateName};
+
+/// How often an agent that offers has its ranks list the folder. All of a job's then do so about 2,000 times a second.
+pub fn list_every(settings: &Settings) -> Duration {
+    (Duration::from_micros(500) * settings.world_size).max(Duration::from_millis(500))
+}
+
+impl Planner<'_> {
+    /// The run for ranks that hold nothing. `view` is its first if there is no checkpoint.
+    pub(super) fn begin_from_files(&self, mut view: View) -> Result<Aim, Need> {
+        let (Some(shards), Some(_)) = (self.settings.replica_size, self.settings.checkpoints)
+        else {
+            return Ok(Aim::Run(Arc::new(view)));
+        };
+        let mut with_ranks = self.entries.iter().filter(|it| !self.ranks_of(it).is_empty());
+        require(with_ranks.all(|it| it.offer.files.is_some()), Need::Listing)?;
+        let files = self.files.as_ref().ok_or(Need::Listing)?;
+        require(!files.is_ruined(shards), Need::Checkpoint)?;
+        if let Some(state) = files.whole(shards).next() {
+            let replicas = Replicas::first(self.shape(shards), &view.member_ranks(), None);
+            (view.origin.state, view.origin.has_founders) = (Some(state), true);
+            view =
+                view.with_state(state, replicas.with_files(Bits::default(), Bits::below(shards)));
+        }
+        Ok(Aim::Run(Arc::new(view)))
+    }
+
+    /// The plan for a job that may have lost its newest state, if the files change that.
+    pub(super) fn fall_back_on_files(
+        &self,
+        newest: StateName,
+        shards: u32,
+        may_go_back: bool,
+    ) -> Result<Option<Aim>, Need> {
+        let Some(files) = &self.files else {
+            let has_ranks = self.entries.iter().any(|it| !self.ranks_of(it).is_empty());
+            let Some(launch) = self.cx.launch else { return Err(Need::Listing) };
+            // Only ranks see the folder, and a spare starts none until it has a place.
+            let are_all_spares = self.entries.iter().all(|it| it.offer.place.is_none());
+            if !has_ranks && (may_go_back || are_all_spares) {
+                return self.go_back().map(Some);
+            }
+            require(may_go_back && self.has_been_calm_for(launch.give_up_after), Need::Listing)?;
+            return Ok(None);
+        };
+        // A host may have saved as it left, after the others had listed the folder.
+        require(self.has_been_calm_for(2 * list_every(self.settings)), Need::Time)?;
+        let Some(saved) = files.whole(shards).next() else { return Ok(None) };
+        if self.head.generation == 0 {
+            return self.begin().map(Some);
+        }
+        let head = Head { generation: saved.generation, state: Some(saved) };
+        if self.is_whole(newest, shards) && self.head.newer(head) == self.head {
+            return Ok(None);
+        }
+        if let Some(live) = self.best_held(shards).filter(|it| it.age() >= saved.age()) {
+            return self.resume(live, shards, true).map(Some);
+        }
+        // A program may be unable to go back to an earlier part of itself, so its ranks start again if they may.
+        let restart = self.go_back().ok().filter(|_| may_go_back);
+        restart.map_or_else(|| self.resume(saved, shards, true), Ok).map(Some)
+    }
+}

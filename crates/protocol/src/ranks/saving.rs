@@ -1,0 +1,111 @@
+//! When the job saves itself, and which of this host's ranks are writing.
+
+use std::time::Duration;
+
+use super::{LocalRanks, RankState};
+use crate::local::Notice;
+use crate::view::View;
+use crate::{GroupId, Memory, Rank, SaveMark, StateName, Step, Time};
+
+/// A save that has waited this long for the last one to be written is logged.
+const OVERDUE: Duration = Duration::from_secs(60);
+
+/// One rank's writing.
+#[derive(Default)]
+pub(crate) struct Saving {
+    /// How many [`Notice::Save`]s have no answer yet.
+    unanswered: u32,
+    saved: Option<StateName>,
+}
+
+impl Saving {
+    pub fn is_busy(&self) -> bool {
+        self.unanswered > 0
+    }
+
+    /// Whether the rank has said that its shard of this state is on the disk.
+    #[allow(dead_code)]
+    pub fn has_saved(&self, state: StateName) -> bool {
+        self.saved == Some(state)
+    }
+}
+
+/// This host's clock for the next save. Any host's starts one, and that sets them all.
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// Nothing if the job doesn't save itself.
+    pub every: Option<Duration>,
+    /// Nothing until this host's first commit.
+    due: Option<Time>,
+    /// No commit has shown yet that all writers of the last save have ended.
+    is_under_way: bool,
+    has_warned: bool,
+}
+
+impl Schedule {
+    /// The view may have lost a writer, and its checkpoint would then never be whole. So the job saves again.
+    pub fn handle_view(&mut self, now: Time) {
+        if self.is_under_way {
+            self.due = self.due.min(Some(now));
+        }
+    }
+}
+
+impl<M: Memory> LocalRanks<M> {
+    /// Has a rank write the state with which it next enters an iteration, or with which it is waiting to.
+    pub fn ask_to_save(&mut self, rank: Rank) {
+        let Some(local) = self.ranks.get_mut(&rank) else { return };
+        if matches!(local.state, RankState::Starting | RankState::Running) {
+            local.saving.unanswered += 1;
+            self.notices.push_back((rank, Notice::Save));
+        }
+    }
+
+    pub fn handle_saved(&mut self, rank: Rank, state: Option<StateName>) {
+        if let Some(saving) = self.ranks.get_mut(&rank).map(|local| &mut local.saving) {
+            saving.unanswered = saving.unanswered.saturating_sub(1);
+            saving.saved = state.or(saving.saved);
+        }
+    }
+
+    /// Asks every rank what the folder holds, since any of them may be computing.
+    pub fn ask_for_listing(&mut self) {
+        for rank in Vec::from_iter(self.ranks.keys().copied()) {
+            self.notify(rank, Notice::List);
+        }
+    }
+
+    /// What this host says with its acknowledgement of a commit. A writer that the job has dropped holds nothing up.
+    pub(super) fn own_save_mark(&self, now: Time) -> SaveMark {
+        if self.all().any(|it| it.saving.is_busy() && it.oldest(GroupId::COMMITS).is_some()) {
+            SaveMark::Busy
+        } else if self.schedule.due.is_some_and(|due| due <= now) {
+            SaveMark::Due
+        } else {
+            SaveMark::None
+        }
+    }
+
+    /// A commit with this mark has brought the job to `count` iterations. It must come before the ranks hear of the commit,
+    /// or a writer could enter the next iteration unasked.
+    pub fn handle_save_mark(&mut self, now: Time, view: &View, count: Step, mark: SaveMark) {
+        let (Some(every), Some(replicas)) = (self.schedule.every, &view.replicas) else { return };
+        let due = *self.schedule.due.get_or_insert(now.saturating_add(every));
+        self.schedule.is_under_way = mark != SaveMark::None;
+        if mark == SaveMark::Due {
+            tracing::debug!(count, "the job saves itself");
+            (self.schedule.due, self.schedule.has_warned) =
+                (Some(now.saturating_add(every)), false);
+            let writers = self.ranks.keys().copied().filter(|&rank| replicas.writes(count, rank));
+            Vec::from_iter(writers).into_iter().for_each(|rank| self.ask_to_save(rank));
+        } else if due.saturating_add(OVERDUE) <= now
+            && self.all().any(|local| local.saving.is_busy())
+            && !std::mem::replace(&mut self.schedule.has_warned, true)
+        {
+            tracing::warn!(
+                "a checkpoint is overdue, since this host is still writing the last one. Check the \
+                 disk of DRIFTSUM_CHECKPOINTS"
+            );
+        }
+    }
+}
