@@ -57,6 +57,7 @@ impl Proof {
 
 /// The launcher's answer to a new agent. It waits while an earlier agent has the new one's port.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "an agent is briefed once")]
 pub enum Briefing {
     /// The job's ranks are the launcher's. The descriptor of a pipe comes along, for the log of an agent without ranks.
     Serve {

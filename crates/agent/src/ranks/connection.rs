@@ -189,6 +189,8 @@ impl RankConnection {
             }
             Notice::Rejoined { step } => Notice::Rejoined { step },
             Notice::NewRun { run, step } => Notice::NewRun { run, step },
+            Notice::Save => Notice::Save,
+            Notice::List => Notice::List,
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
             Notice::Iteration(notice) => Notice::Iteration(notice),
@@ -252,6 +254,8 @@ pub fn resolve(
         Request::Explain { group } => Request::Explain { group },
         Request::Rejoin { incarnation } => Request::Rejoin { incarnation },
         Request::Iteration(request) => Request::Iteration(request),
+        Request::Saved(state) => Request::Saved(state),
+        Request::Listed(listing) => Request::Listed(listing),
         Request::Close => Request::Close,
         Request::Closing => Request::Closing,
         Request::NoReplacements => Request::NoReplacements,

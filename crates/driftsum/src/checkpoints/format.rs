@@ -5,10 +5,10 @@
 //! | 8 | `DRIFTSUM` |
 //! | 4, 4 | the format's version, and the CRC of these 12 bytes. Every later format begins so too |
 //! | 4, 4 | the header's length, and its CRC |
-//! | the header | JSON: see [`Header`] |
+//! | the header | a [`Header`], in postcard's stable encoding |
 //! | the rest | the parts that `save` returned, one after the other |
 //!
-//! `tests/checkpoint/automatic/` keeps a sample of each version, which every later release must open.
+//! `tests/checkpoint/earlier/` keeps a sample of each version, which every later release must open.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -69,7 +69,8 @@ pub(super) enum Flaw {
 pub(super) fn write(file: &mut File, label: Label, job: &str, copy: &Snapshot) -> io::Result<()> {
     let written_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let (job, lengths) = (job.to_owned(), copy.lengths.clone());
-    let header = serde_json::to_vec(&Header { label, job, written_at, lengths, crc: copy.crc })?;
+    let header = Header { label, job, written_at, lengths, crc: copy.crc };
+    let header = postcard::to_stdvec(&header).map_err(io::Error::other)?;
     let start = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
     let length = u32::try_from(header.len()).map_err(io::Error::other)?;
     let words = [checksum::crc(&start), length, checksum::crc(&header)].map(u32::to_le_bytes);
@@ -95,7 +96,7 @@ pub(super) fn read(mut file: File, label: Label) -> Result<(Header, Vec<Vec<u8>>
     let (mut crc, wrong_header) = (0, "its header has a wrong CRC");
     let header = read_part(&file, length.into(), &mut crc)?;
     ensure(std::mem::take(&mut crc) == header_crc, wrong_header)?;
-    let header: Header = serde_json::from_slice(&header).or(Err(Flaw::Damage(wrong_header)))?;
+    let header: Header = postcard::from_bytes(&header).or(Err(Flaw::Damage(wrong_header)))?;
     ensure(header.label == label, "it holds another state or shard than its name says")?;
     let total = header.lengths.iter().try_fold(0, |sum: u64, &it| sum.checked_add(it));
     ensure(total.filter(|&it| it <= left).ok_or_else(short)? == left, "it is too long")?;

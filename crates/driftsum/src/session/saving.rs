@@ -113,6 +113,12 @@ impl Session {
         let folder = &self.saver.get().expect("only a job with a folder resumes").claim.folder;
         let (header, parts) = folder.read(state)?;
         if folder.shard == 0 || !self.has_resumed() {
+            let listing = folder.list().unwrap_or_default();
+            let newer = listing.entries().iter().filter(|it| it.state.age() > state.age());
+            for lost in newer.filter(|it| it.was_whole && it.shards.len() < folder.shards) {
+                let path = folder.subfolder(lost.state);
+                self.say(&format!("finds that the checkpoint {} has lost a file", path.display()));
+            }
             self.say(&format!(
                 "resumes after {} iterations, from the checkpoint {}, which job {:?} wrote at {}",
                 state.count,

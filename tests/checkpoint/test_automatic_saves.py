@@ -1,0 +1,247 @@
+"""With `checkpoints`, a job saves itself and resumes. No fault of the folder gives it a wrong
+state, costs an earlier checkpoint, or lets it start from nothing unnoticed."""
+
+import os
+import resource
+import shutil
+import signal
+import time
+
+import numpy as np
+import pytest
+from harness import HANG_SECONDS, MEMORY, until
+
+import driftsum
+
+PAIRS = [[0, 1], [2, 3]]
+PRIME = 2**31 - 1
+
+
+def expected(shard, count):
+    value = shard
+    for number in range(count):
+        value = (31 * value + number + 1) % PRIME
+    return value
+
+
+def train(comm, count=0, is_over=lambda: True):
+    """Goes on for `count` iterations, and until any rank finds `is_over`. Gives their numbers.
+
+    Each body checks that it begins from the state which an undisturbed job has there.
+    """
+    if not hasattr(MEMORY, "state"):
+        MEMORY.state = np.full(50_000, comm.shard, np.int64)
+        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+    numbers, news = [], np.zeros(2, np.int64)
+    while True:
+        with comm.iteration(lambda: load((31 * MEMORY.state + news[0]) % PRIME)) as it:
+            assert (expected(comm.shard, it.number) == MEMORY.state).all()
+            news[:] = it.number + 1, len(numbers) + 1 >= count and is_over()
+            comm.all_reduce(news, op="max")
+            time.sleep(0.005)
+        if it.committed:
+            numbers.append(it.number)
+            if news[1]:
+                return numbers
+
+
+def load(values):
+    MEMORY.state[:] = values
+
+
+def whole(folder):
+    """The subfolders of the whole checkpoints, oldest first."""
+    return sorted(it.parent for it in folder.glob("*/whole"))
+
+
+def count_of(checkpoint):
+    return int(checkpoint.name.split("-")[1])
+
+
+@pytest.fixture
+def start(launch, tmp_path):
+    defaults = {"replica_size": 2, "checkpoints": tmp_path, "checkpoint_every": "50ms"}
+    return lambda layout=PAIRS, **settings: launch(layout, **defaults | settings)
+
+
+@pytest.fixture
+def saved(start, tmp_path):
+    """The two checkpoints of a job that has ended."""
+    job = start()
+    job.run(lambda comm: train(comm, 30, lambda: len(whole(tmp_path)) > 1))
+    job.run(lambda comm: comm.close())
+    job.destroy()
+    older, newer = whole(tmp_path)
+    return older, newer
+
+
+@pytest.mark.parametrize("layout", [PAIRS, [[0], [1]], [[0, 1, 2], [3, 4, 5]]], ids=str)
+def test_a_killed_job_resumes_with_any_number_of_replicas(start, tmp_path, layout, capfd):
+    job = start()
+    assert not any(job.run(lambda comm: comm.joined_late))
+    job.start(lambda comm: train(comm, 10**9))
+    until(lambda: len(whole(tmp_path)) > 1)
+    job.destroy()
+    newest = max(it for it in tmp_path.iterdir() if len(list(it.glob("shard-?-of-2"))) == 2)
+
+    def resume(comm):
+        comm.barrier()
+        return comm.joined_late, train(comm, 3)[0]
+
+    assert set(start(layout).run(resume)) == {(True, count_of(newest))}
+    log = capfd.readouterr().err
+    assert "starts afresh" in log and f"resumes after {count_of(newest)} iterations" in log
+
+
+@pytest.mark.parametrize("damage", ["a bit", "its end", "all of it", "another state's"])
+def test_a_job_goes_on_from_the_older_checkpoint_if_a_file_is_bad(start, saved, damage, capfd):
+    older, newer = saved
+    data = (file := newer / "shard-1-of-2").read_bytes()
+    match damage:
+        case "a bit":
+            file.write_bytes(data[:9000] + bytes([data[9000] ^ 4]) + data[9001:])
+        case "its end":
+            file.write_bytes(data[:-1])
+        case "all of it":
+            file.unlink()
+        case _:
+            shutil.copy(older / file.name, file)
+    job = start(checkpoint_every="1h")
+    assert job.run(lambda comm: train(comm, 3)[0]) == [count_of(older)] * 4
+    log = capfd.readouterr().err
+    assert f"{newer} has lost a file" in log
+    assert (f"{file} is damaged" in log) == (damage != "all of it")
+
+
+def test_a_job_whose_checkpoints_are_all_damaged_never_starts_from_nothing(start, saved):
+    for checkpoint in saved:
+        os.truncate(checkpoint / "shard-0-of-2", 500)
+    (job := start()).start(train)
+    for rank in job:
+        rank.error(driftsum.StateLost)
+    job.destroy()
+    for rank in (job := start(init=False)):
+        rank.start_init()
+    for rank in job:
+        rank.error(driftsum.ConfigError, "every checkpoint in DRIFTSUM_CHECKPOINTS has a damaged")
+    assert all((it / "shard-1-of-2").exists() for it in saved)
+
+
+def test_checkpoints_after_going_back_replace_later_ones_from_before(start, saved, tmp_path):
+    """The newer one is out of sight while the second job starts, and is never mixed in."""
+    older, newer = saved
+    newer.rename(hidden := tmp_path / "hidden")
+    job = start(checkpoint_every="1ms")
+    job.run(lambda comm: (train(comm, 3), comm.close()))
+    job.destroy()
+    hidden.rename(newer)
+    (own,) = set(whole(tmp_path)) - {older, newer}
+    assert start().run(train) == [[count_of(own)]] * 4
+
+
+def test_a_job_that_loses_every_copy_of_a_shard_goes_back_and_says_so(start, saved, capfd):
+    job = start([[0], [1], [2], [3]], checkpoint_every="1h", patience=HANG_SECONDS)
+    job.run(lambda comm: train(comm, 5))
+    capfd.readouterr()
+    job[1].kill()
+    job[3].kill()
+    job.start(train, [0, 2])
+    job.restart(1, 3)
+    job.start(train, [1, 3])
+    assert job.results() == [[count_of(saved[1])]] * 4
+    assert f"resumes after {count_of(saved[1])} iterations" in capfd.readouterr().err
+
+
+def test_a_stalled_job_saves_what_it_has(start, tmp_path):
+    job = start(checkpoint_every="1h", patience=1)
+    job.run(lambda comm: train(comm, 7))
+    job[3].kill()
+    until(lambda: job[0].run(lambda comm: is_broken(comm)))
+    job.start(train, [0, 1])
+    until(lambda: whole(tmp_path))
+    job.destroy()
+    assert start().run(train) == [[7]] * 4
+
+
+def is_broken(comm):
+    with pytest.raises(driftsum.Incomplete):
+        comm.barrier()
+    return True
+
+
+def test_a_disk_that_takes_no_more_costs_no_checkpoint_and_no_iteration(
+    start, saved, tmp_path, capfd
+):
+    def limit_files(size):
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def has_failed_thrice():
+        log.append(capfd.readouterr().err)
+        return "".join(log).count("failed to save the checkpoint") >= 3
+
+    job, log = start([[0, 1]]), []
+    job.run(train)
+    job[1].run(lambda _: limit_files(100_000))
+    job.start(lambda comm: train(comm, 1, (tmp_path / "enough").exists))
+    until(has_failed_thrice)
+    (tmp_path / "enough").touch()
+    job.results()
+    assert whole(tmp_path) == list(saved) and len(list(tmp_path.glob("iteration-*"))) <= 5
+    assert f"newest whole checkpoint has {count_of(saved[1])} iterations" in "".join(log)
+    job[1].run(lambda _: limit_files(resource.RLIM_INFINITY))
+    job.run(lambda comm: train(comm, 1, lambda: not saved[1].exists()))
+
+
+def test_hosts_that_do_not_share_the_folder_are_refused_at_the_start(start, tmp_path):
+    job = start([[0], [1]], init=False)
+    for number, rank in enumerate(job):
+        rank.start_init(checkpoints=tmp_path / f"disk {number}")
+    for rank in job:
+        rank.error(driftsum.Mismatch, "one folder that all hosts share")
+
+
+def test_a_replacement_that_does_not_share_the_folder_is_refused(start, tmp_path):
+    job = start()
+    job[3].kill()
+    with pytest.raises(driftsum.Mismatch, match="all hosts must share"):
+        job.restart(3, checkpoints=tmp_path / "local")
+
+
+def test_a_host_whose_copy_of_the_folder_lacks_a_file_says_so(start, saved, tmp_path):
+    (copy := tmp_path / "copy").mkdir()
+    shutil.copy(tmp_path / ".driftsum", copy)
+    job = start([[0], [1]], init=False)
+    job[1].settings["checkpoints"] = copy
+    job.init()
+    job.start(train)
+    job[1].error(driftsum.ConfigError, "only other hosts see it")
+
+
+def test_a_second_job_may_not_use_the_folder_of_a_live_one(start):
+    start(job="first")
+    with pytest.raises(driftsum.ConfigError, match="another job is using it"):
+        start([[0, 1]], job="second", patience="200ms")
+
+
+def test_a_programs_next_job_does_not_resume_its_last(start):
+    job = start([[0]], replica_size=1)
+    job.run(lambda comm: (train(comm, 2), comm.close()))
+    with pytest.raises(driftsum.ConfigError, match="Give each job its own folder"):
+        job.init()
+
+
+def test_a_folder_of_replicas_of_another_size_is_refused_and_kept(start, saved, tmp_path):
+    with pytest.raises(driftsum.ConfigError, match="a job with replica_size=2"):
+        start([[0]], replica_size=1)
+    assert whole(tmp_path) == list(saved)
+
+
+def test_a_job_that_has_no_state_or_no_folder_is_told_so(start, tmp_path):
+    with pytest.raises(driftsum.ConfigError, match="a plain job has no state to save"):
+        start([[0]], replica_size=None)
+    (tmp_path / "file").touch()
+    with pytest.raises(driftsum.ConfigError, match="file can't be used"):
+        start([[0]], replica_size=1, checkpoints=tmp_path / "file")
+    with pytest.raises(driftsum.ConfigError, match="Call share_state"):
+        start([[0]], replica_size=1).run(lambda comm: comm.iteration(print).__enter__())
