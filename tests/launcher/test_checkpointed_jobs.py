@@ -22,7 +22,9 @@ def judge_from(net: Network, saved: int, *hosts: int) -> None:
     net.train()
     net.end_soon()
     net.judge(*hosts, may_repeat=net.iterations - saved)
-    first = [it["number"] for it in net.events("commit") if it["rank"] == 0 and it["number"] < saved]
+    first = [
+        it["number"] for it in net.events("commit") if it["rank"] == 0 and it["number"] < saved
+    ]
     assert first == list(range(saved))
 
 
