@@ -155,6 +155,11 @@ impl RankConnection {
         fits.then_some(()).ok_or_else(|| invalid("an input's checksums don't fit its bytes"))
     }
 
+    /// The size of each call that has yet to be answered: the larger of its input and its output.
+    pub fn open_calls(&self) -> impl Iterator<Item = u64> {
+        self.unanswered.values().map(|call| call.input_bytes.max(call.output_bytes))
+    }
+
     /// Queues a notice.
     pub fn notify(&mut self, notice: Notice<Buffer>) {
         let notice = match notice {
