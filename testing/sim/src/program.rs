@@ -7,6 +7,7 @@ use std::time::Duration;
 use driftsum_protocol::{Collective, Group, Rank, Signature, Splits, Step};
 
 use crate::memory::{StepName, digest};
+use crate::world::DiskTraits;
 
 /// One call of a round, made by every rank of its group.
 #[derive(Clone, Debug)]
@@ -76,6 +77,8 @@ pub struct Training {
     pub reads_members: bool,
     /// A blocking call of the world that begins a body holds among fewer replicas too, as `Replica`'s own first call does.
     pub keeps_first_result: bool,
+    /// Only a job with checkpoints uses it.
+    pub disk: DiskTraits,
 }
 
 /// What every rank runs.

@@ -8,6 +8,7 @@ use super::{Activity, Effect, Process, RankEvent};
 use crate::memory::Simulated;
 use crate::program::Program;
 use crate::trace::mark;
+use crate::world::DiskWork;
 
 impl<M: Simulated> Driver for Process<M> {
     type Input = M::Input;
@@ -56,6 +57,7 @@ impl<M: Simulated> Process<M> {
                 self.handle_error(now, binding, &failure, program);
             }
         }
+        self.effects.extend(self.client.poll_listing().then_some(Effect::Disk(DiskWork::List)));
         self.pass_on_requests();
         has_chores
     }
@@ -75,7 +77,7 @@ impl<M: Simulated> Process<M> {
             Need::CatchUp => {}
             Need::Agent(_) => self.reconnect(),
             Need::Confirmation => unreachable!("a run is confirmed as soon as it admits the rank"),
-            Need::Save(_) => unreachable!("no simulated job has a folder"),
+            Need::Save(name) => self.effects.push(Effect::Disk(DiskWork::Write(name, self.state))),
             Need::Warning(_) => mark("a vote times out".into()),
         }
         true

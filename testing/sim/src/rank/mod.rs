@@ -11,14 +11,16 @@ use std::time::Duration;
 use driftsum_protocol::client::{BlockId, CallWait, Client, Entering, Exit, Progress, Wait};
 use driftsum_protocol::iteration::Attempt;
 use driftsum_protocol::local::{Notice, Request};
-use driftsum_protocol::{GroupId, Holding, Incarnation, Rank, Signature, StateName, Step, Time};
+use driftsum_protocol::{
+    GroupId, Holding, Incarnation, Listing, Rank, Signature, StateName, Step, Time,
+};
 use driftsum_simnet::Rng;
 
 use self::calls::Calls;
 pub use self::training::{Exception, Milestone};
 use crate::memory::{Call, Simulated, State, StepName};
 use crate::program::{Planned, Program};
-use crate::world::{Cluster, Observation};
+use crate::world::{Cluster, DiskWork, Observation};
 
 /// An input to a rank's process.
 pub enum RankEvent<M: Simulated> {
@@ -36,6 +38,11 @@ pub enum RankEvent<M: Simulated> {
     Tick,
     /// Ask whether the present wait can still end.
     Probe,
+    /// The disk has written a file, or has failed to.
+    Saved(StateName, bool),
+    Listed(Listing),
+    /// What this state's file holds, if it can be read.
+    Read(StateName, Option<State>),
 }
 
 /// What a rank does.
@@ -43,6 +50,7 @@ pub enum Effect<M: Simulated> {
     Request(Request<M::Input>),
     Alarm(Time, RankEvent<M>),
     Observe(Observation<M>),
+    Disk(DiskWork),
     /// Connect to the host's agent again, and start one if there is none.
     Reconnect,
     Exit,
@@ -63,6 +71,8 @@ enum Activity {
     Calling(Part),
     CopyingIn(Part),
     CopyingOut(Part),
+    /// It waits for its shard's file of this state.
+    Reading(StateName),
     Loading,
     Computing,
     /// It is computing for longer than usual, because of an injected fault.
@@ -98,6 +108,8 @@ pub struct Process<M: Simulated> {
     pub state: State,
     /// See [`Copy`].
     name: Option<StateName>,
+    /// What it has read from a file in this attempt, and has yet to load.
+    file: Option<State>,
     activity: Activity,
     client: Client<Process<M>>,
     /// The waits that the program is in. Its vote's goes on while it waits for a new agent.
@@ -153,6 +165,7 @@ impl<M: Simulated> Process<M> {
             exit: None,
             block: BlockId::default(),
             name: None,
+            file: None,
             attempt: None,
             aim: Default::default(),
             is_launched,
@@ -248,6 +261,12 @@ impl<M: Simulated> Process<M> {
             RankEvent::AgentLost => self.lose_agent(),
             RankEvent::Tick if now >= self.tick_at => self.tick_at = Time::MAX,
             RankEvent::Tick => {}
+            RankEvent::Saved(name, is_on_disk) => self.client.handle_saved(name, is_on_disk),
+            RankEvent::Listed(listing) => self.client.handle_listing(Some(listing)),
+            RankEvent::Read(name, state) if self.activity == Activity::Reading(name) => {
+                self.take_file(now, state, program)
+            }
+            RankEvent::Read(..) => {}
             RankEvent::Explain => self.request(Request::Explain { group: self.awaited_group() }),
             RankEvent::Probe => self.request(Request::Probe { group: self.awaited_group() }),
         }
@@ -400,6 +419,7 @@ impl<M: Simulated> Process<M> {
         });
         let Ok(binding) = bound else { return true };
         let Process { rank, incarnation, round, state, .. } = *self;
+        let state = self.file.filter(|_| part == Part::Healing).unwrap_or(state);
         let signature = Signature { iteration: binding.iteration, ..signature };
         let call = Call { rank, incarnation, step, signature, round, state };
         tracing::debug!("calls {signature} as {step}");

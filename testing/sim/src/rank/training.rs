@@ -9,7 +9,7 @@ use super::{Activity, Effect, Part, Process};
 use crate::memory::{Simulated, State, StepName};
 use crate::program::{Planned, Program};
 use crate::trace::mark;
-use crate::world::Observation;
+use crate::world::{DiskWork, Observation};
 
 /// An error in the application's own code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +59,9 @@ impl<M: Simulated> Process<M> {
             (iteration::Request::Vote, Some(it)) => {
                 self.reach(Milestone::Voted(it, self.aim.1.epoch))
             }
-            (iteration::Request::Abort(_), Some(it)) => self.reach(Milestone::GaveUp(it)),
+            (iteration::Request::Abort(_) | iteration::Request::LacksFile, Some(it)) => {
+                self.reach(Milestone::GaveUp(it))
+            }
             (iteration::Request::Enter, _) => self.reach(Milestone::Asked),
             _ => {}
         }
@@ -95,8 +97,14 @@ impl<M: Simulated> Process<M> {
         // It is about to load, and may keep no other state.
         self.name = self.name.filter(|&it| it == entry.from);
         self.results.clear();
+        let (from, reads_file) = (entry.from, entry.reads_file);
+        self.file = None;
         self.reach(Milestone::Entered(entry));
         match self.client.must_heal(block_id) {
+            true if reads_file => {
+                self.activity = Activity::Reading(from);
+                self.effects.push(Effect::Disk(DiskWork::Read(from)));
+            }
             true => self.begin_healing(program),
             false => self.run_body(now, program),
         }
@@ -178,6 +186,19 @@ impl<M: Simulated> Process<M> {
         self.client.participant().entry()?.heal.as_ref()
     }
 
+    pub(super) fn take_file(&mut self, now: Time, file: Option<State>, program: &mut Program) {
+        mark("a rank reads its shard's file".into());
+        self.file = file;
+        if file.is_none() {
+            self.client.lacks_file(self.block);
+            self.abort_iteration(now, "its file can't be read");
+        } else if self.heal().is_some() {
+            self.begin_healing(program);
+        } else {
+            self.load(now, program);
+        }
+    }
+
     fn begin_healing(&mut self, program: &mut Program) {
         let Heal { group, donor } = self.heal().expect("there is state to move");
         let root = group.index_of(*donor).expect("the donor is in its group") as u32;
@@ -193,7 +214,8 @@ impl<M: Simulated> Process<M> {
     pub(super) fn end_healing(&mut self, now: Time, program: &Program) {
         let training = program.training.as_ref().expect("it trains");
         let has_all_pieces = self.results_of_attempt().count() == training.state.len();
-        if has_all_pieces && self.heal().is_some_and(|heal| heal.donor != self.rank) {
+        let is_empty = self.file.is_some() || self.heal().is_some_and(|it| it.donor != self.rank);
+        if has_all_pieces && is_empty {
             self.busy_until(Activity::Loading, now + training.load);
         } else if has_all_pieces {
             self.go_on_to_body(now, program);
@@ -204,6 +226,7 @@ impl<M: Simulated> Process<M> {
 
     pub(super) fn load(&mut self, now: Time, program: &Program) {
         let mut pieces = Vec::from_iter(self.results_of_attempt().map(|(_, it)| M::state_in(it)));
+        pieces.extend(self.file);
         pieces.dedup();
         self.state = if let [state] = pieces[..] { state } else { State::DAMAGED };
         if !self.callback_raises(now, program) {

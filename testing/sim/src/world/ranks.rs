@@ -207,6 +207,7 @@ impl<M: Simulated> World<M> {
                     self.events.at(time, Event::Rank(site, number, Box::new(event)));
                 }
                 Effect::Observe(observation) => self.observations.push_back(observation),
+                Effect::Disk(work) => self.begin_disk_work(site, work),
                 Effect::Reconnect => self.connect(site),
                 Effect::Restart => {
                     self.crash(site);

@@ -9,7 +9,7 @@ const NEWEST: &str = "a run goes on from the newest state";
 const SPARE: &str = "a host runs another's place";
 
 /// One rank a host, in replicas of `size` if the job is transactional.
-fn hosts(case: &mut Case, count: u32, size: u32, max_missing: u32) {
+pub(super) fn hosts(case: &mut Case, count: u32, size: u32, max_missing: u32) {
     let ranks = Vec::from_iter(0..count);
     reshape(case, &Vec::from_iter(ranks.chunks(1)), max_missing);
     let settings = &mut case.cluster.settings;
@@ -22,7 +22,7 @@ fn hosts(case: &mut Case, count: u32, size: u32, max_missing: u32) {
 }
 
 /// Launchers that may go back, but never give up on a silent host.
-fn with_spares(case: &mut Case, spares: u32) -> &mut Launchers {
+pub(super) fn with_spares(case: &mut Case, spares: u32) -> &mut Launchers {
     let (host_timeout, give_up_after) = (Duration::from_secs(3), Duration::from_secs(3600));
     let launchers =
         Launchers { spares, host_timeout, give_up_after, restarts_ranks: true, restarts_job: true };
@@ -31,7 +31,7 @@ fn with_spares(case: &mut Case, spares: u32) -> &mut Launchers {
 }
 
 /// A fault that begins `delay_ms` after the one before it.
-fn then(delay_ms: u64, kind: Kind, host: u32, length: Option<Duration>) -> PlannedFault {
+pub(super) fn then(delay_ms: u64, kind: Kind, host: u32, length: Option<Duration>) -> PlannedFault {
     PlannedFault { length, ..then_for_long(delay_ms, kind, host) }
 }
 
