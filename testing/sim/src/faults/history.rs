@@ -15,7 +15,7 @@ use super::iterations::{Context, Iterations};
 use super::log::{FaultLog, Interval, length};
 use super::promises::Promises;
 use super::views::Views;
-use super::{Rule, Verdict, require};
+use super::{Rule, Verdict, checkpoints, require};
 use crate::memory::State;
 use crate::memory::symbolic::Symbolic;
 use crate::rank::Copy;
@@ -102,6 +102,9 @@ impl History {
         {
             self.check_unfinished(world, previous)?;
             self.check_start(facts, previous, view)?;
+        }
+        if world.view().is_some_and(|it| it.run == view.run) {
+            checkpoints::check_first_view(facts, view)?;
         }
         check_holders(world, view, &folds)?;
         self.records.push(Record {
@@ -214,8 +217,14 @@ impl History {
             && processes
                 .iter()
                 .all(|it| it.holding().known.state.is_none_or(|it| it.count <= count));
+        // To ask for checkpoints is to allow going back to one.
+        let is_saved = origin.state.is_some_and(|it| world.was_saved(it));
         require(
-            origin.went_back && (may_go_back || is_newest_known) || is_new_to_all,
+            origin.went_back && (may_go_back || is_newest_known || is_saved)
+                || is_new_to_all
+                || is_saved
+                    && origin.has_founders
+                    && processes.iter().all(|it| it.copy().name.is_none()),
             Rule::OneRun,
             || format!("the history forks: {origin:?} follows {tip:?}"),
         )?;
@@ -226,7 +235,13 @@ impl History {
         self.check_loss(facts, previous, kept, wait.map(|it| it.host_timeout))?;
         mark(format!(
             "a run goes back to {}",
-            if count == 0 { "nothing" } else { "an older state" }
+            if count == 0 {
+                "nothing"
+            } else if is_saved {
+                "a checkpoint"
+            } else {
+                "an older state"
+            }
         ));
         self.has_gone_back = true;
         Ok(())
@@ -283,7 +298,8 @@ impl History {
             require(may || tip.count == 0, Rule::Loss, || "the job goes back unasked".into())?;
             // A host may hear of it only after the next run has begun.
             let is_news = world.orders_restarts() > first.seating.restarts;
-            return if is_news { self.check_loss(facts, run, 0, None) } else { Ok(()) };
+            let saved = checkpoints::newest(world, Duration::ZERO).map_or(0, |it| it.count);
+            return if is_news { self.check_loss(facts, run, saved, None) } else { Ok(()) };
         }
         // The other copy may have died too lately for the agent to know.
         let deaths = log.intervals(InjectedFault::destroys_state);

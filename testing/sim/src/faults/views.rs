@@ -76,6 +76,10 @@ impl Views {
         let present = (0..view.members.len() as Rank).filter(|&rank| self.is_present(view, rank));
         let has_donor = |shard| {
             present.clone().any(|rank| rank % self.replica_size == shard && is_current(view, rank))
+                || view
+                    .replicas
+                    .iter()
+                    .any(|it| it.reader(view.attempt(view.commits()), shard).is_some())
         };
         view.members.len() - present.clone().count() > max_missing as usize
             || !(0..self.replica_size).all(has_donor)
