@@ -26,6 +26,9 @@ const QUICK: Duration = Duration::from_millis(100);
 /// A link that still carries frames, but keeps an ack waiting for this long, is clogged.
 const SLOW: Duration = Duration::from_millis(400);
 
+/// A look that comes this late means that this host itself was stopped.
+const STOPPED: Duration = Duration::from_secs(1);
+
 /// What a host knows of the bytes that trickle between it and one peer.
 #[derive(Default)]
 pub(super) struct Trickle {
@@ -111,7 +114,12 @@ impl<V> Transport<V> {
 
     /// Whether it is time for [`Transport::find_clogged`]. It never is in a job that can lack nobody, and so evicts nobody.
     pub fn is_look_due(&mut self, now: Time, settings: &Settings) -> bool {
-        self.look_at.take_if(|at| *at <= now);
+        if self.look_at.take_if(|at| *at <= now).is_some_and(|at| at + STOPPED <= now) {
+            // The acks that it has just read were late by its own fault, so they show no clog that has lasted.
+            for Trickle { found, .. } in self.peers.values_mut().map(|peer| &mut peer.trickle) {
+                *found = found.map(|(_, last)| (last, last));
+            }
+        }
         self.look_at.is_none() && settings.max_missing > 0
     }
 }
