@@ -23,6 +23,7 @@ pub(crate) struct GroupView {
     pub absent: Ranks,
     /// Whether the group has ranks of several replicas, so that its results depend on which are present.
     pub spans_replicas: bool,
+    pub spans_sites: bool,
     /// `hosts`, the other way round, ascending by host.
     positions: Vec<(Host, u32)>,
 }
@@ -49,12 +50,19 @@ impl GroupView {
             homes.push(at);
         }
         let racks = Vec::from_iter(hosts.iter().map(|&host| view.agent(host)?.rack));
-        let grid = Grid::following(&racks, |at| takes_part[at as usize]);
+        let sites = Vec::from_iter(hosts.iter().map(|&host| view.site_of(host)));
+        let present = |at| takes_part[at as usize];
+        let spans_sites = sites.iter().any(|&site| site != sites[0]);
+        let grid = match spans_sites {
+            true => Grid::following(&sites, present),
+            false => Grid::following(&racks, present),
+        };
         let me = position_of[me as usize]?;
         let (first, last) = (group.ranks.first()?, group.ranks.last()?);
         Some(GroupView {
             tag,
             spans_replicas: view.replicas.iter().any(|it| first / it.size() != last / it.size()),
+            spans_sites,
             group: group.clone(),
             row: Row::new(&grid, me),
             grid,
@@ -84,6 +92,7 @@ impl GroupView {
             local: vec![(0, 0)],
             absent: Ranks(Vec::new()),
             spans_replicas: false,
+            spans_sites: false,
             positions: (0..hosts).zip(0..hosts).collect(),
         }
     }
@@ -119,7 +128,7 @@ pub(crate) struct Row {
     pub peers: Set,
     /// The rows that take part, this one included.
     pub rows: Set,
-    /// The blocks that take part. Each has a sum of its own, though the last two may share a row.
+    /// The blocks that take part. Each has a sum of its own, though several may share a row.
     pub blocks: Set,
     /// Those of other rows.
     pub far_blocks: Set,
@@ -132,13 +141,8 @@ impl Row {
         let (index, column) = (grid.row_of(me), grid.column_of(me));
         let present: Set =
             grid.rows()[index as usize].iter().map(|&at| grid.column_of(at)).collect();
-        let with_hosts = |least: usize| {
-            let rows = (0..).zip(grid.rows());
-            rows.filter(move |(_, present)| present.len() >= least).map(|(row, _)| row)
-        };
-        let rows: Set = with_hosts(1).collect();
-        // A row with few hosts has enough to do already.
-        let nearly_full = (grid.widest().min(grid.width() as usize) * 7).div_ceil(8);
+        let rows: Set =
+            (0..).zip(grid.rows()).filter(|it| !it.1.is_empty()).map(|it| it.0).collect();
         Row {
             index,
             column,
@@ -146,7 +150,7 @@ impl Row {
             rows,
             blocks: rows.iter().flat_map(|row| grid.blocks(row)).collect(),
             far_blocks: rows.without(index).iter().flat_map(|row| grid.blocks(row)).collect(),
-            tops: with_hosts(nearly_full).collect(),
+            tops: grid.tops(),
         }
     }
 }
@@ -154,7 +158,7 @@ impl Row {
 impl GroupView {
     /// The job's host in a column of this host's row.
     pub(super) fn host_in(&self, column: u32) -> Host {
-        self.hosts[(self.row.index * self.grid.width() + column) as usize]
+        self.hosts[(self.grid.start(self.row.index) + column) as usize]
     }
 
     /// The job's hosts in the other columns.

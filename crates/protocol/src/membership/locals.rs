@@ -24,6 +24,7 @@ pub(super) struct Locals {
     pub abort: Option<Abort>,
     pub redo: bool,
     pub sweep: bool,
+    pub borders: BTreeMap<Host, bool>,
 }
 
 impl Locals {
@@ -39,6 +40,7 @@ impl Locals {
 
     pub fn installed(&mut self, view: &View) {
         self.late.clear();
+        self.borders.clear();
         (self.abort, self.redo, self.sweep) = (None, false, false);
         let member =
             |rank: &Rank| view.members[*rank as usize] == self.incarnations.get(rank).copied();
@@ -74,6 +76,7 @@ impl Locals {
         if !requests.late.is_empty() && !voters.can_afford(&missing()) {
             requests.late.clear();
         }
+        requests.borders.clone_from(&self.borders);
         ChangeRequests { redo: self.redo, sweep: self.sweep, ..requests }
     }
 

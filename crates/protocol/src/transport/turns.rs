@@ -137,6 +137,8 @@ impl<V: Clone> Transport<V> {
             let lasts = self.estimates.round_trip().max(nic.usual).min(DEAD_AFTER / 8);
             self.outlets[lane.rail].set_limit(bytes as u64, now + lasts);
         }
+        let base_rtt = peer.base_rtt.get();
+        self.extend_burst(now, base_rtt);
         self.transmit(now, agent, index, Some(msg), source);
         Some(())
     }

@@ -7,10 +7,13 @@
 //! As in TCP Vegas and FAST, the first term fills the path, and the second is the number of bytes that the lane keeps in
 //! the bottleneck's queue. So lanes split a bottleneck in proportion to their second terms. The shares at a NIC add up to
 //! about 1, so its queue holds one budget, however many peers use it.
+//!
+//! A [long path](super::long_path) keeps its first term through a pause, and is paced.
 
 use std::time::Duration;
 
 use super::Rates;
+use super::long_path::LongPath;
 use super::transmit::Queue;
 use crate::{Time, tuning};
 
@@ -77,31 +80,50 @@ pub(super) struct Window {
     /// How much of a frame, in 256ths, must fit the window. It is dithered, so that a window of 1.4 frames holds that
     /// on average. With fixed rounding, equal lanes get stuck at one frame or at two.
     rounding: u8,
+    pub long: Option<LongPath>,
 }
 
 impl Window {
     /// Lanes should differ in `seed`.
     pub fn new(seed: u8) -> Window {
-        Window { path_bytes: 0, rounding: seed }
+        Window { path_bytes: 0, rounding: seed, long: None }
     }
 
     /// Whether another frame fits, where `queue_bytes` is the formula's second term. One frame always does.
     pub fn has_room(&self, bytes_in_flight: u64, frame_bytes: u64, queue_bytes: u64) -> bool {
         let needed = bytes_in_flight + frame_bytes * u64::from(self.rounding) / 256;
-        bytes_in_flight == 0 || needed <= self.path_bytes + queue_bytes
+        let path_bytes = self.long.as_ref().map_or(self.path_bytes, LongPath::bytes);
+        bytes_in_flight == 0 || needed <= path_bytes + queue_bytes
     }
 
-    pub fn handle_send(&mut self, after_idle: bool) {
-        if after_idle {
+    /// When the next frame may leave, unless that is now.
+    pub fn paced_until(&self, now: Time) -> Option<Time> {
+        self.long.as_ref().map(LongPath::next_frame).filter(|&at| now < at)
+    }
+
+    pub fn handle_send(&mut self, now: Time, bytes: u64, base_rtt: Duration, after_idle: bool) {
+        self.long = (base_rtt >= tuning::FAR).then(|| self.long.take().unwrap_or_default());
+        if let Some(long) = &mut self.long {
+            long.handle_send(now, bytes, base_rtt);
+        } else if after_idle {
             // A whole window at once, from every lane, would overflow the NIC's queue.
             self.path_bytes /= 2;
         }
         self.rounding = self.rounding.wrapping_add(GOLDEN_STEP);
     }
 
-    /// A frame was acknowledged `rtt` after it had brought the bytes in flight to `bytes_in_flight`.
-    pub fn handle_ack(&mut self, bytes_in_flight: u64, rtt: Duration, base_rtt: Duration) {
-        self.path_bytes = path_bytes(bytes_in_flight, rtt, base_rtt);
+    /// A frame of `bytes` was acknowledged `rtt` after it had brought the bytes in flight to `bytes_in_flight`.
+    pub fn handle_ack(
+        &mut self,
+        bytes: u64,
+        bytes_in_flight: u64,
+        rtt: Duration,
+        base_rtt: Duration,
+    ) {
+        match &mut self.long {
+            Some(long) => long.handle_ack(bytes, bytes_in_flight, rtt.div_duration_f32(base_rtt)),
+            None => self.path_bytes = path_bytes(bytes_in_flight, rtt, base_rtt),
+        }
     }
 }
 
@@ -119,14 +141,14 @@ mod tests {
             for (lane, entry) in in_flight.iter_mut().enumerate() {
                 *entry = 0;
                 while windows[lane].has_room(*entry, FRAME_BYTES, queue_bytes[lane]) {
-                    windows[lane].handle_send(false);
+                    windows[lane].handle_send(Time::ZERO, FRAME_BYTES, base_rtt, false);
                     *entry += FRAME_BYTES;
                 }
             }
             let rtt =
                 base_rtt.mul_f32((in_flight.iter().sum::<u64>() as f32 / path_bytes).max(1.0));
             for (window, entry) in windows.iter_mut().zip(in_flight) {
-                window.handle_ack(entry, rtt, base_rtt);
+                window.handle_ack(FRAME_BYTES, entry, rtt, base_rtt);
             }
         }
         in_flight

@@ -16,11 +16,17 @@ use crate::error::{Context, Error, Result};
 /// Room for an offloaded batch and its headers.
 const LARGEST_PACKET_BYTES: usize = 66 << 10;
 
-/// Joins a new `port` in the caller's namespace to a new `nic` in a host's. The threads last as
-/// long as the sandbox.
-pub fn connect(port: &str, host: &Namespace, nic: &str, delay_s: f64, jitter_s: f64) -> Result<()> {
+/// Joins a new `port` in the caller's namespace to a new `nic` in a host's, or else in the same.
+/// The threads last as long as the sandbox.
+pub fn connect(
+    port: &str,
+    host: Option<&Namespace>,
+    nic: &str,
+    delay_s: f64,
+    jitter_s: f64,
+) -> Result<()> {
     let port = Arc::new(open_tap(port)?);
-    let nic = Arc::new(host.inside(|| open_tap(nic))?);
+    let nic = Arc::new(host.map_or_else(|| open_tap(nic), |it| it.inside(|| open_tap(nic)))?);
     let delay = move || Duration::from_secs_f64(delay_s + jitter_s * fastrand::f64());
     carry(port.clone(), nic.clone(), delay);
     carry(nic, port, delay);

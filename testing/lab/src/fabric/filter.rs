@@ -24,7 +24,7 @@ fn rules(scenario: &Scenario, fault: &Fault) -> Vec<String> {
         format!("{{ {} }}", hosts.iter().flat_map(of).collect::<Vec<_>>().join(", "))
     };
     // Between racks, no one bridge has both hosts' ports.
-    let bound_for = |hosts: &[usize]| match scenario.racks {
+    let bound_for = |hosts: &[usize]| match scenario.racks() {
         1 => format!("oifname {}", ports(hosts)),
         _ => {
             let of = |&host| (0..scenario.rails).map(move |rail| mac(host, rail));
@@ -54,7 +54,7 @@ fn rules(scenario: &Scenario, fault: &Fault) -> Vec<String> {
             let chance = chance(*percent);
             match host {
                 Some(host) => both_ways(ports(&[*host])).map(|at| format!("{at} {chance}")).into(),
-                None if scenario.racks > 1 => vec![format!("iifname \"h*\" {chance}")],
+                None if scenario.racks() > 1 => vec![format!("iifname \"h*\" {chance}")],
                 None => vec![chance],
             }
         }

@@ -98,8 +98,8 @@ impl<'a> Fabric<'a> {
         let fabric = Self { scenario, hosts, switch: Shaper::open()?, outside, other_jobs };
         fabric.wire()?;
         fabric.configure_outside()?;
-        if scenario.racks > 1 {
-            (0..scenario.racks).try_for_each(|rack| fabric.shape_uplinks(rack, &[]))?;
+        if scenario.racks() > 1 {
+            (0..scenario.racks()).try_for_each(|rack| fabric.shape_uplinks(rack, &[]))?;
         }
         in_parallel(scenario.hosts, |host| fabric.configure(host))?;
         Ok(fabric)
@@ -118,13 +118,19 @@ impl<'a> Fabric<'a> {
             |port: &str, bridge: &str| format!("link set {port} mtu {MTU} master {bridge} up\n");
         for rail in 0..scenario.rails {
             let spine = format!("br{rail}");
-            let leaf =
-                |rack| if scenario.racks > 1 { format!("br{rail}k{rack}") } else { spine.clone() };
+            let leaf = |rack| {
+                if scenario.racks() > 1 { format!("br{rail}k{rack}") } else { spine.clone() }
+            };
             script += &add_bridge(&spine);
-            for rack in (0..scenario.racks).filter(|_| scenario.racks > 1) {
+            for rack in (0..scenario.racks()).filter(|_| scenario.racks() > 1) {
                 let [(_, up), (_, down)] = uplink_names(rack, rail);
                 script += &add_bridge(&leaf(rack));
-                script += &format!("link add {up} type veth peer {down}\n");
+                if scenario.sites.is_empty() {
+                    script += &format!("link add {up} type veth peer {down}\n");
+                } else {
+                    // A round trip crosses two sites' uplinks, in each direction.
+                    delay_line::connect(&up, None, &down, scenario.site_rtt_ms / 4e3, 0.0)?;
+                }
                 script += &(plug(&up, &leaf(rack)) + &plug(&down, &spine));
             }
             for (index, host) in self.hosts.iter().enumerate() {
@@ -147,7 +153,7 @@ impl<'a> Fabric<'a> {
             return Ok(format!("link add {port} type veth peer {nic} netns {}\n", machine.path()));
         }
         // A round trip crosses four delay lines: two hosts' links, in each direction.
-        delay_line::connect(port, machine, &nic, rtt_ms / 4e3, jitter_ms / 4e3)
+        delay_line::connect(port, Some(machine), &nic, rtt_ms / 4e3, jitter_ms / 4e3)
             .map(|()| String::new())
     }
 
@@ -190,7 +196,7 @@ impl<'a> Fabric<'a> {
         let Scenario { hosts, rails, events, .. } = self.scenario;
         let mut rates =
             (0..hosts * rails).map(|nic| self.scenario.full_rate(nic / rails, nic % rails));
-        !events.is_empty() || self.scenario.racks > 1 || rates.any(|rate| rate < UNSHAPED_RATE)
+        !events.is_empty() || self.scenario.racks() > 1 || rates.any(|rate| rate < UNSHAPED_RATE)
     }
 
     /// Makes the network agree with the faults in force, after `changed` began or ended.

@@ -219,9 +219,9 @@ impl Fault {
             Self::SlowHost { host, factor, .. } => is_host(host).and(is_factor(factor)),
             Self::SlowPair { host, peer, factor } => is_pair(host, peer).and(is_factor(factor)),
             Self::SlowUplink { rack, rail, factor, .. } => {
-                require(scenario.racks > 1, "an uplink needs `racks`")?;
+                require(scenario.racks() > 1, "an uplink needs `racks`")?;
                 rail.iter().try_for_each(is_rail)?;
-                below(scenario.racks, "rack")(rack).and(is_factor(factor))
+                below(scenario.racks(), "rack")(rack).and(is_factor(factor))
             }
             Self::OtherJob { host, rail, flows } => {
                 rail.iter().try_for_each(is_rail)?;

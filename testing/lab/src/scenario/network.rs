@@ -12,6 +12,16 @@ const MIN_QUEUE_BYTES: u32 = 64 << 10;
 impl Scenario {
     pub(super) fn validate_network(&self) -> Result<(), String> {
         require((1..=self.hosts).contains(&self.racks), "`racks` must be from 1 to `hosts`")?;
+        let sizes_fit = self.sites.iter().all(|size| (1..self.hosts).contains(size))
+            && self.sites.iter().sum::<usize>() == self.hosts;
+        require(
+            self.sites.is_empty() || sizes_fit && self.racks == 1,
+            "`sites` must be two or more counts that add up to `hosts`, and excludes `racks`",
+        )?;
+        require(
+            is_time(&self.site_rtt_ms) && self.sites.is_empty() == (self.site_rtt_ms == 0.0),
+            "`sites` and a positive `site_rtt_ms` go together",
+        )?;
         require(
             (1.0..=1e3).contains(&self.oversubscription),
             "`oversubscription` must be from 1 to 1000",
@@ -37,9 +47,19 @@ impl Scenario {
         self.queue_bytes.unwrap_or(timed.max(MIN_DEFAULT_QUEUE_BYTES))
     }
 
-    /// Racks hold consecutive hosts, as evenly as they can.
+    /// How many racks there are. Each site is wired as one.
+    pub fn racks(&self) -> usize {
+        self.racks.max(self.sites.len())
+    }
+
+    /// Racks hold consecutive hosts: as many as their sites have, or else as evenly as they can.
     pub fn rack_of(&self, host: usize) -> usize {
-        host * self.racks / self.hosts
+        let mut end = 0;
+        let site = self.sites.iter().position(|size| {
+            end += size;
+            host < end
+        });
+        site.unwrap_or(host * self.racks / self.hosts)
     }
 
     /// A healthy uplink's rate each way, in bytes a second. Each rack has one on each rail.

@@ -34,7 +34,7 @@ fn split(whole: &Scenario) -> Result<Vec<Scenario>, &'static str> {
     let (Some(replicas), Each::Same(local)) = (whole.replicas, &whole.ranks_per_host) else {
         return Err("only a scenario with `replicas` and equal hosts can run apart");
     };
-    if !whole.hosts.is_multiple_of(replicas) || whole.racks > 1 || !whole.nics.is_empty() {
+    if !whole.hosts.is_multiple_of(replicas) || whole.racks() > 1 || !whole.nics.is_empty() {
         return Err("to run apart, a replica must be whole hosts, with no `racks` or `nics`");
     }
     let sets = whole.hosts / replicas;
@@ -67,6 +67,7 @@ fn join(a: Report, b: Report) -> Report {
         start_up: a.start_up.max(b.start_up),
         start_up_control: a.start_up_control.max(b.start_up_control),
         wire_bytes: a.wire_bytes + b.wire_bytes,
+        crossed_bytes: 0,
         frames: a.frames + b.frames,
         acks: a.acks + b.acks,
         overflows: a.overflows + b.overflows,

@@ -62,6 +62,8 @@ pub struct Report {
     pub start_up_control: u64,
     /// Bytes that left a NIC, headers included.
     pub wire_bytes: u64,
+    /// Those of them that left their rack or site.
+    pub crossed_bytes: u64,
     /// Packets with a payload.
     pub frames: u64,
     /// Packets with nothing but a lane's acknowledgements.

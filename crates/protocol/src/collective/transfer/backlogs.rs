@@ -113,6 +113,11 @@ impl<M: Memory> Context<'_, M> {
         Standing { backlog: bytes as f32, speed: self.transport.fitness(host).speed }
     }
 
+    /// What a healthy host moves in a round trip to the group's other sites. Backlogs differ by that much without any fault.
+    pub(super) fn crossing_bytes(&self, group_view: &GroupView) -> f32 {
+        if group_view.spans_sites { self.transport.crossing_bytes() } else { 0.0 }
+    }
+
     /// How this host stands on its way out.
     pub(super) fn own_outward(&self) -> Standing {
         let bytes = self.scheduler.bytes() + self.transport.raw_bytes_in_flight();

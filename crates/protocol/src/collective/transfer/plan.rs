@@ -15,7 +15,7 @@ use std::ops::Range;
 use crate::collective::GroupView;
 use crate::grid::Grid;
 use crate::wire::StepHeader;
-use crate::{Collective, Op, Reduction, Signature, Splits};
+use crate::{Collective, Host, Op, Reduction, Signature, Splits};
 
 /// One end of a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -272,9 +272,25 @@ impl Plan {
     pub fn owner(&self, group_view: &GroupView, row: u32, slice: u32) -> u32 {
         let grid = &group_view.grid;
         let home = group_view.home_of(self.route_of(slice).to);
+        if let Some(home) = home.filter(|_| grid.is_ragged()) {
+            let partners = grid.partners(home, row);
+            return partners[slice as usize % partners.len()];
+        }
         let in_line = home.map(|home| row * grid.width() + grid.column_of(home));
         let is_there = |at: &u32| grid.rows()[row as usize].binary_search(at).is_ok();
         in_line.filter(is_there).unwrap_or_else(|| self.owner_in_turn(grid, row, slice))
+    }
+
+    /// The job's host in another row to which this one sends a slice's sum or result: its first owner, if that is a partner.
+    pub fn partner(&self, group_view: &GroupView, row: u32, slice: u32) -> Option<Host> {
+        let at = match group_view.grid.partners(group_view.me, row) {
+            [] => return None,
+            &[only] => only,
+            several => Some(self.owner(group_view, row, slice))
+                .filter(|owner| several.contains(owner))
+                .unwrap_or(several[slice as usize % several.len()]),
+        };
+        Some(group_view.hosts[at as usize])
     }
 
     fn owner_in_turn(&self, grid: &Grid, row: u32, slice: u32) -> u32 {
@@ -283,6 +299,9 @@ impl Plan {
         let nth = |n: u64| present[(n % present.len() as u64) as usize];
         if grid.rows().len() == 1 {
             return nth(turn);
+        }
+        if grid.is_ragged() {
+            return grid.host_in_turn(row, turn);
         }
         // The same column in every row, so that a row's sum needs one hop. Empty columns are dealt out evenly.
         // Extra columns take their share out of all the others.

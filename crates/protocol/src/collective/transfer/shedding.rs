@@ -45,7 +45,8 @@ pub(super) fn shed_slices<M: Memory>(
     let count = groups.len() as f32;
     for (steps, slices) in groups.into_iter().zip(lists).filter(|it| !it.1.is_empty()) {
         let (relief, columns) = relief(cx, &steps[0].group_view, inward, due);
-        if relief.bytes > 0.0 {
+        // Between sites, most of a backlog waits for the long path, and no row peer could take that in any sooner.
+        if relief.bytes > 0.0 && (relief.is_hard_pressed || !steps[0].group_view.spans_sites) {
             let quota = bytes_of(&slices) as f32 * (relief.bytes / due as f32).min(1.0);
             let started = (steps[0].slices_a_round_trip(cx) / count).ceil() as usize;
             // With many groups, each one's quota may be a small part of a slice.

@@ -87,10 +87,10 @@ impl Capacity {
                     .sum()
             };
             let hosts = (0..scenario.hosts).map(|host| WAYS.map(|way| rate(host, way)));
-            let racks = (0..scenario.racks).map(|rack| WAYS.map(|way| uplinks(rack, way)));
+            let racks = (0..scenario.racks()).map(|rack| WAYS.map(|way| uplinks(rack, way)));
             Stretch { from, rates: hosts.chain(racks).collect() }
         };
-        let hosts = (0..scenario.hosts).filter(|_| scenario.racks > 1);
+        let hosts = (0..scenario.hosts).filter(|_| scenario.racks() > 1);
         let racks = hosts.map(|host| scenario.hosts + scenario.rack_of(host)).collect();
         let stretches = changes.into_iter().map(stretch).collect();
         Self { stretches, racks, collective: scenario.collective, delay_s: 0.0 }

@@ -87,6 +87,7 @@ impl Model {
             members,
             unbroken,
             closed: Default::default(),
+            borders: Default::default(),
             replicas: None,
             cuts,
         };

@@ -1,0 +1,58 @@
+//! Jobs at several sites, which nobody names. The bounds are loose: `./x gate` has the exact figures.
+
+use driftsum_lab::scenario::Scenario;
+use driftsum_sim::speed::{Machines, Report, run_scenario};
+
+const RTT_S: f64 = 0.04;
+const STEPS: usize = 5;
+
+fn run(sites: &[usize], bucket_bytes: usize, more: &str) -> Report {
+    let hosts: usize = sites.iter().sum();
+    let text = format!(
+        "hosts = {hosts}\nsites = {sites:?}\nsite_rtt_ms = 40\nrail_mbit = 500\nsteps = {STEPS}
+        buckets = 4\nbytes = {bucket_bytes}\ncompute_ms = 2000\n{more}"
+    );
+    let report =
+        run_scenario(&Scenario::parse(&text).unwrap(), &Machines::default(), 0, None, |_| {});
+    assert_eq!(report.steps.len(), STEPS, "{:?}", report.stopped);
+    report
+}
+
+#[test]
+fn distance_costs_a_step_less_than_three_round_trips() {
+    let steps = run(&[2, 2], 2_500_000, "").steps.split_off(2);
+    let lost_s: f64 = steps.iter().map(|step| step.wait_s - step.floors.physical).sum();
+    assert!(lost_s < 3.0 * RTT_S * steps.len() as f64, "{steps:#?}");
+}
+
+#[test]
+fn only_one_sum_for_each_subtree_and_one_result_cross_between_sites() {
+    // With the usual rows, 8, 6, 7.5, 8, 9.6 and 2.7 buffers would cross. The last border is between two of the job's own rows.
+    let layouts: [(&[usize], f64); 6] = [
+        (&[4, 4], 2.0),
+        (&[2, 6], 2.0),
+        (&[3, 5], 3.0),
+        (&[2, 2, 2], 4.0),
+        (&[3, 12], 3.33),
+        (&[32, 16], 2.0),
+    ];
+    for (sites, buffers) in layouts {
+        let report = run(sites, 500_000, "");
+        let crossed = report.crossed_bytes as f64 / (STEPS * 2_000_000) as f64;
+        assert!(crossed < 1.15 * buffers, "{crossed:.2} buffers between {sites:?}");
+        assert_eq!(report.steps[STEPS - 1].epoch, 1, "all borders take one view change");
+    }
+}
+
+#[test]
+fn hosts_that_are_all_far_apart_need_no_view_change() {
+    assert_eq!(run(&[1, 1, 1], 1000, "").steps[STEPS - 1].epoch, 0);
+}
+
+#[test]
+fn a_border_outlasts_the_host_that_it_begins_at() {
+    let crash = "max_missing = 1\nexpect = 'survivors'
+        events = [{ step = 0, kind = 'kill_host', host = 4 }]";
+    let crossed = run(&[4, 4], 500_000, crash).crossed_bytes as f64 / (STEPS * 2_000_000) as f64;
+    assert!(crossed < 2.5, "{crossed:.2} buffers");
+}
