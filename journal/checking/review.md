@@ -513,6 +513,9 @@ The reader wrote none of these commits, and read them while [the check](checking
 | \*076a19a, \*3d26e18, \*bb8848e, \*9dca4d1 | They add cases or messages, and accept nothing new. |
 | dada0dc Test again the outcomes that went with their mechanisms; 72e2195 Fuzz formations | They only add. |
 | 1d0fab5 Refresh the mutations; 19187de Refresh a mutation's context | Context and one hint. `drop-the-last-holder` now breaks slightly more than it did. |
+| \*527078d Record what faults cost, and give each mutation a judge that catches it | **Weaker:** it deleted the mutation `carry-over-an-aborted-attempt`, which nothing caught. That is back, with a test. |
+| \*36fbcb8 Let an attempt go on without a lost replica; \*14cbaa5 | The first changes P57 on purpose. The second records two slower rows of the gate. |
+| \*c5be018, \*c16ba0c, \*993e897, \*54b52c8, \*0d75512, \*f4b9ba5, \*48fe7ce, \*4adf2d2, \*df0f7ea, \*e32ba22 | As strict as before. |
 | ee54ade Record what the first whole run found; 43462bd Record the check of whole jobs | Records. The first narrows the README's claim, rightly. |
 
 ### The library's changes

@@ -228,3 +228,21 @@ impl Gate {
         Some(Notice::Entered(Entry { attempt, from, to, missing, heal, reads_file }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The abort may come too late for the view change. The rank would then begin anew what others are halfway through.
+    #[test]
+    fn an_attempt_that_its_rank_has_aborted_is_not_carried_over() {
+        let state = |count| StateName { epoch: 3, count, ..StateName::default() };
+        let mut gate = Gate { position: Position::Inside(state(4), state(5)), ..Gate::default() };
+        assert!(gate.can_go_on(3, 4));
+        for request in [Request::Abort("the body raised".into()), Request::Enter] {
+            gate.handle_request(request);
+            assert!(!gate.can_go_on(3, 4), "\nbroken: an aborted attempt goes on\n");
+        }
+        assert!(gate.can_go_on(4, 4));
+    }
+}
