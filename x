@@ -149,13 +149,24 @@ task_python() {
 task_frameworks() {
     task_tools
     task_install
-    # An environment on top of .venv, so that their many packages change nothing in it.
-    local own=$VIRTUAL_ENV/frameworks packages=("$VIRTUAL_ENV"/lib/python*/site-packages)
-    [[ -x $own/bin/pip ]] || step python -m venv "$own"
-    echo "${packages[0]}" >"$own${packages[0]#"$VIRTUAL_ENV"}/base.pth"
-    ln --symbolic --force "$VIRTUAL_ENV/bin/driftsum" "$own/bin/"
+    local own=$VIRTUAL_ENV/frameworks
+    make_venv_on_top "$own"
     PIP_CONSTRAINT='' step "$own/bin/pip" install --quiet --requirement packaging/requirements-frameworks.txt
     step "$own/bin/python" -m pytest tests/frameworks/{recipes,titan_replicas,under_torchft}.py "$@"
+}
+
+## oldest-torch [ARGS]  the main tests of the PyTorch layer, on the oldest PyTorch that we claim; ARGS go to pytest
+task_oldest-torch() {
+    task_tools
+    task_install
+    local own=$VIRTUAL_ENV/oldest-torch torch
+    make_venv_on_top "$own"
+    torch=$(grep --only-matching 'torch>=[0-9.]*' pyproject.toml | head -n 1)
+    PIP_CONSTRAINT='' step "$own/bin/pip" install --quiet --no-deps "${torch/>=/==}.0" 'nvidia-curand==10.4.*'
+    # It can't be imported without CUDA's libraries, which take several GB. .venv has all but that one.
+    cp --recursive --symbolic-link --force "$VIRTUAL_ENV"/lib/python*/site-packages/nvidia "$own"/lib/python*/site-packages/
+    (($#)) || set -- tests/backend/test_torch.py tests/replica/test_replacements.py -k "not pipeline"
+    step "$own/bin/python" -m pytest --numprocesses $(($(nproc) / 32 + 1)) "$@"
 }
 
 ## gate [ROWS]    simulate the main job's scenarios, and fail if one has become slower; --record notes a change
@@ -247,11 +258,22 @@ make_venv() {
     [[ -x .venv/bin/maturin ]] || step pip install --quiet --ignore-installed maturin
 }
 
+# An environment that sees the packages of .venv, and changes none of them.
+make_venv_on_top() {
+    local packages=("$VIRTUAL_ENV"/lib/python*/site-packages)
+    [[ -x $1/bin/pip ]] || step python -m venv "$1"
+    echo "${packages[0]}" >"$1${packages[0]#"$VIRTUAL_ENV"}/base.pth"
+    ln --symbolic --force "$VIRTUAL_ENV/bin/driftsum" "$1/bin/"
+}
+
 # Without pip's throw-away build environment, cargo can reuse its last build.
 build_package() {
     make_venv
     echo "Building Driftsum. The first time takes a few minutes."
-    step pip install --quiet --no-build-isolation "$@"
+    # On a terminal, show each crate as it is compiled.
+    local noise=--quiet
+    [[ ! -t 2 ]] || noise=--verbose
+    step pip install $noise --no-build-isolation "$@"
 }
 
 build_wheel() {
