@@ -1,5 +1,6 @@
 """Fixtures for all tests."""
 
+import itertools
 import os
 import re
 import subprocess
@@ -21,6 +22,8 @@ os.environ["PYTHONPATH"] = str(ROOT / "tests/support")
 
 # What no installation can supply.
 HARDWARE = re.compile("GPU|CUDA|RDMA|only loopback")
+# Files whose tests take a minute or more each.
+LONG = {"test_whole_scripts.py", "test_sharded_jobs.py", "test_tutorial_porting.py"}
 
 
 def forbid_skip(report: pytest.TestReport | pytest.CollectReport) -> None:
@@ -43,6 +46,20 @@ def pytest_runtest_makereport():
 def pytest_make_collect_report():
     forbid_skip(report := (yield))
     return report
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Each worker gets an equal stretch of the tests. Deals the long ones out to their starts."""
+    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    long = [it for it in items if it.path.name in LONG]
+    rest = (it for it in list(items) if it.path.name not in LONG)
+    total = len(items)
+    items.clear()
+    for worker in range(workers):
+        share, own = (total - len(items)) // (workers - worker), long[worker::workers]
+        items += [*own, *itertools.islice(rest, max(0, share - len(own)))]
+    assert len(items) == total
 
 
 @pytest.fixture(autouse=True, scope="module")
