@@ -15,18 +15,26 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .ambush import AmbushJob, EncoreJob, draw_ambush_job
-from .audit import checker_for
-from .cluster import ISOLATE
-from .drops import slow_nics, wrongful_drops
-from .families import ENCORE, FAMILIES, SHARDED, STORMY, TRAINING, family_of, workload
-from .faults import Job, draw_job
-from .lifecycle import __main__ as lifecycle
-from .outages import KINDS, draw_outage_job
-from .overlap import ShapedJob, draw_shaped_job
-from .storms import StormyJob, draw_stormy_job
-from .timing import Timing
-from .verify import read
+from testing.checks.faults.ambush import AmbushJob, EncoreJob, draw_ambush_job
+from testing.checks.faults.cluster import ISOLATE
+from testing.checks.faults.job import Job, draw_job
+from testing.checks.faults.outages import KINDS, draw_outage_job
+from testing.checks.faults.overlap import ShapedJob, draw_shaped_job
+from testing.checks.faults.storms import StormyJob, draw_stormy_job
+from testing.checks.lifecycle import __main__ as lifecycle
+from testing.checks.verify.audit import checker_for
+from testing.checks.verify.drops import slow_nics, wrongful_drops
+from testing.checks.verify.steps import read
+from testing.checks.verify.timing import Timing
+from testing.checks.workloads.families import (
+    ENCORE,
+    FAMILIES,
+    SHARDED,
+    STORMY,
+    TRAINING,
+    family_of,
+    workload,
+)
 
 # How a job is drawn and run, by its seed's hundreds.
 JOBS = dict.fromkeys(FAMILIES, (draw_shaped_job, ShapedJob))

@@ -6,10 +6,10 @@ import subprocess
 
 import pytest
 from testing.checks.__main__ import check, record
-from testing.checks.audit import checker_for
-from testing.checks.cluster import ISOLATE
-from testing.checks.planted import PLANTED, PLANTED_IN_ITERATIONS, Forger, IterationForger
-from testing.checks.planted_sharded import (
+from testing.checks.faults.cluster import ISOLATE
+from testing.checks.verify.audit import checker_for
+from testing.checks.verify.planted import PLANTED, PLANTED_IN_ITERATIONS, Forger, IterationForger
+from testing.checks.verify.planted_sharded import (
     PLANTED_IN_EXCHANGES,
     PLANTED_IN_MODELS,
     PLANTED_IN_SHARDS,
@@ -17,7 +17,7 @@ from testing.checks.planted_sharded import (
     Tamperer,
     first_commits,
 )
-from testing.checks.verify import read
+from testing.checks.verify.steps import read
 
 
 @pytest.fixture(autouse=True)

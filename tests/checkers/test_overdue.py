@@ -4,8 +4,8 @@ import json
 
 import pytest
 from testing.checks import __main__ as program
-from testing.checks.drops import SlowNic
-from testing.checks.timing import Timing
+from testing.checks.verify.drops import SlowNic
+from testing.checks.verify.timing import Timing
 
 JOB = {"layout": [[0], [1], [2], [3], [4]], "max_missing": 2}
 STRIKE, REPAIR = 100.0, 130.0

@@ -4,9 +4,9 @@ import json
 from types import SimpleNamespace
 
 import pytest
-from testing.checks.faults import Job
-from testing.checks.tails import Tail
-from testing.checks.trial import Trial
+from testing.checks.faults.job import Job
+from testing.checks.faults.tails import Tail
+from testing.checks.trials.trial import Trial
 
 REPAIRED_AT = 5
 # The kind of job, its `replica_size`, and what a rank writes before and after a whole step.

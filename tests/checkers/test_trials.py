@@ -16,7 +16,14 @@ def test_a_healthy_record_passes_and_its_forgeries_fail(tmp_path, name, seed):
         pytest.skip("cannot make namespaces")
     if name != "callers":
         pytest.importorskip("torch")
-    command = [sys.executable, "-m", f"testing.checks.{name}", tmp_path, str(seed), "--seconds=0"]
+    command = [
+        sys.executable,
+        "-m",
+        f"testing.checks.trials.{name}",
+        tmp_path,
+        str(seed),
+        "--seconds=0",
+    ]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
 
 

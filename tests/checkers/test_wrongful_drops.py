@@ -1,7 +1,7 @@
 """The independent check of promise 15 fails a run for a drop without cause, and only then."""
 
 import pytest
-from testing.checks.drops import replica_size, slow_nics, wrongful_drops
+from testing.checks.verify.drops import replica_size, slow_nics, wrongful_drops
 
 JOB = {"layout": [[0], [1], [2], [3], [4]], "rails": 2}
 

@@ -12,7 +12,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ..cluster import ISOLATE
+from testing.checks.faults.cluster import ISOLATE
+
 from .episodes import Episodes
 from .forgeries import unnoticed
 from .history import History

@@ -13,7 +13,8 @@ import time
 from collections.abc import Iterator, Sequence
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from ..cluster import address, send
+from testing.checks.faults.cluster import address, send
+
 from .site import Process, Site
 
 Fault = Iterator[float]

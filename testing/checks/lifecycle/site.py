@@ -13,8 +13,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from ..cluster import Machine, address, make_switches, network_of
-from ..stories import DRIFTSUM
+from testing.checks.faults.cluster import Machine, address, make_switches, network_of
+from testing.checks.trials.stories import DRIFTSUM
+
 from .job import HOST_TIMEOUT, PATIENCE, Job
 from .record import Event, Reader, Writer
 

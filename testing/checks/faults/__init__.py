@@ -1,0 +1,1 @@
+"""Hosts made of namespaces, and the harm that is done to them."""

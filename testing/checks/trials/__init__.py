@@ -1,0 +1,1 @@
+"""Further workloads, each with its own faults and verifier."""

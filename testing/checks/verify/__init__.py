@@ -1,0 +1,1 @@
+"""Judges a record, with no code of the library."""
