@@ -69,6 +69,7 @@ nav:
       - C: docs/guide/c.md
       - Launchers: docs/operate/launchers.md
   - Running it:
+      - Your network: docs/operate/networks.md
       - Operating a job: docs/operate/operating.md
       - Security: docs/operate/security.md
       - Compression: docs/operate/compression.md

@@ -1,8 +1,10 @@
 //! The `driftsum` command.
 
 mod bench;
+mod check;
 mod known_jobs;
 mod nccl_check;
+mod own_job;
 mod run;
 mod status;
 mod testing;
@@ -31,6 +33,8 @@ enum Command {
     Lab,
     /// Run the real protocol code on a simulated network, from a seed.
     Sim,
+    /// Before a job: time every NIC, and name a dead or slow one, a wrong MTU, a blocked port or an absent host.
+    Check(check::Args),
     /// Time all-reduces on the cluster that this is launched on, and check every answer.
     Bench(bench::Args),
     /// Ask any host how its whole job is doing: members, slow links, late ranks, stuck steps.
@@ -62,6 +66,7 @@ fn dispatch() -> anyhow::Result<ExitCode> {
     match Cli::parse().command {
         Command::Agent => Ok(driftsum_agent::main()),
         Command::Watchdog => Ok(run::watchdog::main()),
+        Command::Check(args) => check::main(&args),
         Command::Bench(args) => bench::main(args),
         Command::Status(args) => status::main(&args),
         Command::Evict(args) => status::evict::main(&args),

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use driftsum::{Communicator, Options};
+use driftsum::Communicator;
 use driftsum_nccl::check;
 
 struct Ranks(Communicator);
@@ -21,8 +21,7 @@ impl check::Ranks for Ranks {
 
 /// Succeeds if every byte was right.
 pub fn main() -> anyhow::Result<ExitCode> {
-    let agent = [std::env::current_exe()?.into_os_string(), "agent".into()];
-    let ranks = Ranks(Options::new().agent_command(agent).checkpoints("").init()?);
+    let ranks = Ranks(crate::own_job::options()?.init()?);
     check::run(&ranks).inspect_err(|_| ranks.0.abort())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -18,6 +18,7 @@ pub mod lifetime;
 mod mapping;
 mod message;
 mod nearby;
+pub mod nics;
 pub mod nodelist;
 mod options;
 pub mod pass;

@@ -128,6 +128,8 @@ pub struct Options {
     pub nics: Vec<String>,
     /// `DRIFTSUM_PORT`, which is also that of seeds that name none.
     pub port: Option<u16>,
+    /// `DRIFTSUM_PUBLIC_ADDRESS`: `addr[:port]`, at which other hosts reach that port.
+    pub public_address: Option<String>,
     /// `DRIFTSUM_HOST`, which splits a network namespace into several hosts.
     pub host: Option<String>,
     /// See [`crate::lifetime`]. With `None`, ranks share the agent whatever containers they are in.
@@ -154,7 +156,7 @@ impl Options {
         let Options { token, nics, rack, settings, metrics_port, threads, transport, .. } = self;
         let fixed =
             (token.encrypts, nics, rack, settings.world_size, metrics_port, threads, transport);
-        let fixed = (fixed, self.compresses);
+        let fixed = (fixed, self.compresses, &self.public_address);
         blake3::hash(&postcard::to_stdvec(&fixed).expect("plain data always encodes")).into()
     }
 }

@@ -8,25 +8,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 
-/// One of our NICs' addresses.
-#[derive(Clone, Debug)]
-pub struct NicAddress {
-    pub name: String,
-    pub address: IpAddr,
-    pub prefix_bits: u8,
-}
-
-impl NicAddress {
-    /// Whether `other` is on this address's subnet.
-    pub fn is_beside(&self, other: IpAddr) -> bool {
-        let shared_bits = match (self.address, other) {
-            (IpAddr::V4(a), IpAddr::V4(b)) => (a.to_bits() ^ b.to_bits()).leading_zeros(),
-            (IpAddr::V6(a), IpAddr::V6(b)) => (a.to_bits() ^ b.to_bits()).leading_zeros(),
-            _ => return false,
-        };
-        shared_bits >= self.prefix_bits.into()
-    }
-}
+use super::exits::NicAddress;
 
 /// Which way each seed's probes take.
 #[derive(Default)]
@@ -81,8 +63,9 @@ mod tests {
 
     #[test]
     fn a_silent_seed_is_tried_by_each_other_nic_in_turn_until_it_answers_directly() {
-        let address = |nic| NicAddress {
+        let address = |nic: u8| NicAddress {
             name: format!("eth{nic}"),
+            index: nic.into(),
             address: Ipv4Addr::new(10, nic, 0, 1).into(),
             prefix_bits: 24,
         };

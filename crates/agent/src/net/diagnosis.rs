@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use driftsum_protocol::AgentId;
 
 use super::NetworkSetup;
+use super::connector::Obstacle;
 use super::search::Found;
 
 /// The error for a job without a token that would talk to another machine.
@@ -25,10 +26,8 @@ pub struct Diagnosis {
     failures: BTreeMap<SocketAddr, Found>,
     /// Machines where an agent of this job has been found. Failures at their other ports are ignored.
     settled: BTreeSet<IpAddr>,
-    /// The last agent of this job that could not be dialled on any rail, and an address that it gave as its own.
-    undialable: Option<(AgentId, SocketAddr)>,
-    /// The agents to which a lane has been open. That their other rails fail is no reason for a slow start.
-    reached: BTreeSet<AgentId>,
+    /// The last agent of this job that no rail has reached, with the last address that was tried.
+    undialable: Option<(AgentId, SocketAddr, Obstacle)>,
     /// The last machine with an agent of this job that had the opposite `DRIFTSUM_ENCRYPT`.
     other_encryption: Option<IpAddr>,
 }
@@ -62,7 +61,6 @@ impl Diagnosis {
             failures,
             settled,
             undialable: None,
-            reached: BTreeSet::new(),
             other_encryption: None,
         }
     }
@@ -88,15 +86,12 @@ impl Diagnosis {
         }
     }
 
-    pub fn dial_failed(&mut self, agent: AgentId, address: SocketAddr) {
-        if !self.reached.contains(&agent) {
-            self.undialable = Some((agent, address));
-        }
+    pub fn dial_failed(&mut self, agent: AgentId, address: SocketAddr, obstacle: Obstacle) {
+        self.undialable = Some((agent, address, obstacle));
     }
 
     pub fn lane_opened(&mut self, agent: AgentId) {
-        self.reached.insert(agent);
-        self.undialable.take_if(|(failed, _)| *failed == agent);
+        self.undialable.take_if(|(failed, ..)| *failed == agent);
     }
 
     /// The likely causes, with the most telling first.
@@ -110,10 +105,11 @@ impl Diagnosis {
         let open =
             self.failures.iter().filter(|(address, _)| !self.settled.contains(&address.ip()));
         let mut clues = Vec::from_iter(open.map(|(address, found)| clue(*address, found)));
-        clues.extend(self.undialable.map(|(_, address)| {
+        clues.extend(self.undialable.map(|(_, address, obstacle)| {
             let text = format!(
-                "an agent of this job gave {address} as its address, which does not answer from \
-                 here (check DRIFTSUM_NICS on both hosts, and firewalls)"
+                "an agent of this job is known, but {} (check DRIFTSUM_NICS on both hosts, \
+                 firewalls, and behind NAT DRIFTSUM_PUBLIC_ADDRESS)",
+                obstacle.at(address)
             );
             (0, text)
         }));

@@ -8,8 +8,7 @@ use rustc_hash::FxHashMap;
 use socket2::Socket;
 
 use super::Event;
-use super::connector::Dial;
-use super::handshake::{Keys, LaneName};
+use super::handshake::{Keys, LaneName, Purpose};
 use super::lane::{Lane, PrimaryConnection};
 use super::rdma::{Rdma, setup};
 use super::transport::Arrivals;
@@ -40,6 +39,10 @@ impl Lanes {
 
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
+    }
+
+    pub fn is_open(&self, id: LaneId) -> bool {
+        self.open.contains_key(&id)
     }
 
     pub fn open(&mut self, primary: PrimaryConnection, keys: Keys) {
@@ -134,7 +137,7 @@ impl Lanes {
     }
 
     /// Gives the transports their share of this turn's frames, and returns the connections that should be dialled.
-    pub fn offload(&mut self, now: Time, workers: &mut Workers) -> Vec<Dial> {
+    pub fn offload(&mut self, now: Time, workers: &mut Workers) -> Vec<Purpose> {
         if workers.count() == 0 && self.rdma.is_off() {
             return Vec::new();
         }

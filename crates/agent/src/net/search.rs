@@ -13,7 +13,6 @@ use driftsum_protocol::{Fault, Time};
 
 use super::detours::Detours;
 use super::diagnosis::{NEEDS_TOKEN, encryption_differs, versions_differ};
-use super::nics;
 use super::seeds::{Lookups, Seed};
 
 /// On another machine, a walk stops after this many closed ports in a row. Agents take the lowest free port, so gaps are
@@ -26,6 +25,9 @@ const PROBE_LATE_SEEDS_EVERY: Duration = Duration::from_millis(500);
 /// Agents that are launched together begin to listen within milliseconds of each other, and the node repeats a probe only
 /// after 50 ms or more. So while this agent is younger than this, a seed that refuses is tried again on a timer of our own.
 const YOUTH: Duration = Duration::from_millis(250);
+
+/// See [`Search::ask_around`].
+const ASKED_AT_ONCE: usize = 8;
 
 /// What a seed probe found.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +70,8 @@ pub struct Search {
     /// The job has no token, and a seed's name has resolved late to another machine.
     needs_token: bool,
     has_found_job: bool,
+    /// How many seeds [`Search::ask_around`] has probed.
+    asked: usize,
     /// Output: the addresses to probe next. The caller drains this.
     pub probes: Vec<SocketAddr>,
     /// Output: the name and `encrypt` that another host's agent has for this launch's job.
@@ -97,6 +101,7 @@ impl Search {
             other_encryption: None,
             needs_token: false,
             has_found_job: false,
+            asked: 0,
             probes: Vec::new(),
             sibling: None,
         }
@@ -115,9 +120,20 @@ impl Search {
         self.visit(address, walks.then_some(0));
     }
 
-    /// The NIC by which a probe must leave, if it takes a detour.
-    pub fn nic_for(&self, address: SocketAddr) -> Option<&str> {
-        self.detours.nic_for(address.ip()).map(|nic| nics::device(&nic.name))
+    /// The index of the NIC by which a probe must leave, if it takes a detour.
+    pub fn nic_for(&self, address: SocketAddr) -> Option<u32> {
+        self.detours.nic_for(address.ip()).map(|nic| nic.index)
+    }
+
+    /// Probes the next few seeds, since a peer that may be behind NAT has failed to answer so often. It may be one of them,
+    /// or they may know where it is. Once all have been asked a few times, it asks only now and then.
+    pub fn ask_around(&mut self, failures: usize) {
+        if failures < 16 + self.seeds.len() / ASKED_AT_ONCE || failures.is_multiple_of(16) {
+            for _ in 0..self.seeds.len().min(ASKED_AT_ONCE) {
+                self.asked += 1;
+                self.probe_seed(self.seeds[self.asked % self.seeds.len()].address);
+            }
+        }
     }
 
     pub fn is_guess(&self, address: SocketAddr) -> bool {
@@ -188,7 +204,7 @@ impl Search {
         self.next_late_probe = now + PROBE_LATE_SEEDS_EVERY;
         while let Some(lookups) = &self.lookups {
             match lookups.try_recv() {
-                Ok((_, seed)) => self.late_seeds.push(seed),
+                Ok(seed) => self.late_seeds.push(seed),
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Disconnected) => self.lookups = None,
             }

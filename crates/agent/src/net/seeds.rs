@@ -1,6 +1,7 @@
 //! Turning the user's seeds into addresses. Look-ups run on threads of their own, since a name server may hang.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use driftsum_ipc::{DEFAULT_PORT, Options, REPORT_START_AFTER};
 use driftsum_protocol::Fault;
 
 const LOOKUP_THREADS: usize = 8;
+const MAX_ADDRESSES_OF_NAME: usize = 16;
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 
 /// Once some seed has an address, the start waits this long for the other names.
@@ -20,16 +22,20 @@ const WAIT_FOR_FIRST: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seed {
     pub address: SocketAddr,
+    /// Its index in the user's list.
+    pub place: usize,
     /// No port was given, so the agent may be on any of the fallback ports.
     pub roams: bool,
     /// The seed was a host name. That may resolve to loopback here, and yet to a real address on other hosts.
     pub named: bool,
+    /// Its name has other addresses of the same family, and other hosts may know it by any of them.
+    pub is_one_of_several: bool,
 }
 
 impl Seed {
-    fn new(ip: IpAddr, port: Option<u16>, named: bool) -> Seed {
+    fn new(place: usize, ip: IpAddr, port: Option<u16>, named: bool) -> Seed {
         let address = SocketAddr::new(ip.to_canonical(), port.unwrap_or(DEFAULT_PORT));
-        Seed { address, roams: port.is_none(), named }
+        Seed { address, place, roams: port.is_none(), named, is_one_of_several: false }
     }
 }
 
@@ -39,8 +45,8 @@ struct Name {
     port: Option<u16>,
 }
 
-/// Delivers seeds whose names resolve late, each with its index in the user's list.
-pub type Lookups = Receiver<(usize, Seed)>;
+/// Delivers seeds whose names resolve late.
+pub type Lookups = Receiver<Seed>;
 
 /// Returns the seeds that have resolved, in the user's order, and a channel for the rest. At least one has resolved.
 pub fn resolve(options: &Options) -> Result<(Vec<Seed>, Lookups), Box<Fault>> {
@@ -52,8 +58,12 @@ pub fn resolve(options: &Options) -> Result<(Vec<Seed>, Lookups), Box<Fault>> {
             Fault::Config(format!("the seed {text:?} in DRIFTSUM_SEEDS is not addr or addr:port"))
         })?;
         let port = port.or(options.port);
-        match if host == "localhost" { "127.0.0.1" } else { host }.parse() {
-            Ok(ip) => found.push((place, Seed::new(ip, port, false))),
+        match if host == "localhost" { "127.0.0.1" } else { host }.parse::<IpAddr>() {
+            // A server's way to say "here, for all comers".
+            Ok(ip) if ip.is_unspecified() => {
+                found.push(Seed::new(place, Ipv4Addr::LOCALHOST.into(), port, true))
+            }
+            Ok(ip) => found.push(Seed::new(place, ip, port, false)),
             Err(_) => names.push(Name { place, host: host.to_owned(), port }),
         }
     }
@@ -77,8 +87,8 @@ pub fn resolve(options: &Options) -> Result<(Vec<Seed>, Lookups), Box<Fault>> {
         let seeds = format!("{}, which no name server knows", texts.join(", "));
         return Err(Fault::NoSeed { seeds }.into());
     }
-    found.sort_by_key(|&(place, _)| place);
-    Ok((found.into_iter().map(|(_, seed)| seed).collect(), lookups))
+    found.sort_by_key(|seed| seed.place);
+    Ok((found, lookups))
 }
 
 /// Reads `host`, `host:port`, a bare IPv6 address, or one in brackets with or without a port.
@@ -104,13 +114,21 @@ fn look_up(mut names: Vec<Name>) -> Lookups {
     lookups
 }
 
-fn keep_looking(mut names: Vec<Name>, found: &Sender<(usize, Seed)>) {
+fn keep_looking(mut names: Vec<Name>, found: &Sender<Seed>) {
     for round in 1.. {
         names.retain(|name| {
             let addresses = (name.host.as_str(), 0).to_socket_addrs().into_iter().flatten();
-            let Some(address) = addresses.min_by_key(SocketAddr::is_ipv6) else { return true };
-            let _ = found.send((name.place, Seed::new(address.ip(), name.port, true)));
-            false
+            let usable = |ip: &IpAddr| !matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local());
+            // Sorted, with IPv4 first, since name servers shuffle their answers.
+            let all = BTreeSet::from_iter(addresses.map(|it| it.ip()).filter(usable));
+            for &ip in all.iter().take(MAX_ADDRESSES_OF_NAME) {
+                let alike =
+                    all.iter().filter(|it| it.is_ipv4() == ip.is_ipv4() && !it.is_loopback());
+                let is_one_of_several = alike.count() > 1;
+                let seed = Seed { is_one_of_several, ..Seed::new(name.place, ip, name.port, true) };
+                let _ = found.send(seed);
+            }
+            all.is_empty()
         });
         if names.is_empty() {
             return;

@@ -1,14 +1,18 @@
 //! TCP sockets, set up the way lanes need them.
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use driftsum_ipc::{DEFAULT_PORT, FALLBACK_PORTS};
 use rustix::io::Errno;
 use rustix::net::{self, RecvFlags, SendFlags};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockAddr, Socket, Type};
+
+use super::exits::NicAddress;
+use super::ways::Way;
 
 /// `TCP_USER_TIMEOUT`. On a dead link TCP backs off for minutes, and would notice its recovery late, so we give up early
 /// and let the node dial again. A peer that is stopped with a full buffer also loses its lanes, which costs it a
@@ -22,6 +26,9 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(20);
 const TCP_RTO_MIN_US: libc::c_int = 45;
 
 const BACKLOG: i32 = 4096;
+
+/// What fits an MTU of 1,280. That is the least which IPv6 allows, so tunnels keep to it.
+const NARROW_SEGMENT_BYTES: u32 = 1220;
 
 /// Listens on `port`, or else on the first free one of the default range. If that is full, any port will do: others
 /// learn it from the agent's peer address.
@@ -44,14 +51,44 @@ pub fn listen(loopback_only: bool, port: Option<u16>) -> io::Result<Socket> {
     }
 }
 
-/// Starts to connect, `from` one of our addresses or by one `nic` if that matters.
-pub fn connect(from: Option<IpAddr>, nic: Option<&str>, to: SocketAddr) -> io::Result<Socket> {
+/// Another listener on the port of `main`, which takes over the connections that come to a NIC's address by that NIC.
+pub fn listen_pinned(main: &Socket, nic: &NicAddress) -> io::Result<Socket> {
+    let port = plain(main.local_addr()).map_or(0, |address| address.port());
+    let address = SocketAddr::new(nic.address, port);
+    let socket = new(address)?;
+    socket.bind_device_by_index_v4(NonZero::new(nic.index))?;
+    socket.set_reuse_address(true)?;
+    // Another agent still finds the port taken, since it binds its main listener without this option.
+    main.set_reuse_port(true)?;
+    socket.set_reuse_port(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket)
+}
+
+/// The index of the NIC that a socket is pinned to. Despite its name, the option is the same for IPv6.
+pub fn pinned_to(socket: &Socket) -> Option<u32> {
+    socket.device_index_v4().ok()?.map(NonZero::get)
+}
+
+/// An address in the form that both ends of a connection agree on: IPv4 as such, and IPv6 with no scope.
+pub fn plain(address: io::Result<SockAddr>) -> Option<SocketAddr> {
+    let address = address.ok()?.as_socket()?;
+    Some(SocketAddr::new(address.ip().to_canonical(), address.port()))
+}
+
+/// Starts to connect.
+pub fn connect(Way { address: to, from, nic, is_narrow, .. }: Way) -> io::Result<Socket> {
     let socket = new(to)?;
     if let Some(nic) = nic {
-        socket.bind_device(Some(nic.as_bytes()))?;
+        socket.bind_device_by_index_v4(NonZero::new(nic))?;
     }
     if let Some(from) = from {
         socket.bind(&SocketAddr::new(from, 0).into())?;
+    }
+    // The SYN tells the other side too.
+    if is_narrow {
+        socket.set_tcp_mss(NARROW_SEGMENT_BYTES)?;
     }
     match socket.connect(&to.into()) {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
@@ -97,6 +134,12 @@ pub fn resent_bytes(socket: &Socket) -> u64 {
     let info = tcp_info(socket);
     let needless = u64::from(info.tcpi_dsack_dups) * u64::from(info.tcpi_snd_mss);
     info.tcpi_bytes_retrans.saturating_sub(needless)
+}
+
+/// The bytes that have reached the far kernel, in order or not, if all segments were full.
+pub fn delivered_bytes(socket: &Socket) -> u64 {
+    let info = tcp_info(socket);
+    u64::from(info.tcpi_delivered) * u64::from(info.tcpi_snd_mss)
 }
 
 /// All the bytes that have arrived in order.

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use driftsum_ipc::{DEFAULT_PORT, FALLBACK_PORTS, Token, version};
 use driftsum_protocol::health::{Scope, Status};
-use driftsum_protocol::{AgentId, PeerAddress, Seat};
+use driftsum_protocol::{AgentId, Host, PeerAddress, Rail, Seat};
 use serde::de::DeserializeOwned;
 
-use super::Report;
+use super::{Check, HostNics, Report};
 use crate::net::cipher::{Cipher, Part};
 use crate::net::handshake::{Failure, Handshake, Keys, Purpose};
-use crate::net::seeds;
+use crate::net::{Trial, seeds};
 
 /// An agent answers within a second, unless it is stopped or has no processor.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// A trial may go through several ways, each of which takes seconds to fail.
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(40);
 const MAX_ANSWER_BYTES: u64 = 256 << 20;
 
 /// Why there is no answer.
@@ -85,6 +87,35 @@ impl Contact {
         Err(failure)
     }
 
+    /// Finds the agent of one of a job's hosts on this machine, where several of them may be.
+    pub fn of_host(
+        host: Host,
+        port: Option<u16>,
+        token: &Token,
+    ) -> Result<(Contact, HostNics), AskError> {
+        let chosen = port.map(|port| (Ipv4Addr::LOCALHOST, port).into());
+        for address in chosen.into_iter().chain(addresses("127.0.0.1", None)?) {
+            match request::<Option<HostNics>>(address, token, Purpose::Check(Check::Nics)) {
+                Ok(Some(nics)) if nics.host == host => {
+                    return Ok((Contact { address, port, token: token.clone() }, nics));
+                }
+                Err(AskError::Silent) => return Err(AskError::Silent),
+                _ => {}
+            }
+        }
+        Err(AskError::NoAgent)
+    }
+
+    /// Asks about the whole job.
+    pub fn status(&self) -> Result<Status, AskError> {
+        ask(self.address, &self.token, Scope::Job)
+    }
+
+    /// See [`Check::Trial`].
+    pub fn trial(&self, host: Host, rail: Rail, time: Duration) -> Result<Option<Trial>, AskError> {
+        request(self.address, &self.token, Purpose::Check(Check::Trial { host, rail, time }))
+    }
+
     /// Whether this seat's agent answers at `addr[:port]`. The agent that was asked for `status` may be cut off from it, or
     /// have an old view.
     pub fn hears(&self, place: &str, seat: Seat, status: &Status) -> bool {
@@ -134,7 +165,8 @@ fn request<T: DeserializeOwned>(
     purpose: Purpose,
 ) -> Result<T, AskError> {
     let mut socket = TcpStream::connect_timeout(&address, TIMEOUT)?;
-    socket.set_read_timeout(Some(TIMEOUT))?;
+    let is_trial = matches!(purpose, Purpose::Check(Check::Trial { .. }));
+    socket.set_read_timeout(Some(if is_trial { TRIAL_TIMEOUT } else { TIMEOUT }))?;
     let keys = shake_hands(&mut socket, token, purpose)?;
     let mut answer = Vec::new();
     socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;

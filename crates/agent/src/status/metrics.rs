@@ -8,7 +8,6 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use driftsum_ipc::Token;
-use driftsum_protocol::PeerAddress;
 use driftsum_protocol::health::{Scope, Status, WaitingFor};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -16,7 +15,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use super::costs::Costs;
-use crate::net::socket;
+use crate::net::{NetworkSetup, socket};
 
 const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// Scrapers are served one at a time, so none may take long.
@@ -29,10 +28,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 type Labels = Vec<(&'static str, String)>;
 
-/// Serves the metrics of agent `me` for as long as the process lives. A port that is taken doesn't stop the job.
-pub fn serve(port: u16, me: &PeerAddress, token: Token, costs: Costs) -> io::Result<()> {
-    let loopback_only = me.rails.iter().all(|rail| rail.ip().is_loopback());
-    let agent = SocketAddr::from((Ipv4Addr::LOCALHOST, me.rails[0].port()));
+/// Serves the metrics of this agent for as long as the process lives. A port that is taken doesn't stop the job.
+pub fn serve(port: u16, setup: &NetworkSetup, token: Token, costs: Costs) -> io::Result<()> {
+    let loopback_only = setup.me.rails.iter().all(|rail| rail.ip().is_loopback());
+    let agent = SocketAddr::from((Ipv4Addr::LOCALHOST, setup.port));
     let work = move || {
         for tries in 1.. {
             let listener = socket::listen(loopback_only, Some(port)).map(TcpListener::from);

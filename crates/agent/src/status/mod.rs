@@ -4,6 +4,7 @@
 //! always encrypted, and then its tag. The client turns that into a report, which keeps the work out of the agent.
 
 mod ask;
+mod check;
 mod costs;
 pub(crate) mod metrics;
 mod nccl;
@@ -13,6 +14,8 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 pub use ask::{AskError, Contact, ask};
+pub(crate) use check::Inventory;
+pub use check::{Check, HostNics, NicFacts};
 pub(crate) use costs::Ledger;
 use driftsum_protocol::health::{Census, Scope};
 use driftsum_protocol::{Memory, Node, Seat, Time};
@@ -89,7 +92,7 @@ pub(crate) fn evict(now: Time, node: &mut Node<impl Memory>, seat: Seat, client:
 
 /// Sends the answer from a new thread, so that a slow client delays no step. On any failure the client sees its
 /// connection close.
-fn reply(clients: Vec<StatusClient>, answer: impl Serialize + Send + 'static) {
+pub(crate) fn reply(clients: Vec<StatusClient>, answer: impl Serialize + Send + 'static) {
     let _ = std::thread::Builder::new().spawn(move || {
         let body = postcard::to_stdvec(&answer).expect("plain data always encodes");
         for client in clients {

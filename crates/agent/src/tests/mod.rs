@@ -81,6 +81,7 @@ fn start_agent(
         lifetime: None,
         rack: None,
         metrics_port: None,
+        public_address: None,
         threads: None,
         transport: Default::default(),
         compresses: true,

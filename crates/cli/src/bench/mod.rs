@@ -6,10 +6,17 @@ mod steps;
 mod sweep;
 
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use driftsum::{Communicator, Options, bf16, f16};
+use driftsum::{Communicator, Op, Options, bf16, f16};
 
 use pattern::Number;
+pub use sweep::measure;
+
+use crate::{own_job, status, warn};
+
+/// By this time after the start, the agents have found out which NICs reach nobody.
+const NICS_KNOWN_AFTER: Duration = Duration::from_secs(3);
 
 /// The options of `driftsum bench`. Launch it as every rank, as in
 /// `driftsum run -n 4 -- driftsum bench`.
@@ -43,18 +50,13 @@ enum Dtype {
     Int64,
 }
 
-/// Succeeds if every answer was right.
+/// Succeeds if every answer was right, and no NIC is dead.
 pub fn main(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(hostfile) = &args.bare.bare_tcp {
         return bare::run(hostfile, &args.bare, &args.steps).map(|()| ExitCode::SUCCESS);
     }
-    let agent = [std::env::current_exe()?.into_os_string(), "agent".into()];
-    let mut options = Options::new().agent_command(agent).checkpoints("");
-    // Small whole numbers shrink far more than gradients do, which would flatter the network.
-    if std::env::var_os("DRIFTSUM_COMPRESS").is_none_or(|it| it.is_empty()) {
-        options = options.compress("off");
-    }
-    let comm = options.init()?;
+    let options = own_job::options()?;
+    let (comm, began) = (options.init()?, Instant::now());
     let run = match args.dtype {
         Dtype::Float32 => run::<f32>,
         Dtype::Float64 => run::<f64>,
@@ -65,7 +67,36 @@ pub fn main(args: Args) -> anyhow::Result<ExitCode> {
     };
     let wrong = run(&comm, &args).inspect_err(|_| comm.abort())?;
     anyhow::ensure!(wrong == 0, "{wrong} elements were wrong");
-    Ok(ExitCode::SUCCESS)
+    let dead = if comm.rank() == 0 { dead_nics(&comm, &options, began) } else { Ok(Vec::new()) };
+    let dead = dead.inspect_err(|it| warn(format_args!("driftsum: cannot ask the agent: {it}")));
+    let dead = dead.unwrap_or_default();
+    dead.iter()
+        .for_each(|nic| warn(format_args!("driftsum: these figures lack a dead NIC: {nic}")));
+    let mut count = [dead.len() as u64];
+    // A run of steps may have lost ranks on purpose.
+    if !args.steps.are_wanted() {
+        comm.all_reduce(&mut count, Op::Sum)?;
+    }
+    Ok(if count == [0] { ExitCode::SUCCESS } else { status::UNHEALTHY.into() })
+}
+
+fn dead_nics(
+    comm: &Communicator,
+    options: &Options,
+    began: Instant,
+) -> anyhow::Result<Vec<String>> {
+    let (agent, own) = own_job::agent(comm, options)?;
+    while !own.nics.is_empty() && comm.layout().len() > 1 {
+        let is_late = began.elapsed() >= NICS_KNOWN_AFTER;
+        let status = agent.status()?;
+        let mut nics = status.hosts.iter().flat_map(|host| &host.nics);
+        let dead = status::dead_nics(&status);
+        if is_late || !dead.is_empty() || nics.all(|nic| nic.sent_bytes + nic.received_bytes > 0) {
+            return Ok(dead);
+        }
+        std::thread::sleep(NICS_KNOWN_AFTER / 10);
+    }
+    Ok(Vec::new())
 }
 
 /// Returns how many elements were wrong.

@@ -51,7 +51,7 @@ pub fn run<T: Number>(comm: &Communicator, buffer: &mut [T], args: &Args) -> any
 
     let (mut count, mut all_wrong) = (first, 0);
     while count <= buffer.len() {
-        let (seconds, wrong) = measure(comm, &mut buffer[..count], args)?;
+        let (seconds, wrong) = measure(comm, &mut buffer[..count], args.warmups, args.iterations)?;
         let bytes = count * size_of::<T>();
         let algbw = bytes as f64 / seconds / 1e9;
         let cells = [
@@ -71,13 +71,14 @@ pub fn run<T: Number>(comm: &Communicator, buffer: &mut [T], args: &Args) -> any
 }
 
 /// The mean time of a call on its slowest rank, and the wrong elements on all ranks.
-fn measure<T: Number>(
+pub fn measure<T: Number>(
     comm: &Communicator,
     buffer: &mut [T],
-    args: &Args,
+    warmups: u32,
+    iterations: u32,
 ) -> anyhow::Result<(f64, u64)> {
     let (mut seconds, mut wrong) = (Vec::new(), [0u64]);
-    for _ in 0..args.warmups.saturating_add(args.iterations) {
+    for _ in 0..warmups.saturating_add(iterations) {
         let step = comm.step();
         pattern::fill(buffer, comm.rank(), step);
         // The barriers keep filling and checking out of the other ranks' time.
@@ -88,7 +89,7 @@ fn measure<T: Number>(
         comm.barrier()?;
         wrong[0] += pattern::count_wrong(buffer, report.members(), step);
     }
-    let timed = &mut seconds[args.warmups as usize..];
+    let timed = &mut seconds[warmups as usize..];
     comm.all_reduce(timed, Op::Max)?;
     comm.all_reduce(&mut wrong, Op::Sum)?;
     Ok((timed.iter().sum::<f64>() / timed.len() as f64, wrong[0]))

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use driftsum_protocol::health::Status;
 
+pub use self::text::dead_nics;
 use crate::warn;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -18,7 +19,7 @@ const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// The exit code for a job with something wrong. 1 means that no host answered, and 2 a mistake in the arguments.
-const UNHEALTHY: u8 = 3;
+pub const UNHEALTHY: u8 = 3;
 
 /// The options of `driftsum status`.
 #[derive(clap::Args)]

@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use driftsum_protocol::health::{
-    HungRank, LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, Status, StepStatus,
-    WaitingFor,
+    FlawedNic, HungRank, LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, Status,
+    StepStatus, WaitingFor,
 };
 use driftsum_protocol::{Host, Need, Rank, Ranks, Seat, Stall};
 
@@ -46,13 +46,27 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         section("NICs", text.nics_in_use()),
         compression(status).map(|it| section("compression", vec![it])).unwrap_or_default(),
         section("steps", steps.into_iter().map(|step| text.step(step)).collect()),
-        if hung.is_empty() { String::new() } else { section("hung ranks", hung) },
+        section_if_any("hung ranks", hung),
+        section_if_any("dead NICs", status.dead_nics.iter().map(|it| text.flawed(it)).collect()),
+        section_if_any("impaired", status.impaired_nics.iter().map(|it| text.flawed(it)).collect()),
         section("slow NICs", nics.collect()),
         section("slow paths", status.slow_paths.iter().map(|path| text.path(path)).collect()),
         section("late ranks", status.late_ranks.iter().map(|late| text.late(late)).collect()),
         section("wrong", vec![wrong]),
     ]
     .concat()
+}
+
+/// The NICs that have been dead from the start, and those that have since stopped carrying anything.
+pub fn dead_nics(status: &Status) -> Vec<String> {
+    let text = Text { status, now: SystemTime::now() };
+    let has_died = |nic: &&SlowNic| {
+        nic.spell.ended_s_ago.is_none()
+            && 100.0 * nic.mbit_s <= nic.expected_mbit_s
+            && status.dead_nics.iter().all(|it| (it.host, it.flaw.rail) != (nic.host, nic.rail))
+    };
+    let later = status.slow_nics.iter().filter(has_died).map(|nic| text.nic(nic));
+    status.dead_nics.iter().map(|nic| text.flawed(nic)).chain(later).collect()
 }
 
 fn replicas(replicas: &ReplicaStatus) -> Vec<String> {
@@ -78,6 +92,10 @@ fn compression(status: &Status) -> Option<String> {
     let received: f64 = nics.map(|nic| nic.received_bytes as f64).sum();
     let percent = 100.0 * saved / (saved + received);
     (saved > 0.0).then(|| format!("has saved {percent:.0}% of the bytes"))
+}
+
+fn section_if_any(title: &str, lines: Vec<String>) -> String {
+    if lines.is_empty() { String::new() } else { section(title, lines) }
 }
 
 fn section(title: &str, mut lines: Vec<String>) -> String {
@@ -195,6 +213,10 @@ impl Text<'_> {
         let loss = slow.loss_percent.map(|it| format!(", losing {it}% of its packets,"));
         let rate = format!("{mbit_s:.0} of {expected_mbit_s:.0} Mbit/s");
         format!("{nic} of {host}: {rate}{} {when}{hardware}", loss.unwrap_or_default())
+    }
+
+    fn flawed(&self, FlawedNic { host, nic, hardware, flaw }: &FlawedNic) -> String {
+        format!("{nic} of {}: {}{hardware}", self.host(*host), flaw.text)
     }
 
     fn path(&self, path: &SlowPath) -> String {

@@ -15,6 +15,8 @@ pub fn wrong(status: &Status) -> Vec<&'static str> {
         ("hosts down", status.hosts.iter().any(|host| host.name.is_none())),
         ("ranks missing", !status.missing.is_empty()),
         ("ranks hung", !status.hung_ranks.is_empty()),
+        ("dead NICs", !status.dead_nics.is_empty()),
+        ("impaired NICs", !status.impaired_nics.is_empty()),
         ("slow NICs", has_slow_nic),
         ("slow paths", status.slow_paths.iter().any(|path| path.spell.ended_s_ago.is_none())),
     ];

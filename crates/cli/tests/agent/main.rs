@@ -64,6 +64,7 @@ impl Job {
             lifetime: None,
             rack: None,
             metrics_port: None,
+            public_address: None,
             threads: None,
             transport: Default::default(),
             compresses: true,

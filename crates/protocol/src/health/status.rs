@@ -6,7 +6,9 @@ use std::net::SocketAddr;
 use serde::Serialize;
 
 use super::roster::LastSeen;
-use super::{Census, Hardware, HostReport, LateRank, Progress, Scope, SlowInterval, lateness};
+use super::{
+    Census, Flaw, FlawKind, Hardware, HostReport, LateRank, Progress, Scope, SlowInterval, lateness,
+};
 use crate::view::{Ending, View};
 use crate::{Epoch, GroupId, Host, Rail, Rank, Seat, Stall, Step};
 
@@ -31,6 +33,10 @@ pub struct Status {
     pub replicas: Option<ReplicaStatus>,
     /// The hosts that were asked about, ascending.
     pub hosts: Vec<HostStatus>,
+    /// The NICs that have never reached another host, though they should.
+    pub dead_nics: Vec<FlawedNic>,
+    /// Those that work only by going round a fault in the network's set-up.
+    pub impaired_nics: Vec<FlawedNic>,
     /// The NICs that are slow, and then those that were lately, the latest first.
     pub slow_nics: Vec<SlowNic>,
     /// The same for paths.
@@ -103,6 +109,18 @@ pub struct Nic {
     pub received_bytes: u64,
     pub sent_bytes: u64,
     pub slow_spells: u64,
+}
+
+/// A NIC that is dead or impaired.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct FlawedNic {
+    pub host: Host,
+    pub nic: String,
+    #[serde(flatten)]
+    pub hardware: Hardware,
+    #[serde(flatten)]
+    pub flaw: Flaw,
 }
 
 /// A NIC that is or was slow.
@@ -180,6 +198,8 @@ impl From<Census> for Status {
         let waits = Vec::from_iter(reports.iter().flat_map(|report| &report.waits));
         let hung = reports.iter().flat_map(|report| &report.hung);
         let hung = hung.map(|&(rank, time)| HungRank { rank, for_s: time.as_secs_f64() });
+        let (dead_nics, impaired_nics) =
+            flawed_nics(&view, &reports).partition(|it| it.flaw.kind == FlawKind::Dead);
         Status {
             problem,
             stall,
@@ -190,6 +210,8 @@ impl From<Census> for Status {
             members,
             missing,
             replicas: replicas(&view),
+            dead_nics,
+            impaired_nics,
             slow_nics: slow_nics(&reports),
             slow_paths: slow_paths(&reports, &hosts),
             late_ranks: if scope == Scope::Job { lateness::often_late(&waits) } else { Vec::new() },
@@ -244,6 +266,32 @@ fn hosts(
         })
     };
     (0..).zip(view.layout.hosts()).filter_map(describe).collect()
+}
+
+/// A host can't tell whether a routed NIC that reaches nobody is dead, or meant for something else. It is dead if most of the
+/// NICs that it is paired with do reach somebody.
+fn flawed_nics(view: &View, reports: &[HostReport]) -> impl Iterator<Item = FlawedNic> {
+    const WITNESSES: usize = 8;
+    let is_alone = move |host, rail: Rail| {
+        let others = reports.iter().filter(|other| other.host != host).take(WITNESSES);
+        let partners = others.filter_map(|other| {
+            let far = (*view.agent(host)?.pair_rails(view.agent(other.host)?).get(rail)?)?;
+            let mut flaws = other.flaws.iter().filter(|it| it.rail == far);
+            let has_failed = flaws.any(|it| matches!(it.kind, FlawKind::Dead | FlawKind::Unused));
+            Some(if has_failed || other.unused_nics.contains(&far) { -1 } else { 1 })
+        });
+        partners.sum::<i32>() > 0
+    };
+    reports.iter().flat_map(move |HostReport { host, names, flaws, .. }| {
+        flaws.iter().filter_map(move |flaw @ &Flaw { rail, kind, .. }| {
+            let kind = match kind {
+                FlawKind::Unused => is_alone(*host, rail).then_some(FlawKind::Dead)?,
+                kind => kind,
+            };
+            let (nic, hardware) = (names.nic(rail).to_owned(), names.hardware(rail));
+            Some(FlawedNic { host: *host, nic, hardware, flaw: Flaw { kind, ..flaw.clone() } })
+        })
+    })
 }
 
 fn mbit_s(bytes_s: f32) -> f64 {

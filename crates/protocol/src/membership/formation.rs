@@ -149,6 +149,7 @@ impl Membership {
             votes: run.as_ref().is_some_and(|run| run.votes()) && may_return,
             anchor: run.as_ref().and_then(|run| run.anchor()),
             remembers: local.remembers,
+            is_behind_nat: local.is_behind_nat,
             is_unsettled: local.is_unsettled(),
             is_over: condition >= Condition::Over,
             is_broken: condition == Condition::Broken,

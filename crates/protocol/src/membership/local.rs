@@ -13,6 +13,7 @@ use crate::{
 
 pub(super) struct Local {
     pub me: PeerAddress,
+    pub is_behind_nat: bool,
     pub settings: Settings,
     /// Whether a rank or the job has said what they are. An agent that a launcher has started only guesses at first.
     pub knows_settings: bool,
@@ -41,6 +42,7 @@ impl Local {
         let recorded = record.and_then(|record| record.settings.clone());
         let mut local = Local {
             me: config.me.clone(),
+            is_behind_nat: false,
             knows_settings: record.is_none() || recorded.is_some(),
             settings: recorded.unwrap_or_else(|| config.settings.clone()),
             ranks: Locals::default(),

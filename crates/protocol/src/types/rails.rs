@@ -64,6 +64,10 @@ impl PeerAddress {
                 pairs[near] = Some(far);
             }
         }
+        // The driver may know of other addresses that the two have.
+        if pairs.iter().all(Option::is_none) && !there.is_empty() {
+            pairs.iter_mut().take(1).for_each(|first| *first = Some(0));
+        }
         pairs
     }
 
@@ -132,6 +136,11 @@ mod tests {
         let (one, other) = ("10.0.0.1 10.1.0.1 10.2.0.1", "10.2.0.2 10.0.0.2 10.1.0.2");
         let all = [Given, SeedsFirst, Any].map(|order| pairs(order, one, other));
         assert_eq!(all, ["012", "021", "120"]);
+    }
+
+    #[test]
+    fn hosts_with_no_family_in_common_still_have_a_pair() {
+        assert_eq!(pairs(Any, "10.0.0.1 10.1.0.1", "fd00::2"), "0-");
     }
 
     fn any_host() -> impl Strategy<Value = PeerAddress> {

@@ -32,6 +32,7 @@ pub(crate) struct HostReport {
     pub saved_bytes: u64,
     /// The rails that have yet to reach another host, unless the user has listed them.
     pub unused_nics: Vec<Rail>,
+    pub flaws: Vec<Flaw>,
     pub slow_nics: Vec<(NicFinding, SlowInterval)>,
     pub slow_paths: Vec<(PathFinding, SlowInterval)>,
     pub waits: Vec<WaitRecord>,
@@ -60,6 +61,30 @@ pub struct Hardware {
     pub mac: Option<String>,
     /// Such as `0000:3b:00.1`.
     pub pci: Option<String>,
+}
+
+/// What the driver has found wrong with a NIC while it dialled lanes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Flaw {
+    pub rail: Rail,
+    pub kind: FlawKind,
+    /// The evidence and the remedy, in words.
+    pub text: String,
+}
+
+/// The gravest comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FlawKind {
+    /// It has reached no other host, though it should.
+    Dead,
+    /// Some lane of it works only with small packets.
+    Mtu,
+    /// Some lane of it runs through another NIC.
+    Routing,
+    /// It has reached no other host, and may be meant for another network.
+    Unused,
 }
 
 /// How far a host has come in a group.

@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from datetime import timedelta
+from functools import partial
 from ipaddress import ip_address
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,7 @@ from torch._C._distributed_c10d import FileStore, PrefixStore, Store, TCPStore
 
 import driftsum
 from driftsum import _job
+from driftsum.torch._backend import whereabouts
 
 TICKETS, NAME = "driftsum/tickets", "driftsum/job"
 FIRST_POLL_S, LONGEST_POLL_S = 0.001, 0.25
@@ -43,12 +45,19 @@ def join(store: Store, rank: int, size: int, timeout: timedelta | None) -> drift
         settings.clear()
     # PyTorch's start-up needs all ranks at once, so a restarted one can't come this way.
     settings["replacements"] = environment.get("DRIFTSUM_REPLACEMENTS") or False
-    # With `init_method="tcp://..."`, only the store knows where a host of the job is.
-    master, host = environment.get("MASTER_ADDR"), getattr(base, "host", None)
-    if host and host != master and not environment.get("DRIFTSUM_SEEDS"):
-        settings["seeds"] = [host, master] if master else host
-    is_named = environment.get("DRIFTSUM_JOB") or not isinstance(base, TCPStore | FileStore)
+    is_known = isinstance(base, TCPStore | FileStore)
+    is_named = environment.get("DRIFTSUM_JOB") or not is_known
     with nullcontext() if is_named else _job_name(store, rank) as job:
+        found = []
+        if is_known and size > 1:
+            name = job or environment["DRIFTSUM_JOB"]
+            found = whereabouts.seeds(store, base, name, rank, size, partial(_await, store, rank))
+        # With `init_method="tcp://..."`, the launcher's variables may describe another job.
+        master, host = environment.get("MASTER_ADDR"), getattr(base, "host", None)
+        if host and host != master and not environment.get("DRIFTSUM_SEEDS"):
+            settings["seeds"] = list(dict.fromkeys(it for it in [host, master, *found] if it))
+        else:
+            settings["more_seeds"] = found
         return _job.join(settings | {"job": job}, start_timeout=_seconds(timeout))
 
 
@@ -72,12 +81,12 @@ def join_beside(
         port = holder.getsockname()[1]
         with _job_name(store, rank) as job:
             keys = [f"{job}/{it}" for it in range(size)]
-            store.set(keys[rank], f"{_own_address(store)} {port}")
-            _await(store, lambda: store.check(keys), f"rank {rank} waits for the other ranks")
+            store.set(keys[rank], f"{whereabouts.own_address(layers(store)[-1])} {port}")
+            _await(store, rank, lambda: store.check(keys), list)
             places = [it.decode().split() for it in store.multi_get(keys)]
             # A rank on the store's host may know only a loopback address for itself.
             host, its_port = min(places, key=lambda it: ip_address(it[0]).is_loopback)
-            seed = f"[{host}]:{its_port}" if ":" in host else f"{host}:{its_port}"
+            seed = whereabouts.with_port(host, its_port)
             settings.update(job=job, seeds=seed, port=port, host=f"rank {rank}")
             settings.update(rank=rank, world_size=size, max_missing=0, replacements=False)
             return _job.join(settings, beside=True, start_timeout=_seconds(timeout))
@@ -85,18 +94,6 @@ def join_beside(
 
 def _seconds(timeout: timedelta | None) -> float | None:
     return timeout.total_seconds() if timeout else None
-
-
-def _own_address(store: Store) -> str:
-    """This host's, on the network through which all ranks reach the store."""
-    if not isinstance(base := layers(store)[-1], TCPStore):
-        # Only a job with a token may span hosts.
-        has_token = os.environ.get("DRIFTSUM_TOKEN")
-        return socket.gethostbyname(socket.gethostname()) if has_token else "127.0.0.1"
-    family, kind, *_, address = socket.getaddrinfo(base.host, base.port, type=socket.SOCK_DGRAM)[0]
-    with socket.socket(family, kind) as probe:
-        probe.connect(address)  # Chooses a route, and sends nothing.
-        return str(probe.getsockname()[0])
 
 
 @contextmanager
@@ -108,7 +105,7 @@ def _job_name(store: Store, rank: int) -> Iterator[str]:
         def is_answered() -> bool:
             return store.check([NAME]) and int(store.get(NAME).split()[0]) >= ticket
 
-        _await(store, is_answered, f"rank {rank} waits for rank 0", 0)
+        _await(store, rank, is_answered, lambda: [0])
         yield store.get(NAME).decode().split()[1]
         return
     name, joined = f"torch-{secrets.token_hex(16)}", threading.Event()
@@ -130,18 +127,26 @@ def _job_name(store: Store, rank: int) -> Iterator[str]:
         publisher.join()
 
 
-def _await(store: Store, condition: Callable[[], bool], wait: str, *ranks: int) -> None:
+def _await(
+    store: Store, rank: int, condition: Callable[[], bool], absent: Callable[[], list[int]]
+) -> None:
     """It polls, because Ctrl-C cannot interrupt the store's own wait."""
+
+    def wait() -> str:
+        ranks = absent()
+        whom = f"rank{'s' * (len(ranks) > 1)} {', '.join(map(str, ranks[:8]))}"
+        return f"rank {rank} waits for {whom if 0 < len(ranks) <= 8 else 'the other ranks'}"
+
     deadline = time.monotonic() + store.timeout.total_seconds()  # type: ignore[attr-defined]
     report_at, pause = time.monotonic() + REPORT_AFTER_S, FIRST_POLL_S
     while not condition():
         if time.monotonic() > deadline:
-            text = f"the job has not started: {wait} in PyTorch's store, and that has timed out"
-            raise driftsum.Timeout(text, None, list(ranks))
+            text = f"the job has not started: {wait()} in PyTorch's store, and that has timed out"
+            raise driftsum.Timeout(text, None, absent())
         if time.monotonic() > report_at:
             report_at = deadline
             logging.getLogger("driftsum").warning(
-                f"driftsum: still starting after {REPORT_AFTER_S}s: {wait} in PyTorch's store. "
+                f"driftsum: still starting after {REPORT_AFTER_S}s: {wait()} in PyTorch's store. "
                 "Likely cause: a rank is slow, has another size, or is alone in having DRIFTSUM_JOB"
             )
         time.sleep(pause)

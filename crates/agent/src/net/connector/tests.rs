@@ -36,12 +36,15 @@ impl Rig {
         let address = listener.local_addr().unwrap().as_socket().unwrap();
         let (id, order, rails) = (AgentId(1), Default::default(), [address].into());
         let me = PeerAddress { id, rack: None, order, rails };
-        let connector = Connector::new(&poller, listener, Token::new("secret"), me).unwrap();
+        let connector =
+            Connector::new(&poller, vec![listener], Arc::default(), Token::new("secret"), me)
+                .unwrap();
         Rig { poller, connector, address }
     }
 
     fn dial(&mut self, address: SocketAddr) {
-        self.connector.start(&self.poller, Dial { address, purpose: Purpose::Lane(AgentId(1), 0) });
+        self.connector
+            .start(&self.poller, Dial::new(Way::to(address), Purpose::Lane(AgentId(1), 0)));
     }
 
     /// Runs until the dial has ended, and returns whether it gave a lane.
@@ -87,8 +90,8 @@ fn a_path_that_loses_full_size_packets_gets_no_lane() {
         [(1460, 1200, false), (8960, 1500, false), (8960, 8900, false), (1460, 1 << 16, true)]
     {
         let mut rig = Rig::new();
-        rig.connector.listener.set_tcp_mss(segment_bytes).unwrap();
-        lose_packets_over(&rig.connector.listener, most_bytes);
+        rig.connector.listeners[0].set_tcp_mss(segment_bytes).unwrap();
+        lose_packets_over(&rig.connector.listeners[0], most_bytes);
         rig.dial(rig.address);
         assert_eq!(rig.connects(), works, "segments of {segment_bytes}, a path for {most_bytes}");
     }

@@ -174,6 +174,7 @@ fn workers_send_and_receive_exact_sums() {
             lifetime: None,
             rack: None,
             metrics_port: None,
+            public_address: None,
             threads: None,
             transport: Transport::Rdma,
             compresses: true,

@@ -192,7 +192,8 @@ fn find_absent(
         // listens where that did, or to which its ranks have come.
         (None, Some(layout)) => {
             let succeeds = |entry: &Entry, last: &PeerAddress| {
-                entry.addr.rails.iter().any(|rail| last.rails.contains(rail))
+                !entry.offer.is_behind_nat
+                    && entry.addr.rails.iter().any(|rail| last.rails.contains(rail))
                     || entry.offer.place.is_none()
                         && entry.offer.ranks.iter().any(|it| it.holding.known.generation > 0)
             };

@@ -2,9 +2,13 @@
 //!
 //! Nothing is probed first. Two hosts pair their NICs by address, and a NIC that reaches nobody just never gets a lane.
 
+use std::io;
 use std::net::IpAddr;
 
 use driftsum_protocol::{MAX_RAILS, RailOrder};
+pub use if_addrs::{IfAddr, Interface};
+
+use crate::{nodelist, variables};
 
 /// An IP address, and the name of its NIC.
 pub type Nic = (IpAddr, String);
@@ -40,6 +44,39 @@ const VIRTUAL: &[&str] = &[
     "wg",
     "zt",
 ];
+
+/// Every address of this host, but for IPv6's link-local ones.
+pub fn interfaces() -> io::Result<Vec<Interface>> {
+    let mut interfaces = if_addrs::get_if_addrs()?;
+    interfaces.retain(|nic| nic.ip().is_ipv4() || !nic.is_link_local());
+    Ok(interfaces)
+}
+
+/// The addresses of the NICs in `GLOO_SOCKET_IFNAME`. The user has said that those lead to the other hosts, whatever
+/// they are called.
+pub fn named_for_gloo(all: &[Nic], wants_v6: bool) -> Vec<IpAddr> {
+    let names = items_of("GLOO_SOCKET_IFNAME");
+    let best = |name: &String| {
+        let addresses = all.iter().filter(|nic| nic.1 == *name && !nic.0.is_loopback());
+        addresses.map(|nic| nic.0).min_by_key(|ip| ip.is_ipv6() != wants_v6)
+    };
+    names.iter().filter_map(best).collect()
+}
+
+/// The addresses at which other hosts may find this one, if no seed says which way they are. Those of `likely` that are this
+/// host's come first, and then those of `GLOO_SOCKET_IFNAME`.
+pub fn own_addresses(likely: &[IpAddr]) -> io::Result<Vec<IpAddr>> {
+    let all = Vec::from_iter(interfaces()?.into_iter().map(|nic| (nic.ip(), nic.name)));
+    let mut first = Vec::from_iter(likely.iter().copied().filter(|ip| !ip.is_loopback()));
+    first.extend(named_for_gloo(&all, first.first().is_some_and(IpAddr::is_ipv6)));
+    // The agent reports a setting that is wrong.
+    let chosen = choose(&items_of("DRIFTSUM_NICS"), &all, &first).into_iter().flat_map(|it| it.0);
+    Ok(chosen.map(|nic| nic.0).filter(|ip| !ip.is_loopback()).collect())
+}
+
+fn items_of(variable: &str) -> Vec<String> {
+    variables::given(variable).and_then(|text| nodelist::expand(&text)).unwrap_or_default()
+}
 
 /// The NICs that `items` select, which is `DRIFTSUM_NICS` split at its commas. `all` has every address of this host, and
 /// `facing` those that route to the seeds.
@@ -110,7 +147,12 @@ impl Selection<'_> {
 
 fn may_reach_peers((ip, name): &Nic) -> bool {
     let is_link_local = matches!(ip, IpAddr::V4(ip) if ip.is_link_local());
-    !is_link_local && device(name) != "lo" && !VIRTUAL.iter().any(|it| name.starts_with(it))
+    !is_link_local && !is_virtual(name)
+}
+
+/// Whether this is the name of loopback, or of a bridge, an overlay or a tunnel.
+pub fn is_virtual(name: &str) -> bool {
+    device(name) == "lo" || VIRTUAL.iter().any(|it| name.starts_with(it))
 }
 
 /// Keeps each NIC's best address, and puts the NICs in rail order: those that face the seeds, and then the rest by name.
@@ -131,7 +173,7 @@ fn one_address_each(mut nics: Vec<Nic>, facing: &[IpAddr]) -> Vec<Nic> {
 }
 
 /// An alias such as `eth0:1` is only another address of `eth0`.
-pub(super) fn device(name: &str) -> &str {
+pub fn device(name: &str) -> &str {
     name.split_once(':').map_or(name, |(device, _)| device)
 }
 
