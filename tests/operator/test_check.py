@@ -5,6 +5,7 @@ import re
 
 import pytest
 from launching import run_together
+from needs import needs
 from wiring import HOSTFILE, NUMBER, Host, Nic, firewall, run_on_each
 
 CHECK = ["driftsum", "check", "--hostfile", HOSTFILE]
@@ -84,14 +85,19 @@ def test_an_absent_host_is_named():
     assert re.search("absent host +10.0.0.2 has not been heard from", output), output
 
 
-def test_it_runs_as_the_ranks_of_any_launcher_and_prints_a_table():
-    slurm = {"JOB_ID": 7, "STEP_ID": 0, "PROCID": NUMBER, "STEP_NUM_TASKS": 3}
-    slurm = [f"SLURM_{k}={v}" for k, v in (slurm | {"STEP_NODELIST": "10.0.0.[1-3]"}).items()]
-    for launcher in (["env", *slurm], [*RUN, "-n2", "--restart", "--"]):
-        codes, output = run_on_each(cluster(), *launcher, "driftsum", "check", replica_size=1)
-        assert codes == [0] * 3, output
-        assert len(re.findall(r"eth\d +10.\d.0.\d +9000 +\d+ +\d+\n", output)) == 6, output
-        assert re.search("wrong +nothing", output)
+def test_it_runs_as_several_ranks_a_host_in_the_real_jobs_environment(tmp_path):
+    command = [*RUN, "-n2", "--restart", "--", "driftsum", "check", "--wait=100"]
+    settings = {"replica_size": 8, "max_missing": 2, "checkpoints": tmp_path}
+    codes, output = run_on_each(cluster(), *command, **settings)
+    assert codes == [0] * 3 and not any(tmp_path.iterdir()), output
+    assert len(re.findall(r"eth\d +10.\d.0.\d +9000 +\d+ +\d+\n", output)) == 6, output
+    assert re.search("wrong +nothing", output)
+
+
+@needs("srun", "slurmd", "slurmctld", "ip")
+def test_srun_starts_it(slurm):
+    output = run_together([*slurm, "srun", "-N2", "--ntasks-per-node=1", "driftsum", "check"])
+    assert re.search(r"node2 +eth0 +10.0.0.2 +1500 +\d+ +\d+\n", output), output
 
 
 def test_one_command_checks_all_hosts_through_ssh(tmp_path):

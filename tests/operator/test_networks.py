@@ -319,6 +319,12 @@ def test_gloos_nic_is_used_if_only_the_stores_port_is_open_on_the_other():
     train_with_pytorch([host(1), host(2)])
 
 
-def test_pytorch_starts_in_containers_with_nothing_but_its_store():
+@pytest.mark.parametrize("other", ["container", "machine"])
+def test_pytorch_starts_in_a_container_with_nothing_but_its_store(other):
+    """If the other host can be dialled, only the store's port need be published."""
     script = "export INIT=tcp://10.9.0.1:29500"
-    train_with_pytorch([container(it, SAME_PORT, script=script) for it in (1, 2)])
+    hosts = {
+        "container": [container(it, SAME_PORT, script=script) for it in (1, 2)],
+        "machine": [container(1, {29500: 29500}, script=script), Host([lan(2)], script)],
+    }
+    train_with_pytorch(hosts[other])

@@ -2,8 +2,9 @@
 
 The store's own host may be no use as a seed. A `FileStore` has none, a rendezvous server is no host
 of the job, a proxy may pass on only the store's port, and its own machine may call it `localhost`.
-So rank 0 publishes its addresses. Ranks that know of no other machine also wait to hear of one, or
-that there is none, since an agent whose seeds are all loopback listens nowhere else.
+So rank 0 publishes its addresses, and so does the first rank on another machine, in case only one
+of the two can be dialled. The ranks on rank 0's machine wait to hear of that one, or that there is
+none, since an agent whose seeds are all loopback listens nowhere else.
 """
 
 import os
@@ -29,9 +30,11 @@ def seeds(store: Store, base: Store, job: str, rank: int, size: int, wait: Wait)
     machine, facing = _machine(), _facing(base)
     first, elsewhere, came = (f"driftsum/{job}/{it}" for it in ("first", "elsewhere", "came"))
 
-    def announce(where: Callable[[], list[str]]) -> None:
+    def announce(where: Callable[[], list[str]]) -> list[str]:
+        """Returns what the first rank to call this has announced."""
         if not store.check([elsewhere]):
-            store.set(elsewhere, " ".join(where()))
+            store.compare_set(elsewhere, "", " ".join(where()))
+        return store.get(elsewhere).decode().split()
 
     if rank == 0:
         store.set(first, " ".join([machine, *_own_seeds(facing)]))
@@ -41,17 +44,17 @@ def seeds(store: Store, base: Store, job: str, rank: int, size: int, wait: Wait)
 
     wait(lambda: store.check([first]), lambda: [0])
     its_machine, *found = store.get(first).decode().split()
-    if its_machine != machine or (facing and not ip_address(facing).is_loopback):
-        announce(lambda: _own_seeds(facing))
-    else:
-        everyone = [f"{came}/{it}" for it in range(size)]
-        store.set(everyone[rank], "")
-        wait(
-            lambda: store.check([elsewhere]) or store.check(everyone),
-            lambda: [it for it, key in enumerate(everyone) if not store.check([key])],
-        )
-        found = [*store.get(elsewhere).decode().split(), *found] if store.check([elsewhere]) else []
-    return found
+    if its_machine != machine:
+        return found + announce(lambda: _own_seeds(facing))
+    everyone = [f"{came}/{it}" for it in range(size)]
+    store.set(everyone[rank], "")
+    wait(
+        lambda: store.check([elsewhere]) or store.check(everyone),
+        lambda: [it for it, key in enumerate(everyone) if not store.check([key])],
+    )
+    if store.check([elsewhere]):
+        return announce(list) + found
+    return found if facing and not ip_address(facing).is_loopback else []
 
 
 def own_address(base: Store) -> str:
