@@ -57,6 +57,7 @@ nav:
   - Performance: docs/performance.md
   - Known issues: docs/known-issues.md
   - Tutorials:
+      - Fine-tune through faults: docs/start/tutorial-finetune.md
       - Find a slow cable: docs/start/tutorial-slow-cable.md
       - Port a training script: docs/start/tutorial-porting.md
   - Using it:

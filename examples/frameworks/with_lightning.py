@@ -4,7 +4,6 @@ import os
 
 import lightning
 import torch
-from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from lightning.pytorch.strategies import DDPStrategy
 from task import BACKEND, BATCH, RATE, Model, dataset, report
 
@@ -24,8 +23,7 @@ class Module(lightning.LightningModule):
         report(self.model)
 
 
-# Under torchrun or Slurm, Lightning finds the environment by itself.
-strategy = DDPStrategy(process_group_backend=BACKEND, cluster_environment=TorchElasticEnvironment())
+strategy = DDPStrategy(process_group_backend=BACKEND)
 devices = int(os.environ["LOCAL_WORLD_SIZE"])
 trainer = lightning.Trainer(
     strategy=strategy,

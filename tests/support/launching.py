@@ -52,10 +52,10 @@ def run_together(*commands, **settings):
     return output
 
 
-def run_in_lab(scenario, *command):
+def run_in_lab(scenario, *command, **settings):
     """Runs the command as the ranks of a scenario, and returns their output."""
     try:
-        return run_together(["driftsum", "lab", scenario, "--", *command])
+        return run_together(["driftsum", "lab", scenario, "--", *command], **settings)
     except AssertionError as failure:
         if re.search("cannot make namespaces|cannot shape the network", str(failure)):
             pytest.skip(str(failure))

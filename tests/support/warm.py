@@ -15,6 +15,8 @@ import sys
 import numpy as np
 
 PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "torch.distributed.fsdp"]
+MORE_MODULES = "WARM_MODULES"
+"""A variable that names others."""
 
 
 class Forked:
@@ -69,7 +71,7 @@ class Server:
 
 def await_fork(descriptor: int) -> int:
     """The server's loop. It returns only in a child, with that one's line."""
-    for module in PRELOADED:
+    for module in (*PRELOADED, *os.environ.get(MORE_MODULES, "").split()):
         importlib.import_module(module)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
     with socket.socket(fileno=descriptor) as requests:

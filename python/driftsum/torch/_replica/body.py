@@ -1,6 +1,7 @@
 """What is done before and after the script's body in each attempt."""
 
 import contextlib
+import itertools
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
@@ -92,18 +93,21 @@ class Body:
             self.gradients.end()
             policy.phase = Phase.BARE
 
+    def spread_initial_weights(self, undo: Undo) -> None:
+        """Once all of them have arrived, the job may go on without the first replica."""
+        tensors = itertools.chain(self._model.parameters(), self._model.buffers())
+        if self._attempts.updates.value == 0 and self._copy_from_first_replica(tensors):
+            self._initial.are_spread = True
+            # An abort leaves the first replica's weights here, so it must leave its buffers.
+            undo.keep_buffers()
+
     def _prepare(self, undo: Undo) -> None:
         model = self._model
         model.zero_grad()
         self._optimizer.zero_grad()
         clear_scalers(self._state)
-        if self._attempts.updates.value == 0:
-            # Once all of this has arrived, the job may go on without the first replica.
-            if self._copy_from_first_replica([*model.parameters(), *model.buffers()]):
-                self._initial.are_spread = True
-                # An abort leaves the first replica's weights here, so it must leave its buffers.
-                undo.keep_buffers()
-        elif self._shares_buffers:
+        self.spread_initial_weights(undo)
+        if self._shares_buffers and self._attempts.updates.value:
             self._copy_from_first_replica(model.buffers())
 
     def _running_statistics(self) -> list[Tensor]:

@@ -67,10 +67,17 @@ def gpus_of(model: nn.Module) -> list[torch.device]:
     return list(dict.fromkeys([*found, torch.device("cuda", torch.cuda.current_device())]))
 
 
-def unpickle(data: bytes) -> Any:
-    """Reads what `torch.save` wrote, if that holds only tensors, numbers and plain containers."""
+def unpickle(data: bytes, gpu: torch.device | None = None) -> Any:
+    """Reads what `torch.save` wrote, if that holds only tensors, numbers and plain containers.
+
+    Tensors from another rank's GPU go to `gpu`.
+    """
+
+    def place(storage: Any, device: str) -> Any:
+        return storage.cuda(gpu) if gpu and device.startswith("cuda") else None
+
     with torch.serialization.safe_globals(_NUMPY):
-        return torch.load(io.BytesIO(data), weights_only=True)
+        return torch.load(io.BytesIO(data), place, weights_only=True)
 
 
 class _WholeModel:

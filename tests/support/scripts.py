@@ -34,7 +34,7 @@ class Outcome:
 
 def point(name):
     """Each kill comes once in a job."""
-    rank, folder = dist.get_rank(), MEMORY.folder
+    rank, folder = MEMORY.comm.rank, MEMORY.folder
     if rank == 0:
         with (folder / "points").open("a") as file:
             print(name, file=file)

@@ -1,0 +1,39 @@
+# How do the Trainer, Accelerate and Lightning survive a lost rank in their own loops?
+
+## The problem
+
+Under these frameworks one lost rank ended all. An independent check lost 20 to 61 s in each restart from a checkpoint. Its own trial replaced the Trainer's loop by a `Replica` in 25 lines.
+That survived a kill, and had no callbacks, accumulation, logs or checkpoints.
+
+A framework's step doesn't have `Replica`'s shape. The optimizer steps in the middle of a long method. What follows changes shared state, from results of collectives: a scheduler that watches a metric, early stopping, the best checkpoint.
+
+## The decision
+
+`Replica`'s loop is a generator already. The adapters drive it from two points inside the framework's loop: the fetch of a step's first batch, and the moment before the optimizer's step.
+After an abort or a heal, an exception unwinds the framework's loop, and the adapter enters it again as the framework does when it resumes.
+
+What follows a commit runs once, outside any transaction. The framework's own collectives there can't fail: the ranks that are left make them again. A rank that was cut off meanwhile has used only its own answers, so it gives its state up at the next attempt, unless all were.
+
+| option for what follows the commit | why not |
+|---|---|
+| copy each framework's loop into a body and `on_commit` | several hundred lines each, and subclasses of the Trainer would lose their overrides |
+| make it a transaction too, and run it again after a fault | hooks change weights there, as a teacher's moving average does. Undoing that takes a copy of the model in each step |
+| make the present ranks the default process group | rank 1 would become rank 0 without its set-up. The Trainer's progress bar, for one, is then `None`, and each new first rank would crash in turn |
+| carry every attribute of a callback that has changed | a guess at what the script means. It would bring `initialized = True` without the writer, or another rank's file name |
+
+These four were weighed by reading the frameworks, and not built.
+
+## Evaluation
+
+| framework | after a fault | why |
+|---|---|---|
+| Trainer | the ranks that are left repeat it | batches are dealt in turn and gathered in order, so the bits are the same for any number of ranks |
+| Lightning | it is a body, which runs again with the replacement | each rank adds its own figures up, so another split would round in another way, and a scheduler could decide otherwise |
+| Accelerate | every rank reads all, unless the script gives a function | its loop can't be repeated. A loss between the gather of predictions and that of labels would leave them unequal |
+
+## Wrong guesses
+
+- **Equal batches would give the Trainer equal losses.** With two ranks in place of three, `eval_loss` was 3.0903 and not 3.0778, and a scheduler then took another course. The Trainer weighs each batch by the labels in the batches that other ranks read at that moment. The adapter turns that off while it evaluates.
+- **`should_save` would make another rank write.** `save_pretrained` asks `torch.distributed` for the rank itself, and would have written no weights, in silence.
+- **All of Lightning's ranks gather an epoch's figures at one point.** They do so at the first read, which on rank 0 is the progress bar's. A call of ours in between met the wrong one.
+- **All ranks call a save.** Many scripts have `if accelerator.is_main_process: accelerator.save_state()`. So the writer's heartbeats fit into any call that the others are making, and it waits for none of them at the end.

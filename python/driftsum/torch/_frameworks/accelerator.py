@@ -1,0 +1,203 @@
+"""Accelerate's collectives and loaders on the `Team`. The Hugging Face Trainer uses them too."""
+
+import contextlib
+import copy
+import functools
+import itertools
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, TypeVar
+
+import accelerate
+import torch
+from accelerate.data_loader import DataLoaderShard
+from accelerate.utils import DistributedType, operations
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils.data import DataLoader, IterableDataset
+
+from driftsum import ConfigError
+from driftsum.torch._frameworks.epochs import Epochs
+from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.team import Team, join
+from driftsum.torch._replica.batch_seeds import Seeds, Stream
+
+_Result = TypeVar("_Result")
+# An evaluation's loader draws the same in every run and on every rank, as for a language model's
+# masks. So its figures don't depend on which rank has read which batch.
+_SEEDS = Seeds(0, 0, 0)
+
+
+class TeamAccelerator(accelerate.Accelerator):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        self.team = join()
+        super().__init__(*arguments, **options)
+        kind, layout = self.distributed_type, self.parallelism_config
+        is_split = layout is not None and layout.total_size > layout.dp_replicate_size
+        if is_split or not (kind is DistributedType.NO or kind.name.startswith("MULTI_")):
+            raise ConfigError(
+                f"under {kind.name} a rank holds only a part of the model, which this adapter "
+                "can't heal. Use driftsum.torch.Replica with FSDP2, or Driftsum as a plain backend"
+            )
+        if self.num_processes != self.team.world_size:
+            raise ConfigError(
+                f"the job has {self.team.world_size} ranks, but Accelerate has found no GPU, and "
+                "takes each for a run of its own. Pass cpu=True, or the Trainer's use_cpu=True"
+            )
+
+    def prepare_model(self, *arguments: Any, **options: Any) -> Any:
+        quiet = functools.partialmethod(DistributedDataParallel.__init__, init_sync=False)
+        with patched(DistributedDataParallel, __init__=quiet):
+            return super().prepare_model(*arguments, **options)
+
+    def prepare_data_loader(self, data_loader: Any, *arguments: Any, **options: Any) -> Any:
+        if type(data_loader) is Loader:
+            return super().prepare_data_loader(data_loader, *arguments, **options)
+        if self.dispatch_batches or self.use_stateful_dataloader:
+            raise ConfigError(
+                "each rank must be able to find any of its batches by itself, so turn "
+                "dispatch_batches and use_stateful_dataloader off. Driftsum keeps the place"
+            )
+        with patched(self.dataloader_config, dispatch_batches=False):
+            shard = super().prepare_data_loader(data_loader, *arguments, **options)
+        loader: Any = object.__new__(Loader)
+        self._dataloaders[-1] = loader
+        loader.__dict__.update(vars(shard), whole=data_loader, read=self._read)
+        loader._is_accelerate_prepared = True
+        return loader
+
+    def gather(self, tensor: Any) -> Any:
+        def gather_one(it: torch.Tensor) -> torch.Tensor:
+            return torch.cat(self.team.gather(it if it.dim() else it[None]))
+
+        return operations.recursively_apply(gather_one, tensor, error_on_other_type=True)
+
+    def gather_for_metrics(self, *arguments: Any, **options: Any) -> Any:
+        with patched(accelerate.accelerator, gather_object=self._gather_objects):
+            return super().gather_for_metrics(*arguments, **options)
+
+    def pad_across_processes(self, *arguments: Any, **options: Any) -> Any:
+        with patched(operations, gather=self.gather):
+            return super().pad_across_processes(*arguments, **options)
+
+    def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
+        """As in Accelerate, `scale` is only for XLA, and the reduction "none" is a sum."""
+        op = "sum" if reduction == "none" else reduction
+        return operations.recursively_apply(
+            self.team.reduce, tensor, error_on_other_type=True, op=op
+        )
+
+    def wait_for_everyone(self) -> None:
+        self.team.exchange("wait_for_everyone()")
+
+    @contextlib.contextmanager
+    def as_only_process(self) -> Iterator[None]:
+        """The frameworks' code for saving writes nothing unless it takes itself for rank 0."""
+        alone = {"process_index": 0, "local_process_index": 0, "num_processes": 1}
+        with (
+            patched(accelerate.PartialState(), distributed_type=DistributedType.NO, **alone),
+            patched(self.state, **alone),
+            patched(torch.distributed, get_rank=lambda group=None: 0),
+        ):
+            yield
+
+    def by_first(self, action: Callable[..., object], *arguments: Any, **options: Any) -> None:
+        self.team.by_first(self.as_only_process()(lambda: action(*arguments, **options)))
+
+    def _gather_objects(self, items: Iterable[_Result]) -> list[_Result]:
+        return [it for own in self.team.gather_objects(items) for it in own]
+
+    def _read(self, loader: "Loader") -> Iterator[Any]:
+        return loader.share(self.team.ranks, self.team)
+
+
+class Loader(DataLoaderShard):
+    """A prepared loader, which its accelerator reads in one of the two ways below."""
+
+    whole: DataLoader[Any]
+    """As the script has made it."""
+    read: Callable[["Loader"], Iterator[Any]]
+
+    def __iter__(self) -> Iterator[Any]:
+        return self.read(self)
+
+    @property
+    def seed(self) -> int:
+        generator = self.synchronized_generator
+        return 0 if generator is None else int(generator.initial_seed())
+
+    def for_training(self, seed: int) -> Epochs:
+        """All ranks must shuffle alike. Accelerate would broadcast a generator in each epoch."""
+        if self.synchronized_generator is not None:
+            self.synchronized_generator.manual_seed(seed)
+        return Epochs(self.base_dataloader)
+
+    def on_device(self, batch: Any) -> Any:
+        if self.device is None:
+            return batch
+        return operations.send_to_device(batch, self.device, non_blocking=self._non_blocking)
+
+    def share(self, ranks: list[int], team: Team) -> Iterator[Any]:
+        """For evaluation: the whole loader's batches, dealt to `ranks` in turn.
+
+        The batches are the same for any number of ranks, and gathers give them in the same order.
+        """
+        is_stream = isinstance(self.whole.dataset, IterableDataset) or not self.whole.batch_sampler
+        deal = self._deal_stream if is_stream else self._deal_indices
+        self.begin()
+        try:
+            for batch, remainder in deal(ranks.index(team.rank), len(ranks), team.world_size):
+                self.end_of_dataloader = remainder is not None or team.is_spoilt
+                self.remainder = remainder or -1
+                yield self.on_device(batch)
+                if self.end_of_dataloader:
+                    return
+        finally:
+            self.end()
+
+    def _deal_indices(self, own: int, count: int, world: int) -> Iterator[tuple[Any, int | None]]:
+        """With the last batch comes the number of that round's rows which are no padding."""
+        with Stream(_SEEDS, -1).drawing():
+            batches = [list(it) for it in self.whole.batch_sampler or ()]
+        if self.whole.drop_last:
+            del batches[len(batches) - len(batches) % world :]
+        if not batches:
+            return
+        remainder = sum(map(len, batches[(len(batches) - 1) // count * count :]))
+        if world > 1 and (size := self.whole.batch_size):
+            # Accelerate fills the last batch up from the first, which shows in its mean loss.
+            batches[-1] = (batches[-1] + batches[0] * size)[:size]
+        numbers = range(own, len(batches) + -len(batches) % count, count)
+        loader = copy.copy(self.whole)
+        share = [_Indices(batches[it % len(batches)], it) for it in numbers]
+        vars(loader).update(batch_sampler=share, _iterator=None, in_order=True)
+        with Stream(_SEEDS, -1).drawing():
+            source = iter(loader)
+        for number in numbers:
+            with Stream(_SEEDS, number).drawing():
+                batch = next(source)
+            yield batch, remainder if number == numbers[-1] else None
+
+    def _deal_stream(self, own: int, count: int, world: int) -> Iterator[tuple[Any, int | None]]:
+        with (stream := Stream(_SEEDS, -1)).drawing():
+            source = stream.each(iter(self.whole))
+        batches = list(itertools.islice(source, count))
+        while batches:
+            following = list(itertools.islice(source, count))
+            rows = None if following else sum(map(operations.find_batch_size, batches))
+            yield batches[own % len(batches)], rows
+            batches = following
+
+
+class _Indices(list[Any]):
+    """A batch's. A worker unpickles them just before it loads the batch, and that seeds it."""
+
+    def __init__(self, indices: list[Any], number: int) -> None:
+        super().__init__(indices)
+        self._number = number
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _arrive, (list(self), self._number)
+
+
+def _arrive(indices: list[Any], number: int) -> list[Any]:
+    _SEEDS.at(number).apply()
+    return indices

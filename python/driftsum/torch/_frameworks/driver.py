@@ -1,0 +1,302 @@
+"""Runs a framework's own training loop as a `Replica`'s.
+
+An adapter calls `begin` before a training step's first batch, and `commit` just before the
+optimizer's step. What lies between is a body. What follows the commit runs once in each process,
+and the `Team` keeps faults out of it: the optimizer's step, callbacks, logging and saving.
+
+After an abort or a heal the framework is not where it should be. Then `Rewind` unwinds its loop,
+and the adapter enters that again at `place`, as the framework does when it resumes.
+"""
+
+import abc
+import contextlib
+import enum
+import io
+import sys
+import warnings
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch import nn
+from torch.optim import Optimizer
+
+import driftsum
+from driftsum.torch._backend.policy import Phase
+from driftsum.torch._frameworks.steered import ABORTED, COMMITTED, Standing, Steered
+from driftsum.torch._frameworks.team import join
+from driftsum.torch._replica.attempts import Raised
+from driftsum.torch._replica.replica import Replica
+from driftsum.torch._replica.seeding import BODIES, RECORDS
+from driftsum.torch._replica.training import is_fault
+from driftsum.torch._state.carried import Stateful, gpus_of, unpickle
+from driftsum.torch._state.digest import number_of
+
+# How long the end of training waits for a rank that is being restarted.
+_LAST_WAIT_S = 60
+
+
+class Rewind(BaseException):
+    """No `except Exception` in a framework or a script may stop it."""
+
+
+class Stage(enum.IntEnum):
+    START = enum.auto()
+    STEP = enum.auto()
+    VALIDATION = enum.auto()
+    END = enum.auto()
+
+
+class Place(NamedTuple):
+    stage: Stage
+    epoch: int = 0
+    batch: int = 0
+    """How many of the epoch's batches have been trained on."""
+
+    def __str__(self) -> str:
+        return f"the {self.stage.name.lower()} at batch {self.batch} of epoch {self.epoch}"
+
+
+class Progress(abc.ABC):
+    """What a framework keeps besides the model, the optimizer and the schedulers.
+
+    A heal carries it. It isn't compared between ranks, since it holds times too.
+    """
+
+    @abc.abstractmethod
+    def save(self) -> Any: ...
+
+    @abc.abstractmethod
+    def load(self, saved: Any, place: Place) -> None:
+        """It may run the hooks of an epoch's start. The heal undoes their effect on the model."""
+
+    @abc.abstractmethod
+    def note(self, place: Place) -> Callable[[], object]:
+        """Before a body. Gives a function that undoes it."""
+
+    @abc.abstractmethod
+    def log_late(self, record: Any) -> None:
+        """Rank 0 was out when the others gave this to `Driver.log`."""
+
+
+class Driver(Replica):
+    _training_class = Steered
+    _training: Steered
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer,
+        state: Sequence[Stateful],
+        progress: Progress,
+        *,
+        steps: int,
+        seed: int = 0,
+        has_skipped_checkpoint: bool = False,
+    ) -> None:
+        """`steps` is how many the model has had, by the framework's own checkpoint."""
+        self.team = join()
+        super().__init__(model, optimizer, update=lambda: None, state=state, check_loader=False)
+        self.place = Place(Stage.START)
+        self.seed = seed
+        """For shuffling. After the start, all ranks have the first one's."""
+        self.is_in_body = self.is_over = False
+        self._progress, self._policy = progress, self._attempts.policy
+        self._undo: Callable[[], object] = lambda: None
+        self._is_open = self._was_healed = self._validates_with_all = False
+        # The records that rank 0 may lack, and how many there have been in the job and here.
+        self._unlogged: list[Any] = []
+        self._records = self._own_records = 0
+        self._attempts.updates.value = steps
+        # DDP has been told not to, so that no rank is needed for the set-up.
+        self._initial.are_spread = steps > 0 or self.count == 1 or self._attempts.number > 1
+        self._checks.habits.framework_steps = True
+        self._healing.framework = self
+        self.team.on_rank_0 = lambda: self._unlogged.clear()
+        if self._position.has_state:
+            self._check_progress()
+        else:
+            self._training.standing = Standing.UNRESUMED if has_skipped_checkpoint else Standing.NEW
+        self._loop = self._start(sys.maxsize, "framework", None)
+
+    def drive(self, go_on: Callable[[Place], object]) -> None:
+        """`go_on` runs the framework's loop from a place to its end."""
+        while not self.is_over:
+            try:
+                if self.place.stage is Stage.START:
+                    self.start()
+                if self.place.stage is not Stage.END:
+                    go_on(self.place)
+                self.finish()
+            except Rewind:
+                pass
+            except BaseException as error:
+                if not self._drops(error):
+                    self._fail(error)
+                    raise
+
+    def start(self) -> None:
+        """A replacement learns here where the job is."""
+        self.begin(self.place)
+        self.seed = self.team.broadcast(self.seed)
+        self.commit()
+
+    def begin(self, place: Place) -> None:
+        """Opens a body, or raises `Rewind` if a heal has brought this rank elsewhere."""
+        assert not self.is_in_body, "an adapter commits each body before the next"
+        if not self._is_open:
+            self.team.exchange(str(place))
+            if self.team.is_cut_off:
+                self._training.standing = min(self._training.standing, Standing.CUT_OFF)
+            self._go_to(place)
+            self._advance()
+        if self._was_healed or self.is_over:
+            self._was_healed = False
+            raise Rewind
+        if place != self.place:
+            raise driftsum.ConfigError(
+                f"this rank has come to {place}, and the job to {self.place}"
+            )
+        self.is_in_body, self._policy.phase = True, Phase.BODY
+        self._undo = self._progress.note(place)
+        self._seeding.seed(BODIES if self._training.trains else RECORDS, self.iteration)
+        self.team.regroup(lambda: self._attempts.present)
+
+    def commit(self) -> None:
+        """Raises `Rewind` after an abort."""
+        if not self.is_in_body:
+            raise driftsum.ConfigError(
+                "the optimizer has been stepped, or has called its closure, twice for one batch. "
+                "Only one step can follow a commit"
+            )
+        if self._advance() != COMMITTED:
+            raise Rewind
+
+    def finish(self) -> None:
+        self.begin(Place(Stage.END))
+        self.stop()
+        self.commit()
+        self._advance()
+        assert self.is_over, "the ranks have agreed to stop"
+
+    def give_up_if_aborted(self) -> None:
+        """Under `drive`, it saves computing the rest of a body."""
+        attempt = self._attempts.current
+        if self.is_in_body and attempt and attempt._attempt.poll_aborted():
+            raise driftsum.Aborted("a rank has been lost")
+
+    def run_in_vain(self) -> Callable[[], None]:
+        """After a `Rewind` that the script can't follow at once. Gives a function for when it has.
+
+        That puts back all but the weights and the optimizer's tensors.
+        """
+        undo, phase = self._training.begin(), self._policy.phase
+        is_regrouped = not self.team.is_aside
+        self.team.stand_aside()
+        self._policy.phase = Phase.BEHIND
+
+        def end() -> None:
+            undo.restore()
+            self._policy.phase = phase
+            if is_regrouped:
+                self.team.regroup(self._attempts.present.copy)
+
+        return end
+
+    def log(self, record: Any) -> None:
+        """Only rank 0 writes a framework's logs. The others keep what it may miss."""
+        if self.is_in_body or self.team.is_aside:
+            return
+        self._unlogged.append(record)
+        self._own_records = self._records = self._records + 1
+        if self.team.ranks[0] == self.team.rank != 0 and not self.team.is_cut_off:
+            print(f"rank 0 is out, and has yet to log {record}", flush=True)
+
+    def log_the_rest(self) -> None:
+        """After the loop. If rank 0 has not come back, the first rank stands in for it."""
+        if self.team.ranks[0] == self.team.rank and not self.team.is_aside:
+            for record in self._unlogged:
+                self._progress.log_late(record)
+
+    @contextlib.contextmanager
+    def hook(self) -> Iterator[None]:
+        """Round a hook of the script's, whose own `torch.distributed` calls a fault may fail."""
+        try:
+            yield
+        except Exception as error:
+            if self.is_in_body or not is_fault(error):
+                raise
+            warnings.warn(f"a lost rank has cut a hook short: {error!r}", stacklevel=1)
+
+    def state_dict(self) -> bytes:
+        own = [int(self.place.stage), *self.place[1:]], self.seed, self._records, self._unlogged
+        torch.save([*own, self._progress.save()], file := io.BytesIO())
+        return file.getvalue()
+
+    def load_state_dict(self, data: bytes) -> None:
+        loaded = unpickle(data, next(iter(gpus_of(self._model)), None))
+        (stage, *rest), self.seed, self._records, self._unlogged, saved = loaded
+        self._go_to(Place(Stage(stage), *rest))
+        self._was_healed, self._training.standing = True, Standing.SOUND
+        phase, self._policy.phase = self._policy.phase, Phase.BEHIND
+        try:
+            first = self._records - len(self._unlogged)
+            for number, record in enumerate(self._unlogged, first):
+                if self.team.rank == 0 and number >= self._own_records:
+                    self._progress.log_late(record)
+            self._own_records = self._records
+            self._progress.load(saved, self.place)
+        finally:
+            self._policy.phase = phase
+
+    def _check_progress(self) -> None:
+        try:
+            unpickle(self.state_dict())
+        except Exception as error:
+            raise driftsum.ConfigError(
+                "a replacement could not take the callbacks' state. It may hold only tensors, "
+                f"NumPy arrays, numbers and strings, in plain containers. The cause: {error!r}"
+            ) from error
+
+    def _go_to(self, place: Place) -> None:
+        self.place, training = place, self._training
+        training.place, training.trains = number_of(place), place.stage is Stage.STEP
+        training.needs_all = self._validates_with_all and place.stage is Stage.VALIDATION
+
+    def _advance(self, error: Exception | None = None) -> int | None:
+        """Runs `Replica`'s loop up to its next pause, and says which that is."""
+        self.team.stand_aside()
+        self.is_in_body = self._is_open = False
+        pause = self._loop.throw(error) if error else next(self._loop, None)
+        if pause is None:
+            self.is_over = True
+            self.wait_for_all(_LAST_WAIT_S if self._attempts.comm._native.is_restarted() else 0)
+        elif pause == COMMITTED:
+            self._policy.phase, self._policy.disturbed = Phase.ON_COMMIT, False
+        else:
+            # Until `begin`, this rank may run lines of the script that the others don't.
+            self._policy.phase, self._is_open = Phase.BEHIND, pause != ABORTED
+        if pause == ABORTED:
+            self._undo()
+        elif not self._is_open and self._position.has_state:
+            self.team.regroup(self._attempts.present.copy)
+        self._undo = lambda: None
+        return pause
+
+    def _drops(self, error: BaseException) -> bool:
+        """Whether a fault may have caused the error of a body, which is then run again."""
+        if not (self.is_in_body and isinstance(error, Exception)):
+            return False
+        lacks_ranks = isinstance(error, driftsum.Incomplete) and is_fault(error)
+        if lacks_ranks and self.place.stage is Stage.VALIDATION and self._policy.absent:
+            self._validates_with_all = True
+        elif not self._attempts.is_aborted:
+            return False
+        self._advance(driftsum.Aborted(repr(error)))
+        return True
+
+    def _fail(self, error: BaseException) -> None:
+        self.is_in_body, self.is_over = False, True
+        self.team.cut_off()
+        with contextlib.suppress(Raised):
+            self._loop.throw(Raised(error))

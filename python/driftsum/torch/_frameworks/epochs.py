@@ -1,0 +1,66 @@
+"""Training data by its place, so that a framework's loop can be entered at any batch."""
+
+import itertools
+import math
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from torch.utils.data import DataLoader
+
+from driftsum.torch._replica.batch_seeds import Stream
+from driftsum.torch._replica.batches import Batches, _copy, _is_indexed
+
+
+class Epochs(Batches):
+    """All that a loader draws follows from the script's seeds and the place, whenever it is read.
+
+    A loader that isn't indexed is read from the epoch's start, and one batch ahead to see its end.
+    """
+
+    def __init__(self, loader: Iterable[Any], limit: float = math.inf) -> None:
+        """`limit` cuts each epoch short."""
+        super().__init__(loader)
+        self._length = len(loader) if _is_indexed(loader) else None  # type: ignore[arg-type]
+        self._limit = limit
+        self._reader: Iterator[Any] = iter(())
+        # The batches that have been read from this place on.
+        self._first = (-1, 0)
+        self._kept: list[Any] = []
+
+    def has(self, epoch: int, index: int) -> bool:
+        if index >= self._limit:
+            return False
+        return self._reach(epoch, index) if self._length is None else index < self._length
+
+    def get(self, epoch: int, index: int, begins_step: bool) -> Any:
+        """A training step's batches are kept until the next step, since it may be made again."""
+        if not self._reach(epoch, index):
+            raise IndexError(f"the loader has fewer than {index + 1} batches in epoch {epoch}")
+        if begins_step:
+            del self._kept[: index - self._first[1]]
+            self._first = epoch, index
+        return _copy(self._kept[index - self._first[1]])
+
+    def _reach(self, epoch: int, index: int) -> bool:
+        if epoch != self._first[0] or not 0 <= index - self._first[1] <= len(self._kept):
+            self._first, self._kept = (epoch, index), []
+            self._reader = self._read_from(epoch, index)
+        if index - self._first[1] == len(self._kept):
+            self._kept += itertools.islice(self._reader, 1)
+        return index - self._first[1] < len(self._kept)
+
+    def _read_from(self, epoch: int, index: int) -> Iterator[Any]:
+        if self._length is not None:
+            self._seek(first := epoch * self._length + index)
+            for position in range(first, (epoch + 1) * self._length):
+                with Stream(self._seeds, position).drawing():
+                    batch = self._read()
+                yield batch
+            return
+        if isinstance(self._loader, DataLoader):
+            # Persistent workers would go on drawing from where the last epoch has left them.
+            self._loader._iterator = None
+        with (stream := Stream(self._seeds, -1 - epoch)).drawing():
+            self._open(epoch)
+        assert self._source is not None
+        yield from itertools.islice(stream.each(self._source), index, None)

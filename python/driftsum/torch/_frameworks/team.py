@@ -1,0 +1,309 @@
+"""A framework's own collectives, made among the ranks that are present.
+
+A framework can't go on after an error in the middle of its logging or saving. So these calls raise
+none for a fault. When a rank is lost, the others make the call again without it. A rank that is cut
+off, or whose attempt is aborted, gets only its own answer from then on.
+"""
+
+import contextlib
+import enum
+import json
+import logging
+import os
+import pickle
+import threading
+import time
+import weakref
+import zlib
+from collections import Counter
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+import driftsum
+from driftsum.torch._backend import registration
+from driftsum.torch._backend.memory import as_bytes
+
+_Result = TypeVar("_Result")
+# Well below any `patience`.
+_HEARTBEAT_S = 0.2
+_LAST_BEAT_S = 2
+# A rank that is in an `exchange`, whose codes are checksums, makes it again if it hears of these.
+_BUSY, _DONE, _WAITING = -1, -2, -3
+_log = logging.getLogger("driftsum")
+
+
+class _Mode(enum.Enum):
+    TOGETHER = enum.auto()
+    CUT_OFF = enum.auto()
+    """Calls fail. If all ranks are, as after an agent's death, the first must still write files."""
+    ASIDE = enum.auto()
+    """This process isn't where the job is in the script. It makes no call, and writes nothing."""
+
+
+class Team:
+    def __init__(self, comm: driftsum.Communicator) -> None:
+        self._comm = weakref.proxy(comm)
+        self.rank, self.world_size = comm.rank, comm.world_size
+        self.is_writing = False
+        """Whether this rank is doing the first rank's work, in `by_first`."""
+        self.on_rank_0: Callable[[], object] = lambda: None
+        """Hears whenever rank 0 has come as far as this rank."""
+        self._mode = _Mode.ASIDE if comm._joined_late else _Mode.TOGETHER
+        self._members: Callable[[], list[int]] = lambda: list(range(self.world_size))
+        self._groups: dict[tuple[int, ...], driftsum.Group] = {}
+        self._is_alone = False
+        # In `repeating`: the ranks that the function has been shared out to.
+        self._counted_on: list[int] | None = None
+        self._lock = threading.Lock()
+        self._heart: threading.Thread | None = None
+
+    @property
+    def is_cut_off(self) -> bool:
+        return self._mode is _Mode.CUT_OFF
+
+    @property
+    def is_aside(self) -> bool:
+        return self._mode is _Mode.ASIDE
+
+    @property
+    def ranks(self) -> list[int]:
+        """In an attempt, the loss of a rank aborts it once this has been read."""
+        is_together = self._mode is _Mode.TOGETHER and not self._is_alone
+        return self._members() if is_together else [self.rank]
+
+    @property
+    def is_spoilt(self) -> bool:
+        """Whether the function in `repeating` will have to run again."""
+        return self._counted_on is not None and self._counted_on != self.ranks
+
+    def regroup(self, members: Callable[[], list[int]]) -> None:
+        self._mode, self._members = _Mode.TOGETHER, members
+
+    def stand_aside(self) -> None:
+        self._mode = _Mode.ASIDE
+
+    def cut_off(self) -> None:
+        if self._mode is _Mode.TOGETHER:
+            self._mode = _Mode.CUT_OFF
+
+    @contextlib.contextmanager
+    def alone(self) -> Iterator[None]:
+        """For code that not all ranks run."""
+        was_alone, self._is_alone = self._is_alone, True
+        try:
+            yield
+        finally:
+            self._is_alone = was_alone
+
+    def exchange(self, purpose: str, data: bytes = b"") -> list[bytes]:
+        """Each rank's `data`, in their order. All must give the same `purpose`."""
+        if self._is_alone or self.is_spoilt:
+            return [data]
+        self._await_heart()
+        own = zlib.crc32(purpose.encode())
+        while True:
+            answers = self._round(own, data).values()
+            codes = Counter(code for code, _ in answers if code != _WAITING)
+            if answers and codes[own] == len(answers):
+                return [it for _, it in answers]
+            # Only the ranks that have gone another way than most raise, so the job keeps its state.
+            if codes and not {_BUSY, _DONE} & set(codes) and codes.most_common(1)[0][0] != own:
+                raise driftsum.ConfigError(
+                    f"this rank has come to {purpose}, and the others have not. When to log, "
+                    "evaluate or stop may depend only on what a checkpoint holds, since a "
+                    "replacement lacks the script's other variables"
+                )
+
+    def gather_objects(self, item: _Result) -> list[_Result]:
+        return [pickle.loads(it) for it in self.exchange("a gather of objects", pickle.dumps(item))]
+
+    def broadcast(self, item: _Result, source: int = 0) -> _Result:
+        """If `source` is out, it gives the first rank's."""
+        while True:
+            sender = source if source in self.ranks else self.ranks[0]
+            if self.is_spoilt or self.ranks == [self.rank]:
+                return item
+            own = pickle.dumps(item) if sender == self.rank else b""
+            if data := b"".join(self.exchange("a broadcast", own)):
+                return item if own else pickle.loads(data)
+
+    def gather(self, tensor: Tensor) -> list[Tensor]:
+        """The shapes may differ."""
+        form = json.dumps([str(tensor.dtype).removeprefix("torch."), tensor.shape]).encode()
+        own = b"\n".join([form, as_bytes(tensor.detach().cpu().contiguous()).data])
+        return [_tensor_of(it).to(tensor.device) for it in self.exchange("a gather", own)]
+
+    def reduce(self, tensor: Tensor, op: str) -> Tensor:
+        """For a few figures. `op` is "sum", "mean", "min" or "max"."""
+        rows = torch.stack(self.gather(tensor))
+        if op == "mean":
+            return rows.sum(0) / len(rows)
+        folds: dict[str, Any] = {"sum": torch.sum, "min": torch.amin, "max": torch.amax}
+        if op not in folds:
+            raise driftsum.InvalidArgument(f'the reduction "{op}" is none of mean, {[*folds]}')
+        return torch.as_tensor(folds[op](rows, 0), dtype=tensor.dtype)
+
+    def repeating(self, function: Callable[[], _Result]) -> _Result:
+        """Between attempts: runs it until no rank is lost meanwhile. It shares its work by `ranks`.
+
+        After a loss it runs on to its end with its own answers, and any error of its is dropped.
+        """
+        if self._counted_on is not None:
+            return function()
+        while True:
+            self._counted_on = self.ranks
+            try:
+                result = function()
+                self.exchange("the end of an evaluation")
+                if not self.is_spoilt:
+                    return result
+            except Exception:
+                if not self.is_spoilt:
+                    raise
+            finally:
+                self._counted_on = None
+
+    def by_first(self, action: Callable[[], object]) -> None:
+        """The first rank does it while the others wait, and the next if that is lost meanwhile.
+
+        The others needn't call it, as after `if rank == 0`. Then nobody takes over.
+        """
+        if self.is_writing:
+            action()
+        while not (self.is_aside or self.is_writing):
+            if (first := self._members()[0]) == self.rank:
+                with self._beating():
+                    return self._do(action)
+            self._await_heart()
+            while first in self._members() and not self.is_cut_off:
+                if self._round(_WAITING).get(first, (_BUSY,))[0] != _BUSY:
+                    return
+            if self.is_cut_off:
+                return
+
+    @contextlib.contextmanager
+    def taking_time(self) -> Iterator[None]:
+        """All ranks leave it together, and none is dropped as late."""
+        with self._beating():
+            yield
+        self.exchange("the end of a long wait")
+
+    def confirm(self) -> bool:
+        """In `by_first`: whether the others still count this rank in."""
+        while not self._round(_BUSY):
+            pass
+        return self._mode is _Mode.TOGETHER
+
+    @contextlib.contextmanager
+    def _beating(self) -> Iterator[None]:
+        """A thread answers the others' calls meanwhile, for up to `timeout`."""
+        is_over, deadline = threading.Event(), time.monotonic() + self._comm._native.timeout_s()
+        has_succeeded = False
+
+        def beat() -> None:
+            # The script's own next call meets the same error.
+            with contextlib.suppress(driftsum.Error):
+                while not is_over.wait(_HEARTBEAT_S):
+                    if time.monotonic() < deadline:
+                        self.confirm()
+                while has_succeeded and not self._round(_DONE):
+                    pass
+
+        self._await_heart()
+        self._heart = heart = threading.Thread(target=beat, name="driftsum-heartbeat", daemon=True)
+        heart.start()
+        try:
+            yield
+            has_succeeded = True
+        finally:
+            is_over.set()
+            # Not for good, since the others may be waiting for this rank in `dist.barrier()`.
+            heart.join(_LAST_BEAT_S)
+
+    def _await_heart(self) -> None:
+        if self._heart:
+            self._heart.join()
+
+    def _do(self, action: Callable[[], object]) -> None:
+        self.is_writing = True
+        try:
+            with self.alone():
+                action()
+        except Exception as error:
+            # The rank that has taken over deletes this one's unfinished files.
+            if self.confirm():
+                raise
+            _log.warning("rank %d was cut off while it saved, and gives up: %r", self.rank, error)
+        finally:
+            self.is_writing = False
+
+    def _round(self, code: int, data: bytes = b"") -> dict[int, tuple[int, bytes]]:
+        """Each rank's code, with its data if all codes are equal. Empty if a rank was lost."""
+        with self._lock:
+            if self._mode is not _Mode.TOGETHER or len(ranks := self._members()) == 1:
+                return {self.rank: (code, data)}
+            try:
+                answers = _all_gather(self._group_of(ranks), code, data)
+            except (driftsum.Incomplete, driftsum.Aborted, driftsum.AgentLost) as error:
+                rest = [it for it in ranks if it not in error.ranks]
+                if isinstance(error, driftsum.Incomplete) and self.rank in rest and rest != ranks:
+                    self._members = rest.copy
+                else:
+                    self.cut_off()
+                return {}
+            if ranks[0] == 0 and answers[0][0] in (code, _BUSY):
+                self.on_rank_0()
+            return dict(zip(ranks, answers, strict=True))
+
+    def _group_of(self, ranks: list[int]) -> driftsum.Group:
+        if (key := tuple(ranks)) not in self._groups:
+            self._groups[key] = self._comm.group(ranks, name="framework")
+        return self._groups[key]
+
+
+def _all_gather(group: driftsum.Group, code: int, data: bytes) -> list[tuple[int, bytes]]:
+    heads = np.empty((group.world_size, 2), np.int64)
+    group.all_gather(heads, np.array([code, len(data)], np.int64))
+    codes, sizes = heads.T.tolist()
+    if len(set(codes)) > 1 or not any(sizes):
+        return [(it, b"") for it in codes]
+    group.all_gather(whole := np.empty(sum(sizes), np.uint8), np.frombuffer(data, np.uint8), sizes)
+    return [(code, it.tobytes()) for it in np.split(whole, np.cumsum(sizes[:-1]))]
+
+
+def _tensor_of(data: bytes) -> Tensor:
+    form, _, values = data.partition(b"\n")
+    dtype, shape = json.loads(form)
+    tensor = torch.empty(shape, dtype=getattr(torch, dtype), device="cpu")
+    as_bytes(tensor)[:] = np.frombuffer(values, np.uint8)
+    return tensor
+
+
+_teams = weakref.WeakKeyDictionary[driftsum.Communicator, Team]()
+
+
+def join() -> Team:
+    """This process's team. It starts `torch.distributed`, unless the script has done so."""
+    if not dist.is_initialized():
+        registration.init_process_group(replica_size=1)
+    if dist.get_backend() != "driftsum" or registration.communicator().replica_size != 1:
+        raise driftsum.ConfigError(
+            "torch.distributed has been started in a way that can't take a replacement in. Import "
+            "Driftsum's adapter first, and take init_process_group() out of the script, or make it "
+            "driftsum.torch.init_process_group(replica_size=1). Each rank must hold the whole model"
+        )
+    if (comm := registration.communicator()) not in _teams:
+        _teams[comm] = Team(comm)
+        # The frameworks know only torchrun's names for these.
+        os.environ.update(RANK=str(comm.rank), WORLD_SIZE=str(comm.world_size))
+        host = next((it for it in comm.layout if comm.rank in it), [comm.rank])
+        os.environ.setdefault("LOCAL_RANK", str(host.index(comm.rank)))
+        os.environ.setdefault("LOCAL_WORLD_SIZE", str(len(host)))
+        # Accelerate insists on one, though nothing connects to it.
+        os.environ.setdefault("MASTER_ADDR", "localhost")
+    return _teams[comm]

@@ -1,0 +1,325 @@
+"""The Hugging Face Trainer, on ranks that may be lost and replaced::
+
+    from driftsum.torch.hf import Trainer
+
+Import it before making any `TrainingArguments`, which then start Driftsum in place of NCCL or Gloo.
+"""
+
+import contextlib
+import copy
+import functools
+import os
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+from transformers import trainer as trainer_module
+from transformers.trainer_callback import CallbackHandler, ExportableState
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, sort_checkpoints
+
+from driftsum import ConfigError
+from driftsum.torch._frameworks import files
+from driftsum.torch._frameworks.accelerator import Loader, TeamAccelerator
+from driftsum.torch._frameworks.driver import Driver, Place, Progress, Stage
+from driftsum.torch._frameworks.epochs import Epochs
+from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.team import Team, join
+
+__all__ = ["Trainer"]
+
+_COUNTERS = (
+    "_tr_loss",
+    "_total_loss_scalar",
+    "_globalstep_last_logged",
+    "_initial_global_step",
+    "_initial_num_input_tokens_seen",
+    "current_flos",
+)
+_OF_THE_PROCESS = ("is_local_process_zero", "is_world_process_zero")
+
+
+class Trainer(transformers.Trainer):
+    """Takes the place of `transformers.Trainer`, with the same arguments.
+
+    For another trainer, derive from both: `class Mine(Seq2SeqTrainer, driftsum.torch.hf.Trainer)`.
+    """
+
+    _run: "_Run | None" = None
+    _has_skipped_checkpoint = False
+
+    def create_accelerator_and_postprocess(self) -> None:
+        with patched(trainer_module, Accelerator=TeamAccelerator):
+            super().create_accelerator_and_postprocess()
+        self._team: Team = self.accelerator.team
+
+    def train(
+        self, resume_from_checkpoint: Any = None, trial: Any = None, *rest: Any, **options: Any
+    ) -> Any:
+        self._refuse_what_cannot_be_healed(trial)
+        # A replacement takes the job's state, and the checkpoint may have been deleted since.
+        self._has_skipped_checkpoint = bool(resume_from_checkpoint) and self._team.is_aside
+        checkpoint = None if self._has_skipped_checkpoint else resume_from_checkpoint
+        self._run = None
+        with patched(self.callback_handler, call_event=self._call_event):
+            return super().train(checkpoint, trial, *rest, **options)
+
+    def evaluation_loop(self, dataloader: Any, *arguments: Any, **options: Any) -> Any:
+        if type(dataloader) is not Loader:
+            raise ConfigError(
+                "the ranks that are present can't share this loader's batches out. Have "
+                "get_eval_dataloader() return self.accelerator.prepare(DataLoader(...))"
+            )
+        loop = super().evaluation_loop
+
+        def evaluate() -> Any:
+            # The Trainer replaces this at the loop's end, where a second try needs the same.
+            with (
+                patched(self, gather_function=self.gather_function),
+                # Or a batch's weight would depend on which others are read at the same time.
+                patched(self.args, average_tokens_across_devices=False),
+            ):
+                return loop(dataloader, *arguments, **options)
+
+        return self._team.repeating(evaluate)
+
+    def log(self, logs: dict[str, float], *arguments: Any, **options: Any) -> None:
+        super().log(logs, *arguments, **options)
+        if self._run:
+            self._run.driver.log(self.state.log_history[-1])
+
+    def save_model(self, *arguments: Any, **options: Any) -> None:
+        self.accelerator.by_first(super().save_model, *arguments, **options)
+
+    def store_flos(self) -> None:
+        """Each training step has added them up already, since a rank's count is lost with it."""
+
+    def _refuse_what_cannot_be_healed(self, trial: Any) -> None:
+        args = self.args
+        refusals = {
+            "auto_find_batch_size: a replacement could find another": args.auto_find_batch_size,
+            "a search of hyperparameters: a replacement would begin it again": trial is not None,
+            "LOMO: it changes weights before the commit": "lomo" in args.optim,
+            "save_on_each_node: any host may have to write, so all need one folder": (
+                args.save_on_each_node
+            ),
+            "enable_jit_checkpoint: set DRIFTSUM_CHECKPOINTS instead": args.enable_jit_checkpoint,
+            "a model that is sharded as it is loaded": self.is_distributed_loading_by_transformers,
+        }
+        for refusal, applies in refusals.items():
+            if applies:
+                raise ConfigError(f"driftsum.torch.hf.Trainer can't train with {refusal}")
+
+    def _call_event(self, event: str, args: Any, state: Any, control: Any, **options: Any) -> Any:
+        handler, run = self.callback_handler, self._run
+        if event == "on_epoch_begin" and not run:
+            return control
+        for callback in handler.callbacks:
+            # One by one, so that a fault in one callback leaves none of the others out.
+            (single := copy.copy(handler)).callbacks = [callback]
+            with run.driver.hook() if run else contextlib.nullcontext():
+                control = CallbackHandler.call_event(single, event, args, state, control, **options)
+        if event == "on_pre_optimizer_step" and run:
+            run.commit()
+        elif event == "on_substep_end" and run:
+            run.driver.give_up_if_aborted()
+        return control
+
+    def _evaluate(self, *arguments: Any, **options: Any) -> Any:
+        """Like the first epoch's start, `eval_on_start` is put off until `_Run` knows its place."""
+        return super()._evaluate(*arguments, **options) if self._run else {}
+
+    def _run_epoch(self, **loop: Any) -> None:
+        """The Trainer's call for the first epoch runs them all."""
+        self._run = run = _Run(self, super()._run_epoch, loop)
+        run.driver.drive(run.go_on)
+        self.control.should_training_stop = True
+
+    def _get_num_items_in_batch(self, *arguments: Any) -> Any:
+        """The Trainer multiplies by all ranks, but gradients are averaged over those present."""
+        count = super()._get_num_items_in_batch(*arguments)
+        if count is None or not self.args.average_tokens_across_devices:
+            return count
+        present, world_size = len(self._team.ranks), self._team.world_size
+        return count if present == world_size else count * world_size / present
+
+    def _maybe_log_save_evaluate(self, *arguments: Any, **options: Any) -> None:
+        if self._run and self._run.driver.is_in_body:
+            # A callback has ended the epoch while gradients were accumulating.
+            self._run.commit()
+        with patched(trainer_module, nested_gather=lambda mean_loss, *_: mean_loss):
+            super()._maybe_log_save_evaluate(*arguments, **options)
+
+    def _load_rng_state(self, checkpoint: str | None) -> None:
+        """Each training step is seeded by its number."""
+
+    def _save_checkpoint(self, model: Any, trial: Any) -> None:
+        state, save, folder = self.state, super()._save_checkpoint, self._get_output_dir(trial)
+        path, best = (
+            os.path.join(folder, f"{PREFIX_CHECKPOINT_DIR}-{step}")
+            for step in (state.global_step, state.best_global_step)
+        )
+        if best == path or self._team.broadcast(os.path.isdir(best)):
+            state.best_model_checkpoint = best
+
+        def write(draft: Path) -> None:
+            with (
+                self.accelerator.as_only_process(),
+                patched(self, _get_output_dir=lambda trial: str(draft.parent)),
+                patched(self, _push_from_checkpoint=lambda folder: None),
+                # The Trainer may name the draft as the best checkpoint.
+                patched(state, best_model_checkpoint=None),
+            ):
+                save(model, trial)
+            state.save_to_json(draft / trainer_module.TRAINER_STATE_NAME)
+
+        def outdated() -> list[str]:
+            found = [Path(it) for it in sort_checkpoints(folder, use_mtime=True)]
+            kept = {Path(path), Path(state.best_model_checkpoint or path)}
+            excess = max(len(found) - self.args.save_total_limit, 0)
+            return [str(it) for it in found if it not in kept][:excess]
+
+        files.publish(self._team, path, write)
+        if self.args.push_to_hub:
+            self._push_from_checkpoint(path)
+        if (self.args.save_total_limit or 0) > 0:
+            files.remove(self._team, outdated)
+
+
+class _Run(Progress):
+    """One call of `train`."""
+
+    def __init__(self, trainer: Trainer, run_epoch: Callable[..., None], loop: Any) -> None:
+        """`loop` has the arguments of the Trainer's `run_epoch`."""
+        self._trainer, self._run_epoch, self._loop = trainer, run_epoch, loop
+        self._loader = loader = loop["train_dataloader"]
+        self._begun: int | None = None
+        optimizer, scaler = trainer.optimizer.optimizer, trainer.accelerator.scaler
+        self.driver = Driver(
+            loop["model"],
+            optimizer,
+            [it for it in (trainer.lr_scheduler, scaler) if it],
+            self,
+            steps=trainer.state.global_step,
+            seed=loader.seed if type(loader) is Loader else 0,
+            has_skipped_checkpoint=trainer._has_skipped_checkpoint,
+        )
+
+    def go_on(self, place: Place) -> None:
+        trainer, loop = self._trainer, self._loop
+        first, skipped = place.epoch, place.batch
+        if place.stage is Stage.START:
+            first, skipped = loop["epochs_trained"], loop["steps_trained_in_current_epoch"]
+            if trainer.args.eval_on_start:
+                trainer._evaluate(None, loop["ignore_keys_for_eval"], skip_scheduler=True)
+        for epoch in range(first, trainer.state.num_train_epochs):
+            self._begin_epoch(epoch)
+            resumed = {
+                "train_dataloader": self._batches(epoch, skipped),
+                "epoch": epoch,
+                "epochs_trained": epoch,
+                "steps_trained_in_current_epoch": skipped,
+                "resume_from_checkpoint": "",
+            }
+            with (
+                patched(trainer, get_resumed_dataloader=lambda batches, _: batches),
+                patched(trainer.args, ignore_data_skip=False),
+            ):
+                self._run_epoch(**loop | resumed)
+            if trainer.control.should_training_stop:
+                return
+            skipped = 0
+
+    def commit(self) -> None:
+        trainer = self._trainer
+        own = torch.tensor([trainer._tr_loss.item(), trainer.current_flos], dtype=torch.float64)
+        losses, flos = torch.stack(self.driver.team.gather(own)).T
+        trainer._tr_loss.fill_(losses.mean().item())
+        trainer.state.total_flos += flos.sum().item()
+        trainer.current_flos = 0
+        self.driver.commit()
+
+    def save(self) -> Any:
+        trainer = self._trainer
+        return (
+            {name: it for name, it in vars(trainer.state).items() if name not in _OF_THE_PROCESS},
+            dict(vars(trainer.control)),
+            {name: copy.deepcopy(getattr(trainer, name)) for name in _COUNTERS},
+            {key: copy.deepcopy(it.state().get("attributes", {})) for key, it in self._stateful()},
+        )
+
+    def load(self, saved: Any, place: Place) -> None:
+        if place.stage is Stage.STEP and place.epoch != self._begun:
+            self._restore(copy.deepcopy(saved))
+            self._trainer.state.epoch = place.epoch
+            self._begin_epoch(place.epoch)
+        self._restore(saved)
+
+    def note(self, place: Place) -> Callable[[], object]:
+        saved, records = self.save(), len(self._trainer.state.log_history)
+
+        def undo() -> None:
+            self._restore(saved)
+            del self._trainer.state.log_history[records:]
+
+        return undo
+
+    def log_late(self, record: Any) -> None:
+        trainer, logs = self._trainer, dict(record)
+        with patched(trainer.state, global_step=logs.pop("step"), epoch=logs.get("epoch")):
+            trainer.callback_handler.on_log(trainer.args, trainer.state, trainer.control, logs)
+
+    def _restore(self, saved: Any) -> None:
+        trainer, (*fields, attributes) = self._trainer, saved
+        for owner, values in zip((trainer.state, trainer.control, trainer), fields, strict=True):
+            owner.__dict__.update(values)
+        for key, callback in self._stateful():
+            for name, value in attributes.get(key, {}).items():
+                setattr(callback, name, value)
+
+    def _stateful(self) -> Iterator[tuple[str, Any]]:
+        """Not by their place in the list, which a checkpoint changes."""
+        seen = Counter[str]()
+        for callback in self._trainer.callback_handler.callbacks:
+            if isinstance(callback, ExportableState):
+                seen[name := type(callback).__name__] += 1
+                yield f"{name} {seen[name]}", callback
+
+    def _begin_epoch(self, epoch: int) -> None:
+        if epoch != self._begun:
+            self._begun, it = epoch, self._trainer
+            it.control = it.callback_handler.on_epoch_begin(it.args, it.state, it.control)
+
+    @functools.cached_property
+    def _data(self) -> Epochs:
+        if type(self._loader) is Loader:
+            return self._loader.for_training(self.driver.seed)
+        return Epochs(self._loader)
+
+    def _batches(self, epoch: int, index: int) -> Iterator[Any]:
+        while self._data.has(epoch, index):
+            if begins_step := not self.driver.is_in_body:
+                self.driver.begin(Place(Stage.STEP, epoch, index))
+            batch = self._data.get(epoch, index, begins_step)
+            yield self._loader.on_device(batch) if type(self._loader) is Loader else batch
+            index += 1
+
+
+def _start_driftsum_first() -> None:
+    """`TrainingArguments` would start another backend, before any `Trainer` exists."""
+    if not hasattr(transformers.Trainer, "_run_epoch"):
+        raise ConfigError(f"Driftsum needs transformers 5.27, not {transformers.__version__}")
+    devices = vars(transformers.TrainingArguments)["_setup_devices"]
+    set_up = devices.func
+
+    @functools.wraps(set_up)
+    def join_and_set_up(arguments: Any) -> Any:
+        join()
+        return set_up(arguments)
+
+    devices.func = join_and_set_up
+
+
+_start_driftsum_first()

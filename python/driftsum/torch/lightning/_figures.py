@@ -1,0 +1,135 @@
+"""What `self.log` and torchmetrics have accumulated, which Lightning keeps apart on each rank."""
+
+import json
+import math
+from collections.abc import Callable
+from typing import Any
+
+from torch import Tensor, nn
+from torchmetrics import Metric
+
+from driftsum.torch._frameworks.team import Team, join
+
+_SETTINGS = (
+    "fx",
+    "name",
+    "prog_bar",
+    "logger",
+    "on_step",
+    "on_epoch",
+    "enable_graph",
+    "add_dataloader_idx",
+    "metric_attribute",
+)
+_VALUES = ("value", "cumulated_batch_size", "_forward_cache", "_computed", "_update_count")
+
+
+def gather_state(tensor: Tensor, group: object = None) -> list[Tensor]:
+    """A metric's `dist_sync_fn`."""
+    return join().gather(tensor)
+
+
+def metrics_of(module: nn.Module) -> list[Any]:
+    return [it for it in module.modules() if isinstance(it, Metric)]
+
+
+class Figures:
+    """Those of one loop.
+
+    `pool` leaves the same on all ranks: each holds its equal share of the job's total. So nothing
+    is lost with a rank, and all callbacks decide alike, with or without `sync_dist`.
+    """
+
+    def __init__(self, trainer: Any, results: Any, team: Team) -> None:
+        self._trainer, self.results, self._team = trainer, results, team
+        # Each figure's sum and weight after the last `pool`.
+        self._pooled: dict[str, list[float]] = {}
+
+    def forget(self) -> None:
+        """Lightning has reset them."""
+        self._pooled = {}
+
+    def pool(self, weight: float = 1) -> None:
+        """`weight` is this rank's in a mean, for a figure that it has made of all its batches."""
+        news = {}
+        for key, it in self.results.items():
+            sync = it.meta.sync
+            is_common = it.is_tensor and not (sync.rank_zero_only or sync.group)
+            if is_common and it.meta.on_epoch and not it.has_reset:
+                now, before = _sums(it), self._pooled.get(key)
+                if now != before:
+                    factor = weight if it.meta.is_mean_reduction else 1
+                    gains = [factor * (a - b) for a, b in zip(now, before or (0, 0), strict=True)]
+                    news[key] = [now[0], *gains]
+        answers = self._team.exchange("the logged figures", json.dumps(news).encode())
+        tables = [json.loads(it) for it in answers]
+        for key in {key for table in tables for key in table} & self.results.keys():
+            self._take(key, *zip(*(it[key] for it in tables if key in it), strict=True))
+
+    def _take(self, key: str, *columns: tuple[float, ...]) -> None:
+        it, world_size, (values, *gains) = self.results[key], self._team.world_size, columns
+        value, count = (
+            before + sum(gain) / world_size
+            for before, gain in zip(self._pooled.get(key, (0, 0)), gains, strict=True)
+        )
+        if it.meta.is_mean_reduction:
+            it.cumulated_batch_size = it.value.new_tensor(count)
+            final = value / count if count else math.nan
+        elif it.meta.is_sum_reduction:
+            final = value * (world_size if it.meta.sync.should else 1)
+        else:
+            final = value = (max if it.meta.is_max_reduction else min)(values)
+        it.value, it._computed = it.value.new_tensor(value), it.value.new_tensor(final)
+        self._pooled[key] = _sums(it)
+
+    def note(self) -> Callable[[], None]:
+        """Gives a function that undoes what is logged later, or added to the module's lists."""
+        module, pooled = self._trainer.lightning_module, dict(self._pooled)
+        results = dict(self.results)
+        owners = [(it, dict(vars(it))) for it in (*results.values(), *metrics_of(module))]
+        for owner, attributes in owners:
+            for name in owner._defaults:
+                state = attributes[name]
+                attributes[name] = state.clone() if isinstance(state, Tensor) else list(state)
+        lists = [(it, list(it)) for it in vars(module).values() if type(it) is list]
+
+        def undo() -> None:
+            self._pooled = pooled
+            self.results.clear()
+            self.results.update(results)
+            for owner, attributes in owners:
+                vars(owner).update(attributes)
+            for outputs, before in lists:
+                outputs[:] = before
+
+        return undo
+
+    def save(self) -> Any:
+        figures = []
+        for it in self.results.values():
+            meta, sync = it.meta, it.meta.sync
+            settings = {name: getattr(meta, name) for name in _SETTINGS}
+            settings |= {"sync_dist": sync.should, "reduce_fx": meta.reduce_fx.__name__}
+            values = {name: vars(it)[name] for name in _VALUES if it.is_tensor and name in vars(it)}
+            if not (it.has_reset or sync.rank_zero_only or sync.group):
+                figures.append((settings, values))
+        return figures, self._pooled
+
+    def load(self, saved: Any) -> None:
+        """A torchmetrics metric begins again, since the donor's state is only the donor's part."""
+        module, (figures, self._pooled) = self._trainer.lightning_module, saved
+        self.results.clear()
+        for metric in metrics_of(module):
+            metric.reset()
+        for settings, values in figures:
+            value = (
+                values["value"] if values else module.get_submodule(settings["metric_attribute"])
+            )
+            with self._team.alone():
+                reduce = self._trainer.strategy.reduce
+                self.results.log(value=value, sync_dist_fn=reduce, batch_size=1, **settings)
+            vars(self.results[f"{settings['fx']}.{settings['name']}"]).update(values)
+
+
+def _sums(figure: Any) -> list[float]:
+    return [figure.value.item(), float(vars(figure).get("cumulated_batch_size", 0))]

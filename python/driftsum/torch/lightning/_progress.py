@@ -1,0 +1,178 @@
+"""What a heal carries under Lightning: all that its checkpoint holds, and the logged figures."""
+
+import copy
+import time
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import torch
+from lightning.pytorch.callbacks import ModelCheckpoint, Timer
+from lightning.pytorch.loops import _Loop
+from lightning.pytorch.loops.progress import _BaseProgress
+from lightning.pytorch.trainer import call
+from lightning.pytorch.trainer.states import RunningStage
+from lightning.pytorch.utilities import rank_zero_only
+from torch import Tensor
+from torch.utils._pytree import tree_map, tree_map_only
+
+from driftsum.torch._frameworks.driver import Place, Progress, Stage
+from driftsum.torch._frameworks.patching import patched
+from driftsum.torch.lightning import _loggers
+from driftsum.torch.lightning._figures import Figures
+
+# `Replica` carries the first two, and each process has made the rest itself.
+_LEFT_OUT = ("optimizer_states", "lr_schedulers", "loops")
+_OF_THE_CONNECTOR = (
+    "_callback_metrics",
+    "_logged_metrics",
+    "_progress_bar_metrics",
+    "_current_fx",
+    "_first_loop_iter",
+)
+# They decide whether it saves, but its `state_dict` lacks them or its `load_state_dict` skips them.
+_OF_A_CHECKPOINTER = (
+    "dirpath",
+    "current_score",
+    "_last_global_step_saved",
+    "_last_checkpoint_saved",
+    "_defer_save_until_validation",
+)
+_WEIGHT = "driftsum: the model's own "
+
+
+class FitProgress(Progress):
+    def __init__(self, trainer: Any, figures: Figures) -> None:
+        self._trainer, self._figures = trainer, figures
+        self.begun: int | None = None
+        """The last epoch whose start this process's hooks have seen."""
+
+    def save(self) -> Any:
+        return self._fields(), self._figures.save(), self._checkpoint()
+
+    def load(self, saved: Any, place: Place) -> None:
+        trainer, (fields, figures, checkpoint) = self._trainer, saved
+        if place.stage in (Stage.STEP, Stage.VALIDATION) and place.epoch != self.begun:
+            self.begun = place.epoch
+            self._set_fields(copy.deepcopy(fields))
+            self._load_checkpoint(checkpoint)
+            trainer._logger_connector.reset_results()
+            trainer.fit_loop.on_advance_start()
+        self._set_fields(fields)
+        self._load_checkpoint(checkpoint)
+        trainer.fit_loop.epoch_loop.val_loop._results.clear()
+        self._figures.load(figures)
+
+    def note(self, place: Place) -> Callable[[], object]:
+        trainer, fields, undo_figures = self._trainer, self._fields(), self._figures.note()
+        is_validation = place.stage is Stage.VALIDATION
+        undo_callbacks = self._note_all() if is_validation else self._note_callbacks()
+
+        def undo() -> None:
+            undo_callbacks()
+            self._set_fields(fields)
+            trainer.fit_loop.epoch_loop.val_loop._results.clear()
+            undo_figures()
+
+        return undo
+
+    def log_late(self, record: Any) -> None:
+        with patched(rank_zero_only, rank=0):
+            for logger in self._trainer.loggers:
+                _loggers.stand_in(logger)
+                logger.log_metrics(*record)
+                logger.save()
+
+    def _note_callbacks(self) -> Callable[[], object]:
+        """Only while gradients accumulate does a body hold the hooks in which tensors change."""
+        trainer, states = self._trainer, call._call_callbacks_state_dict(self._trainer)
+        accumulates = trainer.accumulate_grad_batches > 1
+        states = copy.deepcopy(states) if accumulates else tree_map(lambda it: it, states)
+
+        def undo() -> None:
+            call._call_callbacks_load_state_dict(trainer, {"callbacks": states})
+            self._restart_timers()
+
+        return undo
+
+    def _note_all(self) -> Callable[[], object]:
+        """A callback may swap averaged weights in for a validation."""
+        weights = [(it, it.to("cpu", copy=True)) for it in self._weights().values()]
+        checkpoint = copy.deepcopy(self._checkpoint())
+
+        def undo() -> None:
+            for tensor, before in weights:
+                tensor.copy_(before)
+            self._load_checkpoint(checkpoint)
+
+        return undo
+
+    def _owners(self) -> Iterator[tuple[Any, tuple[str, ...]]]:
+        trainer, loop = self._trainer, self._trainer.fit_loop
+        yield trainer, ("should_stop",)
+        yield trainer._logger_connector, _OF_THE_CONNECTOR
+        yield loop, ("_restarting",)
+        yield loop.epoch_loop, ("_batches_that_stepped",)
+        yield loop.epoch_loop.val_loop, ("_has_run",)
+        for it in trainer.callbacks:
+            if isinstance(it, ModelCheckpoint):
+                yield it, _OF_A_CHECKPOINTER
+
+    def _fields(self) -> Any:
+        trainer, path = self._trainer, self._trainer.ckpt_path
+        values = [[copy.copy(getattr(it, name)) for name in names] for it, names in self._owners()]
+        return values, [it.state_dict() for it in _counters(trainer.fit_loop)], path and str(path)
+
+    def _set_fields(self, fields: Any) -> None:
+        trainer, loop, (values, counters, path) = self._trainer, self._trainer.fit_loop, fields
+        trainer.training, trainer._checkpoint_connector._ckpt_path = True, path
+        for it in (loop, loop.epoch_loop, loop.epoch_loop.val_loop):
+            it.on_iteration_done()
+        for (owner, names), row in zip(self._owners(), values, strict=True):
+            vars(owner).update(zip(names, row, strict=True))
+        for counter, state in zip(_counters(loop), counters, strict=True):
+            counter.load_state_dict(state)
+
+    def _weights(self) -> dict[str, Tensor]:
+        module = self._trainer.lightning_module
+        return {name: it.detach() for name, it in module.named_parameters()}
+
+    def _checkpoint(self) -> Any:
+        """With names in place of the model's own parameters, wherever a hook has put those."""
+        whole = self._trainer._checkpoint_connector.dump_checkpoint(weights_only=False)
+        names = {_identity(it): _WEIGHT + name for name, it in self._weights().items()}
+        rest: dict[str, Any] = {
+            key: [] if key in _LEFT_OUT else value
+            for key, value in whole.items()
+            if "hparams" not in key and "hyper_parameters" not in key
+        }
+        return tree_map_only(Tensor, lambda it: names.get(_identity(it), it), rest)
+
+    def _load_checkpoint(self, saved: Any) -> None:
+        trainer, connector = self._trainer, self._trainer._checkpoint_connector
+        weights = {_WEIGHT + name: it for name, it in self._weights().items()}
+        checkpoint = tree_map_only(str, lambda it: weights.get(it, it), saved)
+        with patched(connector, _loaded_checkpoint=checkpoint), warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Be aware that when using `ckpt_path`")
+            connector.restore_datamodule()
+            call._call_lightning_module_hook(trainer, "on_load_checkpoint", checkpoint)
+            connector.restore_callbacks()
+        self._restart_timers()
+
+    def _restart_timers(self) -> None:
+        """A timer adds the time that it has loaded to the time since its start."""
+        for it in self._trainer.callbacks:
+            if isinstance(it, Timer):
+                it._start_time[RunningStage.TRAINING] = time.monotonic()
+
+
+def _counters(loop: Any) -> Iterator[Any]:
+    for it in vars(loop).values():
+        if isinstance(it, _BaseProgress):
+            yield it
+        elif isinstance(it, _Loop):
+            yield from _counters(it)
+
+
+def _identity(tensor: Tensor) -> object:
+    return (tensor.data_ptr(), tensor.shape) if tensor.layout is torch.strided else None

@@ -1,0 +1,155 @@
+"""Lightning's collectives and checkpoints on the `Team`."""
+
+import contextlib
+import os
+from typing import Any
+
+import torch
+from fsspec.core import strip_protocol
+from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.plugins.environments import TorchElasticEnvironment
+from lightning.pytorch.strategies import DDPStrategy, ddp
+from lightning.pytorch.trainer.connectors import data_connector
+from lightning.pytorch.trainer.states import TrainerFn
+from torch import Tensor
+
+from driftsum.torch._backend.collectives import kind_of
+from driftsum.torch._backend.group import op_of
+from driftsum.torch._frameworks import files
+from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.team import Team, join
+from driftsum.torch._state.carried import write
+from driftsum.torch._state.digest import digest, number_of
+from driftsum.torch.lightning import _loggers
+from driftsum.torch.lightning._evaluation import Evaluation
+from driftsum.torch.lightning._fit import Fit
+
+
+class _Environment(TorchElasticEnvironment):
+    """The launcher has started the processes, whatever `devices` and `num_nodes` say."""
+
+    def node_rank(self) -> int:
+        is_first = self.global_rank() == self.local_rank()
+        return int(os.environ.get("GROUP_RANK", not is_first))
+
+    def validate_settings(self, num_devices: int, num_nodes: int) -> None:
+        pass
+
+
+class Strategy(DDPStrategy):
+    """Takes the place of `DDPStrategy`, with the same keywords for DDP."""
+
+    strategy_name = "driftsum"
+
+    def __init__(self, **options: Any) -> None:
+        join()
+        own = {"cluster_environment": _Environment(), "process_group_backend": "driftsum"}
+        super().__init__(**options | own, init_sync=False)
+        self._patches = contextlib.ExitStack()
+        self._evaluation: Evaluation | None = None
+
+    @property
+    def _team(self) -> Team:
+        return join()
+
+    @property
+    def root_device(self) -> torch.device:
+        device: torch.device = self.parallel_devices[self.local_rank % len(self.parallel_devices)]
+        return device
+
+    @property
+    def distributed_sampler_kwargs(self) -> dict[str, int]:
+        return {"num_replicas": self.world_size, "rank": self.global_rank}
+
+    def setup_environment(self) -> None:
+        super().setup_environment()
+        self._patches.close()
+        trainer, team, link = self.lightning_module.trainer, self._team, _link_as_rank_0()
+        _loggers.keep_one_version(trainer, is_replacement=team.is_aside)
+        for patch in (
+            # It would make a Gloo group, to wait for `prepare_data`.
+            patched(data_connector, _InfiniteBarrier=team.taking_time),
+            # Its handlers make collectives. The launcher sees to SIGTERM.
+            patched(trainer._signal_connector, register_signal_handlers=lambda: None),
+            patched(
+                ModelCheckpoint,
+                file_exists=lambda it, path, _: team.broadcast(it._fs.exists(path)),
+                _link_checkpoint=lambda _, *names: team.by_first(lambda: link(*names)),
+            ),
+        ):
+            self._patches.enter_context(patch)
+
+    def setup(self, trainer: Any) -> None:
+        with patched(ddp, _sync_module_states=self._take_first_weights):
+            super().setup(trainer)
+        self._evaluation = Evaluation(trainer, self._team, self._patches)
+        if trainer.state.fn is TrainerFn.FITTING:
+            Fit(trainer, self._evaluation, self._patches)
+
+    def teardown(self) -> None:
+        self._patches.close()
+        self._evaluation = None
+        super().teardown()
+
+    def barrier(self, *_: Any, **__: Any) -> None:
+        self._team.exchange("a barrier")
+
+    def broadcast(self, obj: Any, src: int = 0) -> Any:
+        return self._team.broadcast(obj, src)
+
+    def reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
+        if not isinstance(tensor, Tensor) or not _is_world(group):
+            return super().reduce(tensor, group, reduce_op)
+        if self._evaluation and self._evaluation.is_in_batch:
+            self._evaluation.need_all()
+        op = (reduce_op if isinstance(reduce_op, str) else kind_of(op_of(reduce_op))).lower()
+        return self._team.reduce(tensor, "mean" if op == "avg" else op)
+
+    def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
+        return bool(self._team.reduce(torch.tensor(int(decision)), "min" if all else "max"))
+
+    def all_gather(self, tensor: Tensor, group: Any = None, sync_grads: bool = False) -> Any:
+        team, evaluation = self._team, self._evaluation
+        if not _is_world(group) or (evaluation and evaluation.is_in_training_step):
+            return super().all_gather(tensor, group, sync_grads)
+        if evaluation:
+            evaluation.need_all()
+        rows = team.gather(tensor)
+        is_stand_in = team.is_aside or team.is_cut_off
+        return torch.stack(rows * team.world_size if is_stand_in else rows)
+
+    def save_checkpoint(self, checkpoint: Any, filepath: Any, storage_options: Any = None) -> None:
+        def save(path: Any) -> None:
+            self.checkpoint_io.save_checkpoint(checkpoint, str(path), storage_options)
+
+        if _is_local_file_protocol(filepath):
+            files.publish(self._team, strip_protocol(str(filepath)), save)
+        else:
+            self._team.by_first(lambda: save(filepath))
+
+    def remove_checkpoint(self, filepath: Any) -> None:
+        team = self._team
+        team.by_first(lambda: team.confirm() and self.checkpoint_io.remove_checkpoint(filepath))
+
+    def _take_first_weights(self, model: torch.nn.Module) -> None:
+        """Before a test or the like. After training, or from a checkpoint, all have them."""
+        tensors = [*model.parameters(), *model.buffers()]
+        if len(set(self._team.gather_objects(number_of(list(map(digest, tensors)))))) > 1:
+            firsts = self._team.broadcast([it.detach().cpu() for it in tensors])
+            for tensor, first in zip(tensors, firsts, strict=True):
+                write(tensor, first)
+
+
+def _is_world(group: Any) -> bool:
+    return group is None or group is torch.distributed.group.WORLD
+
+
+def _link_as_rank_0() -> Any:
+    link = ModelCheckpoint._link_checkpoint
+
+    def act(trainer: Any, *paths: str) -> None:
+        with patched(trainer.strategy.cluster_environment, global_rank=lambda: 0):
+            link(trainer, *paths)
+
+    return act

@@ -1,0 +1,66 @@
+"""For the tests of the adapters for the Hugging Face Trainer, Accelerate and Lightning.
+
+Only ranks import the frameworks, which takes seconds. So the tests name a script by its module.
+"""
+
+import hashlib
+import importlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+import scripts
+import warm
+from harness import MEMORY
+
+AGENT_DIES = "the agent dies"
+OUT_FOR_GOOD = {"max_missing": 1, "replacements": False}
+_SLOW_IMPORTS = "accelerate_script lightning_script trainer_script"
+
+
+@pytest.fixture(autouse=True)
+def warm_frameworks(monkeypatch):
+    monkeypatch.setenv(warm.MORE_MODULES, _SLOW_IMPORTS)
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+
+
+def script(module, faults=(), **options):
+    """`faults` are triples of a rank, a point, and `AGENT_DIES` or a `pause_until`."""
+
+    def train():
+        MEMORY.faults = faults
+        result = importlib.import_module(module).train(**options)
+        assert len(list(Path().glob("fault of *"))) == len(faults), "a fault never came"
+        return result
+
+    return train
+
+
+def hash_of(model):
+    data = b"".join(it.float().numpy().tobytes() for it in model.state_dict().values())
+    return hashlib.sha1(data).hexdigest()[:12]
+
+
+def first_weights(model):
+    return [it.flatten()[0].item() for it in model.parameters()]
+
+
+def point(name):
+    """As that of `scripts`, with the other faults that `script` was given. Each comes once."""
+    scripts.point(name)
+    for rank, at, fault in MEMORY.faults:
+        marker = Path(f"fault of {rank} at {at}")
+        if (rank, at) == (MEMORY.comm.rank, name) and not marker.exists():
+            marker.write_text(str(os.getpid()))
+            if fault == AGENT_DIES:
+                os.kill(MEMORY.comm.agent_pid, signal.SIGKILL)
+            else:
+                os.kill(os.getpid(), signal.SIGSTOP)
+        elif fault == pause_until(name) and marker.exists():
+            os.kill(int(marker.read_text()), signal.SIGCONT)
+
+
+def pause_until(name):
+    """Until another rank passes that point."""
+    return f"pause until {name}"
