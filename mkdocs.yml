@@ -69,6 +69,7 @@ nav:
       - Training frameworks: docs/guide/frameworks.md
       - C: docs/guide/c.md
       - Launchers: docs/operate/launchers.md
+      - Pre-emption and resizing: docs/operate/resizing.md
   - Running it:
       - Your network: docs/operate/networks.md
       - Operating a job: docs/operate/operating.md

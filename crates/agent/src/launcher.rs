@@ -207,9 +207,12 @@ impl Launcher {
                     self.has_left = true;
                     messages.push(FromLauncher::Leaving);
                 }
-                // This one must take effect before the ranks' requests of the same turn.
-                Ok(Some(FromLauncher::Stopping)) => self.is_stopping = true,
-                Ok(Some(message)) => messages.push(message),
+                Ok(Some(message)) => {
+                    // This must take effect before the ranks' requests of the same turn.
+                    self.is_stopping |=
+                        matches!(message, FromLauncher::Notice | FromLauncher::Stopping);
+                    messages.push(message);
+                }
             }
         }
         messages
@@ -236,7 +239,8 @@ impl Launcher {
                 }
             }
             FromLauncher::Dismissed => self.must_give_way = true,
-            FromLauncher::Stopping => {}
+            FromLauncher::Notice => node.handle_notice(now),
+            FromLauncher::Stopping => node.handle_ranks_signalled(now),
             FromLauncher::Leaving => node.handle_launcher_left(now),
         }
         self.next_report = now;

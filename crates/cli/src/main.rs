@@ -41,6 +41,8 @@ enum Command {
     Status(status::Args),
     /// Tell a job that waits for a host that the host is dead.
     Evict(status::evict::Args),
+    /// Take a live host out of its job at a commit, and give its ranks to a spare.
+    Drain(status::drain::Args),
     /// Check the bytes of the plugin for NCCL, and time each NIC with each GPU. Launch it as one rank on each of two hosts.
     NcclCheck,
     /// Serve one host's ranks. The first of them starts this.
@@ -70,6 +72,7 @@ fn dispatch() -> anyhow::Result<ExitCode> {
         Command::Bench(args) => bench::main(args),
         Command::Status(args) => status::main(&args),
         Command::Evict(args) => status::evict::main(&args),
+        Command::Drain(args) => status::drain::main(&args),
         Command::NcclCheck => nccl_check::main(),
         Command::Run(args) => run::main(args),
         // These variants exist to be listed by `--help`.

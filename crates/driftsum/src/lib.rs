@@ -42,6 +42,7 @@ mod options;
 mod pace;
 mod raw;
 mod report;
+mod reprieve;
 mod session;
 mod shared;
 mod staging;

@@ -80,6 +80,9 @@ pub enum FromLauncher {
     /// A rank's process has exited. Answered by [`ToLauncher::Fate`], unless the agent has other ranks in mind by now.
     #[allow(missing_docs)]
     Exited { rank: Rank, succeeded: bool, duty: Duty },
+    /// The launcher has had SIGTERM, and holds it back until [`Orders::leave`] is granted. The ranks may have had it too,
+    /// so one that closes from now on has not finished the job.
+    Notice,
     /// A signal has asked the ranks to stop, so one that closes from now on has not finished the job.
     Stopping,
     /// The program has begun another job. An agent that no rank has used exits. Any other counts the ranks that had
@@ -129,6 +132,16 @@ pub fn listen(key: &str) -> io::Result<OwnedFd> {
     launch::listen(&address(key))
 }
 
+/// Opens the launcher's end of [`reprieve_address`].
+pub fn listen_for_reprieves(key: &str) -> io::Result<OwnedFd> {
+    launch::listen(&reprieve_address(key))
+}
+
+/// Where a rank calls that has had SIGTERM. Nothing is sent: the launcher hangs up once the rank may die.
+pub fn reprieve_address(key: &str) -> SocketAddrUnix {
+    named(key, "driftsum 2027-01 launcher's socket for reprieves")
+}
+
 /// Introduces a new agent to its launcher. Returns nothing if it has none, or none that it can reach or understand.
 pub fn call(options: &Options) -> io::Result<Option<(Briefing, Sender, Receiver)>> {
     let Some(Launcher { key, .. }) = options.token.launcher() else { return Ok(None) };
@@ -160,9 +173,13 @@ fn prove(key: &str, side: Side, launcher: &Nonce, agent: &Nonce) -> blake3::Hash
     auth::proof(&Token::new(key), side, launcher, agent)
 }
 
-/// Every user can list abstract names, so the name gives nothing of the key away.
 fn address(key: &str) -> SocketAddrUnix {
-    let digest = blake3::Hash::from(Token::new(key).key("driftsum 2027-01 launcher's socket"));
+    named(key, "driftsum 2027-01 launcher's socket")
+}
+
+/// Every user can list abstract names, so the name gives nothing of the key away.
+fn named(key: &str, purpose: &str) -> SocketAddrUnix {
+    let digest = blake3::Hash::from(Token::new(key).key(purpose));
     let name = format!("driftsum-run-{}", &digest.to_hex()[..32]);
     SocketAddrUnix::new_abstract_name(name.as_bytes()).expect("the name is short")
 }

@@ -95,6 +95,11 @@ pub enum Notice<B> {
     Save,
     /// Say which checkpoints the folder holds.
     List,
+    /// The host is about to be ended. A rank that closes from now on saves its state first.
+    HostLeaves,
+    /// The host can't wait for a commit any longer. The rank aborts its attempt and stops waiting for that attempt's calls,
+    /// so that it can save.
+    GiveUp,
 }
 
 impl<B> Notice<B> {
@@ -122,6 +127,8 @@ impl<B> Notice<B> {
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Save => Notice::Save,
             Notice::List => Notice::List,
+            Notice::HostLeaves => Notice::HostLeaves,
+            Notice::GiveUp => Notice::GiveUp,
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
             Notice::Iteration(notice) => Notice::Iteration(notice),
         })

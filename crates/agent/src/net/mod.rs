@@ -82,6 +82,7 @@ pub(crate) enum Event {
     Garbled(LaneId, Packet),
     Asked(Scope, StatusClient),
     Evict(Seat, StatusClient),
+    Drain(StatusClient),
 }
 
 /// An agent's side of the network.
@@ -251,6 +252,9 @@ impl Network {
         }
         if let Purpose::Evict(seat) = purpose {
             return self.events.extend(client(socket).map(|it| Event::Evict(seat, it)));
+        }
+        if let Purpose::Drain = purpose {
+            return self.events.extend(client(socket).map(Event::Drain));
         }
         if let Purpose::Check(check) = purpose {
             return self.checks.extend(client(socket).map(|it| (check, it)));

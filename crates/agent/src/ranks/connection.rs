@@ -198,6 +198,8 @@ impl RankConnection {
             Notice::List => Notice::List,
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
+            Notice::HostLeaves => Notice::HostLeaves,
+            Notice::GiveUp => Notice::GiveUp,
             Notice::Iteration(notice) => Notice::Iteration(notice),
         };
         self.sender.push(&ToRank::Notice(notice));

@@ -116,22 +116,32 @@ impl Contact {
         request(self.address, &self.token, Purpose::Check(Check::Trial { host, rail, time }))
     }
 
-    /// Whether this seat's agent answers at `addr[:port]`. The agent that was asked for `status` may be cut off from it, or
+    /// This seat's agent, if it answers at `addr[:port]`. The agent that was asked for `status` may be cut off from it, or
     /// have an old view.
-    pub fn hears(&self, place: &str, seat: Seat, status: &Status) -> bool {
+    pub fn reach(&self, place: &str, seat: Seat, status: &Status) -> Option<Contact> {
         for address in addresses(place, self.port).into_iter().flatten() {
             match request::<Report>(address, &self.token, Purpose::Status(Scope::Host)) {
                 Ok(report) if report.hostfile == status.hostfile => {
                     let in_view = || Some(Status::from(report.census).hosts.first()?.seat);
                     if report.seat.or_else(in_view) == Some(seat) {
-                        return true;
+                        return Some(Contact {
+                            address,
+                            port: self.port,
+                            token: self.token.clone(),
+                        });
                     }
                 }
                 Err(AskError::Silent | AskError::Io(_)) => break,
                 _ => {}
             }
         }
-        false
+        None
+    }
+
+    /// Asks this agent's host to leave the job, and waits until its ranks may end.
+    pub fn drain(&self) -> Result<(), AskError> {
+        let outcome: Result<(), String> = request(self.address, &self.token, Purpose::Drain)?;
+        outcome.map_err(AskError::Refused)
     }
 
     /// Tells the job that the host on this seat is dead.
@@ -168,6 +178,10 @@ fn request<T: DeserializeOwned>(
     let is_trial = matches!(purpose, Purpose::Check(Check::Trial { .. }));
     socket.set_read_timeout(Some(if is_trial { TRIAL_TIMEOUT } else { TIMEOUT }))?;
     let keys = shake_hands(&mut socket, token, purpose)?;
+    // A drain lasts as long as an iteration and a save, and the agent has a limit for those.
+    if let Purpose::Drain = purpose {
+        socket.set_read_timeout(None)?;
+    }
     let mut answer = Vec::new();
     socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
     let (body, tag) = answer.split_last_chunk_mut().ok_or(AskError::Silent)?;

@@ -1,4 +1,4 @@
-//! Telling operators how the job is doing, and taking their word that a host is dead.
+//! Telling operators how the job is doing, and taking their word that a host is dead, or should leave.
 //!
 //! A question is a handshake on the agent's usual port, so it needs the token. The answer is one `Report`,
 //! always encrypted, and then its tag. The client turns that into a report, which keeps the work out of the agent.
@@ -18,7 +18,7 @@ pub(crate) use check::Inventory;
 pub use check::{Check, HostNics, NicFacts};
 pub(crate) use costs::Ledger;
 use driftsum_protocol::health::{Census, Scope};
-use driftsum_protocol::{Memory, Node, Seat, Time};
+use driftsum_protocol::{Leave, Memory, Node, Seat, Time};
 pub(crate) use nccl::NcclReader;
 use serde::{Deserialize, Serialize};
 
@@ -50,11 +50,13 @@ pub(crate) struct StatusRequests {
     hostfile: Vec<String>,
     seat: Option<Seat>,
     waiting: Vec<StatusClient>,
+    /// Those that have asked this host to leave.
+    draining: Vec<StatusClient>,
 }
 
 impl StatusRequests {
     pub fn new(hostfile: Vec<String>, seat: Option<Seat>) -> StatusRequests {
-        StatusRequests { hostfile, seat, waiting: Vec::new() }
+        StatusRequests { hostfile, seat, waiting: Vec::new(), draining: Vec::new() }
     }
 
     pub fn take(
@@ -74,7 +76,30 @@ impl StatusRequests {
         }
     }
 
+    /// The answer is `Ok` once the host's ranks may end, or else the reason why it stays.
+    pub fn drain(&mut self, now: Time, node: &mut Node<impl Memory>, client: StatusClient) {
+        match node.drain(now) {
+            Ok(()) => {
+                self.draining.extend(Some(client).filter(|_| self.draining.len() < MAX_CLIENTS))
+            }
+            refusal => reply(vec![client], refusal),
+        }
+    }
+
+    fn answer_drains(&mut self, leave: &Leave) {
+        let answer = match leave {
+            Leave::Granted => Ok(()),
+            Leave::Refused(why) => Err(why),
+            Leave::Unasked | Leave::Pending => return,
+        };
+        // The agent may exit before a thread could send it, and so few bytes never block.
+        for client in self.draining.drain(..) {
+            let _ = client.send(&postcard::to_stdvec(&answer).expect("plain data always encodes"));
+        }
+    }
+
     pub fn answer(&mut self, node: &mut Node<impl Memory>) {
+        self.answer_drains(node.leave_status());
         if let Some(census) = node.poll_census() {
             reply(std::mem::take(&mut self.waiting), self.report(census));
         }

@@ -26,6 +26,8 @@ const SWEEP: Duration = Duration::from_millis(300);
 pub struct News {
     /// To be sent to the ranks.
     pub signals: Vec<Signal>,
+    /// Those that the ranks have had already.
+    pub shared: Vec<Signal>,
     /// The children that have ended. As process 1 of a container, the launcher has orphans among them.
     pub exits: Vec<(Pid, ExitStatus)>,
 }
@@ -72,6 +74,8 @@ impl Signals {
                 news.signals.push(Signal::KILL);
             } else if !self.went_to_all(signal, &mut news.exits) {
                 news.signals.extend(Signal::from_named_raw(signal));
+            } else {
+                news.shared.extend(Signal::from_named_raw(signal));
             }
         }
         news
@@ -90,6 +94,11 @@ impl Signals {
         }
         false
     }
+}
+
+/// Whether this signal ends a rank that doesn't handle it, and is meant to.
+pub fn stops(signal: Signal) -> bool {
+    signal == Signal::KILL || STOP_SIGNALS.contains(&signal.as_raw())
 }
 
 impl AsFd for Signals {

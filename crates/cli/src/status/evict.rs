@@ -42,7 +42,7 @@ pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
             let answers = answers.join().expect("no panic");
             ensure!(
                 !answers,
-                "{host} answers, so it is not dead. To take it out, end its launcher"
+                "{host} answers, so it is not dead. To take it out, use `driftsum drain`, or end its launcher"
             );
         }
         Ok(())
@@ -61,10 +61,10 @@ fn answers(seat: Seat, agent: &Contact, status: &Status) -> bool {
     let address = line.or_else(|| Some(host?.last_address?.to_string()));
     host.is_some_and(|it| it.name.is_some())
         || status.spares.contains(&seat)
-        || address.is_some_and(|it| agent.hears(&it, seat, status))
+        || address.is_some_and(|it| agent.reach(&it, seat, status).is_some())
 }
 
-fn seat_of(host: &str, status: &Status) -> anyhow::Result<Seat> {
+pub(super) fn seat_of(host: &str, status: &Status) -> anyhow::Result<Seat> {
     if let Ok(seat) = host.parse::<Seat>() {
         // `status` numbers hosts by their ranks, which a spare may have taken over.
         let is_clear = status.hosts.get(seat as usize).is_none_or(|it| it.seat == seat);

@@ -1,5 +1,6 @@
 //! `driftsum status`: asks one host about its whole job.
 
+pub mod drain;
 pub mod evict;
 mod finder;
 mod text;

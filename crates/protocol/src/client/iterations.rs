@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::calls::Told;
 use super::standing::Phase;
 use super::{
     Binding, CallId, CallWait, Client, Driver, ErrorKind, Failure, Need, Poll, Progress, Wait,
@@ -296,6 +297,16 @@ impl<D: Driver> Client<D> {
             bound.or(self.blocks.attempt()).is_some_and(|it| self.participant.is_live(it));
         if is_live && self.participant.stage() == Stage::Running {
             self.participant.abort(cause);
+        }
+    }
+
+    /// See [`crate::local::Notice::GiveUp`]. The job may be unable to change its view, and would then never answer.
+    pub(super) fn give_up(&mut self) {
+        self.participant.redo();
+        let Some(block) = self.blocks.open.as_ref().filter(|_| !self.has_voted()) else { return };
+        let failure = Failure::from(Fault::Aborted { iteration: block.attempt.number });
+        for id in Vec::from_iter(block.calls.values().flatten().copied()) {
+            self.park(id, failure.clone(), Told::Nothing);
         }
     }
 

@@ -189,6 +189,8 @@ impl<D: Driver> Client<D> {
             Notice::Save => self.saves.asked += 1,
             Notice::List => self.saves.must_list = true,
             Notice::Iteration(notice) => self.participant.handle_notice(notice),
+            Notice::HostLeaves => self.saves.host_leaves = true,
+            Notice::GiveUp => self.give_up(),
             Notice::Refused(fault) => self.handle_agent_lost(fault.into()),
         }
         Ok(())

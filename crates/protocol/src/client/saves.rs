@@ -24,6 +24,9 @@ pub(super) struct Saves {
     pub waiting_since: Option<Time>,
     /// How many times `patience` that must last before the rank saves unasked.
     turn: u32,
+    /// See [`crate::local::Notice::HostLeaves`].
+    pub host_leaves: bool,
+    saves_only_on_entry: bool,
     pub must_list: bool,
     is_listing: bool,
 }
@@ -63,6 +66,20 @@ impl<D: Driver> Client<D> {
             None => (0..asked).for_each(|_| self.request(Request::Saved(None))),
         }
         state
+    }
+
+    /// The state that the driver must save before the program closes, if its host is about to be ended. A program that handles
+    /// SIGTERM may have committed again since the agent last had it save.
+    pub fn poll_last_save(&mut self, now: Time) -> Option<StateName> {
+        let is_at_rest = self.blocks.attempt().is_none() && !self.saves.saves_only_on_entry;
+        (self.saves.host_leaves && is_at_rest).then_some(())?;
+        self.saves.asked += 1;
+        self.poll_save(now)
+    }
+
+    /// The program could not resume from a state that was taken as it closes.
+    pub fn save_only_on_entry(&mut self) {
+        self.saves.saves_only_on_entry = true;
     }
 
     /// The driver has ended a [`Need::Save`](super::Need::Save).

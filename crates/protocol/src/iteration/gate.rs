@@ -80,6 +80,15 @@ impl Gate {
         self.position == Position::Waiting
     }
 
+    /// Whether the rank is in an attempt that it has voted for, or may yet vote for.
+    pub fn is_in_attempt(&self) -> bool {
+        match self.position {
+            Position::Outside | Position::Waiting => false,
+            Position::Inside(_, to) => self.barred != Some(to.epoch),
+            Position::Voted(_) => true,
+        }
+    }
+
     /// The iteration that takes the rank's provisional calls. Without one they are answered as aborted.
     pub fn iteration(&self) -> Option<Step> {
         match self.position {

@@ -394,6 +394,9 @@ impl Membership {
                     Some(state) => {
                         tracing::warn!("a new run goes on after {} iterations", state.count)
                     }
+                    None if view.origin.is_short => {
+                        tracing::warn!("the job starts without some of its hosts")
+                    }
                     None => {}
                 }
                 self.local.remembers |= has_consented;

@@ -7,9 +7,7 @@ use super::locals::Locals;
 use super::message::Actions;
 use super::milestone::Milestone;
 use super::post::Post;
-use crate::{
-    Assignment, Config, Fault, Head, Holding, PeerAddress, Rank, Seat, Settings, StateName, Time,
-};
+use crate::{Assignment, Config, Fault, Head, PeerAddress, Rank, Seat, Settings, Time};
 
 pub(super) struct Local {
     pub me: PeerAddress,
@@ -97,15 +95,7 @@ impl Local {
 
     /// Whether the job has gone past all that the ranks here hold.
     pub fn is_passed_by(&self, head: Head) -> bool {
-        let is_passed = |holding: &Holding| {
-            // A newer run may have begun just before this rank's last commit, and have yet to make one of its own.
-            let is_ahead = |state: StateName| {
-                holding.state.is_some_and(|own| own.run == state.run && own.count > state.count)
-            };
-            let has_it = head.state.is_some_and(|state| holding.has(state) || is_ahead(state));
-            holding.state.is_none() || !has_it && holding.known.newer(head) != holding.known
-        };
-        !self.is_unsettled() && self.ranks.holdings.values().all(is_passed)
+        !self.is_unsettled() && self.ranks.holdings.values().all(|it| it.is_passed_by(head))
     }
 
     /// This agent has released a commit.

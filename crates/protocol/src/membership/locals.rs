@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Bits, ChangeRequests, Voters};
+use super::{Bits, ChangeRequests, Stance, Voters};
 use crate::view::{Abort, View};
 use crate::{Holding, Host, Incarnation, Rank};
 
@@ -23,6 +23,7 @@ pub(super) struct Locals {
     pub late: Vec<Rank>,
     pub abort: Option<Abort>,
     pub redo: bool,
+    pub stance: Stance,
     pub sweep: bool,
     pub borders: BTreeMap<Host, bool>,
 }
@@ -77,7 +78,8 @@ impl Locals {
             requests.late.clear();
         }
         requests.borders.clone_from(&self.borders);
-        ChangeRequests { redo: self.redo, sweep: self.sweep, ..requests }
+        requests.merge(&self.stance.requests(&voters.view, me));
+        ChangeRequests { redo: self.redo || requests.redo, sweep: self.sweep, ..requests }
     }
 
     /// Whether this host has done its part in a transactional job, and ranks that are out may be waiting to hear so.

@@ -21,7 +21,12 @@ impl<M: Memory> Node<M> {
             .into_iter()
             .filter(|&rank| hung.iter().all(|it| it.rank != rank));
         let last_copies = precious.chain(others).collect();
-        Orders { hung, last_copies, ..self.membership.orders() }
+        Orders {
+            hung,
+            last_copies,
+            leave: self.farewell.leave().clone(),
+            ..self.membership.orders()
+        }
     }
 
     /// A rank's process has exited, whether it had connected or not. Until this call, the job gives up nothing that
@@ -38,6 +43,7 @@ impl<M: Memory> Node<M> {
     /// The launcher has ended its ranks and is leaving, or has died. Unless those ranks had finished, a spare takes
     /// their place at once. The node says [`super::Output::Exit`] once it has told the others.
     pub fn handle_launcher_left(&mut self, now: Time) {
+        self.handle_ranks_signalled(now);
         self.membership.handle_launcher_left(now);
         self.follow_membership();
     }

@@ -161,6 +161,11 @@ impl<I> LocalRank<I> {
         }
     }
 
+    /// Whether its program may still enter an iteration.
+    pub fn is_open(&self) -> bool {
+        self.state != RankState::Closed && !self.is_closing
+    }
+
     /// Whether it is owed any answer.
     pub fn is_waiting(&self) -> bool {
         self.waits_for_view()

@@ -24,7 +24,6 @@ impl Saving {
     }
 
     /// Whether the rank has said that its shard of this state is on the disk.
-    #[allow(dead_code)]
     pub fn has_saved(&self, state: StateName) -> bool {
         self.saved == Some(state)
     }

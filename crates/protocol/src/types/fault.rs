@@ -75,8 +75,8 @@ pub enum Fault {
     TooManyMissing { step: Step, missing: Ranks, max_missing: u32 },
 
     #[error(
-        "step {step} has no quorum: the hosts of {unreachable} do not answer. Repair the network; \
-         if half of the hosts are lost for good, restart the job"
+        "step {step} has no quorum: the hosts of {unreachable} do not answer. Repair the network, or \
+         start the job there again. If a host is dead for sure, say so with `driftsum evict`"
     )]
     NoQuorum { step: Step, unreachable: Ranks },
 

@@ -112,6 +112,16 @@ impl Holding {
         (self.state, self.vote) = (None, None);
     }
 
+    /// Whether a job that has come to `head` has no use for what the rank holds.
+    pub(crate) fn is_passed_by(&self, head: Head) -> bool {
+        // A newer run may have begun just before this rank's last commit, and have yet to make one of its own.
+        let is_ahead = |state: StateName| {
+            self.state.is_some_and(|own| own.run == state.run && own.count > state.count)
+        };
+        let has_it = head.state.is_some_and(|state| self.has(state) || is_ahead(state));
+        self.state.is_none() || !has_it && self.known.newer(head) != self.known
+    }
+
     /// Whether the rank has this state, or would have if its vote were applied.
     pub fn has(&self, state: StateName) -> bool {
         self.state == Some(state) || self.vote == Some(state)

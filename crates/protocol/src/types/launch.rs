@@ -114,8 +114,24 @@ pub struct Orders {
     pub last_copies: Ranks,
     /// Whether a spare answers that has no place yet.
     pub has_spare: bool,
+    /// Whether the launcher may end its ranks, once it or the operator has asked.
+    pub leave: Leave,
     /// For [`Launch::record`].
     pub record: Record,
+}
+
+/// How far a host has come in leaving a job that has not ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leave {
+    /// Nobody has asked it to.
+    #[default]
+    Unasked,
+    /// It waits for a commit, or for its ranks to save.
+    Pending,
+    /// The launcher should end its ranks now, and exit.
+    Granted,
+    /// It stays, for this reason. Only an operator is ever refused.
+    Refused(String),
 }
 
 /// How a job has ended, as far as one host is concerned.

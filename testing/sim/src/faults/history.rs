@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::view::{Ending, View};
-use driftsum_protocol::{GroupId, Rank, StateName, Step, Time};
+use driftsum_protocol::{GroupId, Host, Rank, StateName, Step, Time};
 
 use driftsum_simnet::Impairment;
 
@@ -20,7 +20,7 @@ use crate::memory::State;
 use crate::memory::symbolic::Symbolic;
 use crate::rank::Copy;
 use crate::trace::mark;
-use crate::world::{Dismissal, InjectedFault, World, host_at};
+use crate::world::{Dismissal, GRACE_PERIOD, InjectedFault, World, host_at};
 
 /// How long a decision takes to have its effect, beyond `patience`. What was true when it was made may be so no longer.
 const REACTION: Duration = Duration::from_secs(4);
@@ -309,6 +309,34 @@ impl History {
             self.lives(world, iterations, tip, true) && !self.lives(world, iterations, tip, false);
         require(!was_the_last || tip.count == 0 || is_racing, Rule::Loss, || {
             format!("rank {rank} is killed as {why:?}, with the last copy of its shard of {tip:?}")
+        })
+    }
+
+    /// A host's agent has allowed its ranks to end. Each shard of the newest state that they hold must be on disk, or on a
+    /// host that has been allowed no such thing.
+    pub fn check_leave(&self, Facts { world, log }: Facts, host: Host) -> Verdict {
+        let Some(Record { iterations, .. }) = self.current(world) else { return Ok(()) };
+        let (tip, size) = (iterations.tip(), world.cluster.settings.replica_size.unwrap_or(1));
+        let holders =
+            world.processes().filter(|(site, it)| self.is_newest(world, site.1, it.copy()));
+        let holders = Vec::from_iter(holders.map(|((at, rank), _)| (at, rank % size)));
+        let is_kept = |shard| {
+            world.is_on_disk(tip, shard)
+                || holders.iter().any(|&(at, it)| it == shard && !world.may_leave(at))
+        };
+        let last = holders.iter().find(|&&(at, shard)| at == host && !is_kept(shard));
+        // The other copy may have died too lately for the agent to know. Hosts that leave on purpose are no such excuse.
+        let notices =
+            |host| log.intervals(|it| matches!(*it, InjectedFault::Notice(at, _) if at == host));
+        let deaths = log.intervals(InjectedFault::destroys_state);
+        let since = world.now().saturating_sub(world.cluster.settings.patience + REACTION);
+        let is_announced = |death: &Interval| {
+            let mut all = (0..world.cluster.host_count()).flat_map(notices);
+            all.any(|it| it.end == death.start && length(&it) < GRACE_PERIOD)
+        };
+        let is_racing = deaths.iter().any(|it| it.start >= since && !is_announced(it));
+        require(last.is_none() || tip.count == 0 || is_racing, Rule::Loss, || {
+            format!("a host may leave with the last copy of a shard of {tip:?}: {last:?}")
         })
     }
 

@@ -128,7 +128,7 @@ pub fn consents(rng: &mut Rng) -> Case {
     case
 }
 
-fn small_job(rng: &mut Rng, most_hosts: usize) -> Case {
+pub fn small_job(rng: &mut Rng, most_hosts: usize) -> Case {
     let is_small = |case: &Case| {
         let mut calls = case.program.cycle.iter().flat_map(|round| &round.calls);
         case.cluster.hosts.len() <= most_hosts
@@ -146,7 +146,7 @@ fn small_job(rng: &mut Rng, most_hosts: usize) -> Case {
 }
 
 /// One kind of fault on several hosts, at nearly one moment.
-fn outage(rng: &mut Rng, case: &Case, is_first: bool) -> Vec<PlannedFault> {
+pub fn outage(rng: &mut Rng, case: &Case, is_first: bool) -> Vec<PlannedFault> {
     use Kind::*;
     let cluster = &case.cluster;
     let mut kinds = vec![PowerCut, PowerCut, KillHost, KillAgent, KillAgent, KillRank, PauseHost];

@@ -1,7 +1,9 @@
 //! Drives the rank's [`Client`](driftsum_protocol::client::Client), as the library's session does.
 
 use driftsum_protocol::Time;
-use driftsum_protocol::client::{Binding, Cause, Chore, Driver, Failure, Need, Progress};
+use driftsum_protocol::client::{
+    Binding, Cause, Chore, Driver, ErrorKind, Failure, Need, Progress,
+};
 use driftsum_protocol::local::Request;
 
 use super::{Activity, Effect, Process, RankEvent};
@@ -107,6 +109,10 @@ impl<M: Simulated> Process<M> {
         match self.client.poll_call(now, wait) {
             Ok(Progress::Needs(need)) => return self.meet(need),
             Ok(Progress::Ready(())) => panic!("a call has ended without an answer"),
+            Err(failure) if failure.kind == ErrorKind::Aborted => {
+                self.to_call.clear();
+                self.abort_iteration(now, "its host leaves");
+            }
             Err(failure) => note_timeout("a call", &failure),
         }
         self.call_wait = None;
@@ -115,8 +121,7 @@ impl<M: Simulated> Process<M> {
 
     pub(super) fn lose_agent(&mut self) {
         tracing::debug!("loses its agent");
-        let kind = driftsum_protocol::client::ErrorKind::AgentLost;
-        self.client.handle_agent_lost(Failure::new(kind, "the agent has died"));
+        self.client.handle_agent_lost(Failure::new(ErrorKind::AgentLost, "the agent has died"));
         self.calls.forget();
         if matches!(self.activity, Activity::Starting | Activity::Rejoining | Activity::Denied) {
             self.reconnect();

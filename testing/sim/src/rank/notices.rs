@@ -43,6 +43,7 @@ impl<M: Simulated> Process<M> {
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
 
             Notice::Save | Notice::List => {}
+            Notice::HostLeaves | Notice::GiveUp => {}
             Notice::Refused(_) => self.activity = Activity::Denied,
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.

@@ -264,7 +264,7 @@ impl<M: Simulated> Process<M> {
         (self.activity, self.exit) = (Activity::Leaving, Some(exit));
     }
 
-    fn abort_iteration(&mut self, now: Time, cause: &str) {
+    pub(super) fn abort_iteration(&mut self, now: Time, cause: &str) {
         let exit = self.client.begin_abort(now, self.block, cause);
         (self.activity, self.exit) = (Activity::Leaving, Some(exit));
     }

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use driftsum_protocol::{AgentId, Assignment, Fate, Host, Launch, Orders, Rank, Ranks, Verdict};
+use driftsum_protocol::{
+    AgentId, Assignment, Fate, Host, Launch, Leave, Orders, Rank, Ranks, Verdict,
+};
 
 use super::agent::AgentEvent;
 use super::{Event, Observation, Site, World};
@@ -14,6 +16,20 @@ use crate::trace::{self, Actor};
 
 /// The longest that a launcher takes to start an agent in the place of one that has died.
 const AGENT_RESTART: Duration = Duration::from_millis(100);
+
+/// So long after its SIGTERM, a scheduler kills the ranks.
+pub const GRACE_PERIOD: Duration = Duration::from_secs(12);
+
+/// How a host is asked to leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// By SIGTERM, of which its ranks die.
+    Signal,
+    /// The same, but its ranks handle the signal, and train on for this long.
+    Handled(Duration),
+    /// By `driftsum drain`.
+    Drain,
+}
 
 /// The options with which every host's launcher is started.
 #[derive(Clone, Debug)]
@@ -36,6 +52,7 @@ pub struct Launcher {
     pub orders: Orders,
     /// The exits that no agent has answered yet, and whether each was a success.
     exits: BTreeMap<Rank, bool>,
+    has_notice: bool,
     /// The events that arrived while its host was paused.
     pub held: Vec<LauncherEvent>,
 }
@@ -90,6 +107,44 @@ impl<M: Simulated> World<M> {
             // The agent of an earlier launcher may still be taking its leave.
             self.stop_agent(host, true);
             self.start_agent(host);
+        }
+    }
+
+    pub(super) fn ask_to_leave(&mut self, host: Host, how: Departure) {
+        let Some(launcher) = &mut self.machines[host as usize].launcher else { return };
+        launcher.has_notice |= how != Departure::Drain;
+        self.tell_own_agent(
+            host,
+            if how == Departure::Drain { AgentEvent::Drain } else { AgentEvent::Notice },
+        );
+    }
+
+    /// A host has a new agent, which must hear that the host is about to leave.
+    pub(super) fn repeat_notice(&mut self, host: Host) {
+        if self.machines[host as usize].launcher.as_ref().is_some_and(|it| it.has_notice) {
+            self.tell_own_agent(host, AgentEvent::Notice);
+        }
+    }
+
+    /// Whether a host's launcher has been asked to leave, and has not refused.
+    pub fn is_leaving(&self, host: Host) -> bool {
+        let machine = &self.machines[host as usize];
+        let is_drained = machine.agent.as_ref().is_some_and(|it| {
+            matches!(it.node.leave_status(), Leave::Pending | Leave::Granted)
+                || it.held.iter().any(|it| matches!(it, AgentEvent::Drain))
+        });
+        machine.launcher.as_ref().is_some_and(|it| it.has_notice || is_drained)
+    }
+
+    /// Whether a host's agent has allowed its ranks to end.
+    pub fn may_leave(&self, host: Host) -> bool {
+        let agent = self.machines[host as usize].agent.as_ref();
+        agent.is_some_and(|it| it.orders.leave == Leave::Granted)
+    }
+
+    fn tell_own_agent(&mut self, host: Host, event: AgentEvent<M>) {
+        if let Some(agent) = self.agent(host) {
+            self.events.after(self.cluster.local_delay, Event::Agent(host, agent, Box::new(event)));
         }
     }
 
@@ -153,7 +208,12 @@ impl<M: Simulated> World<M> {
         let agent = self.agent_mut(host);
         let orders = agent.node.orders();
         if orders != agent.orders {
-            agent.orders = orders.clone();
+            let old = std::mem::replace(&mut agent.orders, orders.clone());
+            if orders.leave != old.leave
+                && matches!(orders.leave, Leave::Granted | Leave::Refused(_))
+            {
+                self.observations.push_back(Observation::Leave(host, orders.leave.clone()));
+            }
             self.tell_launcher(host, LauncherEvent::Orders(Box::new(orders)));
         }
     }
@@ -198,6 +258,10 @@ impl<M: Simulated> World<M> {
         orders.assignment = orders.assignment.or(launcher.orders.assignment.clone());
         orders.verdict = launcher.orders.verdict.clone().or(orders.verdict);
         let old = std::mem::replace(&mut launcher.orders, orders.clone());
+        if orders.leave == Leave::Granted && old.leave != Leave::Granted {
+            self.ask_to_leave(host, Departure::Signal);
+            self.tell_own_agent(host, AgentEvent::RanksSignalled);
+        }
         if let Some(verdict) = orders.verdict.clone().filter(|_| old.verdict.is_none()) {
             tracing::debug!("is told: {verdict:?}");
             self.observations.push_back(Observation::Verdict(host, verdict));

@@ -3,7 +3,7 @@
 //! | the offers show | the plan |
 //! |---|---|
 //! | too many absent hosts: see [`Count`] | none |
-//! | no state, in a job that is new or has gone back | a run from nothing, once every rank has come |
+//! | no state, in a job that is new or has gone back | a run from nothing, once every rank has come that has a host |
 //! | every shard of the newest state, and that nothing newer can exist | a run from that state |
 //! | less, while an absent host or a rank may hold more | none; with `--restart-job`, only until `--give-up-after` |
 //! | every shard of the newest state that is known | a run from that state |
@@ -51,6 +51,16 @@ pub struct Planner<'a> {
 /// The agent of each place.
 type Places<'a> = Vec<Option<&'a Entry>>;
 
+/// What a run lacks if some places stay vacant.
+#[derive(Default)]
+struct Shortfall {
+    places: Bits,
+    /// The ranks of the replicas that have a rank there.
+    missing: Bits,
+    /// For [`View::closed`].
+    closed: Bits,
+}
+
 pub(super) fn require(condition: bool, need: Need) -> Result<(), Need> {
     condition.then_some(()).ok_or(need)
 }
@@ -66,7 +76,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// A run from nothing needs every rank.
+    /// A run from nothing needs every rank, but for the replicas that it may do without and that lack a host.
     pub(super) fn begin(&self) -> Result<Aim, Need> {
         if let Some(launch) = self.cx.launch {
             // All who have come may have just booted, while an absent host holds a whole replica.
@@ -75,7 +85,14 @@ impl<'a> Planner<'a> {
         }
         let mut places = self.seat_holders(None);
         self.seat_spares(&mut places, false)?;
-        require(places.iter().all(Option::is_some), Need::MoreHosts)?;
+        let shortfall = self.shortfall_at_start(&places)?;
+        if let Some(launch) = self.cx.launch.filter(|_| !shortfall.places.is_empty()) {
+            let is_due = |place| self.has_lacked_for(self.seat_of(place), launch.host_timeout);
+            require(
+                shortfall.places.iter().all(is_due) && self.has_been_calm_for(SETTLE),
+                Need::Time,
+            )?;
+        }
         let seated = (0..).zip(&places).filter_map(|(place, it)| Some((&(*it)?.addr, place)));
         let seated = BTreeMap::<_, Host>::from_iter(seated);
         let is_as_told = |entry: &Entry| {
@@ -84,10 +101,12 @@ impl<'a> Planner<'a> {
         if self.cx.launch.is_some() && !self.entries.iter().all(|entry| is_as_told(entry)) {
             return Ok(Aim::Seat(self.seating(&places, self.restarts)));
         }
-        let members = self.members(&places, |_| true);
-        require(members.len() == self.settings.world_size as usize, Need::Ranks)?;
-        let origin = self.origin(None, self.restarts > 0);
-        let view = self.view(&places, &members, origin);
+        let members = self.members(&places, |it| !shortfall.missing.contains(it.rank));
+        let expected = self.settings.world_size - shortfall.missing.len();
+        require(members.len() == expected as usize, Need::Ranks)?;
+        let is_short = !shortfall.places.is_empty();
+        let origin = Origin { is_short, ..self.origin(None, self.restarts > 0) };
+        let view = View { closed: shortfall.closed, ..self.view(&places, &members, origin) };
         self.begin_from_files(view.with_settings(self.settings))
     }
 
@@ -123,7 +142,7 @@ impl<'a> Planner<'a> {
     pub(super) fn go_back(&self) -> Result<Aim, Need> {
         let mut places = self.seat_holders(None);
         self.seat_spares(&mut places, true)?;
-        require(places.iter().all(Option::is_some), Need::MoreHosts)?;
+        self.shortfall_at_start(&places)?;
         Ok(Aim::Seat(self.seating(&places, self.restarts.saturating_add(1))))
     }
 
@@ -140,7 +159,8 @@ impl<'a> Planner<'a> {
         require(self.has_been_calm_for(calm), Need::Time)?;
 
         let may_go_back =
-            self.cx.launch.is_some_and(|it| it.restarts_job) && !self.is_ending(shards);
+            self.cx.launch.is_some_and(|it| it.restarts_job || self.started_too_soon())
+                && !self.is_ending(shards);
         if self.current().any(|entry| entry.offer.is_broken) {
             return if may_go_back { self.go_back() } else { Ok(self.end(newest, shards)) };
         }
@@ -224,27 +244,12 @@ impl<'a> Planner<'a> {
     ) -> Result<Aim, Need> {
         let mut places = self.seat_holders(Some(state));
         let spares_wait = self.seat_spares(&mut places, false);
-        let hosts = || (0..).zip(self.layout.hosts());
-        let vacant = || hosts().filter(|&(place, _)| places[place as usize].is_none());
-        let ranks_of = |places: &mut dyn Iterator<Item = (Host, &Vec<Rank>)>| -> Bits {
-            places.flat_map(|(_, ranks)| ranks).copied().collect()
-        };
-        let hostless = ranks_of(&mut vacant());
-        let replicas: Bits = hostless.iter().map(|rank| rank / shards).collect();
-        let Settings { world_size, max_missing, patience, .. } = *self.settings;
-        // The view has to be able to change, so it must be home to most of the ranks that may be alive.
-        let dead =
-            ranks_of(&mut vacant().filter(|&(it, _)| self.deaths.contains(self.seat_of(it))));
-        let housed = world_size - hostless.len();
-        let closed = if 2 * housed > world_size { Bits::default() } else { dead };
-        let missing = replicas.len() * shards;
-        if missing > max_missing || missing == world_size || 2 * housed <= world_size - closed.len()
-        {
+        let Some(Shortfall { places: vacant, closed, .. }) = self.shortfall(&places, shards) else {
             return spares_wait.and(Err(Need::MoreHosts));
-        }
+        };
         // A view change would leave a silent host out after `patience`, and costs less than a new run.
-        let is_due = |(place, _)| self.has_lacked_for(self.seat_of(place), patience + SETTLE);
-        require(vacant().all(is_due), Need::Time)?;
+        let wait = self.settings.patience + SETTLE;
+        require(vacant.iter().all(|it| self.has_lacked_for(self.seat_of(it), wait)), Need::Time)?;
 
         let members = self.members(&places, |rank| rank.holding.has(state));
         let mut view = self.view(&places, &members, self.origin(Some(state), went_back));
@@ -253,6 +258,44 @@ impl<'a> Planner<'a> {
         let replicas = replicas.with_files(view.member_ranks(), stored);
         (view.unbroken, view.closed) = (Bits::default(), closed);
         Ok(Aim::Run(Arc::new(view.with_state(state, replicas))))
+    }
+
+    /// Only a replica can be added later, and only a hostfile says which ranks the missing hosts would have.
+    fn shortfall_at_start(&self, places: &Places) -> Result<Shortfall, Need> {
+        if places.iter().all(Option::is_some) {
+            return Ok(Shortfall::default());
+        }
+        let shards =
+            self.cx.launch.and(self.settings.replica_size).filter(|_| !self.started_too_soon());
+        shards.and_then(|shards| self.shortfall(places, shards)).ok_or(Need::MoreHosts)
+    }
+
+    /// Whether the last run began short, and has ended before its first commit. Its program may call on every rank as it sets
+    /// up, so the next run waits for them all.
+    fn started_too_soon(&self) -> bool {
+        let origin = self.cx.view.map(|view| view.origin).filter(|it| it.is_short);
+        let began_at = origin.map(|it| it.state.unwrap_or_default().count);
+        self.head.state.is_some_and(|state| Some(state.count) == began_at)
+    }
+
+    /// Nothing if the run could not commit without the vacant places, or could not change its view.
+    fn shortfall(&self, places: &Places, shards: u32) -> Option<Shortfall> {
+        let Settings { world_size, max_missing, .. } = *self.settings;
+        let vacant: Bits = (0..).zip(places).filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        let ranks_of = |place: Host| self.layout.hosts()[place as usize].iter().copied();
+        let hostless: Bits = vacant.iter().flat_map(ranks_of).collect();
+        let replicas: Bits = hostless.iter().map(|rank| rank / shards).collect();
+        let missing: Bits = (0..world_size).filter(|it| replicas.contains(it / shards)).collect();
+        // The view has to be able to change, so it must be home to most of the ranks that may be alive.
+        let dead = vacant.iter().filter(|&it| self.deaths.contains(self.seat_of(it)));
+        let housed = world_size - hostless.len();
+        let closed: Bits = dead.filter(|_| 2 * housed <= world_size).flat_map(ranks_of).collect();
+        let can_commit = missing.len() <= max_missing && missing.len() < world_size;
+        (can_commit && 2 * housed > world_size - closed.len()).then_some(Shortfall {
+            places: vacant,
+            missing,
+            closed,
+        })
     }
 
     /// A run that commits nothing, and tells every rank why.
@@ -380,7 +423,14 @@ impl<'a> Planner<'a> {
         // An absent host may know of one more view than any that is here.
         let last = self.entries.iter().filter_map(|entry| entry.offer.epoch).max();
         let epoch = last.map_or(0, |last| last.saturating_add(2));
-        Origin { generation: self.generation, epoch, state, went_back, has_founders: false }
+        Origin {
+            generation: self.generation,
+            epoch,
+            state,
+            went_back,
+            has_founders: false,
+            is_short: false,
+        }
     }
 
     fn seating(&self, places: &Places, restarts: u32) -> Seating {

@@ -271,7 +271,10 @@ pub fn settings_differ(
     let ((name, this), (_, that)) =
         values(one.1).into_iter().zip(values(other.1)).find(|(a, b)| a != b)?;
     let hint = match name {
-        "WORLD_SIZE" => ", or every `driftsum run` the same -n",
+        "WORLD_SIZE" => {
+            ", or every `driftsum run` the same -n and hostfile. A job that will grow must \
+             be launched at its largest size"
+        }
         "CHECKPOINTS" => ": one folder that all hosts share",
         _ => "",
     };

@@ -24,6 +24,7 @@ impl Runner {
     /// Ends every fault, except for crashes and hangs that the job should survive.
     pub(super) fn stop_faults(&mut self) {
         tracing::info!("the faults stop");
+        self.end_all_notices();
         self.phase = Phase::Recovery { since: self.world.now(), round: self.round + 1 };
         self.may_evict = self.world.cluster.launchers.is_some() && self.rng.chance(60);
         for (id, fault) in self.active.clone() {

@@ -1,0 +1,99 @@
+//! SIGTERM as a notice. The launcher holds the signal back until its agents say that the ranks have come to a commit, and
+//! have saved whatever has no other copy.
+//!
+//! A scheduler may signal the ranks too. Those that would die of it call at a socket first, and live for as long as the
+//! launcher keeps their connections open: see [`driftsum_ipc::launcher::reprieve_address`].
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use driftsum_ipc::launcher::Report;
+use driftsum_protocol::Leave;
+use rustix::net::{SocketFlags, accept_with};
+
+/// A rank's SIGTERM was meant for it alone if the launcher has had none this much later.
+const ALONE_AFTER: Duration = Duration::from_secs(1);
+
+/// An agent that hasn't taken note in this time is stopped, or can't be started.
+const NOTED_WITHIN: Duration = Duration::from_secs(5);
+
+/// Any user can call, so only this many connections are kept.
+const MOST_CALLERS: usize = 512;
+
+enum Stage {
+    None,
+    /// The signal came at this time. Unless it went to all processes, the launcher `owes` it to the ranks.
+    Held {
+        since: Instant,
+        noted_at: Instant,
+        owes: bool,
+    },
+    Over,
+}
+
+pub struct Notice {
+    stage: Stage,
+    /// The longest that the signal is held back.
+    limit: Duration,
+    listener: OwnedFd,
+    callers: Vec<(OwnedFd, Instant)>,
+}
+
+impl Notice {
+    pub fn new(listener: OwnedFd, limit: Duration) -> Notice {
+        Notice { stage: Stage::None, limit, listener, callers: Vec::new() }
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.stage, Stage::Held { .. })
+    }
+
+    /// Holds the first SIGTERM back, and any that follows meanwhile. Says whether it does.
+    pub fn hold(&mut self, is_owed: bool) -> bool {
+        match &mut self.stage {
+            Stage::None => {
+                let now = Instant::now();
+                self.stage = Stage::Held { since: now, noted_at: now, owes: is_owed };
+            }
+            Stage::Held { owes, .. } => *owes &= is_owed,
+            Stage::Over => {}
+        }
+        self.is_held()
+    }
+
+    /// Whether the signal has been held for long enough, by these reports of the agents.
+    pub fn is_due(&mut self, reports: &[&Report]) -> bool {
+        let Stage::Held { since, noted_at, .. } = &mut self.stage else { return false };
+        let leaves = || reports.iter().map(|it| &it.orders.leave);
+        if leaves().any(|it| *it == Leave::Pending) {
+            *noted_at = Instant::now();
+        }
+        !reports.is_empty() && leaves().all(|it| *it == Leave::Granted)
+            || noted_at.elapsed() >= NOTED_WITHIN
+            || since.elapsed() >= self.limit
+    }
+
+    /// Holds no signal back from now on. Says whether the ranks are owed one.
+    pub fn end(&mut self) -> bool {
+        self.callers.clear();
+        matches!(std::mem::replace(&mut self.stage, Stage::Over), Stage::Held { owes: true, .. })
+    }
+
+    /// Takes the ranks' calls, and hangs up on those that have no reason to live on.
+    pub fn answer_callers(&mut self) {
+        let calls = std::iter::from_fn(|| accept_with(&self.listener, SocketFlags::CLOEXEC).ok());
+        self.callers.extend(calls.take(MOST_CALLERS).map(|it| (it, Instant::now())));
+        self.callers.truncate(MOST_CALLERS);
+        self.callers.retain(|(_, at)| match self.stage {
+            Stage::None => at.elapsed() < ALONE_AFTER,
+            Stage::Held { .. } => true,
+            Stage::Over => false,
+        });
+    }
+}
+
+impl AsFd for Notice {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.listener.as_fd()
+    }
+}

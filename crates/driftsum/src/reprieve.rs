@@ -1,0 +1,89 @@
+//! Lets a rank outlive a SIGTERM that a scheduler has sent to all of a job's processes, until its host has come to a commit.
+//!
+//! The handler connects to the launcher, which hangs up once the rank may end. The kernel reports that with another SIGTERM,
+//! and the rank then dies as it would have. So this needs no thread, and works even if the program hangs.
+
+use std::ffi::c_int;
+use std::os::fd::{BorrowedFd, IntoRawFd};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+
+use driftsum_ipc::launcher::reprieve_address;
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::process::{Pid, getpid};
+
+/// Linux's number, which the libc crate lacks.
+const F_SETSIG: c_int = 10;
+
+const NOT_CALLED: c_int = -1;
+const CALLING: c_int = -2;
+
+/// The launcher's socket, and the rank's process. A forked child inherits the handler, but gets no reprieve.
+static LAUNCHER: OnceLock<(SocketAddrUnix, Pid)> = OnceLock::new();
+static CONNECTION: AtomicI32 = AtomicI32::new(NOT_CALLED);
+
+/// Installs the handler, unless the program handles or ignores SIGTERM itself.
+pub(crate) fn arrange(launchers_key: &str) {
+    LAUNCHER.get_or_init(|| (reprieve_address(launchers_key), getpid()));
+    if disposition() == libc::SIG_DFL {
+        // SAFETY: the handler makes only system calls. It neither allocates nor takes a lock.
+        unsafe { libc::signal(libc::SIGTERM, handler()) };
+    }
+}
+
+fn handler() -> libc::sighandler_t {
+    handle as extern "C" fn(c_int) as libc::sighandler_t
+}
+
+fn disposition() -> libc::sighandler_t {
+    // SAFETY: zeros are a valid `sigaction`, and with no new action the call only reads the present one.
+    unsafe {
+        let mut present: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGTERM, std::ptr::null(), &mut present);
+        present.sa_sigaction
+    }
+}
+
+extern "C" fn handle(_: c_int) {
+    // The program may have installed a handler since, which also calls the one before it.
+    if disposition() == handler() && !is_reprieved() {
+        // SAFETY: both may be called in a handler. The signal is delivered as this returns.
+        unsafe {
+            libc::signal(libc::SIGTERM, libc::SIG_DFL);
+            libc::raise(libc::SIGTERM);
+        }
+    }
+}
+
+fn is_reprieved() -> bool {
+    let Some((address, _)) = LAUNCHER.get().filter(|it| it.1 == getpid()) else { return false };
+    if CONNECTION.compare_exchange(NOT_CALLED, CALLING, SeqCst, SeqCst).is_ok() {
+        let Ok(connection) = call(address) else { return false };
+        CONNECTION.store(connection, SeqCst);
+    }
+    match CONNECTION.load(SeqCst) {
+        // The thread that is calling decides.
+        CALLING => true,
+        connection => {
+            // SAFETY: the connection is never closed.
+            let connection = unsafe { BorrowedFd::borrow_raw(connection) };
+            net::recv(connection, &mut [0], RecvFlags::empty()) == Err(Errno::AGAIN)
+        }
+    }
+}
+
+/// Returns a connection whose end sends this process SIGTERM.
+fn call(address: &SocketAddrUnix) -> Result<c_int, Errno> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
+    net::connect(&socket, address)?;
+    let socket = socket.into_raw_fd();
+    // SAFETY: these calls change only the new descriptor.
+    let is_armed = unsafe {
+        libc::fcntl(socket, libc::F_SETOWN, libc::getpid()) == 0
+            && libc::fcntl(socket, F_SETSIG, libc::SIGTERM) == 0
+            && libc::fcntl(socket, libc::F_SETFL, libc::O_ASYNC | libc::O_NONBLOCK) == 0
+    };
+    is_armed.then_some(socket).ok_or(Errno::NOTSUP)
+}

@@ -1,0 +1,193 @@
+//! Wires up a host's way out of its job: [`Farewell`](crate::ranks::Farewell) says when, and this finds the ranks that
+//! have to save first.
+
+use std::collections::BTreeMap;
+
+use super::Node;
+use crate::local::Notice;
+use crate::membership::Stance;
+use crate::ranks::{LocalRank, RankState, Safety, Situation};
+use crate::view::{Replicas, View};
+use crate::{Leave, Memory, Rank, StateName, Time};
+
+/// What has been done about one local rank's copy of one state.
+pub(super) struct Rescue {
+    state: StateName,
+    /// The rank on another host that is about to write the same file, and until when to wait for that.
+    writer: Option<(Rank, Time)>,
+    has_given_up: bool,
+    has_asked: bool,
+}
+
+pub(super) type Rescues = BTreeMap<Rank, Rescue>;
+
+impl<M: Memory> Node<M> {
+    /// The launcher has been told to end its ranks, and waits for [`Leave::Granted`] in its orders.
+    pub fn handle_notice(&mut self, now: Time) {
+        self.farewell.begin(now, true);
+        if self.has_nothing_to_finish() {
+            self.farewell.answer(Leave::Granted);
+        }
+        for rank in Vec::from_iter(self.ranks.numbered().map(|it| it.0)) {
+            self.ranks.notify(rank, Notice::HostLeaves);
+        }
+        self.run_farewell(now);
+    }
+
+    /// The launcher has passed that signal on to its ranks.
+    pub fn handle_ranks_signalled(&mut self, now: Time) {
+        self.farewell.handle_signalled(now);
+    }
+
+    /// The operator asks this host to leave, if that costs the job nothing. Unless this fails,
+    /// [`Node::leave_status`] will have the answer.
+    pub fn drain(&mut self, now: Time) -> Result<(), String> {
+        let is_spare = self.membership.orders().assignment.is_some_and(|it| it.place.is_none());
+        if self.config.launch.is_none() {
+            return Err(
+                "only a host under `driftsum run --restart` or `--restart-job` can be drained"
+                    .into(),
+            );
+        } else if is_spare {
+            self.farewell.answer(Leave::Granted);
+        } else if !self.membership.may_have_state() {
+            return Err("the job is plain, so nothing would take its ranks' state over. Set \
+                        DRIFTSUM_REPLICA_SIZE, or send the launcher SIGTERM to end them even so"
+                .into());
+        }
+        self.farewell.begin(now, false);
+        self.run_farewell(now);
+        Ok(())
+    }
+
+    /// Whether this host may end its ranks.
+    pub fn leave_status(&self) -> &Leave {
+        self.farewell.leave()
+    }
+
+    pub(super) fn run_farewell(&mut self, now: Time) {
+        if !self.farewell.is_under_way() {
+            return;
+        }
+        let (job, patience) = (self.situation(), self.config.settings.patience);
+        if self.farewell.review(now, job, patience) {
+            let objection = (!self.farewell.is_forced()).then(|| self.objection(job)).flatten();
+            let safety = objection.map_or_else(|| self.rescue_state(now), Safety::Unsafe);
+            self.farewell.conclude(now, job, safety, (patience, self.config.timeout));
+        } else {
+            self.rescues.clear();
+        }
+        let stance = self.farewell.stance();
+        self.ranks.set_barred(stance == Stance::Hurrying);
+        self.membership.set_stance(stance);
+    }
+
+    /// Whether no rank here can have taken part in an iteration.
+    fn has_nothing_to_finish(&self) -> bool {
+        let has_worked = |it: &LocalRank<_>| {
+            it.gate.is_in_attempt() || it.gate.holding().known.state.is_some_and(|it| it.count > 0)
+        };
+        let has_survivors = self.membership.unconnected_survivors().next().is_some();
+        !self.membership.may_have_state() || !has_survivors && !self.ranks.all().any(has_worked)
+    }
+
+    fn situation(&self) -> Situation {
+        let open = || self.ranks.all().filter(|it| it.is_open());
+        let me = self.collectives.host();
+        let pausing = self.view_of_leave().map(|(_, it)| &it.farewells().pausing);
+        Situation {
+            is_paused: pausing.zip(me).is_some_and(|(pausing, me)| pausing.contains(me)),
+            awaits_commit: self.membership.awaits_commit() && !self.collectives.is_wedged(),
+            is_at_rest: open().all(LocalRank::waits_for_view)
+                && self.membership.unconnected_survivors().next().is_none(),
+            is_in_attempt: open().any(|it| it.gate.is_in_attempt()),
+            heard: open().map(|it| it.heard).max().unwrap_or_default(),
+        }
+    }
+
+    /// The installed view, if it says that this host leaves. All other hosts then know not to count on this one.
+    fn view_of_leave(&self) -> Option<(&View, &Replicas)> {
+        let (view, me) = self.view().zip(self.collectives.host())?;
+        let replicas = view.replicas.as_ref().filter(|it| it.farewells().leaving.contains(me))?;
+        Some((view, replicas))
+    }
+
+    /// Why the job would not go on without this host, whatever becomes of the state.
+    fn objection(&self, job: Situation) -> Option<String> {
+        let Some((view, replicas)) = self.view_of_leave().filter(|_| job.is_paused) else {
+            return Some("the job has not come to a commit. See `driftsum status`".into());
+        };
+        let leaving = &replicas.farewells().leaving;
+        let ranks = leaving.iter().flat_map(|host| &view.layout.hosts()[host as usize]);
+        let goes_on = replicas.can_spare(&ranks.copied().collect(), false)
+            || self.membership.count_successors() >= leaving.len() as usize;
+        (!goes_on).then(|| {
+            "the job would stall: no spare is free, and `max_missing` doesn't cover its ranks. To \
+             take it out even so, send its launcher SIGTERM"
+                .into()
+        })
+    }
+
+    /// Has each rank save that may hold the last copy of its shard.
+    fn rescue_state(&mut self, now: Time) -> Safety {
+        let open = self.ranks.numbered().filter(|(_, it)| it.is_open());
+        let holders = open.filter_map(|(rank, it)| Some((rank, it.gate.holding().state?)));
+        let holders = Vec::from_iter(holders);
+        let each = holders.into_iter().map(|(rank, state)| self.rescue(now, rank, state));
+        each.max().unwrap_or(Safety::Safe)
+    }
+
+    fn rescue(&mut self, now: Time, rank: Rank, state: StateName) -> Safety {
+        let holders = self.other_holders(now, rank);
+        let local = self.ranks.get(rank).expect("it holds a state");
+        if holders.iter().any(|it| it.1 == Stance::Staying) || self.membership.has_passed(rank) {
+            return Safety::Safe;
+        } else if self.config.settings.checkpoints.is_none() {
+            return Safety::Unsafe(format!(
+                "rank {rank} may have the last copy of its shard, and nowhere to save it. Launch \
+                 the job with DRIFTSUM_CHECKPOINTS"
+            ));
+        }
+        // The lowest holder writes. The others wait until it has gone, and then find its file.
+        let mut writers = holders.iter().filter(|it| it.0 < rank && it.1 == Stance::Pausing);
+        let writer = writers.clone().next().map(|it| (it.0, now + self.config.settings.patience));
+        self.rescues.retain(|&of, it| of != rank || it.state == state);
+        let new = Rescue { state, writer, has_given_up: false, has_asked: false };
+        let rescue = self.rescues.entry(rank).or_insert(new);
+        if local.gate.is_in_attempt() {
+            if local.state == RankState::Running
+                && !std::mem::replace(&mut rescue.has_given_up, true)
+            {
+                tracing::debug!(rank, "has a rank give its attempt up, so that it can save");
+                self.ranks.notify(rank, Notice::GiveUp);
+            }
+        } else if local.saving.has_saved(state) {
+            return Safety::Safe;
+        } else if local.saving.is_busy()
+            || rescue.writer.is_some_and(|(by, until)| now < until && writers.any(|it| it.0 == by))
+        {
+        } else if std::mem::replace(&mut rescue.has_asked, true) {
+            return Safety::Unsafe(format!("rank {rank} could not save its shard. See its log"));
+        } else {
+            tracing::debug!(rank, "has a rank save what may be the last copy of its shard");
+            self.ranks.ask_to_save(rank);
+        }
+        Safety::Saving
+    }
+
+    /// The other ranks that answer and hold this one's shard, ascending, each with its host's stance. Only a view in which
+    /// this host pauses the job can tell: in any other, two hosts might each count on the other to stay.
+    fn other_holders(&self, now: Time, rank: Rank) -> Vec<(Rank, Stance)> {
+        let paused = self.view_of_leave().filter(|(_, it)| it.is_stalled());
+        let Some((view, replicas)) = paused else { return Vec::new() };
+        let (size, unheard) = (replicas.size(), self.membership.silent(now).0);
+        let shard = (rank % size..view.members.len() as Rank).step_by(size as usize);
+        let holders = shard.filter(|&it| {
+            it != rank
+                && replicas.is_current(it)
+                && !self.membership.has_closed(it)
+                && !unheard.contains(&view.layout.home(it))
+        });
+        holders.map(|it| (it, Stance::of(view.layout.home(it), replicas.farewells()))).collect()
+    }
+}
