@@ -1,6 +1,7 @@
 """Jobs under `driftsum run`, on this machine alone or on several loopback addresses."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -84,7 +85,7 @@ def run(folder, options, *parts, **variables):
 class Hosts:
     """A launcher of one rank for each of some loopback addresses."""
 
-    def __init__(self, folder, count, options, program, settings):
+    def __init__(self, folder, count, options, program, down, settings):
         self.folder, self.launchers = folder, {}
         *ports, store_port = free_ports(count + 1)
         lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(ports)]
@@ -95,7 +96,7 @@ class Hosts:
         if not any(it.startswith("--host-timeout") for it in options):
             self.options.append("--host-timeout=8s")
         self.program = ["python", "-c", program]
-        for host in range(count):
+        for host in sorted(set(range(count)) - set(down)):
             self.boot(host)
 
     def boot(self, host):
@@ -104,6 +105,21 @@ class Hosts:
             env = self.env | {"LAUNCHED_ON": f"{self.folder}/{host}"}
             options = {"env": env, "cwd": self.folder, "stdout": log, "stderr": log}
             self.launchers[host] = subprocess.Popen(command, **options)
+
+    def line(self, host: int) -> str:
+        return (self.folder / "hosts").read_text().split()[host]
+
+    def command(self, *words: str) -> tuple[int, str]:
+        """Runs `driftsum evict` or the like on this job. Returns its exit code and its output."""
+        live = [self.line(host) for host, it in self.launchers.items() if it.poll() is None]
+        env = self.env | {"DRIFTSUM_SEEDS": ",".join(live)}
+        how = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "timeout": LIMIT_S}
+        done = subprocess.run(["driftsum", *words], env=env, text=True, **how)
+        return done.returncode, done.stdout
+
+    def count_spares(self) -> int | None:
+        code, text = self.command("status", "--json")
+        return None if code else len(json.loads(text)["spares"])
 
     def log(self, host):
         return (self.folder / f"{host}.log").read_text()
@@ -174,8 +190,8 @@ def send(pids, number):
 def hosts(tmp_path):
     made = []
 
-    def hosts(count, *options, program=RANK, **settings):
-        made.append(Hosts(tmp_path, count, options, program, {"replica_size": 2} | settings))
+    def hosts(count, *options, program=RANK, down=(), **settings):
+        made.append(Hosts(tmp_path, count, options, program, down, {"replica_size": 2} | settings))
         return made[-1]
 
     yield hosts

@@ -1,0 +1,80 @@
+"""A job starts with the hosts that are there, and takes the others in as they come."""
+
+from launched import RANK, hosts  # noqa: F401
+from needs import needs_torch
+
+SOON = ("--restart", "--host-timeout=2s")
+
+REPLICA = """
+import os, time, torch, driftsum.torch
+comm = driftsum.torch.init_process_group()
+model = torch.nn.Linear(8, 8)
+
+def on_commit(commit):
+    print(f"{len(commit.replicas)} replicas")
+    if os.path.exists("stop"):
+        replica.stop()
+
+def body(_):
+    time.sleep(0.05)
+    model(torch.full((8,), comm.rank / 8)).square().mean().backward()
+
+replica = driftsum.torch.Replica(model, torch.optim.Adam(model.parameters()), on_commit=on_commit)
+replica.run(10**6, body)
+print("weights", model.weight.tolist())
+"""
+
+
+def test_a_job_starts_without_a_host_and_takes_it_in_later(hosts):  # noqa: F811
+    job = hosts(4, *SOON, max_missing=2, down=[0])
+    job.until(2, "run 0 has 2 ranks")
+    job.boot(0)
+    job.until(0, "run 0 has 4 ranks")
+    job.finish()
+    assert "starts without some of its hosts" in job.log(2)
+    assert "starting it again" not in job.logs()
+
+
+def test_half_of_the_hosts_start_only_once_the_others_are_evicted(hosts):  # noqa: F811
+    job = hosts(4, *SOON, replica_size=1, max_missing=2, down=[2, 3])
+    job.until(0, "the job waits for hosts 2-3, which may be cut off and go on alone")
+    assert "run 0" not in job.logs()
+    assert job.command("evict", "2", "3")[0] == 0
+    job.until(0, "run 0 has 2 ranks")
+    for host in (2, 3):
+        job.boot(host)
+        job.until(host, f"run 0 has {host + 1} ranks")
+    job.finish()
+
+
+def test_a_program_that_needs_every_rank_to_set_up_waits_for_the_late_host(hosts):  # noqa: F811
+    needy = RANK.replace("while not", "comm.joined_late or comm.barrier()\nwhile not")
+    job = hosts(3, *SOON, program=needy, replica_size=1, max_missing=1, down=[2])
+    job.until(0, "the job waits for its state")
+    job.boot(2)
+    job.until(0, "run 1 has 3 ranks")
+    job.finish()
+
+
+def test_a_host_with_a_longer_hostfile_is_told_how_a_job_grows(hosts):  # noqa: F811
+    job = hosts(3, *SOON, replica_size=1, down=[0, 1, 2])
+    lines = (job.folder / "hosts").read_text().splitlines(keepends=True)
+    (job.folder / "hosts").write_text("".join(lines[:2]))
+    job.boot(0)
+    job.boot(1)
+    job.until(1, "run 0 has 2 ranks")
+    (job.folder / "hosts").write_text("".join(lines))
+    job.boot(2)
+    job.until(2, "must be launched at its largest size")
+    job.until_again(0, "run 0 has 2 ranks")
+    job.finish(0, 1)
+
+
+@needs_torch
+def test_a_replica_is_added_to_a_model_that_trains(hosts):  # noqa: F811
+    job = hosts(3, *SOON, program=REPLICA, replica_size=1, max_missing=1, down=[2])
+    job.until(0, "2 replicas")
+    job.boot(2)
+    job.until(2, "3 replicas", times=3)
+    job.finish()
+    assert len({job.log(host).split("weights ")[1].splitlines()[0] for host in range(3)}) == 1
