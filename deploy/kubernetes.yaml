@@ -1,4 +1,4 @@
-# Four hosts of eight ranks. NOT TESTED on a cluster.
+# Four hosts of eight ranks, and a spare. NOT TESTED on a cluster.
 #
 #   openssl rand -hex 16 | tr -d '\n' | kubectl create secret generic driftsum --from-file=token=/dev/stdin
 #   kubectl apply -f deploy/kubernetes.yaml
@@ -6,8 +6,13 @@
 # The job uses every NIC of a pod that reaches the other pods. A pod has only one, unless you give it
 # further networks, or hostNetwork. DRIFTSUM_NICS narrows the choice.
 #
-# It needs a claim named `checkpoints` that all pods can write to. If every pod is lost at once, the new ones
-# can't know that there was a job, so the program must load its last checkpoint from there as it starts.
+# It needs a claim named `checkpoints` that all pods can write to. The job saves itself there, and goes on from
+# there if every pod is lost. That needs a transactional job: for any other, remove DRIFTSUM_CHECKPOINTS.
+#
+# A pod that is evicted, as by `kubectl drain`, leaves at a commit, and saves whatever has no other copy. The spare
+# takes its ranks, and the new pod is the next spare. To give a pod up for good, if that costs the job nothing:
+#
+#   kubectl exec job/train -- driftsum drain train-2.driftsum
 #
 # An indexed Job gives each pod a stable name, which a pod that replaces it takes over.
 apiVersion: v1
@@ -26,8 +31,8 @@ metadata:
   name: train
 spec:
   completionMode: Indexed
-  completions: 4
-  parallelism: 4
+  completions: 5
+  parallelism: 5
   # A failed pod is replaced once it has gone, and the others keep running.
   backoffLimitPerIndex: 10
   podReplacementPolicy: Failed
@@ -43,7 +48,7 @@ spec:
   template:
     spec:
       enableServiceLinks: false
-      # The time that a program has to save after SIGTERM.
+      # Allow for one iteration and one save after SIGTERM.
       terminationGracePeriodSeconds: 300
       volumes:
         - name: checkpoints
@@ -59,8 +64,8 @@ spec:
           command: [bash, -c]
           args:
             - >-
-              printf 'train-%s.driftsum\n' {0..3} > /tmp/hosts &&
-              exec driftsum run -n 8 --restart --hostfile /tmp/hosts
+              printf 'train-%s.driftsum\n' {0..4} > /tmp/hosts &&
+              exec driftsum run -n 8 --restart --spares 1 --hostfile /tmp/hosts
               --host-index "$JOB_COMPLETION_INDEX" -- python train.py
           env:
             - name: DRIFTSUM_TOKEN
@@ -73,6 +78,8 @@ spec:
                   fieldPath: metadata.labels['batch.kubernetes.io/controller-uid']
             - name: DRIFTSUM_MAX_MISSING
               value: "8"
+            - name: DRIFTSUM_CHECKPOINTS
+              value: /checkpoints/train
           volumeMounts:
             - {name: checkpoints, mountPath: /checkpoints}
             - {name: shm, mountPath: /dev/shm}

@@ -1,6 +1,7 @@
 """The Slurm recipe, and the usual ways of using Slurm, on a private cluster."""
 
 import pytest
+from counting_job import check_nothing_lost, repeated
 from launching import ROOT, run_together
 from needs import needs, needs_torch
 
@@ -79,3 +80,50 @@ def test_the_slurm_recipe_outlives_its_first_node_and_ends(slurm, tmp_path):
     output = on_slurm(slurm, tmp_path, script, "NODES=5", "MORE_CONFIGURATION=SlurmdTimeout=10")
     assert output.count("is done") == 4, output
     assert not list(tmp_path.glob(".driftsum/*"))
+
+
+COUNTING = f"{ROOT}/deploy/slurm.sbatch python {ROOT}/tests/support/counting_job.py slow"
+SAVING = "RANKS_PER_NODE=1 DRIFTSUM_REPLICA_SIZE=2 DRIFTSUM_CHECKPOINTS=$PWD/store"
+# Signals reach every process of a step, and a job starts as soon as it may.
+EAGER = "ProctrackType=proctrack/linuxproc\nSchedulerParameters=sched_interval=1"
+STEPS = """
+    count() { grep -sc "$1" events; }
+    train_on() {
+        until [[ $(count start) -ge $1 ]]; do sleep 0.1; done
+        local goal=$(($(count commit) + 10))
+        until [[ $(count commit) -ge $goal ]]; do sleep 0.1; done
+    }
+    finish() { touch stop; while [ "$(squeue -h)" ]; do sleep 0.2; done; scontrol show job 1; }
+"""
+
+
+@needs_slurm
+def test_the_slurm_recipe_loses_nothing_to_a_requeue_or_to_its_time_limit(slurm, tmp_path):
+    """Slurm sends SIGUSR1 before the time limit, and a requeued job waits two minutes."""
+    script = f"""true{STEPS}
+        hurry() {{
+            until [ "$(squeue -h -t pending)" ]; do sleep 0.2; done
+            scontrol update job=1 starttime=now
+        }}
+        {SAVING} sbatch -N2 -o out {COUNTING}
+        train_on 2; scontrol requeue 1; hurry
+        train_on 4; scancel --batch --signal=USR1 1; hurry
+        train_on 6; finish; cat out
+    """
+    output = on_slurm(slurm, tmp_path, script, "MORE_CONFIGURATION=" + EAGER)
+    assert "Restarts=2" in output and "JobState=COMPLETED" in output, output
+    check_nothing_lost(tmp_path)
+    assert not repeated(tmp_path, "attempt"), output
+
+
+@needs_slurm
+def test_the_slurm_recipe_moves_off_a_node_that_is_being_drained(slurm, tmp_path):
+    script = f"""true{STEPS}
+        {SAVING} SPARES=1 WATCH_EVERY=1 sbatch -N3 -o out {COUNTING}
+        train_on 2; scontrol update node=node2 state=drain reason=fan
+        train_on 3; finish; cat out
+    """
+    output = on_slurm(slurm, tmp_path, script, "NODES=3")
+    assert "node3 takes rank 1 from node2" in output and "JobState=COMPLETED" in output, output
+    check_nothing_lost(tmp_path)
+    assert not repeated(tmp_path, "attempt"), output
