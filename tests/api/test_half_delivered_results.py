@@ -1,6 +1,6 @@
 """An agent stops or dies when a large result is half way into the ranks' arrays.
 
-Rank 0 has a shared array, whose parts are checked as they come. Rank 1 has an ordinary one, whose
+Rank 0 has a shared array, which is copied to after the commit. Rank 1 has an ordinary one, whose
 parts are copied as they come, so it sees when to strike. The step may still outrun the signal.
 """
 

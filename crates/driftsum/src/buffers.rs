@@ -4,16 +4,18 @@
 //! Corrupt memory is no exception: where it makes both impossible, the process ends.
 
 use std::any::Any;
-use std::io::Write;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::slice;
 use std::time::Instant;
 
 use driftsum_ipc::Manifest;
 use driftsum_ipc::checksum::{self, Prefixes};
+use driftsum_protocol::client::Found;
 
 use crate::agent_channel::Interest;
 use crate::copier::Copier;
+use crate::lent_array::InPlace;
 use crate::pace::Pace;
 use crate::shared::Claim;
 use crate::staging::Exported;
@@ -82,6 +84,8 @@ pub(crate) struct Buffers {
     output: Option<Region>,
     borrows: bool,
     delivery: Delivery,
+    /// Set if the agent may store the result straight into the caller's array.
+    pub in_place: Option<InPlace>,
     /// While this is held, the agent sends `Partial` notices.
     pub interest: Option<Interest>,
     pub copier: Copier,
@@ -112,6 +116,7 @@ impl Buffers {
             output,
             borrows,
             delivery,
+            in_place: None,
             overwritten: Vec::new(),
             interest: None,
             copier: Copier::default(),
@@ -129,9 +134,9 @@ impl Buffers {
     }
 
     /// Whether parts of the result would be read early, if the agent told of them. A borrowed result is checked only once, and
-    /// so as late as can be.
+    /// so as late as can be. Nothing is copied early into an array that the agent may be writing to.
     pub fn streams(&self) -> bool {
-        self.output.is_some() && self.delivery != Delivery::Provisional
+        self.output.is_some() && self.delivery != Delivery::Provisional && self.in_place.is_none()
     }
 
     /// When the next chunk of the input must be copied, if any is left and there is a pace to keep.
@@ -162,13 +167,14 @@ impl Buffers {
         let prefixes = self.prefixes.0[self.declared..].to_vec();
         self.declared += prefixes.len();
         let is_programs_array = matches!(self.input, Input::Lent(_));
-        Manifest { prefixes, is_programs_array, output_bytes: output_bytes as u64 }
+        let array = self.in_place.as_ref().map(|it| it.array.bytes.span());
+        Manifest { prefixes, is_programs_array, output_bytes: output_bytes as u64, array }
     }
 
-    /// Whether the agent reads the caller's own array, and that is no longer as it was handed over.
+    /// Whether the agent only reads the caller's own array, and that is no longer as it was handed over.
     pub fn shared_input_has_changed(&self) -> bool {
         let (Input::Lent(_), [Some(claim), _]) = (&self.input, &self.claims) else { return false };
-        claim.lend().is_some_and(|lent| {
+        claim.lend().filter(|_| self.in_place.is_none()).is_some_and(|lent| {
             // SAFETY: the export keeps its bytes mapped.
             let input = unsafe { lent.region().part(0..self.filled).as_slice() };
             !self.prefixes.confirm(input, 0..input.len(), checksum::crc(input))
@@ -204,13 +210,40 @@ impl Buffers {
         early.ranges.extend(ranges);
     }
 
+    /// Like [`Buffers::deliver`], but an empty `result` means that the agent has stored it in the array that it was lent.
+    ///
+    /// # Safety
+    /// `result` must be readable.
+    pub unsafe fn complete(
+        &mut self,
+        attempt: u64,
+        result: Region,
+        part: Range<usize>,
+        checksum: u32,
+    ) -> io::Result<bool> {
+        let lent = self.in_place.as_ref();
+        let found = lent.map(|it| (it.loan.find_result(result.len() == 0, &it.array), &it.array));
+        let is_sound = match found {
+            Some((Found::InTheArray, _)) => true,
+            Some((Found::InTheOldPages, array)) => {
+                let (_mapping, result) = array.old_pages()?;
+                // SAFETY: the mapping lasts until the end of this block.
+                unsafe { self.deliver(attempt, result, part, checksum) }
+            }
+            // SAFETY: our caller's promise is the same.
+            _ => unsafe { self.deliver(attempt, result, part, checksum) },
+        };
+        self.in_place.take_if(|_| is_sound);
+        Ok(is_sound)
+    }
+
     /// Copies whatever the caller doesn't have yet of its `part` of the final result. Returns false if the part does not
     /// have this [`checksum`](driftsum_ipc::ToRank::Checksum), and [`Buffers::rewind`] must then follow.
     ///
     /// # Safety
     /// `result` must be readable.
     #[must_use]
-    pub unsafe fn deliver(
+    unsafe fn deliver(
         &mut self,
         attempt: u64,
         result: Region,
@@ -243,7 +276,17 @@ impl Buffers {
         if self.delivery == Delivery::Undoable {
             self.delivery = Delivery::CheckedFirst;
         }
+        let restores_all = self.in_place.as_mut().is_some_and(|InPlace { loan, array }| {
+            loan.handle_failure(array);
+            std::mem::take(&mut array.must_restore)
+        });
         let (Some(output), Input::Staged(copy)) = (self.output, &self.input) else { return };
+        if restores_all {
+            // SAFETY: `new`'s caller vouched for the output, the agent's stores no longer reach it, and the copy is ours.
+            let [copy, array] =
+                [copy.region(), output].map(|it| unsafe { it.part(0..self.filled).as_slice() });
+            self.overwritten = worth_restoring(&self.prefixes, copy, array);
+        }
         // The rest of the copy is left out. A bit that has flipped there may be the reason why the call has failed.
         for range in self.overwritten.drain(..) {
             let (copy, to) = (copy.region(), Some(output));
@@ -263,9 +306,12 @@ impl Buffers {
     /// Any input that has not been staged by now never will be.
     pub fn withdraw(&mut self) {
         self.pace = None;
+        if let Some(InPlace { loan, array }) = &mut self.in_place {
+            loan.withdraw(array);
+        }
         self.rewind();
         if let (Input::Lent(_), [Some(claim), _]) = (&self.input, &self.claims) {
-            claim.take_back();
+            claim.pages().take_back();
         }
     }
 
@@ -297,6 +343,17 @@ impl Early {
         }
         self
     }
+}
+
+/// All of an array that the agent may have written to, but for the blocks that are intact there and damaged in the copy. Such
+/// damage stops the agent before it has a result for the block.
+fn worth_restoring(prefixes: &Prefixes, copy: &[u8], array: &[u8]) -> Vec<Range<usize>> {
+    let is_intact = |bytes: &[u8], block: &Range<usize>| {
+        prefixes.confirm(bytes, block.clone(), checksum::crc(&bytes[block.clone()]))
+    };
+    let starts = (0..copy.len()).step_by(Prefixes::BLOCK_BYTES);
+    let blocks = starts.map(|at| at..copy.len().min(at + Prefixes::BLOCK_BYTES));
+    gaps(blocks.filter(|it| !is_intact(copy, it) && is_intact(array, it)).collect(), copy.len())
 }
 
 /// The ranges below `len` that none of `ranges` covers.

@@ -37,6 +37,7 @@ mod heal;
 mod identity;
 mod iteration;
 mod launchers;
+mod lent_array;
 mod mistakes;
 mod options;
 mod pace;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
 use std::time::{Duration, Instant};
 
-use driftsum_ipc::{Segment, Span};
+use driftsum_ipc::{Segment, Span, headroom};
 
 use crate::agent_channel::Export;
 use crate::{Error, ErrorKind, Region, Result};
@@ -19,6 +19,9 @@ const KEEP_IDLE: Duration = Duration::from_secs(60);
 
 /// A copy of this size gets huge pages, which are cheaper to fill, to add and to send.
 const LEAST_HUGE_BYTES: usize = 8 << 20;
+
+/// Copies that only buy speed take at most `available memory / this` in each rank.
+const SPARE_SHARE: u64 = 16;
 
 /// Bytes that the agent can read. They stay as they are until this is dropped.
 #[derive(Clone, Debug)]
@@ -89,6 +92,16 @@ impl Staging {
         (slab.top, slab.last_used) = ((slab.top + len).next_multiple_of(ALIGNMENT), now);
         slab.extent = slab.extent.max(slab.top);
         Ok(exported)
+    }
+
+    /// The same, for a call that can do without, and so must not take memory that others may need.
+    pub fn take_spare(&mut self, len: usize) -> Option<Exported> {
+        self.take_idle(Instant::now());
+        let wanted = (self.slabs.iter().map(Slab::bytes).sum::<usize>() + len) as u64;
+        let is_spare = self.slabs.iter().any(|slab| slab.bytes() - slab.top >= len)
+            || wanted <= headroom::available_bytes() / SPARE_SHARE
+                && headroom::available_addresses().is_none();
+        is_spare.then(|| self.take(len).ok())?
     }
 
     /// Empties the slabs that no call uses, and removes those that none has used for long.

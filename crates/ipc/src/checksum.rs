@@ -3,6 +3,7 @@
 //! Ranks and agents cut the same bytes at different places. A CRC is linear, so they can still compare what they have
 //! seen without reading anything twice: the CRC of `a` followed by `b` is `shift(crc(a), b.len()) ^ crc(b)`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::Stores;
@@ -93,7 +94,10 @@ static POWERS: [[u32; 256]; 8] = {
 /// The CRC of an input up to the end of each of its blocks. The rank makes them before anybody knows where the input
 /// will be sliced, and any slice can be checked by reading only to the ends of its first and last blocks.
 #[derive(Clone, Debug, Default)]
-pub struct Prefixes(pub Vec<u32>);
+pub struct Prefixes(pub Vec<u32>, Cuts);
+
+/// The CRC up to some places inside blocks: see [`Prefixes::cut`].
+type Cuts = BTreeMap<usize, u32>;
 
 impl Prefixes {
     /// Only an input's last block may be shorter.
@@ -139,14 +143,35 @@ impl Prefixes {
     /// The CRC that `range` of `input` had when it was appended. It reads only the blocks in which the range begins or
     /// ends, and returns `None` if one of them has changed.
     pub fn crc_of(&self, input: &[u8], range: Range<usize>) -> Option<u32> {
-        let up_to_byte = |at: usize| {
-            let (block, inside) = (at / Prefixes::BLOCK_BYTES, at % Prefixes::BLOCK_BYTES);
-            let prefix = extend(self.up_to(block)?, &input[at - inside..at]);
-            let after = &input[at..input.len().min(at.next_multiple_of(Prefixes::BLOCK_BYTES))];
-            (extend(prefix, after) == self.up_to(at.div_ceil(Prefixes::BLOCK_BYTES))?)
-                .then_some(prefix)
-        };
-        Some(shift(up_to_byte(range.start)?, range.len() as u64) ^ up_to_byte(range.end)?)
+        let [start, end] = [range.start, range.end].map(|at| self.up_to_byte(input, at));
+        Some(shift(start?, range.len() as u64) ^ end?)
+    }
+
+    /// Notes the CRC up to this byte, so that a range on one side of it can be checked after the other side has been
+    /// overwritten. Returns false if its block has changed.
+    #[must_use]
+    pub fn cut(&mut self, input: &[u8], at: usize) -> bool {
+        self.up_to_byte(input, at).map(|prefix| self.1.insert(at, prefix)).is_some()
+    }
+
+    fn up_to_byte(&self, input: &[u8], at: usize) -> Option<u32> {
+        let ((start, before), (end, after)) = self.last_by(at).zip(self.first_from(at, input))?;
+        let prefix = extend(before, &input[start..at]);
+        (extend(prefix, &input[at..end]) == after).then_some(prefix)
+    }
+
+    /// The last place up to `at` whose prefix is known, with that prefix.
+    fn last_by(&self, at: usize) -> Option<(usize, u32)> {
+        let start = at - at % Prefixes::BLOCK_BYTES;
+        let cut = self.1.range(start..=at).next_back().map(|(&at, &prefix)| (at, prefix));
+        cut.or_else(|| Some((start, self.up_to(at / Prefixes::BLOCK_BYTES)?)))
+    }
+
+    /// The first such place from `at` on.
+    fn first_from(&self, at: usize, input: &[u8]) -> Option<(usize, u32)> {
+        let end = input.len().min(at.next_multiple_of(Prefixes::BLOCK_BYTES));
+        let cut = self.1.range(at..=end).next().map(|(&at, &prefix)| (at, prefix));
+        cut.or_else(|| Some((end, self.up_to(at.div_ceil(Prefixes::BLOCK_BYTES))?)))
     }
 
     fn up_to(&self, block: usize) -> Option<u32> {
@@ -159,12 +184,11 @@ impl Prefixes {
 
     /// Whether `range` of `input`, which was read with this CRC, is as it was when it was appended.
     pub fn confirm(&self, input: &[u8], range: Range<usize>, crc: u32) -> bool {
-        let blocks = range.start / Prefixes::BLOCK_BYTES..range.end.div_ceil(Prefixes::BLOCK_BYTES);
-        let before = &input[blocks.start * Prefixes::BLOCK_BYTES..range.start];
-        let after = &input[range.end..input.len().min(blocks.end * Prefixes::BLOCK_BYTES)];
-        let Some(start) = self.up_to(blocks.start) else { return false };
-        let found = extend(shift(extend(start, before), range.len() as u64) ^ crc, after);
-        Some(found) == self.up_to(blocks.end)
+        let known = self.last_by(range.start).zip(self.first_from(range.end, input));
+        known.is_some_and(|((start, before), (end, after))| {
+            let prefix = extend(before, &input[start..range.start]);
+            extend(shift(prefix, range.len() as u64) ^ crc, &input[range.end..end]) == after
+        })
     }
 }
 
@@ -223,6 +247,25 @@ mod tests {
                 input[at] ^= 1;
                 assert_eq!(prefixes.crc_of(&input, range.clone()).unwrap_or(first), first);
                 input[at] ^= 1;
+            }
+        }
+    }
+
+    #[test]
+    fn a_slice_is_still_confirmed_once_its_neighbours_have_been_cut_out_and_overwritten() {
+        for slice_bytes in [1024, 3008, 4096, 9984] {
+            let (mut input, mut prefixes) = (noise(40_001), Prefixes::default());
+            prefixes.append(&input);
+            let starts = (0..input.len()).step_by(slice_bytes);
+            let mut slices = Vec::from_iter(starts.map(|at| at..input.len().min(at + slice_bytes)));
+            slices.sort_by_key(|slice| input[slice.start]);
+            for slice in slices {
+                let first = crc(&input[slice.clone()]);
+                assert_eq!(prefixes.crc_of(&input, slice.clone()), Some(first));
+                assert!(prefixes.cut(&input, slice.start) && prefixes.cut(&input, slice.end));
+                input[slice.clone()].fill(0);
+                assert!(prefixes.confirm(&input, slice.clone(), first));
+                assert!(!prefixes.confirm(&input, slice, first ^ 1));
             }
         }
     }

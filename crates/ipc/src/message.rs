@@ -62,6 +62,9 @@ pub struct Manifest {
     pub is_programs_array: bool,
     /// How much of the host's result will be this rank's.
     pub output_bytes: u64,
+    /// With a `Call` that is a sum: the shared array into which the agent may store the result. It may be the input. If the
+    /// agent does so, the call's notices have an empty span for a result.
+    pub array: Option<Span>,
 }
 
 /// See [`ToAgent::IfSilent`]. A rank that has closed puts its `Close` off while its process may be failing.

@@ -100,6 +100,8 @@ pub struct Program {
     pub posted_ahead: BTreeSet<(Rank, usize)>,
     /// Ranks join a group for a call, and leave it whenever it has none in flight, as they do for a message's tag.
     pub leaves_groups: bool,
+    /// Most sums are in place, on shared arrays that the agent may store into.
+    pub has_shared_arrays: bool,
     /// How fast a rank copies to and from shared memory.
     pub copy_bytes_per_s: f64,
     /// How much input a rank copies before it tells its agent.
@@ -149,6 +151,14 @@ impl Program {
     /// See [`Training::reads_members`].
     pub fn reads_members_before(&self, rank: Rank, step: StepName) -> bool {
         self.training.iter().any(|it| it.reads_members) && digest((rank, step)).is_multiple_of(4)
+    }
+
+    /// See [`Program::has_shared_arrays`].
+    pub fn lends_array(&self, rank: Rank, step: StepName, signature: &Signature) -> bool {
+        self.has_shared_arrays
+            && matches!(signature.collective, Collective::AllReduce(_))
+            && signature.count > 0
+            && !digest((step, rank)).is_multiple_of(8)
     }
 
     /// See [`Training::keeps_first_result`].

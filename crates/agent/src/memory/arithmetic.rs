@@ -19,18 +19,7 @@ use super::elements::{Elements, Halves, Plain};
 const MAX_DEPTH: usize = u32::BITS as usize;
 
 /// One term of a sum. Its elements have either the callers' type or the widened one.
-#[derive(Clone, Copy)]
-pub struct Operand {
-    pub bytes: *const [u8],
-    /// Where to leave a copy of the bytes, as they were read.
-    pub saved_to: Option<*mut u8>,
-}
-
-impl From<&[u8]> for Operand {
-    fn from(bytes: &[u8]) -> Operand {
-        Operand { bytes, saved_to: None }
-    }
-}
+pub type Operand = *const [u8];
 
 /// A reduction of operands at their positions in the sum tree.
 #[derive(Clone, Copy)]
@@ -54,7 +43,7 @@ impl Sum<'_> {
     /// Computes the sum.
     ///
     /// # Safety
-    /// The operands must be readable, and the rooms for the sum and for any copies writable. None may overlap, except that
+    /// The operands must be readable, and the room for the sum writable. They may not overlap, except that
     /// the sum may take the very place of an operand of its own size.
     pub unsafe fn write(self, with: Instructions) -> Checksums {
         let write = match self.how.dtype {
@@ -104,15 +93,11 @@ impl Sum<'_> {
             for (step, copy) in steps.iter_mut().zip(&mut *copies) {
                 let ((at, len), copy) = (tail(step.growth), copy.as_mut_ptr().cast::<u8>());
                 copy.copy_from_nonoverlapping(step.from.add(at), len);
-                (step.from, step.copy) = (copy, Sink::None);
+                step.from = copy;
             }
             run(&steps, 1, Sink::Cache(sum.as_mut_ptr().cast()));
             for (nth, crc) in found.parts.iter_mut().enumerate() {
-                let ((at, len), copy) = (tail(steps[nth].growth), copies[nth].as_flattened());
-                *crc = match self.parts[nth].1.saved_to {
-                    Some(to) => self.stores.copy(*crc, copy.as_ptr(), to.add(at), len),
-                    None => extend(*crc, &copy[..len]),
-                };
+                *crc = extend(*crc, &copies[nth].as_flattened()[..tail(steps[nth].growth).1]);
             }
             let (at, len) = tail(self.members.map_or(WIDE, |_| 1));
             found.sum = self.stores.copy(found.sum, sum.as_ptr().cast(), self.to.add(at), len);
@@ -123,10 +108,9 @@ impl Sum<'_> {
     /// The tree in postfix order.
     fn steps(&self, bytes: usize, wide: usize) -> Vec<Step> {
         let step = |(_, operand): &(u32, Operand)| {
-            let growth = if operand.bytes.len() == bytes { 1 } else { wide };
-            assert_eq!(operand.bytes.len(), growth * bytes, "an operand is as long as its sum");
-            let copy = operand.saved_to.map_or(Sink::None, |to| self.sink(to));
-            Step { from: operand.bytes.cast(), growth, copy, merges: 0 }
+            let growth = if operand.len() == bytes { 1 } else { wide };
+            assert_eq!(operand.len(), growth * bytes, "an operand is as long as its sum");
+            Step { from: operand.cast(), growth, merges: 0 }
         };
         let (mut steps, mut places) = (Vec::from_iter(self.parts.iter().map(step)), 0..);
         pairwise(
@@ -142,7 +126,7 @@ impl Sum<'_> {
 
     fn sink(&self, to: *mut u8) -> Sink {
         // An operand's cache lines have just been fetched, so an ordinary store to them fetches nothing.
-        let is_cached = self.parts.iter().any(|(_, operand)| operand.bytes.addr() == to.addr());
+        let is_cached = self.parts.iter().any(|(_, operand)| operand.addr() == to.addr());
         match is_cached || !to.addr().is_multiple_of(LINE_BYTES) {
             true => Sink::Cache(to),
             false => self.stores.sink(to),
@@ -155,7 +139,6 @@ struct Step {
     from: *const u8,
     /// How many times as long it is as the callers' elements would be.
     growth: usize,
-    copy: Sink,
     merges: u32,
 }
 
@@ -232,7 +215,7 @@ impl Step {
     fn read<F: Form>(&self, round: usize, crc: &mut F) -> Round {
         // SAFETY: the loop's maker vouches for its rounds.
         let bytes = unsafe { F::load(self.from.add(round * ROUND_BYTES)) };
-        write(&bytes, self.copy, round, crc);
+        crc.absorb(&bytes);
         bytes
     }
 }

@@ -1,5 +1,6 @@
 //! A rank's input to a call, and the checksums that the rank has made of it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::slice;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
@@ -8,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use driftsum_ipc::checksum::Prefixes;
 use driftsum_ipc::{Segment, Span};
 
+use super::Array;
 use super::corruption::{self, Damage};
 use crate::lock;
 
@@ -18,11 +20,15 @@ pub struct Input {
     span: Span,
     /// Shared by all clones, and by the rank's connection.
     pub checks: Arc<InputChecks>,
+    /// Where the call's result may be stored.
+    pub(super) array: Option<Arc<Array>>,
 }
 
 /// What an input's bytes must be, and for how long.
 pub struct InputChecks {
     prefixes: Mutex<Prefixes>,
+    /// The start and the end of each slice that its result has overwritten, or is about to.
+    spent: Mutex<BTreeMap<usize, usize>>,
     is_programs_array: AtomicBool,
     is_returned: AtomicBool,
     /// The count of [`corruption::suspicions`] at the call.
@@ -31,8 +37,9 @@ pub struct InputChecks {
 
 impl Default for InputChecks {
     fn default() -> InputChecks {
-        let (prefixes, is_programs_array, is_returned) = Default::default();
-        InputChecks { prefixes, is_programs_array, is_returned, cleared: corruption::suspicions() }
+        let (prefixes, spent, is_programs_array, is_returned) = Default::default();
+        let cleared = corruption::suspicions();
+        InputChecks { prefixes, spent, is_programs_array, is_returned, cleared }
     }
 }
 
@@ -50,6 +57,25 @@ impl InputChecks {
     pub fn end(&self) {
         self.is_returned.store(true, Ordering::SeqCst);
     }
+
+    /// Whether [`InputChecks::end`] has been called.
+    pub(super) fn is_returned(&self) -> bool {
+        // A thread that has seen the rank's later writes must also see that they were allowed.
+        fence(Ordering::SeqCst);
+        self.is_returned.load(Ordering::SeqCst)
+    }
+
+    /// A slice of the input is about to be overwritten by its result.
+    pub(super) fn spend(&self, input: &[u8], slice: Range<usize>) {
+        if ![slice.start, slice.end].iter().all(|&at| lock(&self.prefixes).cut(input, at)) {
+            corruption::stop(Damage::SharedArray);
+        }
+        lock(&self.spent).insert(slice.start, slice.end);
+    }
+
+    fn is_spent(&self, range: &Range<usize>) -> bool {
+        lock(&self.spent).range(..range.end).next_back().is_some_and(|(_, &end)| end > range.start)
+    }
 }
 
 impl Input {
@@ -59,12 +85,29 @@ impl Input {
             return Some(Input::unmapped(Span::EMPTY));
         }
         segment?.locate(span)?;
-        Some(Input { segment: segment.cloned(), span, checks: Arc::default() })
+        Some(Input { segment: segment.cloned(), span, checks: Arc::default(), array: None })
     }
 
     /// Stands for the bytes that `span` names, in a segment that the agent can't map. Its call will fail.
     pub fn unmapped(span: Span) -> Input {
-        Input { segment: None, span, checks: Arc::default() }
+        Input { segment: None, span, checks: Arc::default(), array: None }
+    }
+
+    /// Lets the result be stored in the bytes that `span` names, if they are fit for that. The rank has `calls_ahead` other
+    /// calls in flight.
+    pub fn with_array(
+        self,
+        segment: &Arc<Segment>,
+        span: Span,
+        calls_ahead: usize,
+    ) -> Option<Input> {
+        let array = Array::new(segment, span, (self.span, self.checks.clone()), calls_ahead)?;
+        Some(Input { array: Some(array.into()), ..self })
+    }
+
+    /// Whether the call's result may be stored over these very bytes.
+    pub(super) fn may_be_overwritten(&self) -> bool {
+        self.array.as_ref().is_some_and(|array| array.is_input)
     }
 
     /// Makes the checksums of the bytes as they are now, for tests that have no rank to do so.
@@ -93,18 +136,20 @@ impl Input {
         if is_returned.load(Ordering::SeqCst) || *cleared != corruption::suspicions() {
             return None;
         }
+        if self.checks.is_spent(&range) {
+            return None;
+        }
         lock(prefixes).crc_of(self.bytes(), range)
     }
 
-    /// Ends the agent unless `range`, which was read with this CRC, is what the rank handed over.
-    pub(super) fn check(&self, range: Range<usize>, crc: u32) {
-        let InputChecks { prefixes, is_programs_array, is_returned, .. } = &*self.checks;
-        if lock(prefixes).confirm(self.bytes(), range, crc) {
+    /// Ends the agent unless `range`, which was read with this CRC, is what the rank handed over. Once a slice has its result,
+    /// only the sum that `makes_result` has any use for its bytes.
+    pub(super) fn check(&self, range: Range<usize>, crc: u32, makes_result: bool) {
+        let InputChecks { prefixes, is_programs_array, .. } = &*self.checks;
+        if lock(prefixes).confirm(self.bytes(), range.clone(), crc) {
             return;
         }
-        // A thread that has seen the rank's later writes must also see that they were allowed.
-        fence(Ordering::SeqCst);
-        if !is_returned.load(Ordering::SeqCst) {
+        if !self.checks.is_returned() && (makes_result || !self.checks.is_spent(&range)) {
             corruption::stop(match is_programs_array.load(Ordering::Relaxed) {
                 true => Damage::SharedArray,
                 false => Damage::CopyOfInput,

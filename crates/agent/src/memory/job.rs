@@ -39,11 +39,17 @@ impl Job {
         let (crc, bytes) = (self.value.checksum(), self.value.bytes());
         let Some((buffer, offset)) = self.place else { return };
         buffer.record(offset, bytes.len(), crc);
-        if self.must_copy {
-            let to = buffer.prepare(offset, bytes.len());
+        let first = self.must_copy.then(|| buffer.prepare(offset, bytes.len()));
+        let others = buffer.arrays().iter().skip(1).map(|it| it.prepare(offset, bytes.len()));
+        for to in first.into_iter().chain(others) {
+            let cycle_bytes = buffer.cycle_bytes() as usize;
             // SAFETY: `prepare` has checked the bounds, and `buffer` keeps our writable mapping alive. Each part is
             // stored once, and nobody reads it before this has run, so the source lies elsewhere too.
-            unsafe { copy_part(bytes.as_ptr(), to, bytes.len(), buffer.cycle_bytes() as usize) };
+            let stored = unsafe { copy_part(bytes.as_ptr(), to, bytes.len(), cycle_bytes) };
+            // A rank checks a result as it copies it, and it doesn't copy one that is in its array.
+            if !buffer.arrays().is_empty() {
+                self.value.check(stored, true);
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use half::{bf16, f16};
 use proptest::prelude::*;
 use proptest::sample::select;
 
-use super::arithmetic::{Checksums, Operand, Sum};
+use super::arithmetic::{Checksums, Sum};
 use super::*;
 
 #[derive(Clone, Copy)]
@@ -142,7 +142,7 @@ proptest! {
     }
 
     #[test]
-    fn every_form_can_sum_over_an_operand_and_save_it_with_the_same_bits_and_checksums(
+    fn every_form_can_sum_over_an_operand_with_the_same_bits_and_checksums(
         dtype in select(&[F32, F64, F16, Bf16, I8, I16, I32, I64, U8, U16, U32, U64][..]),
         op in select(&[Op::Sum, Op::Avg, Op::Min, Op::Max][..]),
         elements in 1..1500u64,
@@ -157,23 +157,20 @@ proptest! {
         let crcs = inputs.iter().map(|(_, bytes)| crc(bytes)).collect();
         let crcs = Checksums { sum: crc(&expected), parts: crcs };
         for instructions in Instructions::all() {
-            let mut rooms = [(); 2].map(|()| vec![0; len + 128]);
-            let [out, saved] = rooms.each_mut().map(|room| {
-                let start = room.as_ptr().align_offset(64) + misaligned;
-                &mut room[start..][..len + 1]
-            });
+            let mut room = vec![0; len + 128];
+            let start = room.as_ptr().align_offset(64) + misaligned;
+            let out = &mut room[start..][..len + 1];
             out[..len].copy_from_slice(first);
-            let (to, saved_to) = (out.as_mut_ptr(), Some(saved.as_mut_ptr()));
+            let to = out.as_mut_ptr();
             let from = if in_place { to } else { first.as_ptr() };
-            let parts = &mut Vec::from_iter(inputs.iter().map(|(at, it)| (*at, it[..].into())));
-            parts[0].1 = Operand { bytes: std::ptr::slice_from_raw_parts(from, len), saved_to };
+            let parts = &mut Vec::from_iter(inputs.iter().map(|(at, it)| (*at, &raw const it[..])));
+            parts[0].1 = std::ptr::slice_from_raw_parts(from, len);
             // SAFETY: the rooms are long enough, and only the first operand may be in the sum's place.
             let found = unsafe {
                 Sum { how, parts, members: Some(7), to, stores: &Stores::new(usize::MAX) }.write(instructions)
             };
             prop_assert_eq!(&found, &crcs, "{:?}", instructions);
             prop_assert!(*out == [&expected[..], &[0]].concat(), "{:?}", instructions);
-            prop_assert!(*saved == [&first[..], &[0]].concat(), "{:?}", instructions);
         }
     }
 }

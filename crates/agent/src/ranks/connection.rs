@@ -117,12 +117,8 @@ impl RankConnection {
                         free_idle_blocks();
                         self.map(input.segment, file)?;
                     }
-                    let find = |span: Span| match self.unmapped.contains_key(&span.segment) {
-                        true => Some(Input::unmapped(span)),
-                        false => Input::new(self.theirs.get(&span.segment), span),
-                    };
                     let outside = || invalid("a buffer lies outside the shared memory");
-                    let request = resolve(request, find).ok_or_else(outside)?;
+                    let request = resolve(request, |span| self.find(span)).ok_or_else(outside)?;
                     return self.apply_manifest(&request).map(|()| Some(request));
                 }
             }
@@ -130,9 +126,20 @@ impl RankConnection {
         Ok(None)
     }
 
+    /// The next call's input, with the array that its manifest lends. The agent does without an array that it can't map.
+    fn find(&self, span: Span) -> Option<Input> {
+        let is_mapped = |span: &Span| !self.unmapped.contains_key(&span.segment);
+        if !is_mapped(&span) {
+            return Some(Input::unmapped(span));
+        }
+        let input = Input::new(self.theirs.get(&span.segment), span)?;
+        let Some(array) = self.manifest.array.filter(is_mapped) else { return Some(input) };
+        input.with_array(self.theirs.get(&array.segment)?, array, self.unanswered.len())
+    }
+
     /// Gives an input its checksums, before the node hears that it may read the bytes.
     fn apply_manifest(&mut self, request: &Request<Input>) -> io::Result<()> {
-        let Manifest { prefixes, is_programs_array, output_bytes } =
+        let Manifest { prefixes, is_programs_array, output_bytes, .. } =
             std::mem::take(&mut self.manifest);
         let (call, filled) = match *request {
             Request::Call { group, step, ref input, filled, .. } => {

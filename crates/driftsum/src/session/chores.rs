@@ -8,7 +8,7 @@ use super::{Locked, Session, State};
 use crate::agent_channel::Loan;
 use crate::buffers::Buffers;
 use crate::call::Call;
-use crate::staging::Staging;
+use crate::staging::{Staging, no_memory};
 use crate::{Borrowed, ErrorKind, Report};
 
 const INPUT_CHANGED: &str = "this call's shared array changed while the call was in flight, which \
@@ -108,7 +108,11 @@ impl Session {
         let Completed { result, offset, attempt, missing, trouble, .. } = completed;
         let part = offset as usize..offset as usize + call.output_bytes;
         // SAFETY: the loan keeps the result readable.
-        if !unsafe { buffers.deliver(attempt, result.region, part.clone(), result.checksum) } {
+        let is_sound =
+            unsafe { buffers.complete(attempt, result.region, part.clone(), result.checksum) };
+        let unmapped =
+            |cause| no_memory(part.len(), &cause).failure().clone().at(call.binding.public_step());
+        if !is_sound.map_err(unmapped)? {
             let mut state = self.state.lock();
             if state.client.incarnation() == call.incarnation {
                 state.to_agent.report_bad_result();

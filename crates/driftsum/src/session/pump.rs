@@ -92,9 +92,12 @@ impl Session {
     fn act_on(&self, state: &mut State, notice: Notice<Loan>) -> io::Result<()> {
         match &notice {
             Notice::Done { group, step, outcome: Ok(Completed { result, offset, .. }) } => {
-                let wanted =
-                    state.client.find_call(*group, *step).map(|call| call.output_bytes as u64);
-                if wanted.is_some_and(|it| offset.saturating_add(it) > result.region.len() as u64) {
+                let fits = state.client.find_call(*group, *step).is_none_or(|call| {
+                    let (wanted, given) = (call.output_bytes as u64, result.region.len() as u64);
+                    offset.saturating_add(wanted) <= given
+                        || call.lends_array && (*offset, given) == (0, 0)
+                });
+                if !fits {
                     return Err(io::Error::other(Misfit));
                 }
             }

@@ -15,8 +15,8 @@ use crate::{Group, GroupId, Step, Time};
 /// A call that has no step yet.
 #[derive(Debug)]
 pub struct Submission {
-    group: GroupId,
-    made_in: Option<Attempt>,
+    pub(super) group: GroupId,
+    pub(super) made_in: Option<Attempt>,
     /// The incarnation in which it first found room.
     incarnation: Option<crate::Incarnation>,
     wait: Wait,

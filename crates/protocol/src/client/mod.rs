@@ -12,10 +12,12 @@
 //! | `groups` | each group's unanswered calls, and the number of its next |
 //! | `calls` | whether each call may write to the program's buffers, and what the program has been told |
 //! | `saves` | which copies of the state are due, or are being written |
+//! | `array_loan` | one call's shared array, while the agent may store into it |
 //! | `inquiries` | what the agent was asked when a wait was about to run out |
 //!
 //! `collectives`, `iterations` and `incarnations` hold the waits, and no state.
 
+mod array_loan;
 mod calls;
 mod collectives;
 mod failure;
@@ -31,6 +33,7 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+pub use self::array_loan::{ArrayLoan, Found, LentArray};
 pub use self::calls::{Binding, CallId, Chore};
 use self::calls::{Calls, Told};
 pub use self::collectives::{CallWait, Submission};

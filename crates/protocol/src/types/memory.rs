@@ -30,6 +30,27 @@ pub trait Memory {
     /// Room for a result, if there is enough memory. It never fails for 0 bytes, which a commit relies on.
     fn allocate(&mut self, bytes: u64) -> Option<Self::Buffer>;
 
+    /// A buffer whose every store goes straight to the arrays of the ranks that gave these inputs to a sum. There is one if
+    /// each rank has [lent](crate::client::ArrayLoan) an array of that size, and no earlier try at the step has stored there.
+    ///
+    /// An array may be its own call's input, so a leaf that is read after its slice has been stored may have any bytes. That
+    /// does no harm, since a slice is completed only once in a view.
+    fn in_place<'a>(
+        &mut self,
+        _inputs: impl Iterator<Item = &'a Self::Input>,
+        _bytes: u64,
+    ) -> Option<Self::Buffer>
+    where
+        Self::Input: 'a,
+    {
+        None
+    }
+
+    /// Whether a result has been stored over some of an input. Its step can't be done again then.
+    fn is_spent(&self, _input: &Self::Input) -> bool {
+        false
+    }
+
     /// Sets memory aside for frames that may have to be kept, if there is enough, until the returned guard is dropped.
     fn reserve_for_frames(&mut self, _bytes: u64) -> Option<Box<dyn Send>> {
         Some(Box::new(()))

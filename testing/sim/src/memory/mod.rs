@@ -94,6 +94,22 @@ pub trait Simulated: Memory + Default {
     /// From now on, only this much of the input may be read.
     fn set_valid(input: &Self::Input, bytes: u64);
 
+    /// Lets the agent store the result in the call's array. Unless it `has_copy`, that array is the input.
+    fn lend_array(_input: &Self::Input, _has_copy: bool) {}
+
+    /// From now on the program would see any store to that array, so there must be none.
+    fn return_array(_input: &Self::Input) {}
+
+    /// How many bytes the agent has stored in it.
+    fn stored_bytes(_input: &Self::Input) -> u64 {
+        0
+    }
+
+    /// Whether a result is in its ranks' arrays.
+    fn is_in_place(_result: &Self::Buffer) -> bool {
+        false
+    }
+
     /// A digest of a result's formulas, which doesn't depend on how the result was cut into slices.
     fn digest(result: &Self::Buffer) -> u64;
 

@@ -4,7 +4,7 @@
 //! A formula can't. Misuse that the agent's real memory would not survive panics at once. Whatever would only give
 //! wrong bits becomes [`Formula::Garbage`], which is harmless until it reaches a rank.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -95,16 +95,35 @@ impl Piece {
     }
 }
 
+#[derive(Debug)]
 pub struct Input {
     term: Rc<Term>,
     bytes: u64,
     valid_bytes: Cell<u64>,
+    array: OnceCell<Rc<Array>>,
+}
+
+impl Input {
+    fn is_overwritten(&self, range: &Range<u64>) -> bool {
+        let overlaps = |it: &Range<u64>| it.start < range.end && range.start < it.end;
+        self.array.get().is_some_and(|it| it.is_input && it.stored.borrow().iter().any(overlaps))
+    }
+}
+
+/// The pages that a call has lent for its result.
+#[derive(Debug, Default)]
+struct Array {
+    is_input: bool,
+    is_returned: Cell<bool>,
+    stored: RefCell<Vec<Range<u64>>>,
 }
 
 #[derive(Debug)]
 pub struct Buffer {
     pub bytes: u64,
     pieces: RefCell<BTreeMap<u64, Piece>>,
+    /// The ranks' arrays that it stands for, if any.
+    arrays: Vec<Rc<Array>>,
 }
 
 impl Buffer {
@@ -152,7 +171,27 @@ impl Memory for Symbolic {
 
     fn allocate(&mut self, bytes: u64) -> Option<Rc<Buffer>> {
         (!self.exhausted || bytes == 0)
-            .then(|| Rc::new(Buffer { bytes, pieces: RefCell::default() }))
+            .then(|| Rc::new(Buffer { bytes, pieces: RefCell::default(), arrays: Vec::new() }))
+    }
+
+    fn in_place<'a>(
+        &mut self,
+        inputs: impl Iterator<Item = &'a Rc<Input>>,
+        bytes: u64,
+    ) -> Option<Rc<Buffer>> {
+        let free = |input: &Rc<Input>| {
+            input
+                .array
+                .get()
+                .filter(|it| input.bytes == bytes && it.stored.borrow().is_empty())
+                .cloned()
+        };
+        let arrays = inputs.map(free).collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())?;
+        Some(Rc::new(Buffer { bytes, pieces: RefCell::default(), arrays }))
+    }
+
+    fn is_spent(&self, input: &Rc<Input>) -> bool {
+        input.is_overwritten(&(0..input.bytes))
     }
 
     fn input_bytes(&self, input: &Rc<Input>) -> u64 {
@@ -165,7 +204,7 @@ impl Memory for Symbolic {
 
     fn read(&mut self, input: &Rc<Input>, range: Range<u64>) -> Rc<[Piece]> {
         let bytes = length_within(&range, input.bytes);
-        Rc::new([if range.end <= input.valid_bytes.get() {
+        Rc::new([if range.end <= input.valid_bytes.get() && !input.is_overwritten(&range) {
             Piece { term: input.term.clone(), source: range.start, bytes }
         } else {
             Piece::garbage(format!("{range:?} of {}, read too early or late", input.term), bytes)
@@ -200,6 +239,10 @@ impl Memory for Symbolic {
         let mut stored = buffer.pieces.borrow_mut();
         let taken = stored.range(..end).next_back().map_or(0, |(start, last)| start + last.bytes);
         assert!(taken <= offset || end == offset, "stored {offset}..{end} twice");
+        for array in &buffer.arrays {
+            assert!(!array.is_returned.get(), "stored in an array that its program has back");
+            array.stored.borrow_mut().push(offset..end);
+        }
         for piece in value.iter().filter(|piece| piece.bytes > 0) {
             stored.insert(offset, piece.clone());
             offset += piece.bytes;
@@ -228,7 +271,25 @@ fn operand(how: Reduction, value: &[Piece]) -> Piece {
 
 impl Simulated for Symbolic {
     fn input(call: Call, bytes: u64) -> Rc<Input> {
-        Rc::new(Input { term: Term::new(Formula::Input(call)), bytes, valid_bytes: Cell::new(0) })
+        let (valid_bytes, array) = Default::default();
+        Rc::new(Input { term: Term::new(Formula::Input(call)), bytes, valid_bytes, array })
+    }
+
+    fn lend_array(input: &Rc<Input>, has_copy: bool) {
+        input.array.get_or_init(|| Rc::new(Array { is_input: !has_copy, ..Array::default() }));
+    }
+
+    fn return_array(input: &Rc<Input>) {
+        input.array.get().inspect(|array| array.is_returned.set(true));
+    }
+
+    fn stored_bytes(input: &Rc<Input>) -> u64 {
+        let stored = |it: &Rc<Array>| it.stored.borrow().iter().map(|it| it.end - it.start).sum();
+        input.array.get().map_or(0, stored)
+    }
+
+    fn is_in_place(result: &Rc<Buffer>) -> bool {
+        !result.arrays.is_empty()
     }
 
     fn set_valid(input: &Rc<Input>, bytes: u64) {

@@ -45,6 +45,9 @@ impl<M: Simulated> Process<M> {
         let chores = self.client.take_chores();
         let has_chores = !chores.is_empty();
         for (binding, chore) in chores {
+            if let Err(why) = self.arrays.do_chore(binding, &chore) {
+                self.confused(why.into());
+            }
             let outcome = match &chore {
                 Chore::Stream { .. } => continue,
                 Chore::Withdraw | Chore::Release => None,

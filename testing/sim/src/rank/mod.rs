@@ -1,5 +1,6 @@
 //! A rank: the program, on top of the library's own [`Client`], which is thereby under test too.
 
+mod arrays;
 mod calls;
 mod client;
 mod notices;
@@ -16,6 +17,7 @@ use driftsum_protocol::{
 };
 use driftsum_simnet::Rng;
 
+use self::arrays::Arrays;
 use self::calls::Calls;
 pub use self::training::{Exception, Milestone};
 use crate::memory::{Call, Simulated, State, StepName};
@@ -124,6 +126,7 @@ pub struct Process<M: Simulated> {
     /// The run of the latest attempt, and the state that it would lead to.
     aim: (u64, StateName),
     calls: Calls<M>,
+    arrays: Arrays<M>,
     /// The calls that the program has made, and that have yet to be submitted.
     to_call: VecDeque<(StepName, Signature)>,
     /// Calls of an earlier attempt, which a worker thread will submit during the next body.
@@ -170,6 +173,7 @@ impl<M: Simulated> Process<M> {
             aim: Default::default(),
             is_launched,
             calls: Calls::new(),
+            arrays: Arrays::new(),
             to_call: VecDeque::new(),
             delayed: Vec::new(),
             counts: BTreeMap::new(),
@@ -415,9 +419,11 @@ impl<M: Simulated> Process<M> {
         let bound = self.client.begin_submission(now, id, step.attempt()).and_then(|mut it| {
             let room = self.client.poll_room(now, &mut it)?;
             assert!(matches!(room, Progress::Ready(_)), "no program has that many calls in flight");
-            self.client.bind(it, |binding| binding)
+            let lends = program.lends_array(self.rank, step, &signature);
+            let loan = lends.then(|| self.client.lend_array(&it));
+            Ok((self.client.bind(it, |binding| binding)?, loan))
         });
-        let Ok(binding) = bound else { return true };
+        let Ok((binding, loan)) = bound else { return true };
         let Process { rank, incarnation, round, state, .. } = *self;
         let state = self.file.filter(|_| part == Part::Healing).unwrap_or(state);
         let signature = Signature { iteration: binding.iteration, ..signature };
@@ -426,6 +432,9 @@ impl<M: Simulated> Process<M> {
         self.computing_since = None;
         self.observe(Observation::Called(call));
         let request = self.calls.make(binding, call, program);
+        if let (Some(loan), Request::Call { input, .. }) = (loan, &request) {
+            self.arrays.lend(binding.id, loan, input.clone());
+        }
         self.request(request);
         self.copy_in(now, part, program);
         true

@@ -141,7 +141,7 @@ impl<M: Simulated> Process<M> {
         }
     }
 
-    fn confused(&mut self, why: String) {
+    pub(super) fn confused(&mut self, why: String) {
         self.observe(Observation::Confused { rank: self.rank, why });
     }
 }

@@ -56,18 +56,18 @@ fn kinds() -> [(Value, &'static str); 4] {
     ]
 }
 
-fn flip(value: &Value, at: usize) {
+pub(super) fn flip(value: &Value, at: usize) {
     // SAFETY: the byte lies in the value, whose memory is writable here, and no slice of it is in use.
     unsafe { *value.bytes().as_ptr().cast_mut().add(at) ^= 1 };
 }
 
 /// Why `work` stops the agent, if it does.
-fn stop_in<T>(work: impl FnOnce() -> T) -> Option<String> {
+pub(super) fn stop_in<T>(work: impl FnOnce() -> T) -> Option<String> {
     catch_unwind(AssertUnwindSafe(work)).err().map(|cause| *cause.downcast().unwrap())
 }
 
 /// Whether a receiver takes a frame with this payload.
-fn arrives(format: Format, mut payload: Value) -> bool {
+pub(super) fn arrives(format: Format, mut payload: Value) -> bool {
     let shape = Shape {
         format,
         packet_bytes: 0,

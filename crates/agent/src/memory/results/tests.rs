@@ -165,7 +165,7 @@ const LIVE: usize = 12;
 proptest! {
     #[test]
     fn a_result_that_was_granted_gets_and_keeps_room_of_its_own(moves in prop::collection::vec(any_move(), 0..200)) {
-        let (mut results, mut live) = (results(|| u64::MAX), vec![Buffer(None); LIVE]);
+        let (mut results, mut live) = (results(|| u64::MAX), vec![Buffer::default(); LIVE]);
         results.system.available_addresses = || ADDRESSES.get();
         ADDRESSES.set(None);
         for next in moves.into_iter().chain((0..LIVE).map(Move::Write)) {
@@ -176,14 +176,14 @@ proptest! {
                     None => prop_assert!(ADDRESSES.get().is_some()),
                 },
                 Move::Write(at) => drop(live[at].placed()),
-                Move::Release(at) => live[at] = Buffer(None),
+                Move::Release(at) => live[at] = Buffer::default(),
                 Move::Idle { sweeps } => (0..sweeps).for_each(|_| results.sweep()),
                 Move::Limit { addresses } => ADDRESSES.set(addresses),
             }
             // Only a call can be refused, so nothing else may map an arena.
             let allowed = if let Move::Call(..) = next { ADDRESSES.get() } else { Some(0) };
             prop_assert!(allowed.is_none_or(|more| results.total(Arena::bytes) <= mapped + more));
-            let places = live.iter().filter_map(|buffer| buffer.0.as_ref()?.place.get());
+            let places = live.iter().filter_map(|buffer| buffer.slot.as_ref()?.place.get());
             let mut places: Vec<_> = places.map(|it| (it.pages.segment.id(), it.range.start, it.range.end)).collect();
             places.sort_unstable();
             prop_assert!(places.windows(2).all(|it| it[0].0 != it[1].0 || it[0].2 <= it[1].1));
@@ -214,7 +214,7 @@ proptest! {
     fn live_results_never_overlap(
         moves in prop::collection::vec((0..8usize, prop_oneof![1..9999u64, 1..3000 * MIB], 0..9), 0..60),
     ) {
-        let (mut results, mut live) = (results(|| u64::MAX), vec![Buffer(None); 8]);
+        let (mut results, mut live) = (results(|| u64::MAX), vec![Buffer::default(); 8]);
         for (at, bytes, sweep) in moves {
             live[at] = results.allocate(bytes).unwrap();
             if sweep == 0 {

@@ -178,6 +178,7 @@ impl Pairs {
     /// A message whose head has yet to be signed, with that head's length and the payload's checksum.
     fn prepare(&self, (packet, payload): Frame) -> io::Result<(Message, usize, u32)> {
         let mut payload = payload.ok_or(io::ErrorKind::InvalidInput)?;
+        payload.lend();
         let (checksum, payload_bytes) = (payload.checksum(), Some(payload.size()));
         let packet_bytes = packet.encoded_bytes();
         let shape = Shape {
