@@ -118,12 +118,44 @@ def test_writing_to_a_shared_array_in_flight_gets_an_error_that_says_so(
 ):
     job = start(layout, timeout=10)
     pause(agent := job.agent(0))
-    job.run(lambda comm: begin(comm, shared=True))
+    job.run(lambda comm: begin(comm, "borrow", shared=True))
     job[0].run(lambda _: MEMORY.array[7:8].fill(0))
     os.kill(agent, signal.SIGCONT)
     job[0].start(lambda _: MEMORY.handle.wait())
     job[0].error(driftsum.AgentLost, "shared array changed while the call was in flight")
     job[1].run(fail)
+    assert_ended(job, agent, CHANGED_INPUT, "a shared array changed while its call was in flight")
+
+
+@pytest.mark.parametrize("layout", [[[0], [1]], [[0, 1]]])
+def test_writing_to_the_input_of_a_sum_in_place_changes_no_result(launch, layout):
+    job = launch(layout)
+    pause(agent := job.agent(0))
+    job.run(lambda comm: begin(comm, shared=True))
+    job[0].run(lambda _: MEMORY.array[7:8].fill(0))
+    os.kill(agent, signal.SIGCONT)
+    job.run(lambda _: MEMORY.handle.wait().step)
+    assert job.run(lambda _: (MEMORY.array == sum(VALUES[:2])).all()) == [True, True]
+
+
+@pytest.mark.parametrize("layout", [[[0], [1]], [[0, 1]]])
+def test_in_an_iteration_that_input_has_no_copy_and_the_write_ends_the_agent(
+    start, assert_ended, layout
+):
+    def enter_and_begin(comm):
+        MEMORY.block = comm.iteration(lambda: None)
+        MEMORY.block.__enter__()
+        begin(comm, shared=True)
+
+    job = start(layout, timeout=10, replica_size=1)
+    agent = job.agent(0)
+    job[0].run(enter_and_begin)
+    # Whichever slices this host owns, they wait for rank 1.
+    job[0].run(lambda _: MEMORY.array[::1000].fill(0))
+    job[1].run(enter_and_begin)
+    job.start(lambda _: MEMORY.handle.wait())
+    job[0].error(driftsum.AgentLost)
+    job[1].error(driftsum.Error)
     assert_ended(job, agent, CHANGED_INPUT, "a shared array changed while its call was in flight")
 
 
@@ -155,10 +187,20 @@ def test_a_flip_in_an_operand_that_waits_for_a_late_rank(
 
 
 @pytest.mark.parametrize("encrypt", [False, True])
-def test_a_sum_that_its_receiver_refuses_is_not_sent_for_ever(start, assert_ended, encrypt):
+@pytest.mark.parametrize(
+    ("shared", "code", "text"),
+    [
+        (False, CORRUPT, "memory is corrupt: a sum or a frame that the agent holds"),
+        (True, CHANGED_INPUT, "a shared array changed while its call was in flight"),
+    ],
+    ids=["in the agent", "in the rank's array"],
+)
+def test_a_sum_that_its_receiver_refuses_is_not_sent_for_ever(
+    start, assert_ended, encrypt, shared, code, text
+):
     job = start([[0], [1], [2]], timeout=15, encrypt=encrypt)
     agent, receiver = job.agent(0), job.agent(2)
-    job.run(begin, [0, 2])
+    job.run(lambda comm: begin(comm, shared=shared), [0, 2])
     settled_places(agent, VALUES[2], shared=False)
     # The first frames fill the lane's window, and the other finished sums wait behind them.
     pause(receiver)
@@ -166,7 +208,7 @@ def test_a_sum_that_its_receiver_refuses_is_not_sent_for_ever(start, assert_ende
     flip(agent, settled_places(agent, sum(VALUES[:3]), shared=True))
     os.kill(receiver, signal.SIGCONT)
     assert job.run(fail)[0][0] is driftsum.AgentLost
-    assert_ended(job, agent, CORRUPT, "memory is corrupt: a sum or a frame that the agent holds")
+    assert_ended(job, agent, code, text)
 
 
 @pytest.mark.parametrize(
@@ -176,6 +218,7 @@ def test_a_sum_that_its_receiver_refuses_is_not_sent_for_ever(start, assert_ende
         ("all_reduce", True, VALUES[0] + VALUES[1]),
         ("borrow", False, VALUES[0] + VALUES[1]),
         ("reduce_scatter", False, VALUES[0] + VALUES[1]),
+        ("reduce_scatter", True, VALUES[0] + VALUES[1]),
         ("all_gather", False, VALUES[1]),
         ("all_to_all", True, VALUES[1]),
         ("gather", False, VALUES[0]),
@@ -190,6 +233,10 @@ def test_a_flip_in_a_result_is_never_returned_and_the_rank_can_go_on(
     def begin_in_a_pair(comm):
         MEMORY.pair = comm.group([0, 1])
         begin(MEMORY.pair, collective, shared)
+        if (collective, shared, comm.rank) == ("all_reduce", True, 0):
+            # Otherwise the result would be in the program's own array by the time of the flip.
+            with pytest.raises(driftsum.Timeout):
+                MEMORY.handle.wait(0.01)
 
     job[0].run(begin_in_a_pair)
     job[0].pause()
@@ -284,7 +331,8 @@ def test_training_stays_right_while_bits_flip_at_random(launch, tmp_path, encryp
         for agent in job.agents():
             with contextlib.suppress(OSError, IndexError):
                 if b"DRIFTSUM_LOG_FILE" in Path(f"/proc/{agent}/environ").read_bytes():
-                    flip(agent, random.choices(places(agent, random.choice(targets)), k=3))
+                    found = places(agent, random.choice(targets), in_arrays=False)
+                    flip(agent, random.choices(found, k=3))
         return crashes() >= 8
 
     job = launch(layout, init=False, replica_size=1, max_missing=2, encrypt=encrypt)

@@ -113,6 +113,11 @@ def test_many_calls_in_flight_complete_in_order(launch):
 def test_shared_arrays_and_their_views(launch):
     def rank(comm):
         whole = comm.empty((3, 400_001), np.float32)
+        comm.all_reduce(whole, borrow=True)
+        comm.all_reduce(whole[1, 5:200_000])
+        # Nothing was copied, or there would be a second segment. A large sum in place makes one.
+        maps = Path("/proc/self/maps").read_text().splitlines()
+        assert sum("memfd:driftsum" in line and " rw-s " in line for line in maps) == 1
         for _ in range(2):
             whole.reshape(-1)[:] = data(comm.rank, comm.step, whole.size)
             check_sum(comm, whole.reshape(-1), comm.all_reduce(whole))
@@ -123,9 +128,6 @@ def test_shared_arrays_and_their_views(launch):
                 check_sum(comm, row, handle.wait())
         assert comm.empty(0).shape == (0,)
         assert comm.is_shared(whole[1]) and not comm.is_shared(whole.copy())
-        # Nothing was copied, or there would be a second segment.
-        maps = Path("/proc/self/maps").read_text().splitlines()
-        assert sum("memfd:driftsum" in line and " rw-s " in line for line in maps) == 1
 
     launch([[0, 1], [2]]).run(rank)
 

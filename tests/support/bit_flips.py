@@ -12,13 +12,18 @@ VALUES = [1234.5625, 2469.25, 4939.125, 9879.75]
 RUN = 256
 
 
-def places(pid, value, shared=None):
-    """Addresses in the middle of runs of `value`, in the memory that a process can write to."""
+def places(pid, value, shared=None, in_arrays=True):
+    """Addresses in the middle of runs of `value`, in the memory that a process can write to.
+
+    For an agent that includes its ranks' shared arrays, unless `in_arrays` is false.
+    """
     run, found = np.full(RUN, value, np.float32).tobytes(), []
     with open(f"/proc/{pid}/mem", "rb", 0) as memory:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
             addresses, mode = line.split()[:2]
             if not mode.startswith("rw") or shared not in (None, mode.endswith("s")):
+                continue
+            if "driftsum-array" in line and not in_arrays:
                 continue
             start, end = (int(it, 16) for it in addresses.split("-"))
             # Results lie at the start of their segments, and reading the rest would allocate it.
