@@ -149,8 +149,9 @@ impl Buffers {
     pub fn fill(&mut self) -> bool {
         let Some(exported) = self.input.exported() else { return false };
         let most = self.pace.map_or(usize::MAX, |pace| pace.chunk_bytes).min(MAX_CHUNK_BYTES);
-        let chunk =
-            self.filled.max(FIRST_CHUNK_BYTES).min(most).next_multiple_of(Prefixes::BLOCK_BYTES);
+        // Behind other calls the network has work already, and each chunk would only wake the agent.
+        let least = if self.copier.calls_ahead > 0 { most } else { FIRST_CHUNK_BYTES };
+        let chunk = self.filled.max(least).min(most).next_multiple_of(Prefixes::BLOCK_BYTES);
         let bytes = self.filled..exported.len.min(self.filled + chunk);
         let copy = matches!(self.input, Input::Staged(_)).then(|| {
             exported.prepare(bytes.clone());

@@ -33,7 +33,8 @@ pub struct RankConnection {
     /// It is about the next request.
     manifest: Manifest,
     unanswered: BTreeMap<(GroupId, Step), Unanswered>,
-    wants_partials: bool,
+    /// Output: the last [`ToAgent::Partials`].
+    pub wants_partials: bool,
     /// Output: the largest [`ToAgent::Expect`] since the caller last took this.
     pub expected_bytes: Option<u64>,
     /// Output: the last [`ToAgent::IfSilent`].
@@ -170,7 +171,6 @@ impl RankConnection {
     /// Queues a notice.
     pub fn notify(&mut self, notice: Notice<Buffer>) {
         let notice = match notice {
-            Notice::Partial { .. } if !self.wants_partials => return,
             Notice::Partial { group, step, attempt, result, bytes } => {
                 Notice::Partial { group, step, attempt, result: self.show(&result), bytes }
             }
