@@ -54,6 +54,7 @@ def test_ranks_go_on_to_their_second_job_after_one_has_died_before_it(tmp_path):
     """
     code, output = run(tmp_path, "-n2 --restart", DIES_AFTER, script)
     assert (code, output.count("began at 0")) == (0, 2), output
+    assert "Timeout" not in output
 
 
 @pytest.mark.parametrize(
