@@ -205,7 +205,7 @@ Every failure of a fault test or a check on code that we believed right.
 | `test_a_parameter_that_trains_in_one_iteration_is_refused`, on PyTorch 2.11 | b166342 | The search for an `update`'s inputs tried to read a `DTensor`'s memory. | [Fixed](../bugs/fixed/a-shard-at-an-offset-cannot-be-searched.md). |
 | `test_a_run_starts_again_on_spares_if_every_copy_was_on_hosts_that_fell_silent` | a draft of spares on trial | A paused host read old datagrams, and took its place back from a spare that worked. | [Fixed before it landed](../bugs/fixed/spares-replace-the-side-that-trains.md). |
 | On PyTorch 2.11: a script that trains in a second thread, which didn't finish in 100 s, nor in 120 s when it was run again, and `tests/test_replica_outside_the_model.py`, which was cut short after `test_a_parameter_that_trains_in_one_iteration_is_refused` had taken 211 s | 147d19c, and the script at 64d2354 too | That PyTorch was outside `site-packages`, so the walk through an `update`'s inputs went through all of it. | [Fixed](../bugs/fixed/pytorch-outside-site-packages-is-searched-whole.md). |
-| `testing.checks.hoarders`, seed 102 | eed07b2 | glibc kept 40 MiB that an idle agent had freed, where the bound is 32. | None. [It is open](../bugs/open/idle-agent-keeps-its-freed-heap.md). |
+| `testing.checks.hoarders`, seed 102 | eed07b2 | glibc kept 40 MiB that an idle agent had freed, where the bound is 32. | None. [It is open](../bugs/fixed/idle-agent-keeps-its-freed-heap.md). |
 | `testing.checks`, seed 1341, in `everything` | eed07b2 | An attempt was aborted for a silent host that took no part in it. No sum was wrong. | None. [It is open](../bugs/open/an-outsiders-wait-aborts-an-attempt.md). |
 
 On PyTorch 2.11, `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks` failed once, in a run that was [cut short before it said why](../bugs/fixed/no-checkpoint-on-the-oldest-pytorch.md).

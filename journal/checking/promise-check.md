@@ -5,7 +5,7 @@
 Someone who wrote none of the library checked [the list of promises](../../docs/reference/promises.md) against records of real processes under faults.
 In the kept workloads, with the first fixes in, **one record had a wrong sum**, whose cause is [since fixed](../bugs/fixed/queued-operation-is-left-out.md). None had a wrong state, a bad checkpoint or a wrong exit code.
 Records show [a stall](#a-stall-that-is-left), [a seed with too many peers](../bugs/fixed/most-hosts-turn-to-one-after-faults.md), [a needless abort](../bugs/open/an-outsiders-wait-aborts-an-attempt.md)
-and [an agent that keeps freed memory](../bugs/open/idle-agent-keeps-its-freed-heap.md), which are open. The last check found the last two.
+and [an agent that keeps freed memory](../bugs/fixed/idle-agent-keeps-its-freed-heap.md), which are open. The last check found the last two.
 [Scripts for the gaps](#the-gaps-tried-once) also lost a job's state in a split, and trained a finished job again. Both are fixed only in part.
 
 The kept workloads provoke none of the README's other [known issues](../../README.md#known-issues), and **some of those are wrong answers or lost state**. So a run that passes
@@ -144,7 +144,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P70 | held | | `quorums`, within 3 s more | torchft's asynchronous quorums; a fault during `configure`, except by chance |
 | P71 | **broken** | [CUDA: early gradients](../bugs/open/gradients-are-read-too-early.md), [CUDA: a heal](../bugs/open/heal-replaces-the-optimizers-tensors.md), [CUDA: DTensor's seed](../bugs/open/dtensor-seed-blocks-comebacks.md), [CUDA: `SyncBatchNorm`](../bugs/open/sync-batch-norm-kills-survivors.md), [CUDA: a replayed backward](../bugs/open/replayed-backward-trains-nothing.md), [CUDA: late arguments](../bugs/open/arguments-are-read-late.md), [CUDA: descriptors](../bugs/open/staging-runs-out-of-descriptors.md), [CUDA: a capture](../bugs/open/capture-beside-a-call-fails-both.md), [CUDA: a stuck stream](../bugs/open/stuck-stream-outlasts-the-timeout.md), [failing long after a close](../bugs/fixed/failing-long-after-a-close-ends-the-job.md), [a freed vote](../bugs/fixed/freed-vote-commits-all-the-same.md) | `compiled`, for C | CUDA, RDMA, and Rust's own interface |
 | P72 | held | | `hoarders`, under a limit on addresses and a pretended one on memory | a real control group; transactional jobs |
-| P73 | **broken** | [no `/proc`](../bugs/open/an-idle-rank-without-proc-keeps-freed-results.md), [an agent's heap](../bugs/open/idle-agent-keeps-its-freed-heap.md) | `hoarders` 102, that idle hosts free their results; `intruders`, that strangers don't make an agent grow | the 512 MiB, the 4 GiB, and a heal's memory |
+| P73 | **broken** | [no `/proc`](../bugs/open/an-idle-rank-without-proc-keeps-freed-results.md), [an agent's heap](../bugs/fixed/idle-agent-keeps-its-freed-heap.md) | `hoarders` 102, that idle hosts free their results; `intruders`, that strangers don't make an agent grow | the 512 MiB, the 4 GiB, and a heal's memory |
 | P74 | **broken** | [too many groups](../bugs/open/too-many-groups-stop-a-view-change.md) | | No workload reaches these limits |
 | P75 | held | | `buckets`; `firewalls` and `hoarders` idle for 130 s | |
 | P76 | held | | `intruders` | guessing the token offline |
@@ -269,5 +269,5 @@ which takes 5 s and doubles, and that the host is heard through it meanwhile. Th
 | `quorums` 0, in a draft | 5b274b7 | the verifier missed a forged time | It had no bound for the paused rank itself. It now has, and that record passes |
 | `paced` 2 | 729d001 | an agent had 82 sockets, where the bound is 49.5. All sums were right | **open**: [most hosts probe the seeds](../bugs/fixed/most-hosts-turn-to-one-after-faults.md). Seed 3 passed later, with other faults and no fix, which doesn't undo this |
 | `titans` 28 | 502b15b | no rank trained, even in plain TorchTitan | The installation was wrong. TorchTitan can't start with `tokenizers` 1.0.1, which it gets unless the rest of `packaging/requirements-frameworks.txt` is installed too. With 0.23.3, that seed passed |
-| `hoarders` 102 | eed07b2 | an idle agent kept 40 MiB of heap, where the bound is 32. All results were freed | **open**: [glibc keeps what the agent frees](../bugs/open/idle-agent-keeps-its-freed-heap.md) |
+| `hoarders` 102 | eed07b2 | an idle agent kept 40 MiB of heap, where the bound is 32. All results were freed | **open**: [glibc keeps what the agent frees](../bugs/fixed/idle-agent-keeps-its-freed-heap.md) |
 | seed 1341 of the families | eed07b2 | one attempt was aborted, though none of its ranks was lost. All sums and states were right | **open**: [an outsider's wait](../bugs/open/an-outsiders-wait-aborts-an-attempt.md) |

@@ -16,7 +16,7 @@ sends nothing while a vote is open or the agent isn't reading, and has all signa
 
 **Test.** In `tests/test_shared_memory.py`: `test_an_idle_rank_lets_go_of_a_segment_that_its_agent_has_freed`, `test_an_idle_rank_gives_a_borrowed_result_back_once_it_is_dropped_and_no_sooner`
 and `test_the_thread_that_frees_memory_takes_no_signal_and_ends_with_the_communicator`. All three fail without the fix, and none times the second. In Rust: `reading_ahead_unmaps_only_what_no_notice_needs_and_loses_nothing`
-and `only_slabs_that_no_call_has_used_for_long_are_idle`. Seed 102 of `hoarders` then passed. A later run of it failed by [the agent's heap](../open/idle-agent-keeps-its-freed-heap.md), with all results freed.
+and `only_slabs_that_no_call_has_used_for_long_are_idle`. Seed 102 of `hoarders` then passed. A later run of it failed by [the agent's heap](idle-agent-keeps-its-freed-heap.md), with all results freed.
 
 **Cost.** One more thread in every rank, for which glibc may reserve 64 MiB of addresses. From Python 3.12 on, `os.fork()` gives a `DeprecationWarning` in a process with several threads, which a rank now always is.
 A result that comes after its call has timed out stays until the program's next call or wait.

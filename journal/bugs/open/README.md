@@ -15,7 +15,7 @@
 - [No rank could come back if the script drew a random DTensor on a GPU](dtensor-seed-blocks-comebacks.md)
 - [`Replica` averaged gradients that another CUDA stream was still making](gradients-are-read-too-early.md)
 - [A heal put GPU state on the CPU, or into new tensors that a CUDA graph didn't use](heal-replaces-the-optimizers-tensors.md)
-- [An idle agent may keep tens of MiB that it has freed](idle-agent-keeps-its-freed-heap.md)
+- [An idle agent may keep tens of MiB that it has freed](../fixed/idle-agent-keeps-its-freed-heap.md)
 - [Under a script within a script that passes a signal on, a rank gets it twice](inner-script-doubles-a-signal.md)
 - [Behind a TCP proxy, a host that loses large packets is dropped many seconds late](lost-large-packets-behind-a-proxy.md)
 - [After several faults at once, a place can stay empty or a rank can wait until `timeout`](rare-stalls-after-outages.md)

@@ -147,10 +147,19 @@ pub fn shrink() {
 }
 
 fn free(how_many: fn(&FreeList) -> usize) {
+    let before = pool_bytes();
     for list in &FREE_LISTS {
         let list = &mut *lock(list);
         let freed = list.free.drain(..how_many(list)).map(|room| room.bytes.len() as u64);
         POOL_BYTES.fetch_sub(freed.sum(), Ordering::Relaxed);
         list.untouched = list.free.len();
+    }
+    // By itself, glibc gives back only the top of its heap. This walks all of it, so it is not done for little.
+    if pool_bytes() + (1 << 20) <= before {
+        #[cfg(target_env = "gnu")]
+        // SAFETY: it has no preconditions.
+        unsafe {
+            libc::malloc_trim(0)
+        };
     }
 }

@@ -1,5 +1,4 @@
-//! A fault that is known, and not yet fixed. The test passes for as long as it shows. It measures its whole process, so
-//! it must be the only one in this file.
+//! This test measures its whole process, so it must be the only one in this file.
 #![cfg(target_env = "gnu")]
 
 use driftsum_agent::memory::{Block, free_idle_blocks};
@@ -11,7 +10,7 @@ fn resident_mib() -> u64 {
 }
 
 #[test]
-fn still_open_blocks_that_the_pool_has_freed_stay_in_memory() {
+fn blocks_that_the_pool_has_freed_go_back_to_the_kernel() {
     let frame = vec![1; 256 << 10];
     // Once glibc has unmapped a block, it takes smaller ones from its heap.
     drop(std::hint::black_box(Block::new(1 << 20)));
@@ -22,5 +21,5 @@ fn still_open_blocks_that_the_pool_has_freed_stay_in_memory() {
     let _newest = std::hint::black_box(blocks.pop());
     drop(blocks);
     free_idle_blocks();
-    assert!(resident_mib() > before + 32, "the fault no longer shows");
+    assert!(resident_mib() < before + 8);
 }

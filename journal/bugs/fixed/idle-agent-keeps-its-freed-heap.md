@@ -1,9 +1,9 @@
 # An idle agent may keep tens of MiB that it has freed
 
-Status: open
+**Fixed** by calling `malloc_trim` once the pool has freed 1 MiB. The test is now `blocks_that_the_pool_has_freed_go_back_to_the_kernel`.
 
 **How it showed.** `python -m testing.checks.hoarders FOLDER 102 --seconds 30` failed on eed07b2. After 130 idle seconds one agent still had 40 MiB of heap, of 69, where the bound is 32. The other four had 14 to 19.
-That agent's host had been short of memory. All sums were right, and [all results had been freed](../fixed/idle-ranks-keep-freed-results.md). The same seed had passed before, so it depends on timing. This breaks P73.
+That agent's host had been short of memory. All sums were right, and [all results had been freed](idle-ranks-keep-freed-results.md). The same seed had passed before, so it depends on timing. This breaks P73.
 
 **Cause.** The agent frees its pool of frames, but glibc keeps the pages. Large blocks are at first mapped one by one. Once one of those has been freed, as when memory is short, they come from the heap, which shrinks only from its top.
 
