@@ -1,0 +1,45 @@
+# How a job saves itself, and resumes
+
+**The problem.** A job survived anything that left one copy of each shard. If all hosts died, or a scheduler requeued it, it began from 0 unless the script had found its own checkpoint. And `save_checkpoint` held training up for the whole write.
+The rules are in [SAFETY.md](../../crates/protocol/SAFETY.md#why-checkpoints-are-safe).
+
+## Who chooses the checkpoint?
+
+| option | verdict |
+|---|---|
+| The ranks agree on one in `init`, and add its count to the job's | No change to the protocol. But going back always restarts every rank, and a host that leaves with the only copy of one shard can't hand it on through a file. Not built |
+| Each rank loads a file, and offers that as its state | Ranks choose before they have met, so one damaged file leaves them with different states. And `load` isn't known until after `init`. Not built |
+| **Offers list the folder, and a view counts a file as a donor** | Built. Healing, and `Replica`'s replay of its loops, work unchanged. One rank reads each file, and broadcasts it to the other replicas |
+
+Ranks list the folder, and not their agent: the agent would need a thread that may block on NFS, and may not have the ranks' mounts. A spare with no ranks then sees nothing, so a job of spares alone starts its ranks first.
+
+CRCs are checked only as a file is loaded, which spares reading it twice. A bad file is renamed, the run ends, and the next formation finds the older checkpoint.
+
+## How do all shards choose the same iteration?
+
+| option | verdict |
+|---|---|
+| Each host's clock, rounded | Hosts differ by one iteration whenever the boundary falls between their commits, and by more with skew. The mutation `save-by-each-hosts-own-clock` shows it |
+| A view change | It may abort an attempt, and `Replica` hashes its state in each new view |
+| A small all-reduce every so many iterations | It must guess the pace, and a replacement must learn the schedule |
+| **A mark on the commit's acks** | Built. One byte an ack, and no message more. `Busy` outranks `Due`, so a slow writer delays all shards alike |
+
+The copy is taken on entering, and not after `update`. `on_commit` has then run, and the script is sure to run that iteration, so a resumed loop never does one too many.
+
+## What it costs
+
+A save of 1 GB makes one step 0.07 s longer, at the median of 15, and 0.12 s at most. `save_checkpoint` takes 0.32 s on the same fast disk.
+That is `benchmarks/checkpoints.py`, with four ranks on 32 cores of an EPYC that grants huge pages. Copies from a GPU have not been timed.
+
+## Wrong guesses
+
+- A `Replica` that is behind the job loads, resigns, replays, and loads again. When all ranks resume, the first to resign aborted the others' loads, up to once a rank. They now wait for each other first.
+- A JSON header brought `serde_json` into the library. Its `PartialEq` for integers breaks type inference in users' programs, as it did in two of our own tests. The header is postcard's now.
+- The new family of seeds found nothing wrong in 5,000 but an older fault: a host that woke from a pause vouched for a paused peer for 5 s.
+
+## Limits
+
+- Two scripts that use one folder in turn look like one that was requeued. The second resumes, and prints which job wrote the checkpoint, and when. Only a live job, another `replica_size`, and a process's own second job are refused.
+- A bare loop whose count is now below the checkpoint's runs one iteration, since `committed` is 0 until the rank has loaded.
+- A state is saved whether or not the replicas' digests have been compared since it last changed.
+- The simulator's disk is coherent. NFS may hide a new file for a minute, and a job that goes back in that time takes the checkpoint before.
