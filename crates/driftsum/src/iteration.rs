@@ -100,6 +100,27 @@ impl Communicator {
         self.session().with_client(|client| client.handle_failed_call(self.member.attempt, cause));
     }
 
+    /// The run of the last commit that this rank knows of, and the job's count of commits then.
+    #[doc(hidden)]
+    pub fn last_commit(&self) -> (u64, Step) {
+        let state = self.session().with_client(|it| it.participant().holding().known.state);
+        state.map_or((0, 0), |it| (it.run, it.count))
+    }
+
+    /// For a library that saves a checkpoint of its own, and makes no call meanwhile. It says so ten times a second, and
+    /// once when it has done. This gives the ranks that have been lost, or nothing if the rank has no agent to ask.
+    #[doc(hidden)]
+    pub fn say_writing(&self, is_writing: bool) -> Option<Vec<Rank>> {
+        self.session().read_news();
+        self.session().with_client(|client| client.say_writing(is_writing)).map(|it| it.0)
+    }
+
+    /// Tells these ranks that such a save waits for them. Gives those that have said the same since it was last called.
+    #[doc(hidden)]
+    pub fn seek(&self, ranks: &[Rank]) -> Vec<Rank> {
+        Vec::from_iter(self.session().with_client(|client| client.seek(ranks)))
+    }
+
     /// Tells `driftsum run --restart` that when one rank of this replica fails, it must restart all of them. They need
     /// that if they also talk through another library, which can't take a new process in.
     pub fn restart_with_replica(&self) {

@@ -49,7 +49,6 @@ pub enum Request<I> {
     /// Nobody will restart a rank of this job, so one that dies has left for good.
     NoReplacements,
     /// A call to this group has waited a while. Answered by [`Notice::Stuck`] only with a [`Fault::Departed`].
-    /// A roll call may also be [`Fault::Deserted`].
     Probe { group: GroupId },
     /// The rank's program is waiting for an answer, and so is not to blame for the steps that it has yet to call.
     /// An unanswered call alone doesn't show that: the rank may have posted it ahead, and then have frozen.
@@ -60,6 +59,11 @@ pub enum Request<I> {
     Leave(GroupId),
     /// Answers [`Notice::Save`]: the rank's shard of this state is on the disk. Nothing if it had none, or the write failed.
     Saved(Option<StateName>),
+    /// The program is saving a checkpoint of its own, or no longer is. While it keeps saying so it is not late, for up to
+    /// half of `timeout`, and each time it gets [`Notice::Away`]. If it falls silent for `patience`, it is late.
+    Writing(bool),
+    /// The program's save finds no trace of this rank in its folder. If that is saving too, it gets [`Notice::Sought`].
+    Seek(Rank),
     /// Answers [`Notice::List`], unless the folder can't be read.
     Listed(Listing),
 }
@@ -100,6 +104,10 @@ pub enum Notice<B> {
     /// The host can't wait for a commit any longer. The rank aborts its attempt and stops waiting for that attempt's calls,
     /// so that it can save.
     GiveUp,
+    /// These ranks have left, or have been out of the job at some time since the rank last entered an iteration.
+    Away(Ranks),
+    /// This rank's save is waiting for the receiver to come to its folder.
+    Sought(Rank),
 }
 
 impl<B> Notice<B> {
@@ -129,6 +137,8 @@ impl<B> Notice<B> {
             Notice::List => Notice::List,
             Notice::HostLeaves => Notice::HostLeaves,
             Notice::GiveUp => Notice::GiveUp,
+            Notice::Away(ranks) => Notice::Away(ranks),
+            Notice::Sought(by) => Notice::Sought(by),
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
             Notice::Iteration(notice) => Notice::Iteration(notice),
         })

@@ -11,7 +11,7 @@ This came with [the fix for partial saves](some-partial-saves-stop-the-job.md), 
 
 **Test.** `test_a_late_rank_with_an_asynchronous_call_is_not_refused` in `tests/checkpoint/test_partial_saves.py`.
 
-**Cost.** A script that does make the mistake stands for half of `timeout`, by default 5 minutes, before it is told. Such a late rank [now has half of `timeout`](../open/a-very-late-rank-is-taken-for-a-deserter.md), where it once had all of it.
+**Cost.** A script that does make the mistake stands for half of `timeout`, by default 5 minutes, before it is told. Such a late rank [now has half of `timeout`](../fixed/a-very-late-rank-is-taken-for-a-deserter.md), where it once had all of it.
 By reading, outside a body it can still make another replica write the checkpoint too, or warn.
 
 **Attempts to break it.** A second independent check read the fix, and ran its test twice with ranks that were late at random. Nothing broke.

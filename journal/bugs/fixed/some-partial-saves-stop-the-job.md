@@ -23,7 +23,7 @@ A rank that is only late waits for nobody, so a save by all has no new time limi
 
 **Cost.** A new fault on the wire, and one more small call for a save in a body or by a job's only replica. Such a save takes 2 to 3 s longer than one by all. Two replicas may write the same checkpoint at once, which the folder allows.
 A script whose ranks start an asynchronous collective on different sides of the save looks like this mistake, if the earlier rank is 2 s late for the save.
-Ranks that wait where the agent can't see it, in another library or in a `recv`, give no sign. Then the mistake [still ends in a timeout](../open/a-partial-save-beside-an-unseen-wait.md).
+Ranks that wait where the agent can't see it, in another library or in a `recv`, give no sign. Then the mistake [still ends in a timeout](../fixed/a-partial-save-beside-an-unseen-wait.md).
 
 **Attempts to break it.** An independent check found three new bugs, which are fixed: [a right script was refused](a-late-rank-is-taken-for-a-deserter.md), [a save hung after one that was given up](a-save-that-was-given-up-stops-the-next.md),
 and [a loss parted a replica's ranks](a-loss-parts-the-ranks-of-a-saving-replica.md). It then ran four jobs of three replicas (plain, under FSDP2, and with Gloo inside) that made up to three saves between iterations: by random replicas, to common or own folders, with late ranks and one kill.

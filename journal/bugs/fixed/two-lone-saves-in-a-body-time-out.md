@@ -3,7 +3,7 @@
 Status: fixed
 
 **How it showed.** An independent check had one of two replicas call `save_checkpoint` twice in a body, which is a mistake. On 64d2354 it gets `ConfigError`, and the job can go on.
-After [the fix for a very late rank](../open/a-very-late-rank-is-taken-for-a-deserter.md), the other replica's call timed out first.
+After [the fix for a very late rank](../fixed/a-very-late-rank-is-taken-for-a-deserter.md), the other replica's call timed out first.
 
 **Cause.** The first save now goes on after half of `timeout`, and the second waited for the other half.
 

@@ -101,7 +101,7 @@ impl<D: Driver> Client<D> {
         bound: Option<Attempt>,
     ) -> Result<Submission, Failure> {
         let made_in = if bound.is_some() { bound } else { self.attempt_for_call()? };
-        let wait = self.begin_wait(now, now.saturating_add(self.timeout));
+        let wait = Wait::new(now, now.saturating_add(self.timeout));
         Ok(Submission { group, made_in, incarnation: None, wait })
     }
 
@@ -194,7 +194,7 @@ impl<D: Driver> Client<D> {
             }
             Status::Ended => return Ok(Progress::Ready(())),
             Status::Waiting { deadline } => {
-                let wait = call.wait.get_or_insert_with(|| self.begin_wait(now, deadline));
+                let wait = call.wait.get_or_insert_with(|| Wait::new(now, deadline));
                 match self.wait_quietly(now, wait, group) {
                     Err(failure) => self.park(id, failure, Told::Nothing),
                     needs => return needs,

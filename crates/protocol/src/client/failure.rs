@@ -150,7 +150,6 @@ impl From<Fault> for Failure {
             Fault::Timeout { step, absent, silent } => {
                 (Kind::Timeout, Some(step), [absent.0, silent.0].concat())
             }
-            Fault::Deserted { step, absent, .. } => (Kind::Timeout, Some(step), absent.0),
             Fault::TooManyMissing { step, missing, .. } => {
                 (Kind::TooManyMissing, Some(step), missing.0)
             }

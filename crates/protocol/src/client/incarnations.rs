@@ -71,7 +71,7 @@ impl<D: Driver> Client<D> {
 impl<D: Driver> Client<D> {
     /// The program waits until `deadline` for a run to admit the rank.
     pub fn begin_start(&mut self, now: Time, deadline: Time) -> Wait {
-        self.begin_wait(now, deadline)
+        Wait::new(now, deadline)
     }
 
     /// Once it is ready, the driver may [`Client::confirm`]. It fails if the agent is lost.
@@ -105,7 +105,7 @@ impl<D: Driver> Client<D> {
             // An earlier rejoin ran out of time, and its request still stands; or else there is no agent to ask.
             _ => {}
         }
-        Ok(Some(self.begin_wait(now, now.saturating_add(self.timeout))))
+        Ok(Some(Wait::new(now, now.saturating_add(self.timeout))))
     }
 
     /// It is ready once the rank can make calls.
@@ -212,7 +212,7 @@ impl<D: Driver> Client<D> {
 impl<D: Driver> Client<D> {
     /// The program is about to close, and gives its calls in flight some time to complete.
     pub fn begin_drain(&mut self, now: Time) -> Wait {
-        self.begin_wait(now, now + self.settings.patience.min(self.timeout))
+        Wait::new(now, now + self.settings.patience.min(self.timeout))
     }
 
     /// It is ready once every call has its answer, or has timed out.

@@ -23,8 +23,6 @@ pub(super) enum Verdict {
 pub(super) struct Inquiries {
     /// When the agent was last asked about each group, and what it said. All waits in a group share one question.
     asked: BTreeMap<GroupId, (Time, Option<Fault>)>,
-    /// The agent's last word that a wait in this group can't end. It also ends those that are for no call.
-    hopeless: Option<(GroupId, Fault)>,
     is_agent_silent: bool,
 }
 
@@ -66,25 +64,14 @@ impl Inquiries {
     }
 
     pub fn handle_reason(&mut self, group: GroupId, fault: Fault) {
-        if let Fault::Deserted { .. } = fault {
-            self.hopeless = Some((group, fault));
-        } else if let Some((_, reason)) = self.asked.get_mut(&group) {
+        if let Some((_, reason)) = self.asked.get_mut(&group) {
             *reason = Some(fault);
         }
-    }
-
-    /// What was hopeless before may not be so now. The agent says so again if it still is.
-    pub fn handle_new_wait(&mut self) {
-        self.hopeless = None;
     }
 
     /// A new agent owes no reply.
     pub fn handle_new_agent(&mut self) {
         self.asked.clear();
-    }
-
-    pub fn take_hopeless(&mut self, group: GroupId) -> Option<Fault> {
-        self.hopeless.take_if(|(stuck, _)| *stuck == group).map(|(_, fault)| fault)
     }
 
     /// Returns whether the agent had been asked about this group.

@@ -165,7 +165,7 @@ impl<D: Driver> Client<D> {
         }
         let deadline = self.blocks.enter_by.take().unwrap_or(now.saturating_add(self.timeout));
         let give_up = limit.map(|limit| now.saturating_add(limit));
-        Ok(Entering { wait: self.begin_wait(now, deadline), give_up })
+        Ok(Entering { wait: Wait::new(now, deadline), give_up })
     }
 
     /// It gives an attempt that can still commit, and opens its block. `None` if the limit has passed.
@@ -450,8 +450,7 @@ impl<D: Driver> Client<D> {
         }
         // A rank that always needs a little more than `timeout` would otherwise use up the job's attempts.
         let limit = self.timeout.saturating_mul(1 << self.blocks.lost_votes.min(MAX_ATTEMPTS - 1));
-        (exit.wait, exit.part) =
-            (self.begin_wait(now, now.saturating_add(limit)), ExitPart::Outcome);
+        (exit.wait, exit.part) = (Wait::new(now, now.saturating_add(limit)), ExitPart::Outcome);
     }
 
     /// At its deadline it asks for an abort, and waits on. It fails only if no agent will have the rank.

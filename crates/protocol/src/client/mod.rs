@@ -190,6 +190,8 @@ impl<D: Driver> Client<D> {
             // Until the new incarnation has begun, these are about the old one.
             Notice::Iteration(_) | Notice::Save if self.standing.is_rejoining() => {}
             Notice::Save => self.saves.asked += 1,
+            Notice::Sought(by) => _ = self.saves.seekers.insert(by),
+            Notice::Away(ranks) => self.saves.away = self.saves.away.take().map(|_| ranks),
             Notice::List => self.saves.must_list = true,
             Notice::Iteration(notice) => self.participant.handle_notice(notice),
             Notice::HostLeaves => self.saves.host_leaves = true,
@@ -270,11 +272,6 @@ impl<D: Driver> Client<D> {
         }
     }
 
-    fn begin_wait(&mut self, now: Time, deadline: Time) -> Wait {
-        self.inquiries.handle_new_wait();
-        Wait::new(now, deadline)
-    }
-
     /// The program goes on waiting for something in `group`, unless its time is up.
     fn wait_on<T>(&mut self, now: Time, wait: &mut Wait, group: GroupId) -> Poll<T> {
         self.say_waiting(now);
@@ -283,9 +280,6 @@ impl<D: Driver> Client<D> {
 
     /// The same, without telling the agent that the program is waiting.
     fn wait_quietly<T>(&mut self, now: Time, wait: &mut Wait, group: GroupId) -> Poll<T> {
-        if let Some(fault) = self.inquiries.take_hopeless(group) {
-            return Err(self.failure(group, fault));
-        }
         if now >= wait.probed + PROBE_EVERY {
             wait.probed = now;
             self.probe(group);

@@ -3,11 +3,11 @@
 //! It copies only as the program enters an iteration. That is where a donor's `save` runs too, so a file can stand in for a
 //! donor, and a program that resumes finds the place in its loop at which the state was taken.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::{Client, Driver};
 use crate::local::Request;
-use crate::{Listing, Rank, StateName, Time};
+use crate::{Listing, Rank, Ranks, StateName, Time};
 
 #[derive(Default)]
 pub(super) struct Saves {
@@ -29,6 +29,9 @@ pub(super) struct Saves {
     saves_only_on_entry: bool,
     pub must_list: bool,
     is_listing: bool,
+    /// While the program saves a checkpoint of its own: the agent's last word on who is away.
+    pub away: Option<Ranks>,
+    pub seekers: BTreeSet<Rank>,
 }
 
 impl Saves {
@@ -93,6 +96,21 @@ impl<D: Driver> Client<D> {
     /// Whether some copy has yet to be written.
     pub fn is_saving(&self) -> bool {
         !self.saves.writing.is_empty()
+    }
+
+    /// See [`Request::Writing`]. Gives the agent's last answer, or nothing if no agent will answer.
+    pub fn say_writing(&mut self, is_writing: bool) -> Option<Ranks> {
+        self.saves.away = is_writing.then(|| self.saves.away.take().unwrap_or_default());
+        self.is_running().then(|| self.request(Request::Writing(is_writing)))?;
+        self.saves.away.clone()
+    }
+
+    /// See [`Request::Seek`]. Gives the ranks that have sought this one since it last asked.
+    pub fn seek(&mut self, ranks: &[Rank]) -> BTreeSet<Rank> {
+        if self.is_running() {
+            ranks.iter().for_each(|&rank| self.request(Request::Seek(rank)));
+        }
+        std::mem::take(&mut self.saves.seekers)
     }
 
     /// Whether the driver must now list the folder, and then call [`Client::handle_listing`].

@@ -61,6 +61,8 @@ pub(crate) struct LocalRank<I> {
     pub gate: Gate,
     pub back_off: RejoinBackOff,
     pub saving: Saving,
+    /// Since when its program has been saving a checkpoint of its own.
+    pub writing_since: Option<Time>,
     /// Since when the rank has been free to make its next call. Time before that doesn't count as lateness.
     pub free_since: Time,
     /// When its program last asked for something, or said that it was waiting.
@@ -90,6 +92,7 @@ impl<I> LocalRank<I> {
             gate: Gate::new(holding),
             back_off: RejoinBackOff::default(),
             saving: Saving::default(),
+            writing_since: None,
             free_since: now,
             heard: now,
             is_tied: false,
@@ -166,9 +169,10 @@ impl<I> LocalRank<I> {
         self.state != RankState::Closed && !self.is_closing
     }
 
-    /// Whether it is owed any answer.
+    /// Whether it is owed any answer, or is saving.
     pub fn is_waiting(&self) -> bool {
         self.waits_for_view()
+            || self.writing_since.is_some()
             || self.state == RankState::Running
                 && self.calls.values().any(|calls| !calls.is_empty())
     }

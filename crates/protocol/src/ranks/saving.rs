@@ -67,6 +67,22 @@ impl<M: Memory> LocalRanks<M> {
         }
     }
 
+    /// See [`crate::local::Request::Writing`]. Other ranks' calls must outlast the rank's eviction if its disk hangs.
+    pub fn handle_writing(&mut self, now: Time, rank: Rank, is_writing: bool, timeout: Duration) {
+        let Some(local) = self.ranks.get_mut(&rank) else { return };
+        let since = local.writing_since.unwrap_or(now);
+        local.writing_since = is_writing.then_some(since);
+        if now - since < timeout / 2 || !is_writing {
+            local.free_since = now;
+        }
+    }
+
+    pub fn handle_sought(&mut self, rank: Rank, by: Rank) {
+        if self.get(rank).is_some_and(|it| it.is_member && it.writing_since.is_some()) {
+            self.notify(rank, Notice::Sought(by));
+        }
+    }
+
     /// Asks every rank what the folder holds, since any of them may be computing.
     pub fn ask_for_listing(&mut self) {
         for rank in Vec::from_iter(self.ranks.keys().copied()) {

@@ -199,13 +199,6 @@ pub enum Fault {
          left over from an earlier launch"
     )]
     RankTaken { rank: Rank },
-
-    /// Ends the wait for a roll call before its time. The call stays bound.
-    #[error(
-        "step {step} waits in vain for {absent}, since this rank is awaited in another call by \
-         {elsewhere}. Make every rank issue the same calls in the same order"
-    )]
-    Deserted { step: Step, absent: Ranks, elsewhere: Ranks },
 }
 
 fn waiting_for(absent: &Ranks, silent: &Ranks) -> String {

@@ -119,21 +119,9 @@ class Contents:
             for key, it in (entries.items() if self._size > 1 else ())
         }
 
-    @staticmethod
-    def clashes(marks: Sequence[dict[Key, bytes]]) -> set[Key]:
-        first: dict[Key, bytes] = {}
-        return {key for its in marks for key, it in its.items() if first.setdefault(key, it) != it}
-
-    def nested(self, entries: dict[Key, Any], clashes: set[Key]) -> dict[str, Any]:
-        """What to give to PyTorch's `save`."""
-        root: dict[str, Any] = {}
-        for key, entry in entries.items():
-            *parents, last = self._by_shard(key, entry) if key in clashes else key
-            branch = root
-            for name in parents:
-                branch = branch.setdefault(name, {})
-            branch[last] = entry
-        return root
+    def prefix(self, entry: object) -> str:
+        """What its name begins with if it differs between the ranks."""
+        return f"shard{self._holders(entry)[0]}of{self._size}"
 
     def load(self, folder: Folder) -> None:
         """Each rank reads its own parts, with no collective."""
@@ -148,7 +136,7 @@ class Contents:
             )
 
         def read(entries: dict[Key, Any]) -> dict[Key, Any]:
-            own = {key: ".".join(self._by_shard(key, it)) for key, it in entries.items()}
+            own = {key: ".".join((self.prefix(it), *key)) for key, it in entries.items()}
             names = {key: name if name in saved else ".".join(key) for key, name in own.items()}
             _read(flat := {names[key]: entry for key, entry in entries.items()}, reader)
             return {key: flat[name] for key, name in names.items()}
@@ -273,9 +261,6 @@ class Contents:
         if not isinstance(entry, DTensor):
             return [self._shard]
         return sorted(set((entry.device_mesh.mesh % self._size).flatten().tolist()))
-
-    def _by_shard(self, key: Key, entry: object) -> Key:
-        return f"shard{self._holders(entry)[0]}of{self._size}", *key
 
 
 def _unwrapped(module: nn.Module, path: str = "") -> Iterator[tuple[str, nn.Module]]:

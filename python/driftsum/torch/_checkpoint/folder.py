@@ -14,8 +14,9 @@ import os
 import pickle
 import re
 import secrets
+import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 from fsspec.core import url_to_fs
@@ -27,12 +28,38 @@ import driftsum
 
 Folder = str | os.PathLike[str]
 
-_ENTRY = re.compile(r"(save-(\d+)-[0-9a-f]{16})(\.ticket)?")
+_ENTRY = re.compile(r"(save-(\d+)-[0-9a-f]{16}((?:-\d+){6})?)(\.ticket|\.failed)?")
+PUBLISHED = ".published"
+"""In a save's subfolder, once the folder's `.metadata` names that and is on the disk."""
 FORMAT = 1
 """Raise it whenever an earlier version would misread what is saved, by `Replica` or TorchTitan.
 
 It is an attribute of the metadata, which PyTorch ignores. The oldest checkpoints have none.
 """
+
+
+class Occasion(NamedTuple):
+    """Which call of `save_checkpoint` it is. Every rank that makes the call works out the same."""
+
+    iteration: int
+    run: int
+    commits: int
+    attempt: int
+    """In a body, which attempt at the next commit. Otherwise 0."""
+    repeat: int
+    """How many such calls have named this folder before."""
+
+
+class Found(NamedTuple):
+    """A save, as its names in the folder show it. Only `Replica`'s own have an `occasion`."""
+
+    name: str
+    iteration: int
+    has_ticket: bool
+    has_failed: bool
+    occasion: Occasion | None = None
+    replica: int = 0
+    began: float = 0
 
 
 def opened(folder: Folder) -> tuple[AbstractFileSystem, str]:
@@ -46,16 +73,37 @@ def absolute(folder: Folder) -> str:
     return path if isinstance(files, LocalFileSystem) else os.fspath(folder)
 
 
-def refresh(files: AbstractFileSystem, folder: str) -> None:
-    """Makes other hosts' changes to the folder's names visible.
+def probe(files: AbstractFileSystem, folder: str) -> None:
+    """Raises if the folder takes no file."""
+    files.pipe_file(path := f"{folder}/.look-{secrets.token_hex(8)}", b"")
+    files.rm_file(path)
 
-    NFS remembers for up to a minute which names exist, unless this host changes the folder too.
-    """
+
+def names_in(files: AbstractFileSystem, folder: str) -> set[str]:
+    """NFS remembers for a minute which names exist, unless this host changes the folder too."""
     files.invalidate_cache()
     if isinstance(files, LocalFileSystem):
         with contextlib.suppress(OSError):
-            files.touch(probe := f"{folder}/.look-{secrets.token_hex(8)}")
-            files.rm_file(probe)
+            probe(files, folder)
+    try:
+        return {path.rstrip("/").rpartition("/")[2] for path in files.ls(folder, detail=False)}
+    except OSError as error:
+        if isinstance(error, FileNotFoundError) or error.errno == errno.ESTALE:
+            return set()
+        raise
+
+
+def saves_in(files: AbstractFileSystem, folder: str) -> list[Found]:
+    names, saves = names_in(files, folder), {}
+    for entry in filter(None, map(_ENTRY.fullmatch, sorted(names))):
+        name, iteration = entry[1], int(entry[2])
+        saves[name] = Found(name, iteration, f"{name}.ticket" in names, f"{name}.failed" in names)
+        if entry[3]:
+            *when, replica, began_ms = map(int, entry[3][1:].split("-"))
+            saves[name] = Found(
+                *saves[name][:4], Occasion(iteration, *when), replica, began_ms / 1000
+            )
+    return list(saves.values())
 
 
 def reader_of(folder: Folder) -> Any:
@@ -85,15 +133,13 @@ def cancel_saves(folder: Folder) -> None:
     """Call it before deleting a folder, or a paused writer could publish the remains."""
     files, path = opened(folder)
     with contextlib.suppress(OSError):
-        for name in {entry[1] for entry in _entries(files.ls(path, detail=False))}:
-            _cancel(files, path, name)
+        for save in saves_in(files, path):
+            _cancel(files, path, save.name)
 
 
 def has_ticket(folder: Folder, name: str) -> bool:
     """Whether the save of this name is still under way, and not cancelled."""
-    files, path = opened(folder)
-    refresh(files, path)
-    return bool(files.exists(f"{path}/{name}.ticket"))
+    return f"{name}.ticket" in names_in(*opened(folder))
 
 
 def _cancel(files: AbstractFileSystem, folder: str, name: str) -> None:
@@ -102,36 +148,39 @@ def _cancel(files: AbstractFileSystem, folder: str, name: str) -> None:
             files.rm_file(path)
 
 
-def _entries(paths: list[str]) -> list[re.Match[str]]:
-    names = (path.rstrip("/").rpartition("/")[2] for path in paths)
-    return [entry for name in names if (entry := _ENTRY.fullmatch(name))]
-
-
 class Save:
     """One try at writing a checkpoint. Only the first rank of the replica that writes has one."""
 
-    def __init__(self, folder: Folder, iteration: int) -> None:
+    def __init__(
+        self, folder: Folder, iteration: int, by: tuple[Occasion, int] | None = None
+    ) -> None:
+        """`by` has the replica that writes."""
         self._files, self._folder = opened(folder)
         self._is_local = isinstance(self._files, LocalFileSystem)
         self._iteration = iteration
         self.name = f"save-{iteration}-{secrets.token_hex(8)}"
         """Of its subfolder."""
+        if by:
+            self.name += "".join(f"-{it}" for it in (*by[0][1:], by[1], time.time_ns() // 10**6))
         # Each other save's name, and its iteration.
         self._others: dict[str, int] = {}
         self._error: OSError | None = None
         self._may_be_published = False
 
-    def announce(self) -> None:
-        """An error is left to `may_begin`, from which the whole replica hears of it."""
+    def announce(self) -> list[Found]:
+        """Gives the other saves. An error is left to `may_begin`."""
         try:
             self._files.makedirs(self._folder, exist_ok=True)
             self._files.pipe_file(self._ticket(self.name), b"")
-            paths = self._files.ls(self._folder, detail=False)
+            others = [it for it in saves_in(self._files, self._folder) if it.name != self.name]
         except OSError as error:
-            self._error, paths = error, []
-        for entry in _entries(paths):
-            if entry[1] != self.name:
-                self._others[entry[1]] = int(entry[2])
+            self._error, others = error, []
+        self._others = {it.name: it.iteration for it in others}
+        return others
+
+    def spare(self, names: set[str]) -> None:
+        """Leaves these saves alone. Two that cancelled each other would both fail."""
+        self._others = {name: it for name, it in self._others.items() if name not in names}
 
     def may_begin(self, is_confirmed: bool) -> bool:
         """`is_confirmed`: this replica has taken part in a call of the job since `announce`.
@@ -149,10 +198,9 @@ class Save:
         return True
 
     def is_cancelled(self) -> bool:
-        refresh(self._files, self._folder)
-        return not self._files.exists(self._ticket(self.name))
+        return not self._error and f"{self.name}.ticket" not in names_in(self._files, self._folder)
 
-    def publish(self, metadata: Metadata) -> bool:
+    def publish(self, metadata: Metadata, keeps_the_old: bool = False) -> bool:
         """Says whether the folder now holds this save, on the disk, or was taken by a later one."""
         draft, published = self._draft(self.name), f"{self._folder}/.metadata"
         try:
@@ -179,14 +227,21 @@ class Save:
             raise
         # Any of the folders above may be new too.
         self._sync(self._folder, *Path(self._folder).parents)
-        for name in self._others:
+        # A later save may have removed this one already.
+        with contextlib.suppress(FileNotFoundError):
+            self._files.pipe_file(f"{self._folder}/{self.name}/{PUBLISHED}", b"")
+        for name in () if keeps_the_old else self._others:
             self._remove(name)
+            self._remove(f"{name}.failed")
         return True
 
-    def close(self) -> None:
+    def close(self, has_failed: bool = False) -> None:
+        """A failure leaves a sign for the ranks that wait, until the next save is published."""
+        if not self._may_be_published:
+            self._remove(self.name)
         with contextlib.suppress(OSError):
-            if not self._may_be_published:
-                self._remove(self.name)
+            if has_failed:
+                self._files.mv(self._ticket(self.name), f"{self._folder}/{self.name}.failed")
             self._files.rm_file(self._ticket(self.name))
 
     def _check_files(self, metadata: Metadata) -> None:

@@ -1,222 +1,345 @@
-"""Distributed checkpoints that one replica writes, whichever others are out.
+"""One rank's call of `save_checkpoint`. It makes no collective, so any replicas may make it.
 
-`contents` knows what is saved, `folder` keeps the folder whole, `roll_call` finds out whether the
-other replicas have come, `leftovers` ends the calls of those that never did, `turns` chooses the
-writer and has the others wait for it, and `meeting` stands in for the writer's calls once it can
-make none.
+All that call it at one point of the script have the same `Occasion`, and learn the rest from the
+folder. The first replica that is present writes at once. The others wait while some replica is
+writing, and take their turns if none is. If two write after all, that only costs time.
 """
 
 import contextlib
-import functools
+import logging
+import math
 import os
+import pickle
+import threading
+import time
 import warnings
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 from typing import Any
 
-import torch.distributed as dist
-import torch.distributed.checkpoint as dcp
-from torch.distributed.checkpoint.api import CheckpointException
-
 import driftsum
-from driftsum.torch._backend.policy import Phase
-from driftsum.torch._checkpoint.contents import Contents, Key
-from driftsum.torch._checkpoint.folder import Folder, Save, absolute, has_ticket, reader_of
-from driftsum.torch._checkpoint.meeting import Meeting
-from driftsum.torch._checkpoint.roll_call import RollCall
-from driftsum.torch._checkpoint.turns import Turns
+from driftsum.torch._checkpoint import parts
+from driftsum.torch._checkpoint.contents import Contents
+from driftsum.torch._checkpoint.folder import (
+    PUBLISHED,
+    Folder,
+    Found,
+    Occasion,
+    Save,
+    absolute,
+    names_in,
+    opened,
+    probe,
+    saves_in,
+)
 
-_FAULTS = (driftsum.Incomplete, driftsum.Aborted, driftsum.AgentLost)
+# How long the second replica waits for the first to begin. Any time gives a right checkpoint.
+_TURN_S = 3.0
+# If writing is what kills a replica, it must not kill one after the other.
+_MOST_WRITERS = 2
+# The share of `timeout` for which a rank waits for the rest of its replica to come. They may be
+# waiting for it in another call, which can then still be answered.
+_ARRIVAL_SHARE = 0.9
+# The same, where no agent can say whether they are alive.
+_ARRIVAL_ALONE_S = 60.0
+# Two ranks that have waited for each other for this long have different folders.
+_APART_S = 3.0
+_SEEK_EVERY_S = 0.5
+_WARN_AFTER_S = 10.0
+_BEAT_S = 0.1
+# A rank looks at the folder at most once in this time for each rank that may be doing so.
+_POLL_S = 0.0005
+_RULE = (
+    "All ranks of a replica must call it together, and name one folder, which their hosts share. "
+    "The folder keeps the checkpoint that it had"
+)
 
 
-class Checkpoints:
+class NotTogether(driftsum.ConfigError, OSError):
+    """A rank of this replica never calls, or has another disk."""
+
+
+class _Published(Exception):
+    """The checkpoint is whole. The arguments are the replicas that have written it."""
+
+
+class _GivenUp(Exception):
+    """This rank will learn of no whole checkpoint."""
+
+
+class _Withdrawn(Exception):
+    """This replica's save is over, but another's may follow."""
+
+
+class Call:
     def __init__(
         self,
         comm: driftsum.Communicator,
-        group: dist.ProcessGroup | None,
-        roll_call: RollCall,
-        turns: Turns,
-        contents: Contents,
-    ) -> None:
-        """`group` is this replica's ranks."""
-        self._comm, self._group, self.contents = comm, group, contents
-        self._size, self._roll_call, self._turns = comm.replica_size or 1, roll_call, turns
-
-    def save(
-        self,
+        contents: Contents | None,
         folder: Folder,
-        iteration: int,
+        occasion: Occasion,
         present: Sequence[int] | None,
-        *,
-        has_weights: bool,
-        group_works: bool,
-        phase: Phase,
-    ) -> bool:
-        """Says whether this rank has helped to write a whole checkpoint.
+    ) -> None:
+        """Without `contents` this rank can only wait for another replica's save.
 
-        `present` is None if the job can make no more calls, and this replica writes by itself.
-        `has_weights`: this rank's are the job's, and not those that it has built for itself.
+        `present` is None if the job can't go on, and this replica writes by itself.
         """
-        # Replicas compare the name as it was given, since their hosts may resolve it differently.
-        target, folder = f"{iteration} {os.fspath(folder)}", absolute(folder)
-        save = None if self._comm.shard else Save(folder, iteration)
-        needs_meeting = self._size > 1 and not group_works
-        meeting = Meeting(self._comm, folder, iteration, save) if needs_meeting else None
-        held = iteration if has_weights else None
-        has_helped = False
+        self._comm, self._contents, self._occasion = comm, contents, occasion
+        self._size, self._timeout = comm.replica_size or 1, comm._native.timeout_s()
+        self._name, (self._files, self._folder) = absolute(folder), opened(folder)
+        self._present, self._is_alone = list(present or [comm.replica]), present is None
+        self._is_first = self._present[0] == comm.replica
+        self._began = self._changed_at = time.monotonic()
+        # The save that is being written, and all that have been.
+        self._writing: Found | None = None
+        self._tried: set[str] = set()
+        self._has_warned, self._sought_at = False, self._began
+        # When each shard's rank has said that it waits for this one.
+        self._seekers: dict[int, list[float]] = {}
+        comm._native.seek([])
+        self.keeps_the_old = False
+        """Whether other ranks may still be loading the checkpoint that this one replaces."""
 
-        def announce() -> bool:
-            if save:
-                save.announce()
-            return True
-
-        def write(is_confirmed: bool) -> bool:
-            nonlocal has_helped
-            try:
-                has_helped = self._write(folder, held, save, meeting, is_confirmed)
-            except _FAULTS:
-                return False
-            finally:
-                # Here, since the others don't wait for this rank's disk afterwards.
-                if save:
-                    save.close()
-            return has_helped
-
-        def write_alone() -> bool:
-            return announce() and write(False)
-
-        if present is None:
-            is_whole = write_alone()
-        while present is not None:
-            roll_call = self._roll_call
-            outcome = roll_call.hold(present, phase, target, write_alone)
-            is_done = self._turns.take(present, announce, write) if outcome is None else outcome
-            is_whole = is_done and not roll_call.is_other_save
-            if not roll_call.is_other_save:
-                break
-            # That was a save of the writer's own. Unless it was lost there, its next is this one.
-            if outcome is None and not self._turns.has_kept(roll_call.writer):
-                break
-        if not (is_whole or has_helped or self._comm.shard):
-            absent = [] if present is None else self._roll_call.absent
-            hint = f". Ranks {absent} have gone on without calling save_checkpoint" * bool(absent)
+    def run(self) -> bool:
+        """Says whether the checkpoint is whole, and this replica's to report."""
+        try:
+            with self._excused():
+                while True:
+                    self._act()
+                    self._pause(self._comm.world_size)
+        except _Published as writers:
+            own = self._comm.replica
+            return own in writers.args or (self._is_first and own in self._present)
+        except OSError as error:
+            # It must not end one replica after the other, and the job with them.
+            if not self._is_alone if isinstance(error, NotTogether) else self._is_first:
+                raise
+            why = repr(error)
+        except _GivenUp as error:
+            why = str(error)
+        if not self._comm.shard:
             warnings.warn(
                 f"replica {self._comm.replica} can't confirm that the checkpoint of iteration "
-                f"{iteration} was written to {folder}{hint}",
-                stacklevel=3,
+                f"{self._occasion.iteration} was written to {self._name}: {why}",
+                stacklevel=4,
             )
-        return has_helped
+        return False
 
-    def _write(
-        self,
-        folder: Folder,
-        held: int | None,
-        save: Save | None,
-        meeting: Meeting | None,
-        is_confirmed: bool,
-    ) -> bool:
-        """`held` is the iteration whose state this rank has, if any."""
-        entries = self.contents.entries()
+    def _survey(self) -> dict[Found, set[str]]:
+        """This occasion's saves, with the names in each. It raises once the outcome is known."""
+        # In this order, since a writer may leave the job as soon as it has published.
+        self._ask_who_is_present()
+        saves = saves_in(self._files, self._folder)
+        same = {
+            it: names_in(self._files, f"{self._folder}/{it.name}")
+            for it in saves
+            if it.occasion == self._occasion
+        }
+        if writers := [it.replica for it, names in same.items() if PUBLISHED in names]:
+            raise _Published(*writers)
+        if any(map(self._is_later, saves)):
+            raise _GivenUp("the folder has a later save")
+        if self._comm.replica in (failed := [it.replica for it in same if it.has_failed]):
+            raise OSError(f"a rank of this replica has failed to save in {self._name}. {_RULE}")
+        if failed and not self._is_alone:
+            raise _GivenUp(f"replica {failed[0]} has failed to write it")
+        return same
 
-        def begin(save: Save, everyones: list[Any]) -> tuple[str | None, set[Key]]:
-            iterations, marks = zip(*everyones, strict=True)
-            # A rank that was dropped just after its vote is one update behind its replica.
-            is_one_state = held is not None and set(iterations) == {held}
-            may_begin = is_one_state and save.may_begin(is_confirmed)
-            return save.name if may_begin else None, self.contents.clashes(marks)
+    def _act(self) -> None:
+        """Does whatever the folder now calls for."""
+        saves = self._survey()
+        lost = {it.name for it in saves if it.replica not in self._present and not self._is_alone}
+        begun = [it for it in saves if it.has_ticket and it.replica in self._present]
+        ours = [it for it in begun if it.replica == self._comm.replica]
+        self._tried |= lost
+        if ours and ours[0].name not in self._tried:
+            self._help(ours[0].name)
+        elif under_way := [it for it in begun if not self._lacking("here", saves[it])]:
+            self._wait_for(under_way[0])
+        elif ours:
+            self._await_arrival(self._lacking("here", saves[ours[0]]))
+        else:
+            self._take_a_turn(lost)
 
-        ask = meeting.ask if meeting else functools.partial(self._ask_first, save)
-        name, clashes = ask(begin, (held, self.contents.marks(entries)))
-        if not name:
-            return False
-        state, subfolder = self.contents.nested(entries, clashes), os.path.join(folder, name)
-        try:
-            metadata = meeting.save(state, subfolder) if meeting else self._save(state, subfolder)
-        except CheckpointException:
-            # A later save has deleted the subfolder.
-            if ask(lambda save, _: save.is_cancelled()):
-                return False
-            raise
-        return bool(ask(lambda save, _: save.publish(metadata)))
+    def _ask_who_is_present(self) -> None:
+        if (away := self._comm._native.say_writing(True)) is None or self._is_alone:
+            self._present, self._is_alone = [self._comm.replica], True
+        else:
+            out = {rank // self._size for rank in away}
+            self._present = [it for it in self._present if it not in out]
 
-    def _save(self, state: dict[str, Any], subfolder: str) -> Any:
-        with warnings.catch_warnings():
-            warnings.filterwarnings("ignore", "torch.distributed is disabled")
-            return dcp.save(  # type: ignore[attr-defined]
-                state, checkpoint_id=subfolder, process_group=self._group, no_dist=self._size == 1
+    def _is_later(self, other: Found) -> bool:
+        """Whether the job may have made that save after this one, as if this rank was paused."""
+        ours, theirs = self._occasion, other.occasion
+        if theirs and theirs.run == ours.run:
+            return theirs.commits > ours.commits
+        # Runs have no order. But one that has saved before this rank joined was earlier.
+        is_out = self._is_alone or self._comm.replica not in self._present
+        return other.iteration > ours.iteration and (is_out or other.began >= self._comm._joined_at)
+
+    def _wait_for(self, save: Found) -> None:
+        if self._writing != save:
+            self._writing, self._changed_at = save, time.monotonic()
+        if time.monotonic() - self._changed_at < self._timeout:
+            return
+        if (len(self._present) - 1) * self._size < self._comm.world_size - self._comm.max_missing:
+            raise driftsum.Timeout(
+                f"save_checkpoint has timed out while replica {save.replica} was writing. "
+                "Check its disk: `timeout` must cover the writing",
+                ranks=range(save.replica * self._size, (save.replica + 1) * self._size),
             )
+        self._present.remove(save.replica)
 
-    def _ask_first(
-        self, save: Save | None, answer: Callable[[Save, list[Any]], Any], own: object = None
-    ) -> Any:
-        """The replica's first rank answers what all have sent. If its disk fails, all raise."""
-        if save and self._size == 1:
-            return answer(save, [own])
-        everyones: list[Any] = [None] * self._size
-        dist.gather_object(own, everyones if save else None, group=self._group, group_dst=0)
-        reply: list[Any] = [None]
+    def _take_a_turn(self, lost: set[str]) -> None:
+        """Nobody is writing. `lost` are the saves of replicas that have gone since they began."""
+        if self._writing:
+            self._writing, self._changed_at = None, time.monotonic()
+        comm, idle_s = self._comm, time.monotonic() - self._changed_at
+        earlier = sum(it < comm.replica for it in self._present)
+        if comm.replica not in self._present:
+            raise _GivenUp("this replica has lost a rank, or was dropped")
+        if not self._is_alone and len(self._tried) >= _MOST_WRITERS:
+            raise _GivenUp("its writers were lost")
+        if not self._contents and (not earlier or idle_s > self._timeout * _ARRIVAL_SHARE):
+            raise _GivenUp("only the first replica has the job's initial weights")
+        if not self._contents or idle_s < _TURN_S * math.log2(1 + earlier):
+            return
+        self._files.makedirs(self._folder, exist_ok=True)
+        if comm.shard:
+            # If the first rank can't write here, it can't tell the others so.
+            probe(self._files, self._folder)
+            return self._await_arrival([0])
+        self._lead(self._contents, lost)
+
+    def _lead(self, contents: Contents, lost: set[str]) -> None:
+        """The first rank's work."""
+        save = Save(self._name, self._occasion.iteration, (self._occasion, self._comm.replica))
+        self._tried.add(save.name)
         try:
-            reply[0] = save and answer(save, everyones)
-        except OSError as error:
-            reply[0] = error
-        dist.broadcast_object_list(reply, group=self._group, group_src=0)
-        if isinstance(reply[0], OSError):
-            raise reply[0]
-        return reply[0]
+            found = save.announce()
+            if any(map(self._is_later, found)) or not save.may_begin(is_confirmed=True):
+                return
+            rivals = {it.name for it in found if it.occasion == self._occasion}
+            save.spare(rivals - lost)
+            self._post(save.name, "here-0", None)
+            part = parts.Part(contents, 0, self._size)
+            if self._size > 1:
+                self._post(save.name, "offer", part.offer())
+            written: list[Any] = [part.write(os.path.join(self._name, save.name), {})]
+            while self._lacking("part", (names := self._look_into(save.name)) | {".part-0"}):
+                self._await_arrival(self._lacking("here", names))
+            written += [self._read(save.name, f"part-{it}") for it in range(1, self._size)]
+            if errors := [it for it in written if isinstance(it, OSError)]:
+                raise errors[0]
+            metadata = parts.join(os.path.join(self._name, save.name), written)
+            # If another replica has been quicker, ranks may be loading its files already.
+            self._survey()
+            save.publish(metadata, self.keeps_the_old)
+        except (_Published, _GivenUp, _Withdrawn):
+            pass
+        except Exception as error:
+            if not (isinstance(error, OSError) and save.is_cancelled()):
+                save.close(has_failed=not isinstance(error, NotTogether))
+                raise
+        finally:
+            save.close()
 
-
-def write_aside(
-    write: Callable[[str], object],
-    folder: str,
-    iteration: int,
-    group: dist.ProcessGroup | None,
-    is_outdated: Callable[[], bool] = lambda: False,
-) -> Future[Any] | None:
-    """Keeps `folder` whole while a framework saves, in a group of another library's.
-
-    `write(subfolder)` calls PyTorch's `save`, or its `async_save`, and returns what that does.
-    `is_outdated` says whether a later checkpoint is whole. Another replica may then have cancelled
-    this save and deleted its folder, and the errors that follow from that are no failure.
-    """
-    save = None if dist.get_rank(group) else Save(folder, iteration)
-    name: list[Any] = [None]
-    if save:
-        save.announce()
+    def _help(self, name: str) -> None:
+        """Any other rank's work. The first then publishes the save, or says that it has failed."""
+        assert self._contents, "the ranks of a replica have the job's weights together"
+        self._tried.add(name)
         try:
-            may_begin = save.may_begin(is_confirmed=False)
-        except FileNotFoundError:
-            # The folder was deleted as soon as it was made.
-            (save := Save(folder, iteration)).announce()
-            may_begin = save.may_begin(is_confirmed=False)
-        name = [save.name if may_begin else None]
-    dist.broadcast_object_list(name, group=group, group_src=0)
-    if not name[0]:
-        raise driftsum.ConfigError(f"{folder} holds a checkpoint of a later step than {iteration}")
-    subfolder = os.path.join(absolute(folder), name[0])
+            self._post(name, f"here-{self._comm.shard}", None)
+            part = parts.Part(self._contents, self._comm.shard, self._size)
+            while ".offer" not in self._look_into(name):
+                pass
+            written = part.write(os.path.join(self._name, name), self._read(name, "offer"))
+            self._post(name, f"part-{self._comm.shard}", written)
+        except (_Published, _GivenUp, _Withdrawn):
+            pass
+        except Exception as error:
+            if f"{name}.ticket" in names_in(self._files, self._folder):
+                news = OSError(f"rank {self._comm.rank} has failed to save: {error!r}")
+                try:
+                    self._post(name, f"part-{self._comm.shard}", news)
+                except OSError:
+                    # A rename needs no room on the disk.
+                    self._files.mv(f"{self._folder}/{name}.ticket", f"{self._folder}/{name}.failed")
+                raise
+
+    def _look_into(self, name: str) -> set[str]:
+        """The names in this replica's subfolder, after a pause."""
+        self._pause(self._size)
+        for save, names in self._survey().items():
+            if save.name != name or not save.has_ticket:
+                continue
+            absent = self._lacking("here", names)
+            if self._comm.replica in self._present:
+                if not absent:
+                    self._wait_for(save)
+                return names
+            # A rank that holds a step up is excused for half of `timeout`, and then dropped.
+            if time.monotonic() - self._changed_at > self._timeout / 2:
+                self._refuse(absent)
+        raise _Withdrawn
+
+    def _lacking(self, kind: str, names: set[str]) -> list[int]:
+        return [shard for shard in range(self._size) if f".{kind}-{shard}" not in names]
+
+    def _await_arrival(self, shards: list[int]) -> None:
+        waited_s, limit_s = time.monotonic() - self._changed_at, self._timeout * _ARRIVAL_SHARE
+        if waited_s > (min(limit_s, _ARRIVAL_ALONE_S) if self._is_alone else limit_s):
+            self._refuse(shards)
+        if shards and time.monotonic() - self._sought_at > _SEEK_EVERY_S:
+            self._seek(shards)
+        if shards and waited_s > _WARN_AFTER_S and not self._has_warned:
+            self._has_warned = True
+            logging.getLogger("driftsum").warning("%s. %s", self._absence(shards), _RULE)
+
+    def _seek(self, shards: list[int]) -> None:
+        """Tells the absent that this rank awaits them, and raises if they keep saying the same."""
+        self._sought_at = now = time.monotonic()
+        for rank in self._comm._native.seek(self._ranks(shards)):
+            self._seekers.setdefault(rank % self._size, []).append(now)
+        heard = {it: self._seekers.get(it, [now]) for it in shards}
+        self._refuse([it for it, at in heard.items() if len(at) > 2 and now - at[0] > _APART_S])
+
+    def _refuse(self, shards: list[int]) -> None:
+        if shards:
+            raise NotTogether(f"{self._absence(shards)}. {_RULE}", ranks=self._ranks(shards))
+
+    def _absence(self, shards: list[int]) -> str:
+        return f"ranks {self._ranks(shards)} have not come to save_checkpoint in {self._name}"
+
+    def _ranks(self, shards: list[int]) -> list[int]:
+        return [self._comm.replica * self._size + it for it in shards]
+
+    def _post(self, name: str, what: str, message: object) -> None:
+        self._files.makedirs(subfolder := f"{self._folder}/{name}", exist_ok=True)
+        self._files.pipe_file(draft := f"{subfolder}/.{what}.draft", pickle.dumps(message))
+        self._files.mv(draft, f"{subfolder}/.{what}")
+
+    def _read(self, name: str, what: str) -> Any:
+        return pickle.loads(self._files.cat_file(f"{self._folder}/{name}/.{what}"))
+
+    def _pause(self, ranks: int) -> None:
+        time.sleep(max(ranks * _POLL_S, min((time.monotonic() - self._began) / 50, 0.5)))
 
     @contextlib.contextmanager
-    def unless_deleted() -> Iterator[None]:
+    def _excused(self) -> Iterator[None]:
+        """The agent drops no rank as late that keeps saying so. One whose disk hangs must stop."""
+        ended, native = threading.Event(), self._comm._native
+
+        def keep_saying_so() -> None:
+            while not ended.wait(_BEAT_S):
+                if time.monotonic() - self._changed_at < self._timeout:
+                    native.say_writing(True)
+
+        (
+            thread := threading.Thread(target=keep_saying_so, name="driftsum-beat", daemon=True)
+        ).start()
         try:
             yield
-        except (CheckpointException, OSError):
-            if has_ticket(folder, name[0]) or not is_outdated():
-                raise
-            warnings.warn(f"{folder} was deleted for a later checkpoint", stacklevel=1)
-
-    def finish(writing: Future[Any] | None) -> None:
-        with contextlib.closing(save) if save else contextlib.nullcontext(), unless_deleted():
-            if writing:
-                writing.result()
-            if save:
-                save.publish(reader_of(subfolder).read_metadata())
-
-    result = None
-    with unless_deleted():
-        result = write(subfolder)
-    if not isinstance(result, Future):
-        finish(None)
-        return None
-    publisher = ThreadPoolExecutor(1)
-    published = publisher.submit(finish, result)
-    publisher.shutdown(wait=False)
-    return published
+        finally:
+            ended.set()
+            thread.join()
+            native.say_writing(False)

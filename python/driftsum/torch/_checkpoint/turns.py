@@ -1,4 +1,4 @@
-"""Which replica writes a checkpoint, while the others wait for it.
+"""Which replica writes a framework's own checkpoint, while the others wait for it.
 
 A rank that holds a step up for `patience` is dropped, and writing may take far longer. So nobody
 goes on to the next iteration. All make small calls instead, which a thread answers for each rank

@@ -91,6 +91,8 @@ class Position:
         """After a `break`, Python leaves an iterator open if the script has it in a variable."""
         self.has_left_early = False
         """Whether `break`, or an exception that no generator can see, has ended `here`."""
+        self.folder_uses = (0, 0), Counter[tuple[str, int]]()
+        """A commit, and how often each checkpoint's folder has been used since: see `saving`."""
         self._opened = Counter[tuple[Any, ...]]()
         self._trained_to: dict[int, int] = {}
         # The last training loop, if only a checkpoint has said that it ended before its count.

@@ -140,7 +140,7 @@ class Replica:
         contents = Contents(comm, shared, model, optimizer, [attempts.updates, *state])
         self._resuming = Resuming(shared, sharded)
         attempts.on_open = self._resuming.open
-        self._saving = Saving(attempts, self.group, contents, initial, self._resuming)
+        self._saving = Saving(attempts, contents, initial, self._resuming)
         settings = {"bucket_bytes": str(bucket_bytes), "compare_every": str(compare_every)}
         guard = Guard(model, optimizer, state, settings)
         self._comparison = Comparison(attempts, guard, peers, compare_every)

@@ -122,7 +122,6 @@ class Training:
         self.comparison.raise_if_diverged()
         if attempts.has_committed:
             self.initial.raise_if_lost()
-        self.saving.after_attempt()
         if attempts.conclude() and is_whole:
             self.checks.after_update()
             self._call_on_commit()
@@ -134,7 +133,7 @@ class Training:
     @contextlib.contextmanager
     def _round_body(self, undo: Undo, is_last: bool, is_watched: bool) -> Iterator[None]:
         checks = self.checks.round_body(is_watched)
-        with self.saving.body(), self.body.run(undo, is_last, checks):
+        with self.body.run(undo, is_last, checks):
             yield
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
@@ -165,7 +164,6 @@ class Training:
         if stops:
             attempts.at_commit(attempts.end_loop)
             return None
-        self.saving.before_body()
         if attempts.updates.value == 0 and self.initial.are_awaited():
             time.sleep(IDLE_S)
             return None

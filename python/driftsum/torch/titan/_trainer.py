@@ -26,8 +26,8 @@ from torchtitan.training_engine import TrainingEngine
 
 import driftsum
 from driftsum.torch._backend.inside import ReplicaStore
+from driftsum.torch._checkpoint.aside import write_aside
 from driftsum.torch._checkpoint.folder import cancel_saves, reader_of, version_of
-from driftsum.torch._checkpoint.save import write_aside
 from driftsum.torch._replica.replica import Replica
 from driftsum.torch._replica.training import Commit
 from driftsum.torch._state.carried import unpickle

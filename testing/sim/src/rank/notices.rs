@@ -42,8 +42,8 @@ impl<M: Simulated> Process<M> {
             }
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
 
-            Notice::Save | Notice::List => {}
             Notice::HostLeaves | Notice::GiveUp => {}
+            Notice::Save | Notice::List | Notice::Away(_) | Notice::Sought(_) => {}
             Notice::Refused(_) => self.activity = Activity::Denied,
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.

@@ -1,10 +1,10 @@
 # A save by all is refused if a rank with an asynchronous collective under way is later than half of `timeout`
 
-Status: open
+**Fixed** by [saves that make no collective](../../design/saves-without-a-meeting.md). The tests are now in `tests/checkpoint/test_lone_saves.py`.
 
-**How it showed.** This is what is left of [the refusal of a late rank](../fixed/a-late-rank-is-taken-for-a-deserter.md). One rank starts an asynchronous collective before `save_checkpoint`, and another after it, in a body or within one replica. If the first comes to the save over half of `timeout` late, the other raises `ConfigError`. It keeps its state, and nothing is written.
+**How it showed.** This is what is left of [the refusal of a late rank](a-late-rank-is-taken-for-a-deserter.md). One rank starts an asynchronous collective before `save_checkpoint`, and another after it, in a body or within one replica. If the first comes to the save over half of `timeout` late, the other raises `ConfigError`. It keeps its state, and nothing is written.
 
-**Cause.** The agents know who has made a call, but not who waits for it. So this looks like [a save by only some ranks](../fixed/some-partial-saves-stop-the-job.md). Before that was refused, the late rank had all of `timeout`.
+**Cause.** The agents know who has made a call, but not who waits for it. So this looks like [a save by only some ranks](some-partial-saves-stop-the-job.md). Before that was refused, the late rank had all of `timeout`.
 
 **Fix.** It is fixed for replicas of one rank. After half of `timeout` a rank now goes on with its body, and says so in a second call. The first replica then writes by itself, whenever it comes.
 The refusal moves to the end of the body. By then the rank has made all its calls, so one that still waits for it is in the vote, and has certainly left the save out.
@@ -19,4 +19,4 @@ The agents would have to tell each other which ranks are blocked, which changes 
 A first replica that saves alone in a body now writes its checkpoint before it is refused.
 
 **Attempts to break it.** An independent check killed the late rank, the first replica or a third one after a rank had gone on, and started the collective across two saves. Each checkpoint was written, and the weights were right.
-But [two lone saves in one body timed out](../fixed/two-lone-saves-in-a-body-time-out.md), which is fixed.
+But [two lone saves in one body timed out](two-lone-saves-in-a-body-time-out.md), which is fixed.
