@@ -66,8 +66,8 @@ def test_a_kill_at_any_file_operation_would_leave_a_whole_checkpoint(launch, tmp
 
     results = started(launch, PAIRS, replica_size=2).run(script)
     assert [has_written for has_written, _ in results] == [True, True, False, False]
-    assert [key for key, _ in itertools.groupby(results[0][1])] == [[3], [6]]
-    assert results[1][1] and all(it == [3] for it in results[1][1])
+    for _, seen in results[:2]:
+        assert [key for key, _ in itertools.groupby(seen)] == [[3], [6]]
     assert saved_weights(tmp_path) == [6] and len(list(tmp_path.iterdir())) == 2
 
 
@@ -410,7 +410,7 @@ def test_a_frameworks_own_save_leaves_its_folder_whole(launch, tmp_path, save):
     """`driftsum.torch.titan` wraps TorchTitan's saves in this way."""
 
     def script(_):
-        from driftsum.torch._checkpoint.save import write_aside
+        from driftsum.torch._checkpoint.aside import write_aside
 
         def write(value, subfolder):
             saving = save({"model": {"weight": torch.full((4, 4), value)}}, checkpoint_id=subfolder)
@@ -437,8 +437,8 @@ def test_a_frameworks_save_fails_unless_a_later_one_has_deleted_its_folder(launc
     """Its files are lost once they are written. Only the last time is that for a later one."""
 
     def script(_):
+        from driftsum.torch._checkpoint.aside import write_aside
         from driftsum.torch._checkpoint.folder import cancel_saves
-        from driftsum.torch._checkpoint.save import write_aside
 
         def has_failed(is_cancelled, is_outdated):
             class Writer(dcp.FileSystemWriter):
@@ -471,7 +471,7 @@ def test_a_frameworks_save_may_return_whatever_pytorchs_does(launch, tmp_path):
     """TorchTitan passes on the metadata that a plain `save` returns."""
 
     def script(_):
-        from driftsum.torch._checkpoint.save import write_aside
+        from driftsum.torch._checkpoint.aside import write_aside
 
         state = {"model": {"weight": torch.ones(4, 4)}}
         write_aside(lambda it: dcp.save(state, checkpoint_id=it), str(tmp_path), 5, None)
@@ -516,8 +516,6 @@ def test_a_sharded_replica_saves_after_its_loop_was_cut_short(launch, tmp_path, 
 
 @pytest.mark.parametrize("end", ["count", "break", "error"])
 def test_a_full_disk_is_reported_and_leaves_the_last_checkpoint(launch, tmp_path, end):
-    """After an error the ranks can make no calls, so the first only learns that the save failed."""
-
     def script(_):
         def fail(_, path):
             if path.endswith(".distcp") and dist.get_rank() == 1:
@@ -541,7 +539,7 @@ def test_a_full_disk_is_reported_and_leaves_the_last_checkpoint(launch, tmp_path
             return "full" in str(error) or "full" in repr(error.failures)
 
     results = started(launch, PAIRS if end == "error" else [[0, 1]], replica_size=2).run(script)
-    assert results[:2] == [end != "error", True] and saved_weights(tmp_path) == [1]
+    assert results[:2] == [True, True] and saved_weights(tmp_path) == [1]
 
 
 def test_the_wait_for_a_writer_whose_disk_hangs_times_out(launch, tmp_path):
@@ -635,26 +633,30 @@ def test_going_back_gives_every_rank_the_unsaved_buffers_that_the_job_began_with
 
 
 def test_the_others_give_up_once_a_writer_has_used_up_timeout(launch, tmp_path):
-    """They must not wait for another `timeout` then. The writer's clock jumps as its disk hangs."""
+    """They must not wait for another `timeout` then. Their clock jumps as its disk hangs."""
 
     def script(_):
-        from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
-        from driftsum.torch._checkpoint import turns as _checkpoint_turns
-
-        _checkpoint_roll_call._ALONE_AFTER_S = HANG_SECONDS
+        from driftsum.torch._checkpoint import save
 
         def hang(_, path):
             if path.endswith(".distcp"):
-                _checkpoint_turns.time = SimpleNamespace(monotonic=lambda: float("inf"))
                 threading.Event().wait()
+
+        def wait_for(call, found, wait=save.Call._wait_for):
+            wait(call, found)
+            save.time = SimpleNamespace(
+                monotonic=lambda: time.monotonic() + timeout, sleep=time.sleep
+            )
 
         replica, train = counter()
         train(1)
         if replica.index == 0:
             before_each_file_operation(hang)
+        save._TURN_S, save.Call._wait_for = HANG_SECONDS, wait_for
         return replica.save_checkpoint(tmp_path)
 
-    job = started(launch, [[0], [1]], timeout=10 * HANG_SECONDS)
+    timeout = 10 * HANG_SECONDS
+    job = started(launch, [[0], [1]], timeout=timeout)
     job.start(script)
     assert list(job[1].error(driftsum.Timeout, "while replica 0 was writing").ranks) == [0]
 
@@ -663,7 +665,7 @@ def test_a_frameworks_save_begins_again_if_its_new_folder_is_deleted(launch, tmp
     """Another replica's purge comes between the making of the folder and that of the ticket."""
 
     def script(_):
-        from driftsum.torch._checkpoint.save import write_aside
+        from driftsum.torch._checkpoint.aside import write_aside
 
         def purge(_, path):
             if path.endswith(".ticket") and not purged:

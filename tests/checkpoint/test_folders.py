@@ -14,7 +14,7 @@ from saving import counter, saved_weights  # noqa: E402
 from torch_jobs import PAIRS, started  # noqa: E402
 
 import driftsum  # noqa: E402
-from driftsum.torch._checkpoint.save import write_aside  # noqa: E402
+from driftsum.torch._checkpoint.aside import write_aside  # noqa: E402
 
 
 @pytest.mark.parametrize("fault", ["another disk", "another name", "a short file"])
@@ -47,7 +47,9 @@ def test_a_save_that_would_not_load_raises_and_keeps_the_last_one(launch, tmp_pa
     (tmp_path / "local").mkdir()
     started(launch, [[0], [1]], replica_size=2).run(script)
     assert saved_weights(tmp_path / "latest") == [1]
-    assert len(list((tmp_path / "latest").iterdir())) == 2
+    signs = [it.stat().st_size for it in (tmp_path / "latest").glob("*.failed")]
+    assert signs == [0] * (fault == "a short file")
+    assert len(list((tmp_path / "latest").iterdir())) == 2 + len(signs)
 
 
 def test_a_frameworks_save_to_disks_that_differ_keeps_the_last_one(launch, tmp_path):

@@ -1,11 +1,13 @@
-"""A save that only the first replica makes, or that the others come to after it has begun."""
+"""Saves that only some replicas make, or that ranks come to at very different times."""
 
 import os
 import signal
 import threading
 import time
 import warnings
+from unittest import mock
 
+import numpy as np
 import pytest
 from harness import HANG_SECONDS, MEMORY, until
 
@@ -21,20 +23,19 @@ from torch_jobs import (  # noqa: E402
 )
 
 import driftsum  # noqa: E402
+from driftsum.torch._checkpoint import save  # noqa: E402
 
 
-def with_no_wait(**options):
-    """A `counter` whose writer doesn't wait for the other replicas to come."""
-    from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
-
-    _checkpoint_roll_call._ALONE_AFTER_S = 0
+def patient(**options):
+    """A `counter` whose later replicas never take the first for one that leaves the save out."""
+    save._TURN_S = HANG_SECONDS
     return counter(**options)
 
 
 def impatient(launch, layout, patience=5, **settings):
     """A job that may lose a replica. Each rank's `counter` is built before any has to wait."""
     job = started_warm(launch, layout, max_missing=1, patience=patience, **settings)
-    job.run(lambda _: setattr(MEMORY, "counter", with_no_wait()))
+    job.run(lambda _: setattr(MEMORY, "counter", patient()))
     return job
 
 
@@ -47,7 +48,7 @@ def test_the_others_may_wait_in_a_barrier_and_join_a_later_save(launch, tmp_path
             seen.extend(saved_weights(tmp_path))
             dist.barrier()
 
-        seen, (replica, train) = [], with_no_wait(on_commit=on_commit)
+        seen, (replica, train) = [], patient(on_commit=on_commit)
         train(3)
         has_written = replica.save_checkpoint(tmp_path / "last")
         seen.extend(saved_weights(tmp_path / "last"))
@@ -59,10 +60,10 @@ def test_the_others_may_wait_in_a_barrier_and_join_a_later_save(launch, tmp_path
 
 
 def test_a_replica_that_comes_after_the_writer_has_gone_on_learns_the_outcome(launch, tmp_path):
-    """Another rank is lost before the second save is answered, so its outcome stays unknown."""
+    """It does so though another rank is lost at the second save."""
 
     def script(_):
-        replica, train = with_no_wait()
+        replica, train = patient()
         doubts = []
         for count in (1, 2):
             train(count)
@@ -80,7 +81,7 @@ def test_a_replica_that_comes_after_the_writer_has_gone_on_learns_the_outcome(la
 
     job = started(launch, max_missing=1)
     job.start(script)
-    assert job.results([0, 1]) == [[False, False], [False, True]]
+    assert job.results([0, 1]) == [[False, False], [False, False]]
     assert saved_weights(tmp_path / "latest") == [2]
 
 
@@ -91,7 +92,7 @@ def test_a_late_replica_takes_over_from_a_writer_that_began_alone(launch, tmp_pa
                 (tmp_path / "struck").touch()
                 os.kill(os.getpid(), signal.SIGKILL)
 
-        replica, train = with_no_wait()
+        replica, train = patient()
         train(1)
         if replica.index == 0:
             before_each_file_operation(strike)
@@ -124,12 +125,6 @@ def save_and_doubt(replica, folder):
     return has_written, any("can't confirm" in str(it.message) for it in caught)
 
 
-def set_wait(seconds):
-    from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
-
-    _checkpoint_roll_call._ALONE_AFTER_S = seconds
-
-
 @pytest.mark.parametrize(("size", "are_late"), [(1, False), (1, True), (2, False)])
 def test_a_lone_save_is_not_taken_for_the_next_one(launch, tmp_path, size, are_late):
     """The others come to theirs before the first replica begins its own, or after it is done."""
@@ -137,16 +132,14 @@ def test_a_lone_save_is_not_taken_for_the_next_one(launch, tmp_path, size, are_l
     def script(_):
         def on_commit(commit):
             if replica.index == 0:
-                set_wait(0 if are_late else HANG_SECONDS)
                 assert replica.save_checkpoint(tmp_path / "best")
             if are_late:
                 dist.barrier()
-            set_wait(HANG_SECONDS)
             seen.append(save_and_doubt(replica, tmp_path / "latest"))
             assert saved_weights(tmp_path / "latest") == [replica.iteration]
             dist.barrier()
 
-        seen, (replica, train) = [], counter(on_commit=on_commit)
+        seen, (replica, train) = [], patient(on_commit=on_commit)
         train(2)
         return seen
 
@@ -161,7 +154,6 @@ def test_a_save_after_a_lone_one_is_taken_over_from_a_lost_writer(launch, tmp_pa
             if path.endswith(".distcp"):
                 os.kill(os.getpid(), signal.SIGKILL)
 
-        set_wait(HANG_SECONDS)
         replica, train = counter()
         train(1)
         if replica.index == 0:
@@ -174,24 +166,15 @@ def test_a_save_after_a_lone_one_is_taken_over_from_a_lost_writer(launch, tmp_pa
     assert job[1].result() and saved_weights(tmp_path / "latest") == [1]
 
 
-def test_a_replica_that_names_another_folder_than_the_writer_is_warned(launch, tmp_path):
-    """Nothing is written there. It must not wait for long for a further save, which never comes."""
-
+def test_each_folder_is_written_if_replicas_name_different_ones(launch, tmp_path):
     def script(_):
         replica, train = counter()
         train(1)
-        outcomes = [save_and_doubt(replica, tmp_path / f"of {replica.index}")]
-        set_wait(0)
-        for _ in range(2):
-            if replica.index == 0:
-                outcomes.append(save_and_doubt(replica, tmp_path / "first"))
-            else:
-                outcomes.append(save_and_doubt(replica, tmp_path / "other"))
+        outcome = save_and_doubt(replica, tmp_path / f"of {replica.index}")
         train(2)
-        return outcomes
+        return outcome, saved_weights(tmp_path / f"of {replica.index}")
 
-    results = started(launch, [[0], [1]]).run(script)
-    assert results == [[(True, False)] * 3, [(False, True)] * 3]
+    assert started(launch, [[0], [1]]).run(script) == [((True, False), [1])] * 2
 
 
 def test_a_long_body_after_a_lone_save_costs_no_replica(launch, tmp_path):
@@ -223,9 +206,8 @@ def test_a_long_body_after_a_lone_save_costs_no_replica(launch, tmp_path):
 
 def test_a_save_by_all_may_follow_a_lone_one_from_the_same_line(launch, tmp_path):
     def script(_):
-        replica, train = with_no_wait()
+        replica, train = patient()
         train(1)
-        set_wait(HANG_SECONDS if replica.index else 0)
         names = ["best", "latest"] if replica.index == 0 else ["latest"]
         outcomes = [save_and_doubt(replica, tmp_path / name) for name in names]
         train(2)
@@ -243,18 +225,16 @@ def test_some_replicas_may_save_while_others_wait_in_a_barrier(launch, tmp_path)
                 seen.append(save_and_doubt(replica, tmp_path / "some"))
             dist.barrier()
             assert saved_weights(tmp_path / "some") == [1]
-            set_wait(HANG_SECONDS)
             seen.append(save_and_doubt(replica, tmp_path / "all"))
 
-        seen, (replica, train) = [], with_no_wait(on_commit=on_commit)
+        seen, (replica, train) = [], patient(on_commit=on_commit)
         train(1)
         dist.barrier()
         return seen
 
     first, second, third = started(launch, [[0, 1], [2]]).run(script)
     assert first == [(True, False)] * 2 and second == [(False, False)]
-    # It writes too if its host has heard of the barrier, but not yet of the first replica's save.
-    assert third[0] in [(False, True), (True, False)] and third[1] == (False, False)
+    assert third == [(False, False)] * 2
     assert saved_weights(tmp_path / "all") == [1]
 
 
@@ -270,55 +250,48 @@ def test_a_sharded_replica_writes_what_the_first_does_not_call_for(launch, tmp_p
     assert results == [False] * 2 + [(True, False)] * 2 and saved_weights(tmp_path) == [1]
 
 
-def test_a_lone_save_gives_up_on_a_folder_that_holds_a_later_iteration(launch, tmp_path):
-    def script(_):
-        replica, train = with_no_wait()
-        if replica.index == 0:
-            (tmp_path / f"save-9-{'0' * 16}").mkdir()
-        train(1)
-        outcome = replica.index == 0 and save_and_doubt(replica, tmp_path)
-        train(2)
-        return outcome
+@pytest.mark.parametrize("age", ["older than the job", "younger"])
+def test_another_runs_later_iteration_is_replaced_only_if_it_is_older(launch, tmp_path, age):
+    """A younger one may be the same job's, which has formed again without this writer."""
 
-    assert started(launch, [[0], [1]]).run(script) == [(False, True), False]
-    assert [it.name for it in tmp_path.iterdir()] == [f"save-9-{'0' * 16}"]
+    def script(count):
+        replica, train = counter()
+        train(count)
+        return save_and_doubt(replica, tmp_path)
 
-
-def refuse_at_once():
-    from driftsum.torch._checkpoint import roll_call as _checkpoint_roll_call
-
-    _checkpoint_roll_call._REFUSES_AFTER = 0
+    job = started(launch, [[0]]) if age == "younger" else None
+    started(launch, [[0]]).run(lambda _: script(9))
+    (outcome,) = (job or started(launch, [[0]])).run(lambda _: script(1))
+    assert (*outcome, saved_weights(tmp_path)) == (
+        (False, True, [9]) if job else (True, False, [1])
+    )
 
 
-def test_a_lone_save_in_a_body_is_refused_and_the_state_stays(launch, tmp_path):
+@pytest.mark.parametrize("savers", [[0], [1], [0, 1]], ids=str)
+def test_any_replicas_may_save_in_a_body(launch, tmp_path, savers):
     def script(_):
         def body(_):
-            if replica.index == 0:
-                replica.save_checkpoint(tmp_path)
+            for name in ["best", "latest"] * (replica.index in savers):
+                assert not save_and_doubt(replica, tmp_path / name)[1]
             step(replica._model)
 
         replica, train = counter()
         train(1)
-        if replica.index == 0:
-            with pytest.raises(driftsum.ConfigError, match=r"ranks \[1\] .* In a body"):
-                replica.run(2, body)
-        train(2)
-        # With all ranks it works.
-        replica.run(3, lambda _: (replica.save_checkpoint(tmp_path), step(replica._model)))
+        replica.run(2, body)
         return replica._model.weight.unique().tolist()
 
-    assert started(launch, [[0], [1]]).run(script) == [[3], [3]]
-    assert saved_weights(tmp_path) == [2]
+    assert started(launch, [[0], [1]]).run(script) == [[2], [2]]
+    assert saved_weights(tmp_path / "best") == saved_weights(tmp_path / "latest") == [1]
 
 
 @pytest.mark.parametrize("layout", [[[0, 1]], PAIRS])
 def test_a_save_by_part_of_a_replica_is_refused_and_the_state_stays(launch, tmp_path, layout):
     def script(_):
-        replica, train = with_no_wait()
+        replica, train = patient()
         train(1)
-        refuse_at_once()
         if MEMORY.comm.shard == 0:
-            with pytest.raises(driftsum.ConfigError, match="All ranks of a replica"):
+            at_once = mock.patch.multiple(save, _ARRIVAL_SHARE=0, _TURN_S=0)
+            with at_once, pytest.raises(driftsum.ConfigError, match="All ranks of a replica"):
                 replica.save_checkpoint(tmp_path)
         train(2)
         replica.save_checkpoint(tmp_path)
@@ -356,9 +329,117 @@ def test_a_writer_that_began_alone_and_hangs_costs_only_its_replica(launch, tmp_
     assert job[1].result() == [1]
 
 
-def test_a_rank_that_holds_up_a_save_is_dropped_though_the_writer_has_gone_on(launch, tmp_path):
-    """The second replica still waits for the roll call, from which the first has withdrawn."""
+def test_a_replica_may_save_while_the_first_waits_where_no_agent_sees_it(launch, tmp_path):
+    """A file stands for another library's barrier, or for a message."""
 
+    def script(_):
+        replica, train = counter()
+        train(1)
+        if replica.index == 1:
+            replica.save_checkpoint(tmp_path / "latest")
+            (tmp_path / "returned").touch()
+        until((tmp_path / "returned").exists)
+
+    job = started_warm(launch, [[0], [1]], timeout=12)
+    job.start(script)
+    job[1].result()
+
+
+def test_no_rank_returns_early_from_a_save_to_which_the_first_replica_is_late(launch, tmp_path):
+    """The second writes meanwhile. The first reports that checkpoint, and leaves it as it is."""
+
+    def script(_):
+        replica, train = counter()
+        train(1)
+        replica.save_checkpoint(folder := tmp_path / "latest")
+        train(2)
+        if replica.index == 0:
+            until((tmp_path / "returned 2").exists)
+        outcome = save_and_doubt(replica, folder)
+        (tmp_path / f"returned {replica.index}").touch()
+        replica.load_checkpoint(folder)
+        return *outcome, replica.iteration
+
+    first, *others = started(launch, [[0, 1], [2]]).run(script)
+    assert first == (True, False, 2) and [it[1:] for it in others] == [(False, 2)] * 2
+
+
+@pytest.mark.parametrize(("size", "late"), [(1, 0), (1, 1), (2, 0), (2, 1)])
+def test_a_very_late_rank_with_an_asynchronous_call_is_not_refused(launch, tmp_path, size, late):
+    """The ranks start that on different sides of a save, which one comes to after over half of
+    `timeout`."""
+
+    def script(_):
+        def body(_):
+            if dist.get_rank() == late:
+                call = metrics.all_reduce_async(np.ones(1))
+                time.sleep(timeout / 2 + 1)
+            doubts.append(save_and_doubt(replica, tmp_path)[1])
+            if dist.get_rank() != late:
+                call = metrics.all_reduce_async(np.ones(1))
+            call.wait()
+            step(replica._model)
+
+        (replica, train), metrics, doubts = counter(), MEMORY.comm.group([0, 1], name="metrics"), []
+        train(1)
+        replica.run(2, body)
+        return doubts
+
+    timeout = 30
+    job = started_warm(launch, [[0], [1]], replica_size=size, timeout=timeout)
+    assert job.run(script) == [[False]] * 2 and saved_weights(tmp_path) == [1]
+
+
+@pytest.mark.parametrize("late", [0, 2])
+def test_a_very_late_rank_costs_a_body_no_checkpoint(launch, tmp_path, late):
+    """The save comes after the body's gradients, and one with nobody late follows it."""
+
+    def script(_):
+        def body(_):
+            step(replica._model)
+            if replica.index == late:
+                call = metrics.all_reduce_async(np.ones(1))
+                until((tmp_path / "returned").exists)
+            outcomes.append(save_and_doubt(replica, tmp_path / "first"))
+            (tmp_path / "returned").touch()
+            (call if replica.index == late else metrics.all_reduce_async(np.ones(1))).wait()
+            save._TURN_S = HANG_SECONDS
+            outcomes.append(save_and_doubt(replica, tmp_path / "second"))
+
+        (replica, train), metrics = counter(), MEMORY.comm.group(range(3), name="metrics")
+        train(1)
+        outcomes = []
+        replica.run(2, body)
+        train(3)
+        return outcomes
+
+    first, *others = started(launch, [[0, 1], [2]]).run(script)
+    assert first == [(True, False)] * 2 and [it[1] for it in others] == [(False, False)] * 2
+    assert saved_weights(tmp_path / "first") == saved_weights(tmp_path / "second") == [1]
+
+
+def test_a_replica_saves_though_another_is_lost_between_its_ranks_calls(launch, tmp_path):
+    def script(_):
+        replica, train = counter()
+        train(1)
+        if replica.index == 2:
+            threading.Event().wait()
+        if dist.get_rank() == 3:
+            with pytest.raises(driftsum.Incomplete):
+                MEMORY.comm.group([3, 4]).barrier()
+        if replica.index == 1:
+            assert save_and_doubt(replica, tmp_path) == (True, False)
+        MEMORY.comm.group(range(4), name="the rest").barrier()
+
+    job = started(launch, [[0, 1, 2, 3, 4, 5]], replica_size=2, max_missing=2)
+    job.start(script)
+    until(lambda: list(tmp_path.glob("*.ticket")))
+    job[4].kill()
+    job.results(range(4))
+    assert saved_weights(tmp_path) == [1]
+
+
+def test_a_rank_that_is_idle_holds_no_save_up(launch, tmp_path):
     def script(_):
         replica, train = MEMORY.counter
         train(1)
@@ -366,3 +447,63 @@ def test_a_rank_that_holds_up_a_save_is_dropped_though_the_writer_has_gone_on(la
             return replica.save_checkpoint(tmp_path)
 
     assert impatient(launch, [[0], [1], [2]]).run(script) == [True, False, None]
+
+
+def test_a_replica_whose_rank_is_killed_before_the_save_leaves_it_to_the_next(launch, tmp_path):
+    def script(_):
+        replica, train = patient()
+        train(1)
+        if dist.get_rank() == 1:
+            until(lambda: list(tmp_path.glob("*.ticket")))
+            die(1)
+        return replica.save_checkpoint(tmp_path)
+
+    job = started(launch, PAIRS, replica_size=2, max_missing=2)
+    job.start(script)
+    assert job.results([0, 2, 3])[1:] == [True, True] and saved_weights(tmp_path) == [1]
+
+
+def test_a_rank_that_hangs_before_the_save_costs_only_its_replica(launch, tmp_path):
+    def script(_):
+        replica, train = MEMORY.counter
+        train(1)
+        if dist.get_rank() == 1:
+            threading.Event().wait()
+        has_written = replica.save_checkpoint(tmp_path)
+        train(2)
+        return has_written, replica.present
+
+    job = started_warm(launch, PAIRS, replica_size=2, max_missing=2, patience=10)
+    job.run(lambda _: setattr(MEMORY, "counter", counter()))
+    job.start(script)
+    assert job.results([2, 3]) == [(True, [1])] * 2 and saved_weights(tmp_path) == [1]
+
+
+def test_a_slow_lone_save_is_not_taken_for_a_hang(launch, tmp_path):
+    def script(_):
+        replica, train = MEMORY.counter
+        train(1)
+        if replica.index == 0:
+            before_each_file_operation(
+                lambda _, path: path.endswith("here-0.draft") and time.sleep(4)
+            )
+            assert replica.save_checkpoint(tmp_path)
+        train(2)
+        return replica.present
+
+    job = impatient(launch, [[0], [1]])
+    assert job.run(script) == [[0, 1]] * 2
+
+
+def test_a_frameworks_own_save_is_taken_over_from_a_lost_writer(launch):
+    """`driftsum.torch.titan` has its replicas take turns in this way."""
+
+    def script(_):
+        (replica, train), writers = counter(), []
+        train(1)
+        write = lambda _: die(0) or writers.append(replica.index) or True  # noqa: E731
+        return replica._saving.turns.take(replica.present, lambda: True, write), writers
+
+    job = started(launch, max_missing=1)
+    job.start(script)
+    assert job.results([1, 2]) == [(True, [1]), (True, [])]
