@@ -186,7 +186,7 @@ When an issue is fixed, take it out of the third column. If that leaves none, th
 | P112 | held | | `watchers` | NICs in use, or that lose packets; which cause a second is counted under |
 | P113 | held | | `neighbours`, `relapses` | the Slurm recipe's token; datagrams with a right tag under another token |
 | P114 | **broken** | [a heal in a registered method](../bugs/fixed/a-heal-after-a-break-spoils-a-registered-method.md), [a later `Replica`'s buffer](../bugs/fixed/a-later-replica-goes-back-without-a-buffer.md), [a return after a break](../bugs/fixed/a-rank-that-returns-after-a-break-stalls-the-job.md), [a replacement in a handler](../bugs/fixed/a-replacement-fails-in-a-handler.md), [a collective after a loop's early end](../bugs/fixed/no-collective-works-after-a-break.md), [a loop left by an exception](../bugs/fixed/a-failed-run-looks-like-a-second-try.md), [one rank's break](../bugs/fixed/one-ranks-break-is-taken-for-the-jobs.md), [a gather by hand](../bugs/fixed/a-gather-by-hand-after-a-break-is-undone.md) | `habits`, for loops in a row; [the gaps](#the-gaps-tried-once) | `break`, loads and several `Replica`s, since the fixes that followed 64d2354 |
-| P115 | **broken** | [a very late rank](../bugs/open/a-very-late-rank-is-taken-for-a-deserter.md), [a partial save](../bugs/open/a-partial-save-beside-an-unseen-wait.md) | `checkpoints`, `titans` | saves by only some replicas, after `break` or after an error |
+| P115 | **broken** | [a very late rank](../bugs/fixed/a-very-late-rank-is-taken-for-a-deserter.md), [a partial save](../bugs/fixed/a-partial-save-beside-an-unseen-wait.md) | `checkpoints`, `titans` | saves by only some replicas, after `break` or after an error |
 | P116 | not checked | | | No workload builds its replicas with different weights |
 | P117 | not checked | | | No workload compares the generators across ranks |
 | P118 | **broken** | [a refused callback](../bugs/open/callback-counts-differ-while-a-twin-is-pending.md) | `backend` | callbacks; a dropped `Work` |
