@@ -1,7 +1,10 @@
 """The agent stores a large sum straight into a shared array, before the step has committed."""
 
+import ctypes
+import mmap
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -48,15 +51,27 @@ def leave(comm):
     return MEMORY.attempt.committed
 
 
+def begin_but_for_the_end(comm):
+    """The array's last page can't be read until `MEMORY.go_on()`, so its copy waits there."""
+    libc, MEMORY.array = ctypes.CDLL(None), np.frombuffer(mmap.mmap(-1, 4 * SIZE), np.float32)
+    MEMORY.array[:] = data(comm.rank, comm.step, SIZE)
+    page = ctypes.c_void_p(MEMORY.array[-1:].ctypes.data // mmap.PAGESIZE * mmap.PAGESIZE)
+    # The handler naps, and then the read is tried again.
+    libc.signal(signal.SIGSEGV, libc.usleep)
+    assert libc.mprotect(page, 1, 0) == 0
+    call = ThreadPoolExecutor().submit(comm.all_reduce_async, MEMORY.array)
+
+    def go_on():
+        assert libc.mprotect(page, 1, mmap.PROT_READ | mmap.PROT_WRITE) == 0
+        MEMORY.handle = call.result()
+
+    MEMORY.go_on = go_on
+
+
 def stick_with_part_of_the_result(job):
-    """Stops the last host once its first leaves have left, and returns its agent."""
-    agent = job.agent(3)
-    job.run(begin, [0, 3])
-    job.run(lambda comm: comm.group([0, 3]).all_reduce(np.zeros(SIZE)).step, [0, 3])
-    pause(agent)
-    job.run(begin, [1, 2])
+    job.run(begin, [0, 1, 2])
+    job[3].run(begin_but_for_the_end)
     job.run(lambda comm: until(lambda: (MEMORY.array != data(comm.rank, 0, SIZE)).any()), [0, 1])
-    return agent
 
 
 def time_out(_):
@@ -100,9 +115,9 @@ def test_an_agent_that_wakes_after_a_timeout_cannot_touch_the_array(start, repli
     own = job.agent(0)
     if replica_size:
         job.run(enter)
-    other = stick_with_part_of_the_result(job)
+    stick_with_part_of_the_result(job)
     pause(own)
-    os.kill(other, signal.SIGCONT)
+    job[3].run(lambda _: MEMORY.go_on())
     job.run(time_out, [0, 1])
     if not replica_size:
         job.run(has_its_input, [0, 1])
@@ -132,7 +147,9 @@ def test_a_timeout_on_one_part_of_an_array_loses_no_result_of_another(launch):
 
 def test_a_step_is_done_again_from_the_inputs_although_the_arrays_were_overwritten(start):
     job = start()
-    os.kill(stick_with_part_of_the_result(job), signal.SIGKILL)
+    other = job.agent(3)
+    stick_with_part_of_the_result(job)
+    os.kill(other, signal.SIGKILL)
     assert job.run(finish, [0, 1, 2]) == [[3]] * 3
 
 
@@ -150,7 +167,7 @@ def test_the_input_comes_back_if_the_agent_dies(start):
 def test_an_attempt_whose_inputs_are_overwritten_aborts_when_a_replica_is_lost(start):
     job, rest = start(replica_size=1, silence=50), [0, 1, 2]
     job.run(enter)
-    os.kill(stick_with_part_of_the_result(job), signal.SIGKILL)
+    stick_with_part_of_the_result(job)
     job[3].kill()
     assert job.run(leave, rest) == [False] * 3
     job.run(lambda comm: (enter(comm), begin(comm)), rest)
