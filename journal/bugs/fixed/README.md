@@ -32,6 +32,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A replacement drew another replica's random numbers, if the script had lately seeded the two apart](a-new-seed-is-seen-late.md)
 - [A master weight with a row of padding may be refused if the script changes what it copies](a-padded-master-weight-that-is-clamped-is-refused.md)
 - [`Replica` missed an outside parameter that seldom trains, and a loader beside a loop of one iteration](a-parameter-that-seldom-trains-goes-unseen.md)
+- [A partial save times out if the other ranks wait in another library or a `recv`](a-partial-save-beside-an-unseen-wait.md)
 - [With Gloo inside, a pass after a `break` took away what one rank was about to use](a-pass-after-a-break-reshards-with-gloo-inside.md)
 - [In a plain job, a host that wakes unseats a spare that works](a-plain-jobs-spare-stays-on-trial.md)
 - [After a split, a plain job begun on spares displaced the one that had gone on](a-plain-jobs-spares-pass-their-trial-in-a-new-job.md)
@@ -69,6 +70,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [With NCCL inside each replica, a rank could hang for 30 minutes at the start](a-start-with-nccl-inside-hangs.md)
 - [An `optimizer.step()` between loops applied the last gradients again](a-step-between-loops-is-accepted.md)
 - [A scale that was trained by hand passed for part of a moving average](a-trained-scale-passes-for-an-average.md)
+- [A save by all is refused if a rank with an asynchronous collective under way is later than half of `timeout`](a-very-late-rank-is-taken-for-a-deserter.md)
 - [A change that only some bodies make was made twice after an abort, in silence](abort-leaves-a-rare-change.md)
 - [An abort didn't put back the modes and unsaved buffers of a module in `state`](abort-leaves-a-second-models-buffers.md)
 - [An abort undid only a short list of things, so the first fault killed every survivor](abort-undoes-too-little.md)
@@ -161,6 +163,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [Hung replicas were dropped one `patience` at a time](hung-replicas-are-dropped-one-at-a-time.md)
 - [A firewall that rejected by ICMP was taken for the agent's death](icmp-rejection-is-taken-for-a-death.md)
 - [An agent with one worker never answered again after two idle minutes](idle-agent-hangs.md)
+- [An idle agent may keep tens of MiB that it has freed](idle-agent-keeps-its-freed-heap.md)
 - [An agent without ranks gave up its vote after `timeout`, though the job still ran](idle-agents-give-up-their-votes.md)
 - [A pause of 4 s was final while most hosts waited for their ranks to be restarted](idle-agents-leave-during-a-pause.md)
 - [The memory of old results stayed in use for as long as the ranks were idle](idle-ranks-keep-freed-results.md)
@@ -270,6 +273,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A CPU tensor could not be resized after a collective](tensor-cannot-be-resized.md)
 - [If the first replica was lost in iteration 0, the job kept its weights and lost its buffers](the-first-replica-s-buffers-die-with-it.md)
 - [The job trained from another replica's random weights, and not from the first replica's pretrained ones](the-initial-weights-are-lost.md)
+- [A program's next job waited for `timeout` if a rank had failed between the two](the-next-job-waits-for-a-timeout.md)
 - [The search for outside parameters ran the `__iter__` of a script's list](the-search-for-strays-iterates-over-data.md)
 - [The search for outside parameters can crash a process in which another thread trains](the-search-for-strays-races-with-a-thread.md)
 - [The watch for parameters outside the model broke two right scripts](the-watch-for-strays-breaks-right-scripts.md)

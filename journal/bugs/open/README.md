@@ -3,8 +3,6 @@
 [The known issues](../../../docs/known-issues.md) say what each means for a user.
 
 - [A host that is short of processors may not name a slow path](a-busy-host-misses-a-slow-path.md)
-- [A partial save times out if the other ranks wait in another library or a `recv`](a-partial-save-beside-an-unseen-wait.md)
-- [A save by all is refused if a rank with an asynchronous collective under way is later than half of `timeout`](a-very-late-rank-is-taken-for-a-deserter.md)
 - [With another library inside, an abort that only some of a replica's ranks saw hung the job](an-abort-parts-a-replicas-ranks.md)
 - [Where `/proc` is not mounted, an idle rank keeps the memory of old results](an-idle-rank-without-proc-keeps-freed-results.md)
 - [A rank that waits to come back aborts an attempt if a host without members is silent](an-outsiders-wait-aborts-an-attempt.md)
@@ -15,7 +13,6 @@
 - [No rank could come back if the script drew a random DTensor on a GPU](dtensor-seed-blocks-comebacks.md)
 - [`Replica` averaged gradients that another CUDA stream was still making](gradients-are-read-too-early.md)
 - [A heal put GPU state on the CPU, or into new tensors that a CUDA graph didn't use](heal-replaces-the-optimizers-tensors.md)
-- [An idle agent may keep tens of MiB that it has freed](../fixed/idle-agent-keeps-its-freed-heap.md)
 - [Under a script within a script that passes a signal on, a rank gets it twice](inner-script-doubles-a-signal.md)
 - [Behind a TCP proxy, a host that loses large packets is dropped many seconds late](lost-large-packets-behind-a-proxy.md)
 - [After several faults at once, a place can stay empty or a rank can wait until `timeout`](rare-stalls-after-outages.md)
