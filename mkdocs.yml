@@ -75,7 +75,6 @@ nav:
       - Operating a job: docs/operate/operating.md
       - Security: docs/operate/security.md
       - Compression: docs/operate/compression.md
-      - operate/sites.md
       - Several sites: docs/operate/sites.md
       - RDMA: docs/operate/rdma.md
       - The plugin for NCCL: docs/operate/nccl.md
