@@ -29,15 +29,21 @@ pub(super) struct Capacity {
     recent: [f32; 2],
     /// What it can move while healthy. That exceeds 1 on a host of a newer generation than most.
     healthy: f32,
+    /// It is known to be slow, while a sister takes in much. It may be slow only inward, so what it sends proves nothing.
+    pub must_prove_inward: bool,
 }
 
 impl Capacity {
     pub fn new() -> Capacity {
-        Capacity { estimate: [1.0; 2], recent: [0.0; 2], healthy: 1.0 }
+        Capacity { estimate: [1.0; 2], recent: [0.0; 2], healthy: 1.0, must_prove_inward: false }
     }
 
     pub fn get(&self) -> f32 {
         self.estimate[0].max(self.estimate[1]).min(self.healthy)
+    }
+
+    pub fn recent(&self) -> [f32; 2] {
+        self.recent
     }
 
     /// A NIC that was down is back.
@@ -52,8 +58,8 @@ impl Capacity {
         // Peaks and the line rate grow at different moments in a job's first step, so their ratio is followed slowly.
         self.healthy += evidence / 4.0 * (peak.max(1.0) - self.healthy);
         follow(&mut self.recent, moved, 2.0 * length);
-        let (recent, estimate) =
-            (self.recent[0].max(self.recent[1]), self.estimate[0].max(self.estimate[1]));
+        let ([inward, outward], estimate) = (self.recent, self.estimate[0].max(self.estimate[1]));
+        let recent = if self.must_prove_inward { inward } else { inward.max(outward) };
         let hope = [(MOST_LEAP * recent).max(estimate).min(self.healthy); 2];
         let (target, weight) = match pressure {
             Pressure::Lagging => (moved, tuning::LAGGING_WEIGHT * length),
@@ -86,6 +92,17 @@ mod tests {
         assert!(run(&mut capacity, 4, 0.5, Pressure::Full) < 0.52);
         assert!(run(&mut capacity, 4, 0.45, Pressure::None) < 0.6);
         assert!(run(&mut capacity, 4, 1.0, Pressure::None) > 0.9);
+    }
+
+    #[test]
+    fn sending_fast_does_not_clear_a_nic_that_may_be_slow_inward() {
+        let recovers = [false, true].map(|must_prove_inward| {
+            let mut capacity = Capacity { must_prove_inward, ..Capacity::new() };
+            run(&mut capacity, 4, 0.1, Pressure::Lagging);
+            (0..32).for_each(|_| capacity.update([0.1, 1.0], 1.0 / 16.0, Pressure::None, 1.0));
+            capacity.get() > 0.5
+        });
+        assert_eq!(recovers, [true, false]);
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub(crate) struct Turn {
 pub(crate) enum Urgency {
     /// The receiver must pass it on.
     Onward,
-    /// One of this host's last leaves, which have the most hops ahead of them.
+    /// One of this host's last leaves, which have the most hops ahead of them. Or any frame for a much slower host.
     LastLeaf,
     #[default]
     Usual,
@@ -78,7 +78,12 @@ impl<V: Clone> Transport<V> {
             let queue = peer.queue(source)?;
             let rails = peer.rails_for(now, &self.estimates, queue);
             let owed = peer.lanes.iter().filter(|lane| !lane.unacked.is_empty()).map(|it| it.rail);
-            Some(Waiter { agent, turn: queue.turn, rails, owed: (rails.and(owed.collect()), now) })
+            let mut turn = queue.turn;
+            // A much slower host needs all of the step for its results, and can never make up for an idle moment.
+            if peer.speed < tuning::MUCH_SLOWER * self.estimates.speed {
+                turn.urgency = turn.urgency.min(Urgency::LastLeaf);
+            }
+            Some(Waiter { agent, turn, rails, owed: (rails.and(owed.collect()), now) })
         });
         self.waiting.set(agent, waiter.filter(|it| !it.rails.is_empty()));
     }
@@ -126,14 +131,15 @@ impl<V: Clone> Transport<V> {
             let nic = &self.nics[lane.rail];
             let queue =
                 super::Queue { frame_bytes: queue.frame_bytes.max(nic.frame_bytes), ..queue };
-            let bytes = match peer.weak_here.slow.contains(lane.rail) {
-                true => (tuning::SLOW_NIC_FRAMES as f32 - 0.5) * queue.frame_bytes as f32,
-                false => {
-                    let rails = peer.major_rails(&self.estimates);
-                    window::nic_budget(queue, rails, rates, peer.base_rtt.get())
-                        * lane.network_share.window_growth()
-                }
-            };
+            let rails = peer.major_rails(&self.estimates);
+            let mut bytes = window::nic_budget(queue, rails, rates, peer.base_rtt.get())
+                * lane.network_share.window_growth();
+            if peer.weak_here.slow.contains(lane.rail) {
+                let [_, frames] = nic.frames_while_slow(self.estimates.round_trip());
+                let [least, most] = [tuning::SLOW_NIC_FRAMES as f32, frames]
+                    .map(|it| (it - 0.5) * queue.frame_bytes as f32);
+                bytes = bytes.clamp(least, most);
+            }
             let lasts = self.estimates.round_trip().max(nic.usual).min(DEAD_AFTER / 8);
             self.outlets[lane.rail].set_limit(bytes as u64, now + lasts);
         }

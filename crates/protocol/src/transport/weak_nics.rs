@@ -4,7 +4,7 @@
 //! for much of a step, and two hosts whose dead NICs leave them no common rail would wait for a timeout.
 //!
 //! - A **slow** NIC has a fraction of its best sister's capacity. Only a few invited peers send frames to it, so its queue
-//!   stays short.
+//!   stays short. More are invited as it carries more, or else it could never show that it has recovered.
 //! - A **silent** NIC hears nothing, while peers that owe it an answer are heard on other rails. It gets no frames. TCP
 //!   would notice its return only at the next retransmission, so its host keeps dialling on it.
 //!
@@ -33,9 +33,9 @@ const LAST_RAIL_RTTS: u32 = 4;
 /// The least and the most time between two dials on a silent NIC. In between it is this fraction of the silence so far.
 const DIAL_GAPS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
 const DIAL_GAP_DIVISOR: u32 = 32;
-/// A NIC that is found slow again within this many estimates has relapsed. At four a round trip, they outlast the start of
-/// a step, when little comes in.
-const RELAPSE_ESTIMATES: u32 = 256;
+/// A NIC that no longer seems slow has so many estimates to prove that in both directions. At four a round trip, they
+/// outlast the start of a step, when little comes in. After that, one direction is taken to have had nothing to carry.
+const PROOF_ESTIMATES: u32 = 256;
 
 /// What a host knows of its own NICs.
 pub(super) struct NicWatch {
@@ -55,28 +55,29 @@ struct Signs {
     /// When it last dialled while silent, and how often it has.
     dialled: Time,
     dials: usize,
-    relapse: Relapse,
+    recovery: Recovery,
+    /// While it is slow, how many of the invited peers may send to it.
+    guests: usize,
 }
 
 /// A NIC that is slow only inward sends at full speed while its queue is short, and so seems to have recovered. All peers
-/// then flood it. So after a relapse it counts as slow until it has not lagged for a while.
+/// would then flood it. So it counts as slow until it has been fast in each direction.
 #[derive(Clone, Copy, Default)]
-struct Relapse {
-    /// For how many more estimates slowness would be a relapse, and for how many the NIC is held to be slow.
-    watched: u32,
-    held: u32,
+struct Recovery {
+    was_fast: [bool; 2],
+    estimates_left: u32,
 }
 
-impl Relapse {
-    /// Whether the NIC is slow, given whether it was, and whether its capacity says so.
-    fn judge(&mut self, was_slow: bool, seems_slow: bool) -> bool {
-        if seems_slow && (self.held > 0 || !was_slow && self.watched > 0) {
-            self.held = RELAPSE_ESTIMATES;
+impl Recovery {
+    /// Whether the NIC is slow, given whether its capacity says so, and whether it is now fast inward and outward.
+    fn judge(&mut self, seems_slow: bool, is_fast: [bool; 2]) -> bool {
+        if seems_slow {
+            *self = Recovery { was_fast: [false; 2], estimates_left: PROOF_ESTIMATES };
+            return true;
         }
-        self.held = self.held.saturating_sub(1);
-        let is_slow = seems_slow || self.held > 0;
-        self.watched = if is_slow { RELAPSE_ESTIMATES } else { self.watched.saturating_sub(1) };
-        is_slow
+        self.was_fast = [0, 1].map(|way| self.was_fast[way] || is_fast[way]);
+        self.estimates_left = self.estimates_left.saturating_sub(1);
+        self.estimates_left > 0 && self.was_fast != [true; 2]
     }
 }
 
@@ -91,7 +92,16 @@ impl NicWatch {
     }
 
     pub fn invites(&self, agent: AgentId) -> bool {
-        self.invited.contains(&agent)
+        self.invited.iter().take(tuning::SLOW_NIC_FRAMES).any(|&guest| guest == agent)
+    }
+
+    /// What a peer is told. The first few guests are invited to all slow NICs. To a NIC that has room for more, the next
+    /// ones are invited by not hearing that it is slow.
+    pub fn weak_for(&self, agent: AgentId) -> WeakNics {
+        let mut further = self.invited.iter().enumerate().skip(tuning::SLOW_NIC_FRAMES);
+        let Some((place, _)) = further.find(|it| *it.1 == agent) else { return self.weak };
+        let slow = self.weak.slow.iter().filter(|&rail| self.nics[rail].guests <= place).collect();
+        WeakNics { slow, ..self.weak }
     }
 
     pub fn handle_ack(&mut self, rail: Rail, rtt: Duration, usual: Duration) {
@@ -104,11 +114,12 @@ impl NicWatch {
     fn invite(&mut self, mut queued: Vec<(u64, AgentId)>) {
         queued.sort_unstable();
         let (guests, mut others): (Vec<_>, Vec<_>) =
-            queued.into_iter().partition(|&(_, agent)| self.invites(agent));
+            queued.into_iter().partition(|&(_, agent)| self.invited.contains(&agent));
         let is_outbid = guests.first().zip(others.last()).is_some_and(|(it, by)| 2 * it.0 < by.0);
         others.reverse();
         let next = guests.into_iter().skip(is_outbid.into()).chain(others);
-        self.invited = next.take(tuning::SLOW_NIC_FRAMES).map(|(_, agent)| agent).collect();
+        let most = self.nics.iter().map(|it| it.guests).fold(tuning::SLOW_NIC_FRAMES, usize::max);
+        self.invited = next.take(most).map(|(_, agent)| agent).collect();
     }
 }
 
@@ -124,7 +135,7 @@ impl<V: Clone> Transport<V> {
         let (mut late, mut timely) = (0, 0);
         for peer in self.at_work.iter().map(|agent| &self.peers[agent]) {
             let Some(lane) = peer.lanes.iter().find(|lane| lane.rail == rail) else { continue };
-            if !lane.has_frames() && now > lane.measured + lane.rtt.max(round_trip) {
+            if !lane.is_fresh(now, round_trip) {
                 continue;
             }
             let sisters = peer
@@ -145,12 +156,19 @@ impl<V: Clone> Transport<V> {
     pub(super) fn watch_nics(&mut self, now: Time, source: &impl FrameSource<V>) {
         let mut weak = self.watch.weak;
         let best = self.nics.iter().map(|nic| nic.capacity()).fold(0.0, f32::max);
+        let busiest = self.nics.iter().map(|nic| nic.recent_rates()[0]).fold(0.0, f32::max);
         for rail in 0..self.nics.len() {
-            let nic = &self.nics[rail];
+            let nic = &mut self.nics[rail];
             let was_slow = weak.slow.contains(rail);
             let bar = tuning::SLOW_NIC[usize::from(was_slow)];
             let seems_slow = nic.line > 0.0 && nic.capacity() < bar * best;
-            weak.slow.set(rail, self.watch.nics[rail].relapse.judge(was_slow, seems_slow));
+            let is_fast = nic.recent_rates().map(|rate| rate > tuning::SLOW_NIC[0] * best);
+            let signs = &mut self.watch.nics[rail];
+            let is_slow = signs.recovery.judge(seems_slow, is_fast);
+            let [inward, _] = nic.frames_while_slow(self.estimates.round_trip());
+            signs.guests = if is_slow { inward as usize } else { 0 };
+            weak.slow.set(rail, is_slow);
+            nic.demand_inward_proof(is_slow && busiest > tuning::SLOW_NIC[1] * best);
             if weak.silent.contains(rail) {
                 self.dial_silent(now, rail);
             } else if nic.line > 0.0 {
@@ -158,7 +176,9 @@ impl<V: Clone> Transport<V> {
             }
         }
         self.set_weak(now, weak);
-        if !weak.slow.is_empty() && now >= self.watch.next_invitation {
+        if weak.slow.is_empty() {
+            self.watch.invited.truncate(tuning::SLOW_NIC_FRAMES);
+        } else if now >= self.watch.next_invitation {
             self.watch.next_invitation = now + self.round_trip();
             let queued =
                 |peer: &Peer<V>| Some((source.heard_load(peer.host?).queued, peer.addr.id));
@@ -174,7 +194,7 @@ impl<V: Clone> Transport<V> {
             return;
         }
         weak.silent.set(rail, false);
-        self.watch.nics[rail].relapse = Relapse::default();
+        self.watch.nics[rail].recovery = Recovery::default();
         // At a NIC that is only very slow, a handshake would have waited behind packets.
         if is_new_lane {
             weak.slow.set(rail, false);
@@ -296,9 +316,9 @@ impl<V> Peer<V> {
     }
 
     /// This host's weak NICs, by the peer's numbers for the rails that lead to them.
-    pub(super) fn weak_as_seen_there(&self) -> WeakNics {
+    pub(super) fn weak_as_seen_there(&self, weak: WeakNics) -> WeakNics {
         let far = |rails: Rails| rails.iter().filter_map(|rail| self.far_rails[rail]).collect();
-        WeakNics { slow: far(self.weak_here.slow), silent: far(self.weak_here.silent) }
+        WeakNics { slow: far(weak.slow), silent: far(weak.silent) }
     }
 
     /// When to give the path up, if silent NICs leave it at most one rail. A host whose NIC on that rail is down too has
@@ -322,17 +342,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_first_recovery_is_believed_at_once_and_one_after_a_relapse_is_not() {
-        let (mut relapse, mut is_slow) = (Relapse::default(), false);
-        let mut slow_for = |seems_slow, estimates| {
-            let mut judge = || {
-                is_slow = relapse.judge(is_slow, seems_slow);
-                is_slow
-            };
-            (0..estimates).filter(|_| judge()).count()
+    fn a_nic_has_recovered_once_it_has_been_fast_both_ways_or_long_one_way() {
+        let mut recovery = Recovery::default();
+        let mut slow_for = |(seems_slow, is_fast, count)| {
+            (0..count).filter(|_| recovery.judge(seems_slow, is_fast)).count()
         };
-        let spells = [(true, 9), (false, 9), (true, 9), (false, 999), (true, 9), (false, 9)];
-        assert_eq!(spells.map(|(seems, count)| slow_for(seems, count)), [9, 0, 9, 254, 9, 0]);
+        let (slow, inward, outward) = ((true, [false; 2], 9), [true, false], [false, true]);
+        let spells = [slow, (false, outward, 9), (false, inward, 9), slow, (false, outward, 999)];
+        assert_eq!(spells.map(&mut slow_for), [9, 9, 0, 9, 255]);
+    }
+
+    #[test]
+    fn only_the_slow_nic_that_carries_more_gets_more_guests() {
+        let mut watch = NicWatch::new(Time::ZERO, 3);
+        watch.weak.slow = Rails::from_iter([0, 1]);
+        (watch.nics[0].guests, watch.nics[1].guests) = (5, 7);
+        watch.invite((0..9).map(|agent| (9 - agent, AgentId(agent))).collect());
+        let may_use = |rail, agent| watch.invites(agent) || !watch.weak_for(agent).contains(rail);
+        let guests = |rail| (0..9).filter(|&it| may_use(rail, AgentId(it))).count();
+        assert_eq!([0, 1, 2].map(guests), [5, 7, 9]);
     }
 
     #[test]

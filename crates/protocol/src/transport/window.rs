@@ -50,20 +50,33 @@ impl BaseRtt {
 /// The bytes that all lanes together may keep waiting at a healthy NIC.
 pub(super) fn budget(queue: Queue, rails: usize, rates: Rates, base_rtt: Duration) -> f32 {
     let of_remaining = tuning::QUEUED_SHARE * queue.remaining_bytes as f32 / rails as f32;
-    let frame_bytes = queue.frame_bytes as f32;
-    let workers_a_nic = frame_bytes / tuning::WORKER_BYTES / rails as f32;
-    let keeps_busy = tuning::FEW_FRAMES * workers_a_nic.max(1.0) * frame_bytes;
     // A long path has jitter, however little is left to send. The bound keeps a very long one from overflowing its queue.
     let jitter = tuning::QUEUE_RTTS * base_rtt.as_secs_f32() * rates.nic;
     let covers_jitter = jitter.min(rates.queue_bytes(Duration::ZERO) as f32);
-    of_remaining.max(keeps_busy).max(covers_jitter).min(rates.queue_bytes(base_rtt) as f32)
+    of_remaining
+        .max(least_budget(queue, rails))
+        .max(covers_jitter)
+        .min(rates.queue_bytes(base_rtt) as f32)
 }
 
-/// The part of that which may wait in this host's own NIC: no more than covers a late wake-up.
+/// What keeps a NIC and its share of the workers busy.
+fn least_budget(queue: Queue, rails: usize) -> f32 {
+    let frame_bytes = queue.frame_bytes as f32;
+    let workers_a_nic = frame_bytes / tuning::WORKER_BYTES / rails as f32;
+    tuning::FEW_FRAMES * workers_a_nic.max(1.0) * frame_bytes
+}
+
+/// The part of the [`budget`] that may wait in this host's own NIC: no more than covers a late wake-up.
 pub(super) fn nic_budget(queue: Queue, rails: usize, rates: Rates, base_rtt: Duration) -> f32 {
     let time = tuning::OWN_QUEUE_TIME + base_rtt.mul_f32(tuning::OWN_QUEUE_RTTS);
+    // A long path's jitter is covered all the same.
+    let most = tuning::OWN_QUEUE_BUDGETS * least_budget(queue, rails)
+        + base_rtt.saturating_sub(tuning::FRAME_TIME).as_secs_f32() * rates.nic;
     let keeps_busy = (tuning::FEW_FRAMES - 0.5) * queue.frame_bytes as f32;
-    budget(queue, rails, rates, base_rtt).min(time.as_secs_f32() * rates.nic).max(keeps_busy)
+    budget(queue, rails, rates, base_rtt)
+        .min(time.as_secs_f32() * rates.nic)
+        .min(most)
+        .max(keeps_busy)
 }
 
 /// The bandwidth-delay product with headroom, if a frame that made so many bytes in flight took `rtt`.
