@@ -45,6 +45,26 @@ Between the last two columns:
 | Grow by a quarter, and not by half, once a queue has been seen | 1.78 to 1.39 |
 | Begin a step at the last one's mean rate, and shrink within a third of a window | 3 + 5: 2.18 to 1.99, and 487 overflows to 66 |
 
+## Real processes
+
+Two sites of two hosts at 500 Mbit/s, 20 buckets of 1 MiB through PyTorch, and a second between steps. The wire takes 0.50 s, so three round trips more are 0.62.
+Median steps in seconds, in three alternating runs on a quiet machine, with compression off. The three variants ran side by side.
+
+| TCP | 2e0c33d | now |
+|---|---|---|
+| the kernel's defaults | 0.75, 0.75, 0.76 | **0.67, 0.65, 0.67** |
+| `tcp_slow_start_after_idle=0` | 0.72, 0.71, 0.71 | **0.56, 0.56, 0.56** |
+| BBR, which needs no such setting | 0.75, 0.79, 0.72 | 0.58, 0.68, 0.60, but a step of 0.8 to 1.1 in each run |
+
+**So with the kernel's defaults it is still four round trips.** TCP starts slowly after each pause, no socket option stops that, and the simulator doesn't model it.
+A draft took those frames' wait in the socket for a full path, so a burst's first two windows now shrink nothing. BBR's long step came after 10 s, when it drains the path to measure the RTT. We kept CUBIC.
+
+## What is left
+
+- Behind a narrow link, the lanes' shares don't follow their backlogs, so some finish late. Unequal sites take 1.3 times what is possible.
+- `sites-3`, with three unequal sites and moving faults, takes 2.0 floors, or five round trips more than its floor.
+- Over 32 hosts of a group at one site make several rows, and each sends its own sum across.
+
 ## What lost
 
 | idea | result |
