@@ -14,6 +14,7 @@ import os
 import re
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import mean
@@ -35,7 +36,7 @@ CORES_FOR_THOUSAND = 8
 
 
 def simulate(executable: str, arguments: str, charged: bool, seed: int) -> list[float]:
-    """The mean wait and the worst step's, in floors, and the bytes over the ideal."""
+    """The mean wait and the worst step's, in floors, the bytes over the ideal, and the seconds."""
     name, *options = arguments.split()
     path = Path(f"scenarios/{name}.toml")
     if charged and name.startswith("simulated/"):
@@ -44,10 +45,11 @@ def simulate(executable: str, arguments: str, charged: bool, seed: int) -> list[
         hosts = int(re.findall(r"^hosts = (\d+)", path.read_text(), re.MULTILINE)[0])
         options += [f"--cores={max(LAB_CORES // hosts, 1)}", f"--machine-cores={LAB_CORES}"]
     command = [executable, "sim", str(path), f"--seed={seed}", *options]
+    began = time.monotonic()
     output = subprocess.check_output(command, text=True)
     wait, traffic = map(float, SUMMARY.findall(output)[0])
     steps = [float(it) for floor, it in STEP.findall(output) if float(floor) >= LEAST_FLOOR_MS]
-    return [wait, max(steps), traffic]
+    return [wait, max(steps), traffic, time.monotonic() - began]
 
 
 def main() -> None:
@@ -65,7 +67,7 @@ def main() -> None:
         rows = [it for it in rows if not it["arguments"].startswith("thousand")]
 
     lost = []
-    print(f"{'':44}{'free: mean, worst step (recorded), bytes':44}charged")
+    print(f"{'':44}{'free: mean, worst step (recorded), bytes, time':48}charged")
     with ThreadPoolExecutor(args.jobs) as pool:
 
         def start(row: re.Match[str], charged: bool) -> list:
@@ -79,12 +81,14 @@ def main() -> None:
             name, figures = row["arguments"], [float(it) for it in row["figures"].split()]
             line, record = f"{name:44}", ""
             for (old_wait, old_worst), runs in zip([figures[:2], figures[2:]], kinds, strict=True):
-                wait, worst, traffic = map(mean, zip(*(run.result() for run in runs), strict=True))
+                results = zip(*(run.result() for run in runs), strict=True)
+                wait, worst, traffic, seconds = map(mean, results)
                 has_lost = round(wait, 3) > round(old_wait + MOST_LOSS * int(old_wait), 3)
                 has_lost |= worst > old_worst * (1 + MOST_WORST_LOSS)
                 lost += [name] * has_lost
                 cell = f"{wait:.3f} ({old_wait:.3f}) {worst:5.2f} ({old_worst:.2f}) {traffic:5.2f}"
-                line += f"{cell + '  LOST' * has_lost:44}"
+                cell += f" {seconds:3.0f} s"
+                line += f"{cell + '  LOST' * has_lost:48}"
                 record += f" {wait:6.3f} {worst:5.2f}"
             print(line.rstrip(), flush=True)
             table = table.replace(f"{row[0]}\n", f"{record} {row['seeds']:>5}  {name}\n")
