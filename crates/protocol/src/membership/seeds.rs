@@ -9,6 +9,10 @@ use crate::{AgentId, Time, digest};
 
 const FIRST_GAP: Duration = Duration::from_millis(50);
 
+/// Hosts that start together often probe a seed just before it listens. A job with fewer ranks than this can't swamp its
+/// seeds, and so waits only a proportional part of [`FIRST_GAP`].
+const FULL_GAP_RANKS: u32 = 128;
+
 /// If a large job has few seeds, its agents wait this long for each rank of the job before they probe a seed again. At eight
 /// ranks a host, that brings a seed about 2,000 probes a second. More would only delay its answers to the first ones.
 const GAP_A_RANK: Duration = Duration::from_micros(60);
@@ -30,6 +34,7 @@ pub(super) struct Seeds {
     /// How many tries there have been since the search began. Each is wider and later than the last.
     tries: u32,
     tried_at: Time,
+    first_gap: Duration,
     /// The least wait for each probe of a try, and how many the last try had.
     gap_a_probe: Duration,
     probes: u32,
@@ -39,7 +44,11 @@ impl Seeds {
     pub fn new(now: Time, me: AgentId, addresses: Vec<SocketAddr>, world_size: u32) -> Seeds {
         let next = digest(&me) as usize % addresses.len().max(1);
         let gap_a_probe = GAP_A_RANK * world_size / addresses.len().max(1) as u32;
-        Seeds { addresses, next, tries: 0, tried_at: now, gap_a_probe, probes: 0 }
+        let first_gap = match world_size {
+            1..FULL_GAP_RANKS => FIRST_GAP * world_size / FULL_GAP_RANKS,
+            _ => FIRST_GAP,
+        };
+        Seeds { addresses, next, tries: 0, tried_at: now, first_gap, gap_a_probe, probes: 0 }
     }
 
     pub fn begin_again(&mut self) {
@@ -61,7 +70,7 @@ impl Seeds {
     }
 
     pub fn poll_timeout(&self, probe_rate: ProbeRate) -> Time {
-        let early = FIRST_GAP * ((1 << self.tries) - 1);
+        let early = self.first_gap * ((1 << self.tries) - 1);
         let gap = if probe_rate.eager { early.min(probe_rate.gap) } else { probe_rate.gap };
         self.tried_at + gap.max(self.gap_a_probe * self.probes)
     }
