@@ -168,8 +168,8 @@ impl AgentSender {
     /// Queues a request. Releases of memory are queued before it, so that the agent can reuse that memory for the
     /// request.
     pub fn push(&mut self, request: Request<Span>) {
-        if let Request::Call { .. } = request {
-            self.last_call.record();
+        if let Request::Call { signature, .. } = &request {
+            self.last_call.record(signature.result_bytes(1));
         }
         self.give_back();
         self.sender.push(&ToAgent::Request(request));
