@@ -94,10 +94,10 @@ def test_a_handles_callback_may_make_a_synchronous_call_but_wait_for_no_future(j
 
 def in_the_next_wait(handler):
     """Runs a signal's handler once this rank's main thread waits inside the library."""
-    main, ledger = threading.get_ident(), driftsum.torch._backend.registration.context().ledger
+    main = threading.get_ident()
 
     def send():
-        until(lambda: ledger.unfinished and sys._current_frames()[main].f_code.co_name == "_block")
+        until(lambda: sys._current_frames()[main].f_code.co_name == "_block")
         signal.pthread_kill(main, signal.SIGUSR1)
 
     signal.signal(signal.SIGUSR1, lambda *_: handler())
