@@ -8,6 +8,7 @@ import threading
 import weakref
 from collections.abc import Callable, Sequence
 from datetime import timedelta
+from types import SimpleNamespace
 from typing import Any, NoReturn
 
 import torch
@@ -18,19 +19,22 @@ from torch.distributed.constants import default_pg_timeout
 from torch.distributed.distributed_c10d import _world
 
 import driftsum
-from driftsum.torch._backend import callers, collectives, fsdp
+from driftsum.torch._backend import callers, collectives, direct, fsdp
 from driftsum.torch._backend.channel import Channel, Operation
 from driftsum.torch._backend.collectives import Tensors, taken
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.line import Line
 from driftsum.torch._backend.observer import Observer
 from driftsum.torch._backend.recorder import Recorder
-from driftsum.torch._backend.task import Task
+from driftsum.torch._backend.staging import Placement
+from driftsum.torch._backend.task import Task, is_main_thread, own_timeout_s
 from driftsum.torch._backend.work import Work, uncompiled
 
 NAME = "driftsum"
 _TAGS = 1 << 64
 _ASYNC_SAVE_THREAD = "AsyncCheckpointExecutor"
+_BLOCKING = SimpleNamespace(asyncOp=False)
+"""The options of a message that is waited for at once. PyTorch itself gives messages none."""
 
 
 @uncompiled
@@ -51,6 +55,7 @@ class ProcessGroup(dist.ProcessGroup):
         self.recorder: Recorder | None = None
         """Set if PyTorch's flight recorder can't see this group."""
         self._main_line = Line(context.ledger, channel, self.observer)
+        self._stand_in = Task.succeeded(self._main_line)
         self._asides: dict[str, Line] = {}
         self._message_lines = weakref.WeakValueDictionary[object, Line]()
         if self._is_world:
@@ -206,7 +211,8 @@ class ProcessGroup(dist.ProcessGroup):
         if not (line := self._message_lines.get(key := (channel, kind, to, tag))):
             line = Line(self._context.ledger, channel, self.observer, of_messages=True)
             self._message_lines[key] = line
-        return self._start(line, kind(channel, own, to, tag % _TAGS), None, tensors, own, (), to)
+        opts = _BLOCKING if callers.is_blocking_message() else None
+        return self._start(line, kind(channel, own, to, tag % _TAGS), opts, tensors, own, (), to)
 
     def _start(
         self,
@@ -237,9 +243,18 @@ class ProcessGroup(dist.ProcessGroup):
     ) -> Work:
         self._context.check_state()
         fsdp.notice_modules()
-        task = Task(line, operation, outputs, inputs, opts)
+        past: list[object] | None = []
+        placement, is_profiled = Placement([*outputs, *inputs]), _profiler_enabled()
+        needs_task = getattr(opts, "asyncOp", True) or placement.is_staged
+        if not (needs_task or is_profiled or self.recorder) and is_main_thread():
+            past = direct.run(
+                line, self._stand_in, operation, own_timeout_s(opts) or line.timeout_s
+            )
+        if past is None:
+            return Work(self._stand_in, results, self._context.pid)
+        task = Task(line, operation, outputs, placement, opts, past)
         work, name = Work(task, results, self._context.pid), operation.__name__  # type: ignore[attr-defined]
-        if _profiler_enabled():
+        if is_profiled:
             task.is_profiled = True
             task.observe(self.observer.profile(name, inputs or outputs, outputs))
         if self.recorder:

@@ -46,6 +46,10 @@ class Ledger:
         self._changed = threading.Condition(self.lock)
         self._errors: dict[Task, BaseException] = {}
 
+    def is_idle(self) -> bool:
+        """Whether a new operation would have nothing to follow, and no error to pass on."""
+        return not (self.unfinished or self.stopped or self._errors)
+
     def watch_soon(self, task: Task) -> None:
         """The library's thread takes the operation over within a tick, unless a wait claims it.
 

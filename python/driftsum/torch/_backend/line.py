@@ -42,6 +42,11 @@ class Line:
         self._is_going_on = False
         self._unfinished: dict[Task, None] = {}
 
+    @property
+    def timeout_s(self) -> float:
+        seconds = self.channel.timeout_s
+        return self.ledger.timeout_s if seconds is None else seconds
+
     def start(self, task: Task) -> None:
         """Returns at once, unless the operation is synchronous."""
         place, thread = places.take(), self.ledger.thread
@@ -53,9 +58,10 @@ class Line:
                 task.number = self.latest = place[-1]
                 self.started += 1
                 self._unfinished[task] = self.ledger.unfinished[task] = None
-                if must_queue := bool(self._turn or self._queued or self in self.ledger.stopped):
+                is_held_up = bool(self._turn or self._queued or self in self.ledger.stopped)
+                if must_queue := is_held_up and not task.has_called:
                     self._queued.append(task)
-                else:
+                elif not is_held_up:
                     self._turn = task
             self.go_on() if must_queue else task.begin(on_callers_thread=True)
         except BaseException as error:
@@ -64,6 +70,14 @@ class Line:
             raise
         finally:
             thread.is_busy = was_busy
+
+    def take_turn_if_idle(self, stand_in: Task) -> bool:
+        """For an operation with no task. If true, `pass_turn(stand_in)` must follow."""
+        with self.ledger.lock:
+            if is_idle := self.ledger.is_idle() and not places.prefix:
+                self._turn, self._last_place = stand_in, places.take()
+                self.latest = self._last_place[-1]
+        return is_idle
 
     def take_turn(self) -> None:
         """Precedes a call to the line's group that is made outside the line."""

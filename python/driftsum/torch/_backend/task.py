@@ -93,16 +93,20 @@ class Task:
         line: "Line",
         operation: Operation,
         outputs: Sequence[torch.Tensor],
-        inputs: Sequence[torch.Tensor],
+        placement: Placement,
         opts: Any,
+        past: list[object],
     ) -> None:
-        """`opts` are PyTorch's, if any."""
+        """`opts` are PyTorch's, if any.
+
+        `past` is what `direct.run` has got so far, returned or raised: the operation's first calls,
+        the outcome of the only one, and the operation's answer to that.
+        """
+        self._past, self.has_called = past, len(past) > 1
         self.line, self._ledger, self._outputs = line, line.ledger, outputs
-        self.placement = Placement([*outputs, *inputs])
+        self.placement = placement
         self._operation = self.placement.finishing(operation) if self.placement.gpu else operation
-        # Unless the caller gave one, the options' timeout is negative.
-        timeout = getattr(opts, "timeout", None)
-        self._own_timeout_s = timeout.total_seconds() if timeout and timeout.days >= 0 else None
+        self._own_timeout_s = own_timeout_s(opts)
         self.is_synchronous = not getattr(opts, "asyncOp", True)
         self._origin = NO_CALLBACK if line.of_messages else origins.origin()
         self.is_from_callback = self._origin[0] != 0
@@ -110,10 +114,20 @@ class Task:
         self._is_timed = not line.of_messages
         self._observers: list[Listener] | None = []
 
+    @classmethod
+    def succeeded(cls, line: "Line") -> "Task":
+        """Stands for any operation that has succeeded with no task of its own."""
+
+        def nothing() -> Operation:
+            yield []
+
+        task = cls(line, nothing(), (), Placement(()), None, [])
+        task.state, task._observers = ENDED, None
+        return task
+
     @property
     def timeout_s(self) -> float:
-        seconds: float | None = self._own_timeout_s or self.line.channel.timeout_s
-        return self._ledger.timeout_s if seconds is None else seconds
+        return self._own_timeout_s or self.line.timeout_s
 
     @property
     def is_heard(self) -> bool:
@@ -176,7 +190,7 @@ class Task:
                 return None
         told: queue.SimpleQueue[BaseException | None] = queue.SimpleQueue()
         try:
-            self.listen(told.put, limit_s, heeds_ctrl_c=not _is_main_thread())
+            self.listen(told.put, limit_s, heeds_ctrl_c=not is_main_thread())
             if told.empty():
                 self._ledger.check_may_wait()
             error = told.get(timeout=leave_after_s)
@@ -287,7 +301,9 @@ class Task:
         try:
             if self.placement.gpu:
                 self.placement.enter()
-            if isinstance(outcome, Exception):
+            if self._past:
+                calls = self._recall()
+            elif isinstance(outcome, Exception):
                 calls = self._operation.throw(outcome)
             else:
                 calls = self._operation.send(outcome)  # type: ignore[arg-type]
@@ -301,9 +317,15 @@ class Task:
                 self.group, arguments, self.has_made_all_calls = calls[0]
                 self.has_called = True
                 self.line.pass_turn(self)
-                return self._block(self.group.call, arguments, self._origin)
+                call = self._recall if self._past else self.group.call
+                return self._block(call, arguments, self._origin)
             return self._submit(calls)
         self.end(failure)
+
+    def _recall(self, *_: object) -> Any:
+        if isinstance(self._past[0], BaseException):
+            raise self._past.pop(0)  # type: ignore[misc]
+        return self._past.pop(0)
 
     def _block(self, wait: Callable[..., "_native.Fields"], *arguments: object) -> None:
         """Waits inside the library, with a function whose last argument is a timeout."""
@@ -448,13 +470,19 @@ class _Handle(driftsum.Handle):
         task.listen(lambda error: run(functools.partial(tell, error)), heeds_ctrl_c=False)
 
 
-def _is_main_thread() -> bool:
+def own_timeout_s(opts: Any) -> float | None:
+    """Unless the caller gave one, the timeout of PyTorch's options is negative."""
+    timeout = getattr(opts, "timeout", None)
+    return timeout.total_seconds() if timeout and timeout.days >= 0 else None
+
+
+def is_main_thread() -> bool:
     return threading.get_ident() == threading.main_thread().ident
 
 
 def _may_block() -> bool:
     """Inside the library, other threads would not see Ctrl-C."""
-    return _is_main_thread() or _native.is_background()
+    return is_main_thread() or _native.is_background()
 
 
 def _addresses(tensors: Sequence[torch.Tensor]) -> list[tuple[int, int]]:
