@@ -34,6 +34,8 @@ pub struct Job {
 pub enum Turn {
     /// It gets the result of its next step.
     Compute,
+    /// The same, and it tells only its quad.
+    ComputeForQuad,
     /// It fetches a step below its cut from this host.
     Fetch(Host),
     /// An acknowledgement arrives.
@@ -75,7 +77,9 @@ impl Model for Scenario {
         for (me, node) in (0..).zip(&job.nodes) {
             let mut may = |turn, possible: bool| actions.extend(possible.then_some((me, turn)));
             let (held, wedged) = (node.held(), node.wedged);
-            may(Turn::Compute, node.commit.is_some() && (node.cut..self.steps).contains(&held));
+            let computes = node.commit.is_some() && (node.cut..self.steps).contains(&held);
+            may(Turn::Compute, computes);
+            may(Turn::ComputeForQuad, computes && self.quads);
             for &(epoch, place, ack) in &job.acks {
                 may(Turn::Ack(ack), (epoch, place) == (node.epoch, self.places[me as usize]));
             }
@@ -112,6 +116,9 @@ impl Model for Scenario {
             Property::always("a step has the same result everywhere", |_, job: &Job| job.agrees()),
             Property::always("no released step is done again", |_, job: &Job| job.keeps_releases()),
             Property::always("survivors hold what a cut commits", |_, job: &Job| !job.cut_too_high),
+            Property::always("acks commit what all hosts hold", |scenario: &Self, job: &Job| {
+                !scenario.quads || job.can_commit(scenario)
+            }),
             Property::sometimes("every change and step completes", |scenario: &Self, job: &Job| {
                 let last = scenario.changes.len() as Epoch;
                 job.nodes.iter().any(|node| node.epoch == last && node.released == scenario.steps)
@@ -129,8 +136,9 @@ impl Job {
         let node = self.nodes[me].edit();
         let (epoch, mut acks) = (node.epoch, Vec::new());
         match turn {
-            Turn::Compute => acks = node.obtain(epoch),
-            Turn::Fetch(_) => acks = node.obtain(heard?.results[node.results.len()]),
+            Turn::Compute => acks = node.obtain(epoch, false),
+            Turn::ComputeForQuad => acks = node.obtain(epoch, true),
+            Turn::Fetch(_) => acks = node.obtain(heard?.results[node.results.len()], false),
             Turn::Ack(ack) => acks = node.commit.as_mut()?.edit().receive(ack),
             Turn::Wedge => {
                 node.wedge(&self.views[epoch as usize], &scenario.changes[epoch as usize][me]);
@@ -208,6 +216,16 @@ impl Job {
             if node.agreement.is_some() {
                 node.edit().agreement = None;
             }
+        }
+    }
+
+    /// Whether the acknowledgements that are on their way release every step that all hosts hold, if none has wedged yet.
+    fn can_commit(&self, scenario: &Scenario) -> bool {
+        self.nodes.iter().any(|node| node.wedged || node.epoch > 0) || {
+            let mut job = self.clone();
+            job.deliver_acks(scenario);
+            let held = job.nodes.iter().map(|node| node.held()).min();
+            job.nodes.iter().all(|node| Some(node.released) == held)
         }
     }
 

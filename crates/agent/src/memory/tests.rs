@@ -14,6 +14,20 @@ use proptest::sample::select;
 use super::arithmetic::{Checksums, Sum};
 use super::*;
 
+#[test]
+fn a_detached_value_outlives_its_input() {
+    let segment = Arc::new(Segment::create(64).unwrap());
+    let input = Input::new(Some(&segment), segment.span(0, 64)).unwrap().with_checksums();
+    let mut memory = HostMemory::default();
+    let leaf = memory.read(&input, 0..64);
+    let mut leaf = memory.detach(leaf);
+    input.checks.end();
+    // SAFETY: the segment has 64 bytes, and nothing reads them meanwhile.
+    unsafe { segment.as_ptr().write(1) };
+    let is_intact = leaf.bytes() == [0; 64] && leaf.checksum() == crc(&[0; 64]);
+    assert!(is_intact, "\nbroken: a leaf keeps its bytes\n");
+}
+
 #[derive(Clone, Copy)]
 enum Number {
     Float(f64),

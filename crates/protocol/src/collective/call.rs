@@ -14,6 +14,8 @@ pub(crate) trait Calls<I> {
     fn is_in_use(&self, group: GroupId) -> bool;
     /// What goes with the ranks' votes for an iteration.
     fn save_mark(&self, now: Time) -> SaveMark;
+    /// Whether the loss of a replica would abort the rank's open attempt, whatever becomes of its unanswered calls.
+    fn counts_on_members(&self, rank: Rank) -> bool;
 }
 
 /// One unanswered call.

@@ -2,11 +2,14 @@
 //!
 //! A host tells its row how far it is prepared. Once it has heard from its whole row, it tells a contact in each
 //! other row how far the row is prepared. So commit takes two hops, and no host is special.
+//!
+//! Where a hop costs less than many messages, a host may tell only its [quad](quads), which passes the news on.
 
 use std::collections::BTreeMap;
 
+use super::quads;
 use crate::grid::Grid;
-pub use crate::wire::Ack;
+pub use crate::wire::{Ack, Voice};
 use crate::{SaveMark, Step};
 
 /// One host's knowledge of how far a group is prepared, in one epoch.
@@ -20,6 +23,9 @@ pub struct Commit {
     rows: BTreeMap<u32, Step>,
     /// The hosts of other rows that hear about my row from me.
     listeners: Vec<u32>,
+    /// How far some host of my quad counts on the quad to speak for it, and how far I have spoken for the quad.
+    asked: Step,
+    spoken: Step,
     wedged: bool,
     /// The least count that has been marked as the last.
     limit: Option<Step>,
@@ -36,19 +42,40 @@ impl Commit {
         let rows = occupied.map(|(row, _)| (row, cut)).collect();
         let listeners = grid.callers(me).collect();
         let save = (0, SaveMark::None);
-        Commit { grid, me, row_peers, rows, listeners, wedged: false, limit: None, save }
+        Commit {
+            grid,
+            me,
+            row_peers,
+            rows,
+            listeners,
+            asked: cut,
+            spoken: cut,
+            wedged: false,
+            limit: None,
+            save,
+        }
     }
 
     /// This host holds the results of the first `steps` steps. Returns the acknowledgements to send, and to whom.
     pub fn prepare(&mut self, steps: Step) -> Vec<(u32, Ack)> {
+        self.acknowledge(steps, Voice::ToRow)
+    }
+
+    /// The same with fewer messages, and one hop more. Hosts need not agree on which of the two they use.
+    pub fn prepare_by_quads(&mut self, steps: Step) -> Vec<(u32, Ack)> {
+        self.acknowledge(steps, Voice::ToQuad)
+    }
+
+    fn acknowledge(&mut self, steps: Step, voice: Voice) -> Vec<(u32, Ack)> {
         // A wedged host's report may become the cut. Acknowledging more could release a step above it.
         if self.wedged || steps <= self.prepared() {
             return Vec::new();
         }
-        let ack = self.ack(steps);
-        let others = self.row_peers.keys().filter(|&&at| at != self.me);
+        let ack = Ack { voice, ..self.ack(steps) };
+        let told = if voice == Voice::ToQuad { self.quad() } else { self.row() };
+        let others = told.iter().filter(|&&at| at != self.me);
         let mut acks: Vec<_> = others.map(|&at| (at, ack)).collect();
-        acks.extend(self.record(ack));
+        acks.extend(self.take_in(ack));
         acks
     }
 
@@ -75,7 +102,7 @@ impl Commit {
 
     /// Takes in another host's acknowledgement. Returns the acknowledgements to send, and to whom.
     pub fn receive(&mut self, ack: Ack) -> Vec<(u32, Ack)> {
-        if ack.from == self.me { Vec::new() } else { self.record(ack) }
+        if ack.from == self.me { Vec::new() } else { self.take_in(ack) }
     }
 
     /// Stops acknowledging for good, and returns how many steps this host has acknowledged.
@@ -95,13 +122,47 @@ impl Commit {
     }
 
     fn ack(&self, steps: Step) -> Ack {
-        Ack { from: self.me, steps, last: self.limit == Some(steps), save: self.mark_of(steps) }
+        Ack {
+            from: self.me,
+            steps,
+            last: self.limit == Some(steps),
+            save: self.mark_of(steps),
+            voice: Voice::ToRow,
+        }
     }
 
     fn hear(&mut self, steps: Step, mark: SaveMark) {
         if mark != SaveMark::None {
             self.save = self.save.max((steps, mark));
         }
+    }
+
+    fn row(&self) -> &[u32] {
+        &self.grid.rows()[self.grid.row_of(self.me) as usize]
+    }
+
+    fn quad(&self) -> &[u32] {
+        quads::members(self.row(), self.me)
+    }
+
+    fn take_in(&mut self, ack: Ack) -> Vec<(u32, Ack)> {
+        match ack.voice {
+            Voice::ToRow => {}
+            Voice::ToQuad => self.asked = self.asked.max(ack.steps),
+            Voice::OfQuad => {
+                let quad = self.row_peers.range_mut(quads::span(ack.from));
+                quad.for_each(|(_, steps)| *steps = ack.steps.max(*steps));
+            }
+        }
+        let mut acks = self.record(ack);
+        if self.spoken < self.asked {
+            let steps = self.quad().iter().map(|at| self.row_peers[at]).min().expect("I am in it");
+            if std::mem::replace(&mut self.spoken, steps) < steps {
+                let ack = Ack { voice: Voice::OfQuad, ..self.ack(steps) };
+                acks.extend(quads::listeners(self.row(), self.me).map(|at| (at, ack)));
+            }
+        }
+        acks
     }
 
     fn record(&mut self, ack: Ack) -> Vec<(u32, Ack)> {

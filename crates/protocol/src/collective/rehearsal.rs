@@ -4,7 +4,7 @@ use super::CommitLog;
 use super::transfer::Transfer;
 use crate::transport::Rates;
 use crate::view::View;
-use crate::wire::{SliceSize, StepHeader};
+use crate::wire::{SliceSize, StepHeader, Way};
 use crate::{Group, Host, Memory, Signature, Step};
 
 /// One host's plans for one group.
@@ -20,7 +20,7 @@ impl Rehearsal {
     pub fn step<M: Memory>(&self, step: Step, signature: Signature, memory: &mut M) -> bool {
         let Some(group_view) = self.0.active_view().cloned() else { return false };
         let slice_size = SliceSize::choose(&group_view, &signature, Rates::default());
-        let header = StepHeader { step, signature, witness: 0, slice_size };
+        let header = StepHeader { step, signature, witness: 0, slice_size, way: Way::Owners };
         std::hint::black_box(Transfer::new(group_view, header, 0)).result.reserve(memory)
     }
 }

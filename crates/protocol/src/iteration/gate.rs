@@ -153,6 +153,11 @@ impl Gate {
         self.ties.has_shared_result = true;
     }
 
+    /// Whether the rank has seen who takes part in its open attempt, by a result or by asking.
+    pub fn counts_on_members(&self) -> bool {
+        self.ties.has_read_members || self.ties.has_shared_result
+    }
+
     /// Whether this rank lets the open attempt of the view `epoch` be carried over, if that view ends after `commits`.
     pub fn can_go_on(&self, epoch: Epoch, commits: Step) -> bool {
         let is_free = match self.position {

@@ -88,6 +88,11 @@ pub trait Memory {
     /// Part of an input.
     fn read(&mut self, input: &Self::Input, bytes: Range<u64>) -> Self::Value;
 
+    /// The same value, in a form that no longer depends on any rank's input.
+    fn detach(&mut self, value: Self::Value) -> Self::Value {
+        value
+    }
+
     /// Combines two or more values by [`pairwise`], giving widened elements. Each may be widened or not.
     fn combine(&mut self, how: Reduction, parts: Vec<(u32, Self::Value)>) -> Self::Value;
 

@@ -322,12 +322,12 @@ mod tests {
 
     use super::*;
     use crate::DataType;
-    use crate::wire::SliceSize;
+    use crate::wire::{SliceSize, Way};
 
     fn header(step: u64, collective: Collective, count: u64) -> StepHeader {
         let signature = Signature::new(collective, DataType::F16, count);
         let slice_size = SliceSize::of(4096);
-        StepHeader { step, signature, witness: 0, slice_size }
+        StepHeader { step, signature, witness: 0, slice_size, way: Way::Owners }
     }
 
     proptest! {

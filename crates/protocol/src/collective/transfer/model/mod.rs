@@ -19,7 +19,7 @@ use proptest::test_runner::{RngAlgorithm, TestRng};
 use self::host::{Belief, Formula, Formulas, Input, Letter, Machine, sum_of};
 use crate::collective::GroupView;
 use crate::view::{Layout, View};
-use crate::wire::{Frame, GroupMessage, Owner, Part, TopMoves};
+use crate::wire::{Frame, GroupMessage, Owner, Part, TopMoves, Way};
 use crate::{AgentId, Group, GroupId, Host, Incarnation, PeerAddress, Step};
 
 /// The grid has rows of 16. Place 64 is an extra column of the fourth row, which begins at 48.
@@ -53,7 +53,7 @@ type Turn = (usize, Input<Id>);
 struct Model {
     view: Arc<View>,
     hosts: Vec<Arc<GroupView>>,
-    step: Step,
+    step: (Step, Way),
     sum: Formula,
     locals: Vec<Local>,
     letters: Vec<Letter>,
@@ -65,16 +65,25 @@ struct Model {
 impl Model {
     /// The slice starts in column `step % 16` of one of the fullest rows: the first, or from step 16 on the second.
     fn new(places: &[Host], step: Step, sheds: u8, repeats: u8) -> (Model, State) {
+        Model::of_group(PLACES, places, (step, Way::Owners), (sheds, repeats))
+    }
+
+    fn of_group(
+        size: u32,
+        places: &[Host],
+        step: (Step, Way),
+        (sheds, repeats): (u8, u8),
+    ) -> (Model, State) {
         let address = |host: Host| PeerAddress {
             id: AgentId(host.into()),
             rack: None,
             order: Default::default(),
             rails: [([127, 0, 0, 1], 1).into()].into(),
         };
-        let (agents, members) = (0..PLACES)
+        let (agents, members) = (0..size)
             .map(|at| places.contains(&at).then(|| (address(at), Incarnation(0))).unzip())
             .unzip();
-        let layout = Layout::new((0..PLACES).map(|rank| vec![rank]).collect()).unwrap().into();
+        let layout = Layout::new((0..size).map(|rank| vec![rank]).collect()).unwrap().into();
         let (unbroken, cuts) = Default::default();
         let view = View {
             origin: Default::default(),
@@ -91,7 +100,7 @@ impl Model {
             replicas: None,
             cuts,
         };
-        let world = Group::world(PLACES);
+        let world = Group::world(size);
         let host = |&me| GroupView::new(&view, GroupId::WORLD, &world, me).unwrap().into();
         let hosts = places.iter().map(host).collect();
         let sum = sum_of(&Vec::from_iter(places.iter().map(|&at| (at, at.to_string()))));
@@ -109,7 +118,12 @@ impl Model {
         if locals().flat_map(|it| &it.memory.stored).any(|result| *result != self.sum) {
             return Err("a result is the exact sum");
         }
-        if locals().map(|it| it.memory.completions).sum::<u32>() > 1 {
+        let mut completions = locals().map(|it| it.memory.completions);
+        let is_repeated = match self.step.1 {
+            Way::Owners => completions.sum::<u32>() > 1,
+            _ => completions.any(|of_a_host| of_a_host > 1),
+        };
+        if is_repeated {
             return Err("a slice is completed once");
         }
         let mut turns = self.turns_due(state);
@@ -117,7 +131,7 @@ impl Model {
             return Err("every host gets the result");
         }
         for at in 0..self.hosts.len() {
-            turns.push((at, Input::ShedTop));
+            turns.extend((self.hosts[at].row.rows.len() > 1).then_some((at, Input::ShedTop)));
             turns.extend((state.sheds > 0).then_some((at, Input::Shed)));
         }
         let mut successors = Vec::new();
@@ -283,6 +297,15 @@ fn the_top_row_moves_to_a_row_with_an_extra_column() {
 #[test]
 fn the_top_row_moves_from_a_row_with_an_extra_column() {
     explore(&[0, 1, 16, 48, 64], 16, 1, 0).assert_sent(&["Row { row: 4 }", "top: Some(0)"]);
+}
+
+#[test]
+fn a_swap_gives_every_host_the_sum_whoever_is_absent() {
+    for (places, repeats) in [(&[1, 2, 3][..], 3), (&[0, 1, 5, 7], 1), (&[3, 4, 9, 12], 1)] {
+        let (mut model, first) = Model::of_group(16, places, (0, Way::Swap), (1, repeats));
+        model.visit(first, &mut Vec::new(), &mut HashMap::new());
+        model.assert_sent(&[if places.len() == 3 { "Leaf" } else { "Quad { first: 4 }" }]);
+    }
 }
 
 /// Too large to explore, so these are random walks.
