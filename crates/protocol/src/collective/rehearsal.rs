@@ -19,7 +19,7 @@ impl Rehearsal {
     /// What is worked out once a step: its slices, and which are this host's. Says whether the step could begin.
     pub fn step<M: Memory>(&self, step: Step, signature: Signature, memory: &mut M) -> bool {
         let Some(group_view) = self.0.active_view().cloned() else { return false };
-        let slice_size = SliceSize::choose(&group_view, &signature, Rates::default());
+        let slice_size = SliceSize::choose(&group_view, &signature, Rates::default(), false);
         let header = StepHeader { step, signature, witness: 0, slice_size, way: Way::Owners };
         std::hint::black_box(Transfer::new(group_view, header, 0)).result.reserve(memory)
     }
