@@ -22,9 +22,11 @@ use crate::staging::Exported;
 use crate::{RawCall, Region};
 
 /// Small, so that the network starts at once.
-const FIRST_CHUNK_BYTES: usize = 256 << 10;
+const FIRST_CHUNK_BYTES: usize = 128 << 10;
 /// Chunks double up to this size, so that a large input takes few messages, and several threads can share a chunk.
 const MAX_CHUNK_BYTES: usize = 16 << 20;
+/// They begin to do so only after this much. Until then the network would catch up with the copy, and wait for a chunk's end.
+const EVEN_CHUNKS_BYTES: usize = 2 << 20;
 
 /// What the agent reads.
 #[derive(Debug)]
@@ -149,9 +151,10 @@ impl Buffers {
     pub fn fill(&mut self) -> bool {
         let Some(exported) = self.input.exported() else { return false };
         let most = self.pace.map_or(usize::MAX, |pace| pace.chunk_bytes).min(MAX_CHUNK_BYTES);
+        let grown = self.filled.saturating_sub(EVEN_CHUNKS_BYTES);
         // Behind other calls the network has work already, and each chunk would only wake the agent.
         let least = if self.copier.calls_ahead > 0 { most } else { FIRST_CHUNK_BYTES };
-        let chunk = self.filled.max(least).min(most).next_multiple_of(Prefixes::BLOCK_BYTES);
+        let chunk = grown.max(least).min(most).next_multiple_of(Prefixes::BLOCK_BYTES);
         let bytes = self.filled..exported.len.min(self.filled + chunk);
         let copy = matches!(self.input, Input::Staged(_)).then(|| {
             exported.prepare(bytes.clone());

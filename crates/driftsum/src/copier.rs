@@ -47,9 +47,10 @@ impl Copier {
     ) {
         let append = |task: Range<usize>, prefixes: &mut Prefixes| {
             let source = from.part(task.clone());
+            let stores = |to| Stores::handing_over(source.len(), self.in_use(to));
             // SAFETY: our caller's promise is the same, and no two threads get the same task.
             unsafe {
-                match to.map(|to| (to.part(task).as_ptr(), Stores::new(self.in_use(to)))) {
+                match to.map(|to| (to.part(task).as_ptr(), stores(to))) {
                     Some((to, stores)) => {
                         prefixes.append_copying(&stores, source.as_ptr(), to, source.len())
                     }

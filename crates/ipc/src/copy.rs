@@ -7,6 +7,9 @@ use crate::pass::{Sink, fence, pass};
 /// A buffer of this size would have left the cache before anybody reads it.
 const BEYOND_CACHE_BYTES: usize = 8 << 20;
 
+/// From this size on, another core reads a part sooner from memory than from this core's cache, unless both share a cache.
+const HANDED_OVER_BYTES: usize = 64 << 10;
+
 /// One thread's copies into parts of a buffer. Other threads may be told of the bytes once this has been dropped.
 ///
 /// An ordinary store first fetches the cache line that it overwrites. `memcpy` avoids that only within one huge call, and
@@ -21,6 +24,11 @@ impl Stores {
     /// For a buffer that competes for the cache with `whole_bytes`, its own included.
     pub fn new(whole_bytes: usize) -> Stores {
         Stores { streams: whole_bytes >= BEYOND_CACHE_BYTES, stays_on_its_thread: PhantomData }
+    }
+
+    /// The same, for a part of `len` bytes that another process reads next.
+    pub fn handing_over(len: usize, whole_bytes: usize) -> Stores {
+        Stores::new(if len >= HANDED_OVER_BYTES { usize::MAX } else { whole_bytes })
     }
 
     /// Copies `len` bytes, and [extends](crate::checksum::extend) `crc` by them. That is the CRC of what was stored, even

@@ -1,6 +1,6 @@
 //! Sums and copies that are deferred to the end of the turn, when any thread may run them.
 
-use driftsum_ipc::copy_part;
+use driftsum_ipc::Stores;
 
 use super::{Buffer, Home, Value};
 
@@ -42,10 +42,10 @@ impl Job {
         let first = self.must_copy.then(|| buffer.prepare(offset, bytes.len()));
         let others = buffer.arrays().iter().skip(1).map(|it| it.prepare(offset, bytes.len()));
         for to in first.into_iter().chain(others) {
-            let cycle_bytes = buffer.cycle_bytes() as usize;
+            let stores = Stores::handing_over(bytes.len(), buffer.cycle_bytes() as usize);
             // SAFETY: `prepare` has checked the bounds, and `buffer` keeps our writable mapping alive. Each part is
             // stored once, and nobody reads it before this has run, so the source lies elsewhere too.
-            let stored = unsafe { copy_part(bytes.as_ptr(), to, bytes.len(), cycle_bytes) };
+            let stored = unsafe { stores.copy(0, bytes.as_ptr(), to, bytes.len()) };
             // A rank checks a result as it copies it, and it doesn't copy one that is in its array.
             if !buffer.arrays().is_empty() {
                 self.value.check(stored, true);
