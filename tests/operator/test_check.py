@@ -1,6 +1,7 @@
 """`driftsum check` names what is wrong with a network, and nothing else."""
 
 import json
+import os
 import re
 
 import pytest
@@ -73,6 +74,15 @@ def test_one_nics_fault_is_named(fault, kind, text):
 def test_a_port_that_is_blocked_on_a_whole_rail_is_not_taken_for_a_dead_switch():
     hosts = cluster(everywhere=firewall("iifname eth1 tcp dport 14600 drop"))
     check(hosts, ("blocked_port", "eth1 on all of 3 hosts"))
+
+
+def test_a_host_that_is_short_of_processors_has_no_slow_nic():
+    """The links are faster than any host, and the last has a third of one core."""
+    one_core = f"taskset -c {max(os.sched_getaffinity(0))}"
+    script = 2 * f"{one_core} sh -c 'while :; do :; done' &\n"
+    script += f'export DRIFTSUM_AGENT_BINDING=keep; set -- {one_core} "$@"'
+    nics = [[Nic("eth0", f"10.0.0.{it}/24", "s0", 100_000, 9000)] for it in range(1, 4)]
+    check([Host(nics[0]), Host(nics[1]), Host(nics[2], script)])
 
 
 def test_between_two_hosts_both_ends_are_named():
