@@ -73,6 +73,19 @@ def test_ranks_get_one_sigterm_whether_or_not_slurm_signals_every_process(tmp_pa
         assert process.communicate(timeout=LIMIT_S)[0].count("signals 1\n") == 4
 
 
+def test_ranks_get_one_sigterm_though_slurm_comes_to_the_launcher_last(tmp_path):
+    with launcher(tmp_path, "-n", "4", "--", "python", "-c", COUNTS, SLURM_JOB_ID="1") as process:
+        for _ in range(4):
+            process.stdout.readline()
+        children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+        for pid in (swept := set(children.read_text().split())):
+            os.kill(int(pid), signal.SIGTERM)
+        while swept <= set(children.read_text().split()):
+            pass  # Until the launcher has reaped the one that died.
+        process.terminate()
+        assert process.communicate(timeout=LIMIT_S)[0].count("signals 1\n") == 4
+
+
 def test_orphans_are_reaped_by_a_launcher_that_is_process_1(tmp_path):
     if subprocess.run([*SANDBOX, "true"], capture_output=True).returncode:
         pytest.skip("cannot make namespaces")

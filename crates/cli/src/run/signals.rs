@@ -40,6 +40,8 @@ pub struct Signals {
     /// `scancel` signals every process of a step, and a rank that saves on SIGTERM must not get it from us too. So under
     /// Slurm the launcher has an idle child that dies of any signal. If that dies, the ranks have had the signal.
     canary: Option<Child>,
+    /// What the last canary died of, and when. A sweep may reach it before the launcher.
+    swept: Option<(i32, Instant)>,
 }
 
 impl Signals {
@@ -48,7 +50,7 @@ impl Signals {
         let stops = STOP_SIGNALS.into_iter().filter(|&it| it != SIGHUP || !is_under_nohup());
         let caught = stops.chain([SIGCHLD, SIGUSR1, SIGUSR2]);
         let delivery = SignalDelivery::with_pipe(read, write, SignalOnly, caught)?;
-        Ok(Signals { delivery, stop: None, canary: start_canary() })
+        Ok(Signals { delivery, stop: None, canary: start_canary(), swept: None })
     }
 
     /// The signal that has asked the launcher to stop, if one has.
@@ -59,7 +61,7 @@ impl Signals {
     pub fn take(&mut self) -> News {
         let mut news = News::default();
         let mut caught = Vec::from_iter(self.delivery.pending());
-        reap(&mut news.exits);
+        self.reap(&mut news.exits);
         // A rank may have exited because of a signal that came to both of us just now.
         caught.extend(self.delivery.pending());
         for signal in caught.into_iter().filter(|&it| it != SIGCHLD) {
@@ -82,17 +84,26 @@ impl Signals {
     }
 
     fn went_to_all(&mut self, signal: i32, exits: &mut Vec<(Pid, ExitStatus)>) -> bool {
-        let Some(canary) = self.canary.as_ref().map(Pid::from_child) else { return false };
         let began = Instant::now();
-        while began.elapsed() < SWEEP {
-            if let Some((_, status)) = exits.iter().find(|(pid, _)| *pid == canary) {
-                self.canary = start_canary();
-                return status.signal() == Some(signal);
+        while self.canary.is_some() && began.elapsed() < SWEEP {
+            if let Some((by, _)) = self.swept.take().filter(|(_, at)| at.elapsed() < SWEEP) {
+                return by == signal;
             }
             std::thread::sleep(SWEEP / 30);
-            reap(exits);
+            self.reap(exits);
         }
         false
+    }
+
+    fn reap(&mut self, exits: &mut Vec<(Pid, ExitStatus)>) {
+        while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+            let status = ExitStatus::from_raw(status.as_raw());
+            if self.canary.as_ref().map(Pid::from_child) == Some(pid) {
+                self.swept = status.signal().map(|by| (by, Instant::now()));
+                self.canary = status.signal().and_then(|_| start_canary());
+            }
+            exits.push((pid, status));
+        }
     }
 }
 
@@ -104,12 +115,6 @@ pub fn stops(signal: Signal) -> bool {
 impl AsFd for Signals {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.delivery.get_read().as_fd()
-    }
-}
-
-fn reap(exits: &mut Vec<(Pid, ExitStatus)>) {
-    while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
-        exits.push((pid, ExitStatus::from_raw(status.as_raw())));
     }
 }
 
