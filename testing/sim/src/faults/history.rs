@@ -315,7 +315,11 @@ impl History {
     /// A host's agent has allowed its ranks to end. Each shard of the newest state that they hold must be on disk, or on a
     /// host that has been allowed no such thing.
     pub fn check_leave(&self, Facts { world, log }: Facts, host: Host) -> Verdict {
-        let Some(Record { iterations, .. }) = self.current(world) else { return Ok(()) };
+        let Some(Record { first, iterations, .. }) = self.current(world) else { return Ok(()) };
+        // The job has given this state up. Whether it was right to is judged as the launcher kills the ranks.
+        if world.restarts_ordered_by(host) > Some(first.seating.restarts) {
+            return Ok(());
+        }
         let (tip, size) = (iterations.tip(), world.cluster.settings.replica_size.unwrap_or(1));
         let holders =
             world.processes().filter(|(site, it)| self.is_newest(world, site.1, it.copy()));

@@ -97,6 +97,12 @@ impl<M: Simulated> World<M> {
         self.machines.iter().map(|it| it.restarts).max().unwrap_or(0)
     }
 
+    /// The `DRIFTSUM_RUN` in the last orders of a host's agent, which its launcher may have yet to read.
+    pub fn restarts_ordered_by(&self, host: Host) -> Option<u32> {
+        let agent = self.machines[host as usize].agent.as_ref()?;
+        Some(agent.orders.assignment.as_ref()?.seating.restarts)
+    }
+
     /// Starts a host's launcher, unless it has one or is down.
     pub fn start_launcher(&mut self, host: Host) {
         let machine = &mut self.machines[host as usize];
