@@ -283,7 +283,15 @@ impl Membership {
             return;
         };
         post.verdict = verdict.inspect(|verdict| tracing::debug!(?verdict, "the job is over"));
+        post.open_at = now;
         self.local.count_ranks(now);
+    }
+
+    /// Since when the job is known to have finished without this local rank, if it has.
+    pub fn finished_without(&self, rank: Rank) -> Option<Time> {
+        let post = self.local.post.as_ref()?;
+        matches!(&post.verdict, Some(Verdict::Finished { out, .. }) if out.0.contains(&rank))
+            .then_some(post.open_at)
     }
 
     fn find_verdict(&self, now: Time, stall: Option<Stall>) -> Option<Verdict> {

@@ -29,6 +29,8 @@ pub(super) struct Post {
     /// A rank of a plain job has failed, and the others can't go on without starting again.
     pub is_broken: bool,
     pub verdict: Option<Verdict>,
+    /// When there was last no verdict.
+    pub open_at: Time,
     /// When the job last ran, or had all the hosts that it needs.
     pub hope_at: Time,
     pub has_left: bool,
@@ -47,6 +49,7 @@ impl Post {
             reached: BTreeMap::new(),
             is_broken: false,
             verdict: None,
+            open_at: Time::ZERO,
             hope_at: now,
             has_left: false,
             launch,

@@ -49,14 +49,17 @@ impl StragglerDetector {
     ) -> Option<Time> {
         if local.state != RankState::Running || local.is_closing {
             return None;
-        } else if !local.is_member {
-            return local.dropped_at.filter(|_| !local.is_waiting());
+        }
+        // No step waits for a rank whose replica is out, nor for one that has asked to come in. The job's end does.
+        let told = job.membership.finished_without(rank);
+        if !local.is_member {
+            return local.dropped_at.filter(|_| !local.is_waiting()).or(told);
         }
         let held_up = self.waits.iter().filter(|&(&group, wait)| {
             let members = job.collectives.active_view(group).map_or(&[][..], |it| &it.local);
             members.iter().any(|it| it.1 == rank) && !local.has_arrived(group, wait.step)
         });
-        Some(held_up.filter_map(|(_, wait)| wait.half_wait).min()?.max(local.free_since))
+        Some(held_up.filter_map(|(_, wait)| wait.half_wait).min().or(told)?.max(local.free_since))
     }
 
     /// The ranks that are known to have called some step which this host takes part in, and which is still open.

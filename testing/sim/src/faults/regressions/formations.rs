@@ -297,6 +297,17 @@ fn a_rank_that_hangs_is_replaced() {
     }
 }
 
+/// Its replica is out, so no step ever waits for it.
+#[test]
+fn a_rank_that_hangs_while_the_job_finishes_without_it_is_killed() {
+    run_transactional(|case| {
+        hosts(case, 4, 2, 2);
+        with_spares(case, 0);
+        case.schedule = vec![at_once(Kind::PowerCut, 0, None), then(4000, Kind::HangRank, 1, None)];
+    })
+    .reach(&["a launcher kills a rank: Hung"]);
+}
+
 #[test]
 fn of_two_holders_that_hang_one_is_left_alive() {
     run_transactional(|case| {
