@@ -65,12 +65,14 @@ fn the_only_holder_of_a_shard_hands_it_to_a_spare() {
 #[test]
 fn a_drain_is_refused_that_would_lose_a_shard_or_stall_the_job() {
     for (size, spares) in [(3, 1), (1, 0)] {
-        run_without_aborts(|case| {
+        let runs = run_without_aborts(|case| {
             hosts(case, 3, size, 0);
             with_spares(case, spares);
             case.schedule = vec![amid_work(case, DRAIN, 1, None)];
-        })
-        .reach(&["refuses to be drained"]);
+        });
+        let has_left = runs.0.iter().flat_map(Marks::keys).any(|it| it.ends_with("when drained"));
+        assert!(!has_left, "\nbroken: Progress in a regression case\na host was drained");
+        runs.reach(&["refuses to be drained"]);
     }
 }
 
@@ -112,6 +114,20 @@ fn a_host_whose_ranks_outlive_the_signal_is_not_counted_on() {
         case.schedule = vec![at_once(lingers, 0, ms(2000)), then(gap, SIGTERM, 2, ms(6000))];
     })
     .reach(&["ends a pause, since its ranks outlive the signal", SAVES]);
+}
+
+/// Host 0 has counted on host 2, and is still there when that asks for a view of its own.
+#[test]
+fn a_host_stays_listed_as_leaving_through_the_view_changes_of_others() {
+    run_regression_from(FIRST_LOOP_SEED, &[Ending::StartedOver], |case| {
+        hosts(case, 4, 2, 2);
+        with_spares(case, 0);
+        with_checkpoints(case);
+        let lingers = Kind::Notice(Departure::Handled(Duration::from_millis(900)));
+        let gap = 300 + some_time(case, 100).as_millis() as u64 * 5;
+        case.schedule = vec![at_once(lingers, 0, ms(2000)), then(gap, SIGTERM, 2, ms(6000))];
+    })
+    .reach(&[SAVES]);
 }
 
 /// No view can follow, so the ranks would wait in their calls for ever.
