@@ -91,6 +91,15 @@ impl Communicator {
         Ok((pair, Collective::Send { from: (from > to).into(), to: (to > from).into() }))
     }
 
+    /// Those of `senders` whose next message with this tag has begun to arrive, and has no receive yet. It is for bindings
+    /// to other languages. With `is_waiting`, this rank is not blamed for steps that it holds up meanwhile.
+    pub fn have_sent(&self, senders: &[Rank], tag: u64, is_waiting: bool) -> Result<Vec<Rank>> {
+        let group_of = |&from| Ok(self.message_group(from, self.rank(), tag)?.0.member.group);
+        let groups = senders.iter().map(group_of).collect::<Result<Vec<_>>>()?;
+        let found = self.session().peek(groups.clone(), self.member.attempt, is_waiting)?;
+        Ok(senders.iter().zip(groups).filter(|it| found.contains(&it.1)).map(|it| *it.0).collect())
+    }
+
     fn exchange<T: Element>(
         &self,
         collective: Collective,

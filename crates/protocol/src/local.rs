@@ -66,6 +66,9 @@ pub enum Request<I> {
     Seek(Rank),
     /// Answers [`Notice::List`], unless the folder can't be read.
     Listed(Listing),
+    /// Which of these groups have a step that another member has called, and the rank has not? It needn't have joined them.
+    /// Answered at once by [`Notice::Peeked`].
+    Peek { ticket: u64, groups: Vec<GroupId> },
 }
 
 /// From an agent to one of its ranks.
@@ -108,6 +111,8 @@ pub enum Notice<B> {
     Away(Ranks),
     /// This rank's save is waiting for the receiver to come to its folder.
     Sought(Rank),
+    /// Answers the [`Request::Peek`] with this ticket.
+    Peeked { ticket: u64, groups: Vec<GroupId> },
 }
 
 impl<B> Notice<B> {
@@ -139,6 +144,7 @@ impl<B> Notice<B> {
             Notice::GiveUp => Notice::GiveUp,
             Notice::Away(ranks) => Notice::Away(ranks),
             Notice::Sought(by) => Notice::Sought(by),
+            Notice::Peeked { ticket, groups } => Notice::Peeked { ticket, groups },
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
             Notice::Iteration(notice) => Notice::Iteration(notice),
         })

@@ -205,6 +205,7 @@ impl RankConnection {
             Notice::List => Notice::List,
             Notice::Away(ranks) => Notice::Away(ranks),
             Notice::Sought(by) => Notice::Sought(by),
+            Notice::Peeked { ticket, groups } => Notice::Peeked { ticket, groups },
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Stuck { group, fault } => Notice::Stuck { group, fault },
             Notice::HostLeaves => Notice::HostLeaves,
@@ -279,6 +280,7 @@ pub fn resolve(
         Request::NoReplacements => Request::NoReplacements,
         Request::Probe { group } => Request::Probe { group },
         Request::Waiting => Request::Waiting,
+        Request::Peek { ticket, groups } => Request::Peek { ticket, groups },
         Request::TiedToReplica => Request::TiedToReplica,
         Request::Leave(group) => Request::Leave(group),
     })

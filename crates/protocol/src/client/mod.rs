@@ -13,6 +13,7 @@
 //! | `calls` | whether each call may write to the program's buffers, and what the program has been told |
 //! | `saves` | which copies of the state are due, or are being written |
 //! | `array_loan` | one call's shared array, while the agent may store into it |
+//! | `peeks` | the questions of receives from any source |
 //! | `inquiries` | what the agent was asked when a wait was about to run out |
 //!
 //! `collectives`, `iterations` and `incarnations` hold the waits, and no state.
@@ -25,6 +26,7 @@ mod groups;
 mod incarnations;
 mod inquiries;
 mod iterations;
+mod peeks;
 mod saves;
 mod standing;
 #[cfg(test)]
@@ -43,6 +45,8 @@ pub use self::groups::{GroupToken, Reuse};
 use self::inquiries::{Inquiries, Verdict};
 use self::iterations::Blocks;
 pub use self::iterations::{BlockId, Entered, Entering, Exit};
+pub use self::peeks::Peek;
+use self::peeks::Peeks;
 use self::saves::Saves;
 use self::standing::{Phase, Standing};
 use crate::iteration::Participant;
@@ -127,6 +131,7 @@ pub struct Client<D: Driver> {
     participant: Participant,
     blocks: Blocks,
     saves: Saves,
+    peeks: Peeks,
     /// When the agent may next be told that the program is waiting.
     next_waiting: Time,
     /// When watched calls may next be asked about, and each group's oldest as of the last time.
@@ -154,6 +159,7 @@ impl<D: Driver> Client<D> {
             participant: Participant::new(holding),
             blocks: Blocks::default(),
             saves: Saves::default(),
+            peeks: Peeks::default(),
             next_waiting: Time::ZERO,
             watched: Default::default(),
             requests: VecDeque::new(),
@@ -193,6 +199,7 @@ impl<D: Driver> Client<D> {
             Notice::Sought(by) => _ = self.saves.seekers.insert(by),
             Notice::Away(ranks) => self.saves.away = self.saves.away.take().map(|_| ranks),
             Notice::List => self.saves.must_list = true,
+            Notice::Peeked { ticket, groups } => self.peeks.handle_answer(ticket, groups),
             Notice::Iteration(notice) => self.participant.handle_notice(notice),
             Notice::HostLeaves => self.saves.host_leaves = true,
             Notice::GiveUp => self.give_up(),

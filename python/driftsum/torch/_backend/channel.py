@@ -134,6 +134,13 @@ class Channel:
         call = self._call("send", out, data, (int(source > to), int(to > source)), _carried(dtype))
         return Call(self._group.message_group(source, to, tag), call.arguments)
 
+    def have_sent(self, senders: Sequence[int], tag: int, is_waiting: bool) -> list[int]:
+        """Those whose next message to this rank lacks a receive, in the same order."""
+        positions = [self._positions[it] for it in senders]
+        return [
+            self._positions.index(it) for it in self._group.have_sent(positions, tag, is_waiting)
+        ]
+
     def abort_attempt(self, cause: BaseException) -> None:
         """If all ranks caught a failed operation's error, they would commit without its result."""
         self._group.note_failed_call(f"{type(cause).__name__}: {cause}")

@@ -18,7 +18,7 @@ from driftsum.torch._backend.channel import NOTHING, Channel, Operation
 Tensors = Sequence[Tensor]
 
 _NATIVE: dict[str, Op] = {"SUM": "sum", "AVG": "avg", "MIN": "min", "MAX": "max"}
-_FOLDED: dict[str, Callable[[Tensor, Tensor], Tensor]] = {
+FOLDED: dict[str, Callable[[Tensor, Tensor], Tensor]] = {
     "PRODUCT": torch.mul,
     "BAND": torch.bitwise_and,
     "BOR": torch.bitwise_or,
@@ -45,11 +45,11 @@ def taken(tensors: Tensors) -> list[Tensor]:
 def all_reduce(channel: Channel, tensors: Tensors, op: ReduceOp, keep: bool = True) -> Operation:
     """Reduces the tensors. Without `keep`, the result is not written back to them."""
     data, kind = _pack(tensors), kind_of(op)
-    if kind in _FOLDED:
+    if kind in FOLDED:
         (report,) = yield [channel.all_gather(None, data, None)]
         if keep:
             rows = _result(report, data.dtype).view(channel.size, data.numel())
-            _unpack(functools.reduce(_FOLDED[kind], rows), tensors)
+            _unpack(functools.reduce(FOLDED[kind], rows), tensors)
         return
     out = data if keep and data.is_cpu and data.data_ptr() == tensors[0].data_ptr() else None
     report = yield from channel.all_reduce(out, *_native(data, op, kind))
@@ -100,7 +100,7 @@ def reduce_scatter(
             and sizes[channel.rank] == output.numel(),
             "reduce_scatter needs an input part for each rank, and an output as large as its own",
         )
-    if kind in _FOLDED or any([min(sizes) != max(sizes) for sizes in cuts]):
+    if kind in FOLDED or any([min(sizes) != max(sizes) for sizes in cuts]):
         wholes = [whole.clone().view(-1) for whole in wholes]
         yield from all_reduce(channel, wholes, op)
         for output, whole, sizes in zip(outputs, wholes, cuts, strict=True):

@@ -12,8 +12,9 @@ import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import Backend, DebugLevel, Store, get_debug_level
 
-from driftsum.torch._backend import callers
-from driftsum.torch._backend.group import NAME, ProcessGroup
+from driftsum.torch._backend import callers, stores
+from driftsum.torch._backend.context import Context
+from driftsum.torch._backend.group import NAME, ProcessGroup, chosen
 from driftsum.torch._backend.recorder import recorder
 from driftsum.torch._backend.work import uncompiled
 
@@ -48,6 +49,12 @@ class DeviceBackend(Backend):
         members = [self.group.observer.ranks[rank] for rank in ranks]
         asked = opts.group_name, getattr(opts, "group_desc", ""), opts._timeout
         return DeviceBackend(self.group.as_asked(self.group._context, members, *asked))
+
+    def merge(self, store: Store, opts: "Backend.Options", rank: int, size: int) -> Backend:
+        """For `merge_remote_group`. As any group with its own store, it is a job of its own."""
+        context = Context(stores.join_beside(store, rank, size, chosen(opts._timeout)))
+        asked = opts.group_name, getattr(opts, "group_desc", ""), opts._timeout
+        return DeviceBackend(ProcessGroup.as_asked(context, None, *asked))
 
     def shutdown(self) -> None:
         """`destroy_process_group` calls this. The group is freed once its operations have ended."""

@@ -3,13 +3,14 @@
 # Each method of the base class has overloads for convenience, which only C++ resolves.
 # mypy: disable-error-code="override, assignment"
 
+import functools
 import re
 import threading
 import weakref
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from types import SimpleNamespace
-from typing import Any, NoReturn
+from typing import Any
 
 import torch
 import torch.distributed as dist
@@ -19,7 +20,8 @@ from torch.distributed.constants import default_pg_timeout
 from torch.distributed.distributed_c10d import _world
 
 import driftsum
-from driftsum.torch._backend import callers, collectives, direct, fsdp
+from driftsum.torch._backend import callers, collectives, direct, fsdp, several
+from driftsum.torch._backend.any_source import Mailbox
 from driftsum.torch._backend.channel import Channel, Operation
 from driftsum.torch._backend.collectives import Tensors, taken
 from driftsum.torch._backend.context import Context
@@ -56,6 +58,7 @@ class ProcessGroup(dist.ProcessGroup):
         """Set if PyTorch's flight recorder can't see this group."""
         self._main_line = Line(context.ledger, channel, self.observer)
         self._stand_in = Task.succeeded(self._main_line)
+        self._mailbox = Mailbox(context.ledger, channel)
         self._asides: dict[str, Line] = {}
         self._message_lines = weakref.WeakValueDictionary[object, Line]()
         if self._is_world:
@@ -82,7 +85,10 @@ class ProcessGroup(dist.ProcessGroup):
     def allreduce(self, tensors: Tensors | Tensor, opts: Any = None) -> Work:
         tensors = _listed(tensors)
         if len(tensors) > 1:
-            raise NotImplementedError("driftsum's allreduce takes one tensor a rank")
+            several.check_reduction(op_of(opts))
+            line, own = self._line(), taken(tensors)
+            operation = several.all_reduce(line.channel, own, op_of(opts))
+            return self._start(line, operation, opts, tensors, own)
         if tensors[0].layout is torch.strided:
             return self.allreduce_coalesced(tensors, opts)
         line = self._line()
@@ -122,7 +128,8 @@ class ProcessGroup(dist.ProcessGroup):
         if isinstance(inputs, Tensor):
             outputs, inputs = [outputs], [inputs]
         line, parts, inputs = self._line(), [taken(it) for it in outputs], taken(inputs)
-        operation = collectives.all_gather(line.channel, parts, inputs)
+        are_ranks = len(inputs) > 1 and len(parts[0]) == len(inputs) * line.channel.size
+        operation = (several if are_ranks else collectives).all_gather(line.channel, parts, inputs)
         return self._start(line, operation, opts, _flattened(outputs), _flattened(parts), inputs)
 
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
@@ -149,7 +156,11 @@ class ProcessGroup(dist.ProcessGroup):
 
     def broadcast(self, tensors: Tensors | Tensor, opts: Any = 0) -> Work:
         line, own = self._line(), taken(tensors := _listed(tensors))
-        operation = collectives.broadcast(line.channel, own, getattr(opts, "rootRank", opts))
+        root = getattr(opts, "rootRank", opts)
+        if len(own) > 1:
+            operation = several.broadcast(line.channel, own, root, getattr(opts, "rootTensor", 0))
+        else:
+            operation = collectives.broadcast(line.channel, own, root)
         return self._start(line, operation, opts, tensors, own)
 
     def scatter(self, outputs: Tensors, inputs: Sequence[Tensors], opts: Any) -> Work:
@@ -197,11 +208,15 @@ class ProcessGroup(dist.ProcessGroup):
     def send(self, tensors: Tensors, destination: int, tag: int) -> Work:
         return self._message(collectives.send, tensors, destination, tag)
 
-    def recv(self, tensors: Tensors, source: int, tag: int) -> Work:
-        return self._message(collectives.recv, tensors, source, tag)
+    def recv(self, tensors: Tensors, source: int | None, tag: int) -> dist.Work:
+        if source is not None and tag % _TAGS not in self._mailbox.unmatched:
+            return self._message(collectives.recv, tensors, source, tag)
+        self._context.check_state()
+        start = functools.partial(self._message, collectives.recv, own := taken(tensors), tag=tag)
+        return self._mailbox.post(start, own, source, tag % _TAGS)
 
-    def recv_anysource(self, tensors: Tensors, tag: int) -> NoReturn:
-        raise NotImplementedError("driftsum's recv needs to be told the source rank")
+    def recv_anysource(self, tensors: Tensors, tag: int) -> dist.Work:
+        return self.recv(tensors, None, tag)
 
     def _message(self, kind: Callable[..., Operation], tensors: Tensors, to: int, tag: int) -> Work:
         """Each direction and tag has an order of its own."""

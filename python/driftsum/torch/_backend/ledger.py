@@ -13,6 +13,7 @@ from driftsum.torch._backend.task import ENDED, FINISHED, OVERDUE, RUNNING, Task
 from driftsum.torch._backend.workers import Poller, Worker
 
 TICK_S = 0.05
+_SOURCES_POLL_S = 0.002
 
 
 class _Thread(threading.local):
@@ -32,6 +33,9 @@ class Ledger:
         self.thread = _Thread()
         self.callbacks = Worker("driftsum-callbacks")
         self.gpu = Worker("driftsum-cuda", staging.POLL_S)
+        self.sources = Worker("driftsum-sources", _SOURCES_POLL_S)
+        self.on_afresh: set[Callable[[], None]] = set()
+        """Each gives up receives that have no `Task` yet."""
         self._ticks = Worker("driftsum-ticks", TICK_S)
         self.interrupts = InterruptWatch(self._ticks)
         self._unwatched: dict[Task, bool] = {}
@@ -116,6 +120,7 @@ class Ledger:
 
     def start_afresh(self) -> BaseException | None:
         """For when all ranks count their steps anew. Gives an error that has reached nobody."""
+        self._give_up_unmatched()
         if tasks := self.unfinished.copy():
             self.fence()
             for task in tasks:
@@ -128,10 +133,11 @@ class Ledger:
 
     def close(self) -> None:
         """Follows the communicator's end, which has ended all calls."""
+        self._give_up_unmatched()
         self.watch_all()
         for task in self.unfinished.copy():
             task.give_up()
-        for worker in (self.gpu, self.callbacks, self._ticks):
+        for worker in (self.sources, self.gpu, self.callbacks, self._ticks):
             worker.close()
 
     def note_error(self, task: Task, error: BaseException) -> None:
@@ -172,6 +178,10 @@ class Ledger:
                 if task.number > self.told_at and not (task.work() or is_harmless):
                     return after(error, "nobody has waited for it")
         return None
+
+    def _give_up_unmatched(self) -> None:
+        for give_up in self.on_afresh.copy():
+            give_up()
 
     def _await_each(self, condition: Callable[[Task], bool]) -> None:
         self.watch_all()

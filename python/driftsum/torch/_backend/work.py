@@ -92,7 +92,7 @@ class Work(dist.Work):
         if self._task.state is ENDED and not self._task.error:
             return _SUCCEEDED
         future: torch.futures.Future[int] = torch.futures.Future()
-        self._task.observe(lambda error: future.set_result(_code(error)))
+        self._task.observe(lambda error: future.set_result(code_of(error)))
         return future
 
     def result(self) -> list[torch.Tensor]:
@@ -128,5 +128,5 @@ class Work(dist.Work):
             raise driftsum.Closed("a forked child can't wait for its parent's operation")
 
 
-def _code(error: BaseException | None) -> int:
+def code_of(error: BaseException | None) -> int:
     return _TIMEOUT if isinstance(error, driftsum.Timeout) else _FAILURE if error else _SUCCESS

@@ -44,6 +44,7 @@ impl<M: Simulated> Process<M> {
 
             Notice::HostLeaves | Notice::GiveUp => {}
             Notice::Save | Notice::List | Notice::Away(_) | Notice::Sought(_) => {}
+            Notice::Peeked { .. } => unreachable!("no simulated rank asks"),
             Notice::Refused(_) => self.activity = Activity::Denied,
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),
             // The rest may still be about the incarnation that it has given up.
