@@ -28,11 +28,6 @@ DIFFERENCES = {
     "it wants ranks but 0 to blame rank 0, which leads Gloo's barrier; ours name the absent rank": [
         "monitored_barrier_gloo",
     ],
-    "a message is a step of a group of two, so recv must be told its source": [
-        "send_recv_any_source",
-        "send_recv_any_source_autograd_profiler",
-        "send_recv_any_source_torch_profiler",
-    ],
 }
 
 

@@ -69,19 +69,17 @@ def unsupported():
         world, ones, cpu = dist.group.WORLD, torch.ones(2), torch.device("cpu")
         backend = world._get_backend(cpu)
         calls = [
-            lambda: dist.recv(ones),
             lambda: world.send([ones], RANK, 0),
             lambda: dist.all_reduce(ones.to(torch.float8_e4m3fn)),
             lambda: dist.all_reduce(ones.bool(), dist.ReduceOp.AVG),
             lambda: dist.all_reduce(ones.to_sparse(), dist.ReduceOp.MAX),
-            lambda: world.allreduce([ones, ones]),
+            lambda: world.allreduce([ones, ones], dist.ReduceOp.AVG),
             lambda: world._start_coalescing(cpu),
             lambda: c10d._time_estimator(device=cpu).__enter__(),
             lambda: c10d._reconfigure(1, ["handle"]),
             lambda: c10d._new_window(ones),
             lambda: backend.shrink([0]),
             lambda: backend.suspend(),
-            lambda: world.merge_remote_group(dist.HashStore(), 1),
             lambda: world._register_on_completion_hook(print),
             lambda: world._enable_collectives_timing(),
         ]

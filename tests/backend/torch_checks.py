@@ -246,8 +246,6 @@ def errors_reach_the_caller():
 
     with pytest.raises(NotImplementedError, match="float8"):
         dist.group.WORLD.allreduce([data(RANK, 4, dtype=torch.float8_e5m2)]).wait()
-    with pytest.raises(NotImplementedError, match="source rank"):
-        dist.recv(data(RANK, 4))
 
     impatient = dist.new_group([0, 3], timeout=timedelta(milliseconds=200))
     if RANK == 0:
