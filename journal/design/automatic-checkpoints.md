@@ -24,7 +24,8 @@ CRCs are checked only as a file is loaded, which spares reading it twice. A bad 
 | A small all-reduce every so many iterations | It must guess the pace, and a replacement must learn the schedule |
 | **A mark on the commit's acks** | Built. One byte an ack, and no message more. `Busy` outranks `Due`, so a slow writer delays all shards alike |
 
-The copy is taken on entering, and not after `update`. `on_commit` has then run, and the script is sure to run that iteration, so a resumed loop never does one too many.
+The copy is taken on entering, and not after `update`. `on_commit` has then run. But a loop may resume with a lower count, or from a save that was made as it closed, and must then know that before it enters.
+So each rank also loads its file in `share_state`. The job doesn't count on that load, which keeps it out of the protocol, at the price of a second one. Entering and stepping back would load once, but leaves the rank unable to make a call after its loop.
 
 ## What it costs
 
@@ -40,6 +41,5 @@ That is `benchmarks/checkpoints.py`, with four ranks on 32 cores of an EPYC that
 ## Limits
 
 - Two scripts that use one folder in turn look like one that was requeued. The second resumes, and prints which job wrote the checkpoint, and when. Only a live job, another `replica_size`, and a process's own second job are refused.
-- A bare loop whose count is now below the checkpoint's runs one iteration, since `committed` is 0 until the rank has loaded.
 - A state is saved whether or not the replicas' digests have been compared since it last changed.
 - The simulator's disk is coherent. NFS may hide a new file for a minute, and a job that goes back in that time takes the checkpoint before.

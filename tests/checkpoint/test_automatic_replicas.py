@@ -100,6 +100,15 @@ def test_a_script_may_resume_with_a_greater_count_but_not_with_another_model(lau
     assert ran == list(range(7, 15))
 
 
+def test_a_script_whose_count_has_been_reached_trains_no_more(launch, tmp_path):
+    crash_in(7, launch, tmp_path, 1)
+    _, (_, state) = started(launch, [[0], [1]]).run(lambda _: script(last=7))
+    for last in 7, 6:
+        job = started(launch, [[0], [1]], checkpoints=tmp_path)
+        assert job.run(lambda _, last=last: script(last)) == [([], state)] * 2
+        job.destroy()
+
+
 @pytest.mark.parametrize("size", [1, 2])
 def test_the_stored_sample_of_the_first_format_resumes(launch, tmp_path, size):
     def resume(_):

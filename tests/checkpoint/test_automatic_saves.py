@@ -93,6 +93,32 @@ def test_a_killed_job_resumes_with_any_number_of_replicas(start, tmp_path, layou
     assert "starts afresh" in log and f"resumes after {count_of(newest)} iterations" in log
 
 
+@pytest.mark.parametrize("more", [-1, 0, 1])
+def test_a_resumed_loop_makes_no_iteration_too_many(start, saved, more, capfd):
+    def script(comm):
+        MEMORY.state, numbers = np.zeros(50_000, np.int64), []
+        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+        while comm.committed < count + more:
+            numbers += train(comm)
+        assert (expected(comm.shard, comm.committed) == MEMORY.state).all()
+        comm.barrier()
+        comm.close()
+        return numbers
+
+    count = count_of(saved[1])
+    assert start().run(script) == [list(range(count, count + more))] * 4
+    assert capfd.readouterr().err.count(f"resumes after {count} iterations") == 1
+
+
+def test_load_may_use_what_is_defined_only_after_share_state(start, saved):
+    def script(comm):
+        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+        MEMORY.state = np.zeros(50_000, np.int64)
+        return train(comm)
+
+    assert start().run(script) == [[count_of(saved[1])]] * 4
+
+
 @pytest.mark.parametrize("damage", ["a bit", "its end", "all of it", "another state's"])
 def test_a_job_goes_on_from_the_older_checkpoint_if_a_file_is_bad(start, saved, damage, capfd):
     older, newer = saved

@@ -32,11 +32,12 @@ int main(int argc, char **argv) {
         driftsum_iteration *iteration;
         assert(driftsum_iteration_begin(comm, &iteration) == DRIFTSUM_OK);
         int32_t number = (int32_t)driftsum_iteration_number(iteration);
-        assert(state == 42 + number);
+        assert(state == 42 + number && number < atoi(argv[1]));
         if (number == 0) puts("from the start");
         assert(driftsum_iteration_commit(iteration, update, &state) == DRIFTSUM_OK);
         driftsum_iteration_free(iteration);
     }
+    assert(state == 42 + (int32_t)driftsum_committed(comm));
     driftsum_close(comm);
     return 0;
 }

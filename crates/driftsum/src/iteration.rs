@@ -39,6 +39,7 @@ impl Communicator {
 
     /// Says how this rank gives its state to another that holds the same shard, or takes it: `load` gets a copy of
     /// the parts that a donor's `save` returned. Both run inside [`iteration`](Self::iteration), and make no call.
+    /// In a job that resumes from its own checkpoint, `load` also runs at once, since the loop may be over already.
     pub fn share_state(
         &self,
         save: impl FnMut() -> Result<Vec<Part>, BoxError> + Send + 'static,
@@ -47,8 +48,11 @@ impl Communicator {
         self.session().check_process()?;
         let busy = || Error::argument("share_state() can't be called from save or load");
         let sharing = Sharing { save: Box::new(save), load: Box::new(load) };
-        let _replaced = self.session().sharing.try_lock().ok_or_else(busy)?.replace(sharing);
-        Ok(())
+        let mut slot = self.session().sharing.try_lock().ok_or_else(busy)?;
+        let replaced = slot.take();
+        let loaded = self.session().load_early(slot.insert(sharing));
+        drop((slot, replaced));
+        loaded
     }
 
     /// Enters an attempt at the next iteration. Until it ends, this rank's calls in all groups belong to it.

@@ -13,6 +13,7 @@ use super::sweeper::with_signals_blocked;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::checkpoints::{Claim, Snapshot, Unread};
+use crate::heal::Sharing;
 use crate::{Error, Result};
 
 pub(super) struct Saver {
@@ -23,12 +24,14 @@ pub(super) struct Saver {
     /// The thread of the latest write. Each waits for the one before.
     writer: Mutex<Option<JoinHandle<()>>>,
     has_failed_to_list: AtomicBool,
+    /// The user has been told of this checkpoint, which the rank has yet to read as it enters.
+    loaded_early: Mutex<Option<StateName>>,
 }
 
 impl Saver {
     pub fn new(claim: Arc<Claim>, session: Weak<Session>) -> Arc<Saver> {
-        let (spare, writer, has_failed_to_list) = Default::default();
-        Arc::new(Saver { claim, session, spare, writer, has_failed_to_list })
+        let (spare, writer, has_failed_to_list, loaded_early) = Default::default();
+        Arc::new(Saver { claim, session, spare, writer, has_failed_to_list, loaded_early })
     }
 
     fn write(&self, state: StateName, mut copy: Snapshot) {
@@ -116,9 +119,11 @@ impl Session {
 
     /// This rank's shard of a checkpoint. One rank tells the user where the job's state comes from.
     pub fn read_checkpoint(&self, state: StateName) -> Result<Vec<Vec<u8>>, Unread> {
-        let folder = &self.saver.get().expect("only a job with a folder resumes").claim.folder;
+        let saver = self.saver.get().expect("only a job with a folder resumes");
+        let (folder, is_news) =
+            (&saver.claim.folder, saver.loaded_early.lock().take() != Some(state));
         let (header, parts) = folder.read(state)?;
-        if folder.shard == 0 || !self.has_resumed() {
+        if is_news && (folder.shard == 0 || !self.has_resumed()) {
             let listing = folder.list().unwrap_or_default();
             let newer = listing.entries().iter().filter(|it| it.state.age() > state.age());
             for lost in newer.filter(|it| it.was_whole && it.shards.len() < folder.shards) {
@@ -134,6 +139,29 @@ impl Session {
             ));
         }
         Ok(parts)
+    }
+
+    /// See [`Client::may_load_early`]. A file that can't be read is left for the first attempt to deal with.
+    pub fn load_early(&self, sharing: &mut Sharing) -> Result<()> {
+        let Some(saver) = self.saver.get().filter(|_| self.has_resumed()) else { return Ok(()) };
+        let (folder, count) = (&saver.claim.folder, self.with_client(|it| it.may_load_early()));
+        let Some(state) = count.and_then(|count| folder.newest().filter(|it| it.count == count))
+        else {
+            return Ok(());
+        };
+        let parts = match self.options.rank {
+            0 => self.read_checkpoint(state),
+            _ => folder.read(state).map(|(_, parts)| parts),
+        };
+        match parts {
+            Ok(parts) => {
+                *saver.loaded_early.lock() = Some(state).filter(|_| self.options.rank == 0);
+                (sharing.load)(parts).map_err(Error::interrupted)?;
+                self.with_client(|client| client.loaded_early(state.count));
+            }
+            Err(unread) => self.say(&format!("finds that {}", unread.text)),
+        }
+        Ok(())
     }
 
     /// Follows `init`.

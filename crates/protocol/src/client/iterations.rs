@@ -137,6 +137,18 @@ impl<D: Driver> Client<D> {
         self.blocks.reached
     }
 
+    /// For a founder: the count of the checkpoint that it may load before it first enters. Its loop may be over by that
+    /// count, and would otherwise find that out an iteration too late.
+    pub fn may_load_early(&self) -> Option<Step> {
+        let is_early = self.blocks.latest == BlockId::default() && !self.saves.saves_only_on_entry;
+        is_early.then(|| self.participant.committed())
+    }
+
+    /// The job doesn't count on that, since another shard's file may be damaged. So the rank loads again if it enters.
+    pub fn loaded_early(&mut self, count: Step) {
+        self.blocks.reached = count;
+    }
+
     /// Tells the agent, once, that this rank may wait for the rest of its replica in another library.
     pub fn tie_to_replica(&mut self) {
         if self.standing.tie() {

@@ -26,7 +26,7 @@ pub(super) struct Saves {
     turn: u32,
     /// See [`crate::local::Notice::HostLeaves`].
     pub host_leaves: bool,
-    saves_only_on_entry: bool,
+    pub saves_only_on_entry: bool,
     pub must_list: bool,
     is_listing: bool,
     /// While the program saves a checkpoint of its own: the agent's last word on who is away.
@@ -80,7 +80,7 @@ impl<D: Driver> Client<D> {
         self.poll_save(now)
     }
 
-    /// The program could not resume from a state that was taken as it closes.
+    /// The program could not resume from a state that was taken as it closes. Nor does it load one before it enters.
     pub fn save_only_on_entry(&mut self) {
         self.saves.saves_only_on_entry = true;
     }

@@ -46,7 +46,10 @@ class Healing:
         """A process that is behind loads what it can, for its script to read. It has no state."""
         place, commits, are_spread, state, earlier, progress = saved
         position = self._position
-        position.has_state = False
+        if position.has_state and position.ended_with == commits == self._attempts.comm.committed:
+            # Its loop was over already. Until a commit, each attempt brings that file again.
+            return
+        position.has_state, position.ended_with = False, None
         position.load_state_dict(place)
         position.heals, position.healed_at = position.heals + 1, commits
         for key, tensor in self._of_all_models():

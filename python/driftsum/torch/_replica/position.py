@@ -77,6 +77,8 @@ class Position:
         """Of each `Replica` so far."""
         self.has_state = not comm._joined_late
         self._is_resuming = comm._native.has_resumed()
+        self.ended_with: int | None = None
+        """The commits of the checkpoint that this process had as it first ended a loop."""
         self.heals = 0
         """How often this process has taken another's state."""
         self.healed_at = -1
@@ -127,6 +129,8 @@ class Position:
             self._skipped = self.here if is_skipped else None
 
     def end(self, iteration: int, *, is_abandoned: bool = False) -> None:
+        if self._is_resuming:
+            self.ended_with = self.healed_at
         history, self._is_resuming = self.history, False
         history.abandoned += is_abandoned and self.here not in history.ended
         history.wants_stop = False

@@ -166,8 +166,8 @@ class Replica:
         )
         self._follows_loop = self._is_calling = False
         position.models.append(WeakModel(model))
-        comm.share_state(self._healing.save, self._heal)
         comm._native.save_only_on_entry()  # A loop that a signal has stopped would seem finished.
+        comm.share_state(self._healing.save, self._heal)
 
     @property
     def iteration(self) -> int:
