@@ -18,12 +18,12 @@ task_demo() {
 ## test           every check: the Python tests, and beside them the lints and the Rust tests
 task_test() {
     task_tools
-    local task failed=() threads=${RUST_TEST_THREADS:-$((($(nproc) * 3 + 3) / 4))}
+    local task failed=() threads=${RUST_TEST_THREADS:-$(($(nproc) / 2 + 1))}
     local -A running
     mkdir --parents target
     for task in lint rust; do
         echo "./x $task writes to target/$task.log, which is shown after the Python tests."
-        RUST_TEST_THREADS=$threads ./x $task &>target/$task.log &
+        RUST_TEST_THREADS=$threads CARGO_BUILD_JOBS=$threads ./x $task &>target/$task.log &
         running[$task]=$!
     done
     ./x python --dist worksteal -m "not alone" || failed+=("./x python")
@@ -136,7 +136,7 @@ task_python() {
     task_tools
     task_install
     # Each test starts several ranks of its own.
-    local workers=$(($(nproc) * 3 / 8 + 1))
+    local workers=$(($(nproc) / 3 + 1))
     if (($#)); then
         step python -m pytest --numprocesses $workers "$@"
     else

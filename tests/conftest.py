@@ -22,8 +22,8 @@ os.environ["PYTHONPATH"] = str(ROOT / "tests/support")
 
 # What no installation can supply.
 HARDWARE = re.compile("GPU|CUDA|RDMA|only loopback")
-# Files whose tests take a minute or more each.
-LONG = {"test_whole_scripts.py", "test_sharded_jobs.py", "test_tutorial_porting.py"}
+# Files whose tests each keep several cores busy for minutes.
+LONG = {"test_whole_scripts.py", "test_tutorial_porting.py"}
 
 
 def forbid_skip(report: pytest.TestReport | pytest.CollectReport) -> None:
@@ -50,16 +50,17 @@ def pytest_make_collect_report():
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
-    """Each worker gets an equal stretch of the tests. Deals the long ones out to their starts."""
+    """Each worker gets an equal stretch of the tests. Every other one starts with long ones."""
     workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
     long = [it for it in items if it.path.name in LONG]
     rest = (it for it in list(items) if it.path.name not in LONG)
     total = len(items)
     items.clear()
     for worker in range(workers):
-        share, own = (total - len(items)) // (workers - worker), long[worker::workers]
+        share = (total - len(items)) // (workers - worker)
+        own = [] if worker % 2 else long[worker // 2 :: (workers + 1) // 2]
         items += [*own, *itertools.islice(rest, max(0, share - len(own)))]
-    assert len(items) == total
+    items += rest
 
 
 @pytest.fixture(autouse=True, scope="module")
