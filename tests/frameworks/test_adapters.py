@@ -7,7 +7,7 @@ import pytest
 import scripts
 import torch  # noqa: F401
 from adapters import pause_until, script, warm_frameworks  # noqa: F401
-from launching import run_in_lab, run_on_hosts
+from launching import LIMIT_S, run_in_lab, run_on_hosts, run_together
 
 # In each script: amid an epoch, in a save in the next epoch, and in the last epoch.
 POINTS = {
@@ -42,9 +42,10 @@ def test_lightning_finds_its_ranks_under_driftsum_run():
 
 
 def test_distilgpt2_is_fine_tuned_through_a_slow_nic_and_a_kill(tmp_path, monkeypatch):
-    hub = pytest.importorskip("huggingface_hub")
-    files = ["*config.json", "tokenizer.json", "model.safetensors"]
-    hub.snapshot_download("distilbert/distilgpt2", allow_patterns=files)
+    # The client's HTTP library overflows on a limit of years, which an environment may have set.
+    monkeypatch.setenv("HF_HUB_ETAG_TIMEOUT", str(LIMIT_S))
+    files = ["config.json", "tokenizer.json", "tokenizer_config.json", "model.safetensors"]
+    run_together(["hf", "download", "distilbert/distilgpt2", *files])
     monkeypatch.setenv("HF_HUB_OFFLINE", "1")
     program = ["python", "examples/finetune.py", tmp_path, "--steps=4"]
     output = run_in_lab("examples/finetune.toml", *program, replacements="on")
