@@ -5,7 +5,7 @@ import functools
 import pytest
 import scripts
 import torch  # noqa: F401
-from adapters import AGENT_DIES, OUT_FOR_GOOD, script, warm_frameworks  # noqa: F401
+from adapters import AGENT_DIES, BOTH_DIE, OUT_FOR_GOOD, script, warm_frameworks  # noqa: F401
 
 training = functools.partial(script, "trainer_script")
 run = functools.partial(scripts.run, ranks=3)
@@ -51,10 +51,10 @@ def test_streams_and_workers_go_on_where_they_were(launch, tmp_path):
 
 
 def test_the_death_of_the_only_agent_changes_nothing(launch, tmp_path):
-    points = ("substep_end 1", "step_end 2", "prediction_step 4", "half saved 5")
-    kills = [(0, it, AGENT_DIES) for it in points]
+    points = ("substep_end 1", "step_end 2", "prediction_step 4", "half saved 7")
+    kills = [(0, it, AGENT_DIES) for it in points] + [(0, "half saved 6", BOTH_DIE)]
     calm, disturbed = (
-        run(launch, tmp_path / str(len(it)), training(max_steps=5, faults=it)) for it in ([], kills)
+        run(launch, tmp_path / str(len(it)), training(max_steps=7, faults=it)) for it in ([], kills)
     )
     assert disturbed.results == calm.results and not disturbed.errors
 

@@ -14,7 +14,7 @@ import scripts
 import warm
 from harness import MEMORY
 
-AGENT_DIES = "the agent dies"
+AGENT_DIES, BOTH_DIE = "the agent dies", "the agent and the rank die"
 OUT_FOR_GOOD = {"max_missing": 1, "replacements": False}
 _SLOW_IMPORTS = "accelerate_script lightning_script trainer_script"
 
@@ -26,7 +26,7 @@ def warm_frameworks(monkeypatch):
 
 
 def script(module, faults=(), **options):
-    """`faults` are triples of a rank, a point, and `AGENT_DIES` or a `pause_until`."""
+    """`faults` are triples of a rank, a point, and `AGENT_DIES`, `BOTH_DIE` or a `pause_until`."""
 
     def train():
         MEMORY.faults = faults
@@ -53,10 +53,10 @@ def point(name):
         marker = Path(f"fault of {rank} at {at}")
         if (rank, at) == (MEMORY.comm.rank, name) and not marker.exists():
             marker.write_text(str(os.getpid()))
-            if fault == AGENT_DIES:
+            if fault in (AGENT_DIES, BOTH_DIE):
                 os.kill(MEMORY.comm.agent_pid, signal.SIGKILL)
-            else:
-                os.kill(os.getpid(), signal.SIGSTOP)
+            if fault != AGENT_DIES:
+                os.kill(os.getpid(), signal.SIGKILL if fault == BOTH_DIE else signal.SIGSTOP)
         elif fault == pause_until(name) and marker.exists():
             os.kill(int(marker.read_text()), signal.SIGCONT)
 

@@ -23,6 +23,7 @@ from torch.optim import Optimizer
 
 import driftsum
 from driftsum.torch._backend.policy import Phase
+from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.steered import ABORTED, COMMITTED, Standing, Steered
 from driftsum.torch._frameworks.team import join
 from driftsum.torch._replica.attempts import Raised
@@ -157,6 +158,7 @@ class Driver(Replica):
             raise driftsum.ConfigError(
                 f"this rank has come to {place}, and the job to {self.place}"
             )
+        files.cancel_earlier_drafts()
         self.is_in_body, self._policy.phase = True, Phase.BODY
         self._undo = self._progress.note(place)
         self._seeding.seed(BODIES if self._training.trains else RECORDS, self.iteration)

@@ -15,11 +15,13 @@ from pathlib import Path
 from driftsum.torch._frameworks.team import Team
 
 _DRAFT, _TICKET = ".unfinished-", ".ticket"
+# Others' drafts that this rank has seen while it was cut off, with the name that it was writing.
+_doubtful: list[tuple[Path, str]] = []
 
 
 def publish(team: Team, path: str | os.PathLike[str], write: Callable[[Path], object]) -> None:
     """All ranks call it. `write` makes a file or a folder, whose name is that of `path`."""
-    team.by_first(lambda: _publish(team, Path(os.path.abspath(path)), write))
+    team.by_first(lambda: _publish(team, Path(os.path.abspath(path)), write), may_be_doubled=True)
 
 
 def remove(team: Team, choose: Callable[[], Iterable[str | Path]]) -> None:
@@ -37,6 +39,12 @@ def remove(team: Team, choose: Callable[[], Iterable[str | Path]]) -> None:
     team.by_first(act)
 
 
+def cancel_earlier_drafts() -> None:
+    """Call it only once the job has counted this rank in, so that their writers are past them."""
+    while _doubtful:
+        _cancel(*_doubtful.pop())
+
+
 def _new_draft(folder: Path) -> Path:
     return folder / f"{_DRAFT}{secrets.token_hex(8)}"
 
@@ -47,9 +55,9 @@ def _publish(team: Team, path: Path, write: Callable[[Path], object]) -> None:
     try:
         (draft / _TICKET).write_text(path.name)
         others = [it for folder in (path, path.parent) for it in folder.glob(f"{_DRAFT}*")]
-        if team.confirm():
-            for other in set(others) - {draft}:
-                _cancel(other, path.name)
+        _doubtful.extend((it, path.name) for it in others if it != draft)
+        if is_current := team.confirm():
+            cancel_earlier_drafts()
         elif path.exists():
             logging.getLogger("driftsum").warning(
                 "rank %d is cut off, and leaves %s as it is", team.rank, path
@@ -57,7 +65,8 @@ def _publish(team: Team, path: Path, write: Callable[[Path], object]) -> None:
             return
         write(draft / path.name)
         (draft / _TICKET).stat()
-        _move(draft / path.name, path)
+        if is_current or not path.exists():
+            _move(draft / path.name, path)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
 
@@ -72,8 +81,12 @@ def _cancel(draft: Path, name: str) -> None:
 
 def _move(source: Path, target: Path) -> None:
     """A folder that exists keeps the files that the checkpoint doesn't have."""
-    if source.is_dir() and target.is_dir():
-        for it in list(source.iterdir()):
-            _move(it, target / it.name)
-    else:
-        os.replace(source, target)
+    try:
+        if not target.is_dir():
+            return os.replace(source, target)
+    except OSError:
+        # A rank that is cut off may have published the same folder just now.
+        if not target.is_dir():
+            raise
+    for it in list(source.iterdir()):
+        _move(it, target / it.name)

@@ -168,10 +168,11 @@ class Team:
             finally:
                 self._counted_on = None
 
-    def by_first(self, action: Callable[[], object]) -> None:
+    def by_first(self, action: Callable[[], object], may_be_doubled: bool = False) -> None:
         """The first rank does it while the others wait, and the next if that is lost meanwhile.
 
-        The others needn't call it, as after `if rank == 0`. Then nobody takes over.
+        The others needn't call it, as after `if rank == 0`. Then nobody takes over. A rank that is
+        cut off can't learn whether the first is alive, and so does it too if it `may_be_doubled`.
         """
         if self.is_writing:
             action()
@@ -184,7 +185,7 @@ class Team:
                 if self._round(_WAITING).get(first, (_BUSY,))[0] != _BUSY:
                     return
             if self.is_cut_off:
-                return
+                return self._do(action) if may_be_doubled else None
 
     @contextlib.contextmanager
     def taking_time(self) -> Iterator[None]:
