@@ -2,6 +2,9 @@
 //!
 //! A CRC is a remainder, so bytes can be multiplied by a power of x and XORed into later ones without changing it. Each
 //! turn of a loop *folds* four chains of vectors into the next bytes in that way. In the end one vector has the CRC of all.
+//!
+//! Each chain takes one cache line of a round, of which a narrow vector covers only the end. The start goes through the `crc32`
+//! instruction, which uses another part of the core, and that remainder is XORed into the vector.
 
 use std::arch::x86_64::*;
 use std::mem::MaybeUninit;
@@ -13,7 +16,7 @@ use crate::checksum::power_of_x;
 /// The processor's own prefetcher stops at the end of each small page.
 const PREFETCH_BYTES: usize = 4096;
 /// So many independent chains hide the latency of a carry-less multiplication.
-const CHAINS: usize = 4;
+const CHAINS: usize = ROUND_BYTES / LINE_BYTES;
 
 /// The four bytes which take a CRC's register from zero to all ones, where CRC-32C starts.
 const SEED: u32 = 0x641f_6454;
@@ -119,19 +122,38 @@ vector! { __m128i, "pclmulqdq", _mm_stream_si128, _mm_xor_si128, _mm_clmulepi64_
 struct Chains<V>([V; CHAINS]);
 
 impl<V: Vector> Chains<V> {
-    /// Takes in the `nth` vector of a round.
+    /// Takes in a round. `register` is the remainder of any bytes just before it that are not in the chains.
     #[inline(always)]
-    fn fold(&mut self, nth: usize, vector: V) {
-        let (chain, by) = (&mut self.0[nth % CHAINS], const { factors(size_of::<Self>()) });
-        // SAFETY: see the type.
-        *chain = unsafe { chain.times(spread(by)).xor(vector) };
+    fn fold(&mut self, mut register: u32, round: &Round) {
+        let by = spread(const { factors(ROUND_BYTES) });
+        for (chain, line) in self.0.iter_mut().zip(round.as_chunks::<LINE_BYTES>().0) {
+            let (last, mut spilled) =
+                (LINE_BYTES / size_of::<V>() - 1, MaybeUninit::<[V; 3]>::uninit());
+            // SAFETY: see the type. Every vector lies in the line, and only words that were spilled are read.
+            unsafe {
+                let vector = |nth: usize| line.as_ptr().cast::<V>().add(nth).read_unaligned();
+                // Words come quicker from the stack than out of a vector's register, which the compiler would choose.
+                for nth in 0..last {
+                    spilled.as_mut_ptr().cast::<V>().add(nth).write_volatile(vector(nth));
+                }
+                let mut wide = u64::from(std::mem::take(&mut register));
+                for nth in 0..last * size_of::<V>() / 8 {
+                    wide = _mm_crc32_u64(
+                        wide,
+                        spilled.as_ptr().cast::<u64>().add(nth).read_volatile(),
+                    );
+                }
+                *chain =
+                    chain.times(by).xor(vector(last).xor(Self::with_word(0, wide as u32).0[0]));
+            }
+        }
     }
 
     #[inline(always)]
     fn register(&self) -> u32 {
         let [a, b, c, d] = self.0;
-        let by_one = spread(const { factors(size_of::<V>()) });
-        let by_two = spread(const { factors(2 * size_of::<V>()) });
+        let by_one = spread(const { factors(LINE_BYTES) });
+        let by_two = spread(const { factors(2 * LINE_BYTES) });
         // SAFETY: see the type. A vector is plain bytes.
         unsafe {
             let last = a.times(by_two).xor(c).times(by_one).xor(b.times(by_two).xor(d));
@@ -159,10 +181,7 @@ impl<V: Vector> Form for Chains<V> {
 
     #[inline(always)]
     fn absorb(&mut self, round: &Round) {
-        for nth in 0..ROUND_BYTES / size_of::<V>() {
-            // SAFETY: the vector lies in the round.
-            self.fold(nth, unsafe { round.as_ptr().cast::<V>().add(nth).read_unaligned() });
-        }
+        self.fold(0, round);
     }
 
     #[inline(always)]
@@ -196,7 +215,6 @@ impl<V: Vector> Form for Chains<V> {
 
 #[inline(always)]
 unsafe fn pass<V: Vector>(crc: u32, from: *const u8, len: usize, sink: Sink) -> u32 {
-    let (width, turn) = (size_of::<V>(), size_of::<Chains<V>>());
     let mut at = match sink {
         Sink::Memory(to) => to.align_offset(LINE_BYTES).min(len),
         _ => 0,
@@ -204,21 +222,13 @@ unsafe fn pass<V: Vector>(crc: u32, from: *const u8, len: usize, sink: Sink) -> 
     // SAFETY: every access is below `len`, and streamed vectors are aligned.
     unsafe {
         let mut register = few(!crc, from, 0, at, sink);
-        if len - at >= turn {
-            let mut chains = Chains::<V>::with_word(0, register);
-            for (nth, chain) in chains.0.iter_mut().enumerate() {
-                let vector = get(from.add(at), nth);
-                put(vector, sink, at + nth * width);
-                *chain = chain.xor(vector);
-            }
-            at += turn;
-            while len - at >= turn {
-                for nth in 0..CHAINS {
-                    let vector = get(from.add(at), nth);
-                    put(vector, sink, at + nth * width);
-                    chains.fold(nth, vector);
-                }
-                at += turn;
+        if len - at >= ROUND_BYTES {
+            let mut chains = Chains::<V>::with_word(0, 0);
+            while len - at >= ROUND_BYTES {
+                let round = Chains::<V>::load(from.add(at));
+                Chains::<V>::store(&round, sink, at);
+                chains.fold(std::mem::take(&mut register), &round);
+                at += ROUND_BYTES;
             }
             register = chains.register();
         }
