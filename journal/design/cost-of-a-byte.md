@@ -110,5 +110,5 @@ No function in that 32% has over 1.3%, so **a small frame's fixed cost was not c
 ## Not tried
 
 - Receiving a result straight into its place, which would save most of the 9% for stores. The protocol would have to grant the place before the bytes are checked.
-- Sharing a CRC between the carry-less multiplier and the `crc32` instruction. On AMD's processors that could double its speed.
+- Sharing a CRC between the carry-less multiplier and the `crc32` instruction. On AMD's processors that could double its speed. It has [since been done](results-in-place.md#each-change-by-itself).
 - Smaller `Packet`, `Event` and `Output`, another allocator, and link-time optimisation: together perhaps a tenth of a small frame.

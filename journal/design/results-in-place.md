@@ -1,81 +1,84 @@
 # Should the agent write a result straight into the rank's array?
 
-Not yet. With the checks for corruption kept, that gains 3 to 10% in a plain job, and nothing sure in an iteration. **The rank still copies a result, but reads it less often, and on more threads.**
-[The trial](results-in-place.patch) applies to 14cbaa5. It restores nothing, so it gives wrong bytes after a redo or a timeout.
+**Yes, for a sum of 1 MiB or more on a shared array.** That takes a fifth off one large call, and nearly a third off a sharded step. It costs a copy of the input outside iterations,
+and a result is no longer checked again once it is in the program's array. [The manual](../../docs/internals/agent.md#results-in-place) has the rules.
 
 ## The problem
 
-A shared array's result was copied after the commit, while the network idled. A prototype let the agent overwrite the array and keep an undo copy, and took `open-2` from 45 ms to 34.
-But it was older than [the CRCs](corruption.md). Since then a rank reads its whole input at the call, and its whole result before it returns it. And a pass that reads from memory can
-store what it reads for little more.
+The agent alone [was near bare TCP](../measurements/the-serial-limit.md). But the rank read its input for the CRCs, read the result to check it, and copied that after the commit, while the network idled.
+[An earlier trial](../superseded/results-copied-by-the-rank.md) kept the check, and gained only 3 to 10%.
 
-| for each byte, on 2 hosts (counted, without sockets) | the rank's passes over memory | the agent's | in all |
-|---|---|---|---|
-| check the result, then copy it | 4; 3 if it fits the cache | 2.5 | 6.5; 5.5 |
-| check it as it is copied | 3 | 2.5 | 5.5 |
-| in place, and the agent keeps the undo copy | 2 | 4 | 6 |
-| in place, and the rank makes that copy as it takes the input's CRC | 3 | 2.5 | 5.5 |
-| in place with no undo, or borrowed | 2 | 2.5 | 4.5 |
+| passes over memory for each byte, on 2 hosts (counted, without sockets' buffers) | rank | agent | in all | after the commit |
+|---|---|---|---|---|
+| before | 4 | 2.5 | 6.5 | 2 |
+| before, in an iteration | 3 | 2.5 | 5.5 | 2 |
+| in place, and the agent saves what it overwrites | 1 | 4 | 5 | 0 |
+| **in place, and the rank copies the input as it takes its CRCs** | 2 | 2.5 | 4.5 | 0 |
+| **in place with no copy** (iterations) | 1 | 2.5 | 3.5 | 0 |
+| swapping pages at the commit | 1 | 2.5 | 3.5 | 0 |
 
-So the undo copy costs about what it saves.
+## The decisions
 
-## The options
-
-Release builds on 18 cores of an otherwise idle virtual AMD EPYC (Zen 3). A figure is one run's median step, in ms, and the variants took turns. `open-shards-2` was cut to 20 buckets, and `fast` ran once, with only 40 ms between steps.
-The letters are the trial's switches.
-
-| | `open-2` | `open-shards-2` | `fast` |
-|---|---|---|---|
-| bare TCP | 37, 40 | 71, 68, 72 | |
-| check after the commit, then copy (`EARLY=0`, as before) | 60, 62 | as the next row | 221 |
-| **check parts as they come, copy after the commit** (plain jobs) | 65, 61 | 128, 119, 126 | 205 |
-| the same, with arrays rounded up to whole huge pages (`ROUND=1`, as in all rows below for `open-shards-2`) | | 115, 141, 149 | |
-| **check as it is copied** (in iterations; `ONEPASS=1`) | 54, 57 | 104, 116, 115 | |
-| copy the input and then the parts, as for an ordinary array (`MODE=1`) | 58, 67 | | 215 |
-| in place, with the rank's undo copy (`MODE=2`) | 59, 61 | | |
-| in place, with the agent's (`MODE=3`) | 58, 61 | 113, 129, 112 | 215 |
-| the same, and the rank doesn't check the result (`CHECK=0`) | 51, 50 | | |
-| in place with no undo (`MODE=4`) | 53, 53 | 119, 106, 106 | |
-| borrowed | 49, 54 | 114, 103, 113 | |
-
-- **Without the rank's check, in place does win, by a fifth.** But a bit that flips in the array while the step waits for its commit would then be returned, and the manual promises otherwise.
-- **With no undo,** a step couldn't be done again from its inputs, which an attempt that goes on without a lost replica needs.
-- **Swapping pages** at the commit would be as fast as borrowing, with no undo. We didn't build it. An array that is pinned for a GPU or a NIC would keep its old pages there, with no error.
-
-## What else changed
-
-| change | gain by itself |
-|---|---|
-| Parts that have piled up are read together, on several threads. If the answer has come too, they are read with the rest | Without it, checking early *lost*: 132 ms against 112 on `open-2`. With it, 85 against 101 (two sittings on a busy machine) |
-| An input is taken in on several threads (`CHUNK=4` turns that off) | Nothing sure for a shared array: 65, 61 against 56, 66. For a copied one 58, 67 against 60, 68 |
-| An ordinary array's result is read once, since the input's copy can restore it | Not timed alone. With the two above and the agent's changes, 280 MB on 2 hosts takes 52 to 59 ms, and took 85 to 97 at 2e0c33d |
-| The background thread naps while small calls keep coming, so the thread that waits reads its own answer | An asynchronous call of 4 KiB and its wait cost what a blocking call does. At 2e0c33d they cost 23 to 43 µs more |
-| An array's address comes from `__array_struct__`, not from `ctypes` | Not timed alone. All of Python's checks took 1.6 µs |
-
-`benchmarks/arrays.py --hosts 1 --sizes 4096` times the way to the agent and back, with the agent's whole step. In three alternating runs, of which the first was disturbed, in µs:
-
-| | 2e0c33d | now |
+| question | chosen | not chosen, and why |
 |---|---|---|
-| blocking | 54, 43, 39 | 83, 43, 30 |
-| asynchronous, and a wait | 79, 86, 62 | 81, 40, 30 |
+| Who keeps the undo copy? | The rank, and the agent reads that copy. So it belongs to the call, outlives the agent, and a step is done again as ever | The agent. That is no cheaper, and needs a table in shared memory that says, at any instruction where the agent may freeze, which bytes are where |
+| Which window must a result's CRC cover? | Until the bytes are in the program's array, as for ordinary arrays already. A flip after that hits one rank, just like one a moment after the call | Until the call returns. That is the third row below |
+| And an input's? | From the call on. A flip there gives *every* rank the same wrong sum, which nothing else can find | From the agent's first read. That would gain up to a fifth, but inputs wait longest for a late rank, and a write in flight would change the sum |
+| A frozen agent wakes after a timeout | The rank maps the array privately, and writes to each page of the call | Only mapping it: a private page shows the file's later changes until it is written to |
+| A leaf is read after its result has overwritten it | It goes with whatever bytes it has. A slice is completed once in a view, which the model of a slice checks, so nobody adds it | Taking it out of the queues: its frame may also carry news of an owner |
+| Slices are checked by reading to the ends of their 4 KiB blocks, which a neighbour's result may have overwritten | Before a store, the CRC up to each end of the slice is noted | Slices of whole blocks, which would unbalance owners where frames are 25 kB |
+| A replica is lost after an input has been overwritten | The attempt is aborted. It would be a moment later anyway, once that result is whole | A copy in iterations too: 4 ms of 45. Sums within a replica do keep one, or any loss during one would abort |
+| Swapping pages, which needs no undo at all | | An array that is pinned for a GPU or a NIC would keep its old pages there, with no error |
 
-A quiet sitting gave 30 for both. The profile is flat: half of it is the kernel's polling and yielding.
+## Each change by itself
 
-On 4 hosts the same script finds no call that is much slower than its bytes explain, except in the middle: a sum of 1.3 MB takes 2.2 to 2.7 ms, which is 7 Gbit/s a host, where 280 MB get 25.
-2e0c33d was as slow there, and so is a borrowed result, so it is not the rank's copy. The cause is not traced.
+All hosts share 18 cores of a virtual EPYC without AVX-512; `fast` has 32. Variants take turns within one job ([the patch](results-in-place.patch), for d6bfeff3, has them and their script).
+A figure is the median of 5 to 7 steps in ms, with one host's processor time in brackets: its agent's, and its ranks'. The shards are `open-shards-2` with 30 buckets. Ignore gaps under 5%.
+
+| | `open-2` | in an iteration | shards | in an iteration | `fast` |
+|---|---|---|---|---|---|
+| before | 56 (265, 156) | 50 (244, 116) | 210 (1,098, 461) | 212 (1,072, 414) | 201 |
+| **in place** | **45** (287, 52) | **41** (275, 41) | **149** (867, 307) | **137** (863, 214) | **184** |
+| and the rank checks the array at the end | 53 | 47 | | 155 | |
+| or a call behind others is handed over whole (kept) | | | | 130 | |
+| or unwanted notices of parts are dropped early (kept) | | | 147, with both | 130 | |
+| or nobody takes the input's CRCs (a bound) | | 33 (225, 0) | | 113 (808, 59) | |
+| or frames aren't checked on arrival (a bound) | | 40 | | 134 | |
+
+A host keeps 7.7 to 7.9 of its 9 cores busy, and bare TCP 8.4. So **what is left is processor time, and the input's CRCs are the largest part that bare TCP doesn't have.**
+
+A second sitting was a tenth slower, and noisier:
+
+| in an iteration | `open-2` | shards, in two jobs |
+|---|---|---|
+| as above | 49 | 148, 155 |
+| a CRC uses `crc32` beside the multiplier (kept) | 47 | 149, 147 |
+| the rank prefetches past the L3 cache, 1 or 4 KiB ahead; the agent too | 45, 45; 44 | 158, 161; 158 |
+| one thread takes the input's CRCs, and not four | 43 (in the first sitting 41, as with four) | |
+| half the window; twice | 43; 44 | 156; 153 |
+| frames of 256 KiB; of 900 | 52 | 174; 179 |
+| buckets are rounded up to whole huge pages | | 157 |
+| no busy polling; the rank's thread naps between answers | | 153; 155 |
+
+Nothing there is sure but the frames' size. The shared CRC is kept for its own figures: 256 KiB in the cache of a Zen 5 take 6.3 µs in place of 11.0 with 256-bit vectors, 8.6 in place of 22.2 with 128, and 5.6 as before with 512.
 
 ## Wrong guesses
 
-- **That borrowed buckets were a quarter faster than any others** (92 to 101 ms against 116 to 142), because an array of 3.5 MB ends in small pages. That sitting had only 60 ms between steps, so ranks that had finished began
-  to check and refill their arrays while the others were still summing. With 300 ms most of the gap went, and rounding up gained nothing.
-- **That early checks can only help.** One thread was slower at them than eight were after the commit.
+- **That the rank's pass hurts by flushing the agent's frames from the cache.** Prefetching past it changed nothing.
+- **That `crc32` could take one half of each 256 bytes, and the multiplier the other.** Sixteen dependent instructions were as slow as the multiplier alone. Four for each cache line overlap.
+- **That a result in place needs no record of its CRCs.** A rank that has timed out copies it from the old pages, and found it "corrupt". The first test on real processes showed that.
+- **That pausing a host halfway leaves a step unfinished.** Under load it had sometimes done its part already. The tests now make the end of an input unreadable.
+- **That the simulator's new cases could have steps of a second.** Doing one again outlasts its limit for a standstill, with ordinary arrays too. They take 50 ms.
 
-## What a safe version would need
+## What it costs
 
-It may pay where memory is slower than the processors. The trial lacks all of this:
+- Outside iterations a rank holds a copy of all that it has in flight, and its first call waits for those pages. If that is over a sixteenth of the free memory, the call goes the old way.
+- A timeout copies the call's pages before it returns.
+- A job that makes one large sum an iteration loses its computing if a replica dies during that sum. Before, only the sum was done again.
+- The agent still gets pages ready for a result when a shared array is made, and they may now go unused.
 
-- The agent must finish a slice's undo copy, and record that in shared memory, *before* it overwrites the slice. The fused kernel does both in one loop, so a frozen agent would leave a slice that nobody can restore.
-- After a timeout the rank must map the array privately, touch every page of the call, and only then read that record.
-- A redo must wait for the old attempt's stores, put the input back, and not be in place itself.
-- A leaf that is sent again must come from the undo copy. It must never get a new CRC, since a new owner of its slice would add it.
-- A result's frame may be sent again after the program has its array back. It must neither end the agent as corrupt, nor be refused for ever, nor be accepted.
+## Not tried
+
+- A blocking call could leave its CRCs to the agent's first read, and take the rest itself only if the step stalls. On 2 hosts that saves half of that pass.
+- Results in place for `all_gather` and `reduce_scatter`. In iterations they need no undo.
+- Reading a result from its socket straight into the array.

@@ -1,7 +1,7 @@
 # What limits one large call, and what one of a megabyte?
 
 **No one thread limits the large call.** Without the rank's passes over memory it takes 46 ms, where bare TCP takes 39. The rank's three passes add 18 to 21 ms. The agent's
-processor-seconds a GB never counted them. **That is not cured.** A small call is a chain of wake-ups, and the loop now keeps it to itself.
+processor-seconds a GB never counted them. [Results in place](../design/results-in-place.md) have since removed two of them. A small call is a chain of wake-ups, and the loop now keeps it to itself.
 
 ## The problem, and the method
 
