@@ -24,9 +24,20 @@ def lines(job: Hosts) -> list[str]:
     return (job.folder / "hosts").read_text().split()
 
 
+def first_status(env: dict[str, str], address: str, pattern: str) -> tuple[int, str]:
+    """The first answer that matches. The next may be of another state."""
+    answers = []
+
+    def matches():
+        answers.append(command(env, "status", address))
+        return re.search(pattern, answers[-1][1])
+
+    until(matches)
+    return answers[-1]
+
+
 def until_status(job: Hosts, pattern: str, host: int = 0) -> tuple[int, str]:
-    until(lambda: re.search(pattern, command(job.env, "status", lines(job)[host])[1]))
-    return command(job.env, "status", lines(job)[host])
+    return first_status(job.env, lines(job)[host], pattern)
 
 
 def cut_power(job: Hosts, *dead: int) -> None:
@@ -134,8 +145,7 @@ def test_status_names_a_hung_rank(launch, replica_size, max_missing):
     env, ask = environment(token=job[0].settings["token"]), f"127.0.0.1:{job.ports[0]}"
     work = iterate if replica_size else step
     job.start(work, [0, 1])
-    until(lambda: "hung ranks" in command(env, "status", ask)[1])
-    code, text = command(env, "status", ask)
+    code, text = first_status(env, ask, "hung ranks")
     assert code == 3 and re.search(r"hung ranks +rank 2 on host 2 .*: no call for", text), text
     assert re.search("wrong +.*ranks hung", text) and "rank 1 on" not in text, text
 
