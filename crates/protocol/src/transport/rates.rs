@@ -15,6 +15,8 @@ pub(crate) struct Rates {
     pub host: f32,
     /// The least frame, in bytes, that the deciding thread can afford at that rate, or 0 if that isn't known yet.
     pub least_frame: f32,
+    /// The host usually has many calls open at a time.
+    pub has_many_calls: bool,
 }
 
 impl Rates {
@@ -39,7 +41,9 @@ impl Rates {
 impl RateClass {
     /// Follows measured rates with a hysteresis of one class, so that noise changes nothing.
     pub fn follow(&mut self, rates: Rates) {
-        for (class, rate) in self.0.iter_mut().zip([rates.nic, rates.host, rates.least_frame]) {
+        for (class, rate) in
+            self.logarithms.iter_mut().zip([rates.nic, rates.host, rates.least_frame])
+        {
             let exact = rate.max(1.0).log2() * CLASSES_PER_OCTAVE;
             if (exact - f32::from(*class)).abs() >= 1.0 {
                 *class = exact.round() as u8;
@@ -48,16 +52,19 @@ impl RateClass {
     }
 
     /// The lower rates and the larger frame of two, of those that are known.
-    pub fn worse(self, RateClass(other): RateClass) -> RateClass {
+    pub fn worse(self, other: RateClass) -> RateClass {
         let known = |a: u8, b: u8| if a == 0 || b == 0 { a.max(b) } else { a.min(b) };
-        let [nic, host, frame] = self.0;
-        RateClass([known(nic, other[0]), known(host, other[1]), frame.max(other[2])])
+        let ([nic, host, frame], theirs) = (self.logarithms, other.logarithms);
+        RateClass {
+            logarithms: [known(nic, theirs[0]), known(host, theirs[1]), frame.max(theirs[2])],
+            has_many_calls: self.has_many_calls && other.has_many_calls,
+        }
     }
 
     pub fn rates(self) -> Rates {
         let rate = |class| (f32::from(class) / CLASSES_PER_OCTAVE).exp2().min(1e15).floor();
         let [nic, host, least_frame] =
-            self.0.map(|class| if class == 0 { 0.0 } else { rate(class) });
-        Rates { nic, host, least_frame }
+            self.logarithms.map(|class| if class == 0 { 0.0 } else { rate(class) });
+        Rates { nic, host, least_frame, has_many_calls: self.has_many_calls }
     }
 }
