@@ -3,7 +3,8 @@
 //! With small frames, much of a turn's cost is the wake-up and the cold cache. A loop that wakes for every packet also
 //! lets the kernel place it anew each time, often behind another thread, while the NICs' short queues run dry. So:
 //!
-//! - A busy loop that has a processor to itself *polls* for the next packet, and so keeps that processor.
+//! - A busy loop that has a processor to itself *polls* for the next packet, and so keeps that processor. It is
+//!   then also *urgent*, and asks to go well before the ranks, which all copy their inputs as a step begins.
 //! - Where processors are short, it *pauses*, as a NIC coalesces its interrupts. Frames wait in the NICs' queues anyway,
 //!   so packets can gather for a fraction of that time without idling a NIC.
 //!
@@ -31,8 +32,8 @@ const LEAST_PROCESSORS: usize = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A loop that has waited for over `1 / this` of the time that it ran shares its processor.
 const SHARED_FROM: u64 = 4;
-/// How long processors count as short. It exceeds the usual gap between two training steps.
-const SHORT_FOR: Duration = Duration::from_secs(10);
+/// How long processors count as short, or the loop as urgent. It exceeds the usual gap between two training steps.
+const VERDICT_LASTS: Duration = Duration::from_secs(10);
 
 /// What the loop does before it sleeps until a socket is ready or a timer is due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +77,8 @@ pub struct Resting {
     has_own_processor: bool,
     /// Processors are short if the loop has lately waited for one for longer than it ran.
     short_until: Time,
+    urgent_until: Time,
+    is_urgent: bool,
 }
 
 impl Resting {
@@ -87,6 +90,12 @@ impl Resting {
     /// How to rest now, given the node's [`driftsum_protocol::Node::slack`].
     pub fn choose(&mut self, now: Time, slack: Duration) -> Rest {
         self.choose_by(now, slack, Usage::of_this_thread)
+    }
+
+    /// Whether the loop is urgent, if that has changed.
+    pub fn poll_urgency(&mut self, now: Time, has_workers: bool) -> Option<bool> {
+        let is_urgent = !has_workers && self.has_own_processor && now < self.urgent_until;
+        (std::mem::replace(&mut self.is_urgent, is_urgent) != is_urgent).then_some(is_urgent)
     }
 
     /// A turn has ended that began with frames in flight.
@@ -108,7 +117,10 @@ impl Resting {
         let is_busy = !slack.is_zero() && self.busy_share >= LEAST_BUSY_SHARE;
         match now < self.short_until {
             true if slack >= MIN_PAUSE => Rest::Pause(slack.min(MAX_PAUSE)),
-            false if is_busy && self.has_own_processor => Rest::PollUntil(now + POLL_FOR),
+            false if is_busy && self.has_own_processor => {
+                self.urgent_until = now + VERDICT_LASTS;
+                Rest::PollUntil(now + POLL_FOR)
+            }
             _ => Rest::Nothing,
         }
     }
@@ -120,7 +132,7 @@ impl Resting {
         let (ran, waited) = (new.ran - old.ran, new.waited - old.waited);
         self.has_own_processor = self.processors >= LEAST_PROCESSORS && waited <= ran / SHARED_FROM;
         if waited > ran {
-            self.short_until = now + SHORT_FOR;
+            self.short_until = now + VERDICT_LASTS;
         }
     }
 }
@@ -158,5 +170,20 @@ mod tests {
         assert!(polls(32, 100, LONG, 10));
         assert!(!polls(2, 100, LONG, 10) && !polls(32, 100, LONG, 50));
         assert!(!polls(32, 300, LONG, 10) && !polls(32, 100, Duration::ZERO, 10));
+    }
+
+    #[test]
+    fn a_loop_that_has_polled_stays_urgent_for_the_next_step_unless_others_need_its_processor() {
+        let urgency_after = |second, has_workers, waited| {
+            let resting = &mut Resting::new(32);
+            resting.observe(Duration::ZERO, BUSY_MEMORY);
+            (0..2).for_each(|second| _ = rest(resting, second, LONG, 0, 0));
+            assert_eq!(resting.poll_urgency(Time::from_secs(1), false), Some(true));
+            rest(resting, 2, LONG, 100, waited);
+            resting.poll_urgency(Time::from_secs(second), has_workers)
+        };
+        assert_eq!(urgency_after(8, false, 0), None);
+        let ended = [(20, false, 0), (2, true, 0), (2, false, 50)];
+        assert_eq!(ended.map(|it| urgency_after(it.0, it.1, it.2)), [Some(false); 3]);
     }
 }
