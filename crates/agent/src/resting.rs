@@ -13,6 +13,7 @@
 use std::time::Duration;
 
 use driftsum_protocol::Time;
+use rustix::time::{ClockId, clock_gettime};
 
 /// A shorter pause would gather too little to pay for its own wake-up.
 const MIN_PAUSE: Duration = Duration::from_micros(250);
@@ -79,6 +80,8 @@ pub struct Resting {
     short_until: Time,
     urgent_until: Time,
     is_urgent: bool,
+    /// All the time spent polling, for any reason. The loop adds to it.
+    pub polled: Duration,
 }
 
 impl Resting {
@@ -96,6 +99,13 @@ impl Resting {
     pub fn poll_urgency(&mut self, now: Time, has_workers: bool) -> Option<bool> {
         let is_urgent = !has_workers && self.has_own_processor && now < self.urgent_until;
         (std::mem::replace(&mut self.is_urgent, is_urgent) != is_urgent).then_some(is_urgent)
+    }
+
+    /// How long the loop has had work to do, whether or not it had a processor for that.
+    pub fn occupied(&self) -> Duration {
+        let ran = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let waited = Duration::from_nanos(Usage::of_this_thread().map_or(0, |it| it.waited));
+        (ran + waited).saturating_sub(self.polled)
     }
 
     /// A turn has ended that began with frames in flight.
