@@ -73,6 +73,13 @@ def test_the_others_evaluate_and_save_while_rank_0_stays_out(launch, tmp_path):
     assert losses == pytest.approx([losses[0]] * 9, rel=0.05)
 
 
+def test_a_trainer_that_derives_from_both_evaluates_no_padding(launch, tmp_path):
+    frozen, kills = training(is_seq2seq=True, learning_rate=0.0, max_steps=4), [(1, "step_end 3")]
+    outcome = run(launch, tmp_path / "job", frozen, kills=kills, restarts=0, **OUT_FOR_GOOD)
+    figures = [(it["eval_rows"], it["eval_loss"]) for it in evaluations(outcome.results[0])]
+    assert figures == [(17, figures[0][1])] * 2
+
+
 def test_a_resumed_run_with_a_kill_ends_as_the_first_did(launch, tmp_path):
     first = run(launch, tmp_path / "first", training(), kills=[(0, "half saved 4")])
     again = training(resume=str(tmp_path / "first/out/checkpoint-4"))

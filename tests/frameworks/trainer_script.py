@@ -7,7 +7,13 @@ from pathlib import Path
 import torch
 import transformers
 from adapters import first_weights, hash_of, point
-from transformers import GPT2Config, GPT2LMHeadModel, TrainerCallback, TrainingArguments
+from transformers import (
+    GPT2Config,
+    GPT2LMHeadModel,
+    Seq2SeqTrainer,
+    TrainerCallback,
+    TrainingArguments,
+)
 
 from driftsum.torch import hf
 
@@ -61,7 +67,11 @@ def train(is_plain=False, is_random=True, streams=False, resume=None, **options)
         guesses = result.predictions.argmax(-1)
         return {"rows": len(guesses), "hits": (guesses[:, :-1] == result.label_ids[:, 1:]).sum()}
 
-    class Trainer(transformers.Trainer if is_plain else hf.Trainer):
+    bases, arguments = [transformers.Trainer if is_plain else hf.Trainer], TrainingArguments
+    if options.pop("is_seq2seq", False):
+        bases, arguments = [Seq2SeqTrainer, *bases], transformers.Seq2SeqTrainingArguments
+
+    class Trainer(*bases):
         def _save(self, *arguments, **options):
             super()._save(*arguments, **options)
             point(f"half saved {self.state.global_step if self.is_in_train else 'at last'}")
@@ -79,7 +89,7 @@ def train(is_plain=False, is_random=True, streams=False, resume=None, **options)
     wrap = Stream if streams else list
     trainer = Trainer(
         model := GPT2LMHeadModel(config),
-        TrainingArguments("out", **settings | options),
+        arguments("out", **settings | options),
         collate,
         wrap(ROWS[:30]),
         wrap(ROWS[30:]),

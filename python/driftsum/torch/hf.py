@@ -72,12 +72,15 @@ class Trainer(transformers.Trainer):
                 "the ranks that are present can't share this loader's batches out. Have "
                 "get_eval_dataloader() return self.accelerator.prepare(DataLoader(...))"
             )
-        loop = super().evaluation_loop
+        loop, gather = super().evaluation_loop, self.gather_function
+        if gather == self.accelerator.gather:
+            # `Seq2SeqTrainer` would keep the padding, whose size depends on who is present.
+            gather = self.accelerator.gather_for_metrics
 
         def evaluate() -> Any:
             # The Trainer replaces this at the loop's end, where a second try needs the same.
             with (
-                patched(self, gather_function=self.gather_function),
+                patched(self, gather_function=gather),
                 # Or a batch's weight would depend on which others are read at the same time.
                 patched(self.args, average_tokens_across_devices=False),
             ):
