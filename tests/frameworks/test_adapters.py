@@ -6,7 +6,7 @@ import shutil
 import pytest
 import scripts
 import torch  # noqa: F401
-from adapters import pause_until, script, warm_frameworks  # noqa: F401
+from adapters import AWAITS_CHECKPOINT, pause_until, script, warm_frameworks  # noqa: F401
 from launching import LIMIT_S, run_in_lab, run_on_hosts, run_together
 
 # In each script: amid an epoch, in a save in the next epoch, and in the last epoch.
@@ -30,9 +30,11 @@ def test_a_paused_rank_0_is_healed_in_a_later_epoch(launch, tmp_path, module, pl
 def test_a_job_that_loses_all_ranks_goes_on_from_its_own_checkpoint(launch, tmp_path, module):
     calm = scripts.run(launch, tmp_path / "calm", script(module), 3)
     kills = [(rank, POINTS[module][2]) for rank in range(3)]
-    settings = {"checkpoints": tmp_path / "saved", "checkpoint_every": 0.001}
-    outcome = scripts.run(launch, tmp_path / "job", script(module), 3, kills, **settings)
+    settings = {"checkpoints": tmp_path / "job/saved", "checkpoint_every": 0.001}
+    trains = script(module, [(0, POINTS[module][1], AWAITS_CHECKPOINT)])
+    outcome = scripts.run(launch, tmp_path / "job", trains, 3, kills, **settings)
     assert {it["weights"] for it in outcome.results} == {calm.results[0]["weights"]}
+    assert not outcome.errors
 
 
 def test_lightning_finds_its_ranks_under_driftsum_run():

@@ -12,9 +12,10 @@ from pathlib import Path
 import pytest
 import scripts
 import warm
-from harness import MEMORY
+from harness import MEMORY, until
 
 AGENT_DIES, BOTH_DIE = "the agent dies", "the agent and the rank die"
+AWAITS_CHECKPOINT = "the rank waits until the job has saved itself"
 OUT_FOR_GOOD = {"max_missing": 1, "replacements": False}
 _SLOW_IMPORTS = "accelerate_script lightning_script trainer_script"
 
@@ -26,7 +27,7 @@ def warm_frameworks(monkeypatch):
 
 
 def script(module, faults=(), **options):
-    """`faults` are triples of a rank, a point, and `AGENT_DIES`, `BOTH_DIE` or a `pause_until`."""
+    """`faults` are triples of a rank, a point, and a constant above or a `pause_until`."""
 
     def train():
         MEMORY.faults = faults
@@ -55,7 +56,9 @@ def point(name):
             marker.write_text(str(os.getpid()))
             if fault in (AGENT_DIES, BOTH_DIE):
                 os.kill(MEMORY.comm.agent_pid, signal.SIGKILL)
-            if fault != AGENT_DIES:
+            if fault == AWAITS_CHECKPOINT:
+                until(lambda: any(Path().glob("saved/*/whole")))
+            elif fault != AGENT_DIES:
                 os.kill(os.getpid(), signal.SIGKILL if fault == BOTH_DIE else signal.SIGSTOP)
         elif fault == pause_until(name) and marker.exists():
             os.kill(int(marker.read_text()), signal.SIGCONT)
