@@ -87,7 +87,7 @@ pub enum Notice<B> {
     NewRun { run: u64, step: Step },
     /// The rank cannot be in this job. Nothing follows.
     Refused(Fault),
-    /// These bytes of a result that all ranks share have arrived, and may be copied early. The step may yet fail, or be
+    /// These bytes of a result, all of which is for this rank, have arrived, and may be copied early. The step may yet fail, or be
     /// done again into another buffer, so they count only if [`Notice::Done`] gives the same `attempt`.
     Partial { group: GroupId, step: Step, attempt: u64, result: B, bytes: Range<u64> },
     /// A call's answer. Answers to a group's calls come in order, and the agent is done with the input.
