@@ -42,6 +42,25 @@ fn a_rank_that_may_go_on_without_a_replica_has_its_sum_committed() {
 }
 
 #[test]
+fn a_job_goes_on_whatever_strikes_between_uncommitted_sums() {
+    let kinds = [
+        Kind::Isolation,
+        Kind::Partition,
+        Kind::PauseHost,
+        Kind::PauseRank,
+        Kind::KillRank,
+        Kind::KillAgent,
+        Kind::Reset,
+        Kind::DeadRail,
+    ];
+    run_regression_from(FIRST_LOOP_SEED, &[], |case| {
+        let kind = kinds[some_time(case, 97).as_millis() as usize % kinds.len()];
+        small_sums(case, 1, kind);
+    })
+    .reach(&["a view change ends an attempt"]);
+}
+
+#[test]
 fn small_sums_get_round_a_dead_path() {
     run_regression(|case| small_sums(case, 1, Kind::DeadPath)).reach(&["path is dead"]);
 }
