@@ -1,0 +1,93 @@
+# How can a small call take less time than Gloo's, although it commits?
+
+**The problem.** A sum of 4 KiB on 8 hosts took 4 times as long as Open MPI's. Between hosts, every PyTorch call that only moves bytes lost to Gloo, by up to 2 times on a quiet machine and 10 on a busy one.
+Such a call is a chain: Python, the rank's socket, three hops between agents, and the same way back. No link was most of it, so each was shortened.
+
+**Where it stands.** Most collectives of 4 KiB now tie with Gloo or beat it. Messages, and calls of 0.4 to 5 MB that only move bytes, still lose by up to 1.9 times. The committed sum of 4 KiB has hardly gained on 2e0c33d.
+
+All figures are from a quiet virtual AMD EPYC with 32 cores, with hosts joined by veth.
+
+## Beside Gloo and Open MPI
+`benchmarks/beside_gloo.py` on 4 hosts, at sizes that nothing was tuned to except the first. A cell is our time over Gloo's: *2e0c33d → the range of three runs*, in turn.
+2e0c33d's figure is the better of two runs, since its third overran the time allowed.
+
+| bytes | 4,096 | 70,000 | 450,000 | 1.4 M | 5 M | 23 M |
+|---|---|---|---|---|---|---|
+| `all_reduce` | 0.73 → 0.21-0.22 | 0.75 → 0.26-0.31 | 0.94 → 0.59-0.64 | 1.28 → 0.74-0.80 | 1.17 → 1.08-1.10 | 0.55 → 0.47-0.59 |
+| `reduce_scatter` | 0.63 → 0.21-0.26 | 0.56 → 0.20-0.26 | 0.77 → 0.34-0.41 | 0.74 → 0.42-0.43 | 0.60 → 0.52-0.56 | 0.34 → 0.28-0.40 |
+| `all_gather` | 1.19 → 0.35-0.39 | 0.97 → 0.42-0.44 | 1.19 → 0.69-0.88 | 1.41 → 0.74-0.90 | 1.21 → 0.88-0.92 | 0.64 → 0.41-0.62 |
+| `broadcast` | 3.33 → 0.85-0.98 | 3.33 → 1.07-1.36 | 2.31 → 1.08-1.42 | 1.36 → 0.84-0.93 | 1.08 → 0.97-1.02 | 0.47 → 0.41-0.49 |
+| `all_to_all` | 2.84 → 0.78-0.88 | 2.60 → 0.80-0.95 | 2.75 → 1.44-1.56 | 2.59 → 1.31-1.53 | 1.79 → 1.04-1.12 | 0.78 → 0.61-0.98 |
+| `send`, `recv` | 4.89 → 1.48-1.56 | 5.03 → 1.58-1.91 | 4.22 → 1.38-1.53 | 2.24 → 0.92-1.21 | 1.58 → 1.18-1.37 | 0.64 → 0.45-0.76 |
+| `reduce` | 1.15 → 0.38-0.40 | 0.89 → 0.43-0.56 | 1.50 → 0.96-1.02 | 1.84 → 1.20-1.24 | 1.60 → 1.53-1.66 | 0.62 → 0.52-1.25 |
+| `gather` | 3.42 → 0.92-1.08 | 3.25 → 0.91-1.01 | 2.78 → 1.03-1.07 | 2.54 → 1.03-1.23 | 2.01 → 1.20-1.26 | 0.68 → 0.60-0.86 |
+| `scatter` | 3.77 → 0.99-1.13 | 3.44 → 0.95-1.26 | 3.45 → 1.32-1.63 | 2.42 → 1.11-1.25 | 1.72 → 1.59-1.73 | 0.94 → 0.91-1.61 |
+| `barrier` | 1.68 → 0.55-0.59 | | | | | |
+
+| in the same runs | the peer | 2e0c33d | now |
+|---|---|---|---|
+| `small`, mean µs (Open MPI) | 124 to 144 | 489, 499, 638 | 502, 471, 463: **3.7 to 4.0 times** |
+| the same in an iteration, with `max_missing` at 0 | | 533, 506, 491 | 296, 335, 306: **2.4 to 2.7** |
+| `init_process_group` and a barrier, ms (Gloo) | 7 to 15 | 1,490, 1,640 | 49, 50, 50: **4.4 to 6.9** |
+
+## Each change by itself
+### The protocol
+`small`, mean µs, in two rounds of an earlier sitting. Each row adds to the one above. The first figure was disturbed.
+
+| | | |
+|---|---|---|
+| one owner, then acks from all to all | (1,286), 554 | 3 hops. The owner sends 14 messages, and the others 8, besides the transport's acks |
+| the sum is [swapped](../../crates/protocol/src/collective/transfer/swap.rs) in quads | 567, 515 | 3 hops, 11 messages a host |
+| its frames are [light](../../crates/protocol/src/transport/light.rs) | 536, 452 | no packets that are only acks |
+| the commit goes by quads | 475, 417 | 4 hops, 8 messages |
+| in an iteration: with a commit; **without** | 466, 408; **330, 253** | 2 hops, 4 messages |
+
+The last sitting's 463 to 502 is above this one's 417 to 475. Other changes lie between them, and the gap was not traced.
+
+- **Quads, and not recursive doubling.** An earlier prototype had a hop cost as much as two more sends. Then 4 x 2 ties with 2 x 2 x 2 on veth, and has fewer hops for real networks. It also serves any 32 hosts, whoever is absent. Doubling was not built again.
+- **The commit by quads costs a hop,** so a host chooses it only if its round trips are short, and hosts need not agree. In the simulator, with 16 hosts, a tiny sum went from 1.46 ms to 0.93 where agents are charged for their work, and from 0.48 to 0.57 where they aren't.
+- **Only a lone step is swapped.** A swap moves up to five times the bytes of rotating owners, which many small tensors in flight would pay.
+- **Light frames measure nothing.** If all small frames were light, a job of small calls would never learn of a slow NIC. So one goes the usual way every 20 ms.
+- **No commit, but not for an attempt's first sum across replicas.** A host could release that sum and be dropped, while the others go on and get the sum without it. That would break the promise that all who get a provisional result get the same bits.
+  So the commit goes only once every rank in the step would abort at a loss anyway, or if `max_missing` allows no loss. My first version had each host object to a carry-over until lazy acks had come. The ranks' own objection made that code unreachable, and it went.
+
+### Polling
+Only the third call of a burst was polled for. Now a lone small call is, from its start. Over Gloo's time, in one run each:
+
+| | `all_reduce`, 4 KiB; 300 KB | `all_gather` | `broadcast` | `send` |
+|---|---|---|---|---|
+| only in a burst | 0.33; 0.73 | 0.48; 0.81 | 0.92; 1.65 | 1.37; 1.75 |
+| for a lone call too | 0.18; 0.44 | 0.33; 0.67 | 0.83; 1.27 | 1.17; 1.90 |
+
+It costs up to 3 ms of a core for such a call, in the rank and in the agent. On a busy machine small calls took milliseconds, probably because each yield gave a time slice away. So polling now rests after a yield of a millisecond.
+That changes nothing on a quiet machine. **Its gain on a busy one was not measured by itself.**
+
+### PyTorch
+A blocking operation [runs with no `Task`](../../python/driftsum/torch/_backend/direct.py) while nothing else is under way. With the library stubbed out, on a busy machine, `all_reduce` went from 56 µs to between 42 and 47, of which our own code from 28 to 12.5.
+PyTorch's dispatcher and flight recorder take 17 with a backend that does nothing. Returning no `Work` would save 4 more, but the flight recorder would then never say "completed".
+
+### Calls of 0.3 to 4 MB
+`benchmarks/arrays.py` on 4 hosts, µs in two runs:
+
+| | `all_reduce`, 1.1 MB | 3.7 MB | `send`, 1.1 MB | 3.7 MB |
+|---|---|---|---|---|
+| before | 1,935, 1,764 | 5,486, 4,882 | 934, 977 | 2,287, 2,005 |
+| slices of at most 256 KiB, and the input in small chunks | 2,030, 2,214 | 4,274, 4,304 | 1,121, 929 | 1,565, 1,738 |
+| or streaming stores from 100 KB on | 1,716, 1,412 | 5,335, 4,869 | 955, 598 | 1,688, 1,637 |
+| **both** | 1,976, 1,592 | 4,078, 3,769 | 606, 636 | 1,540, 1,457 |
+| and slices and blocks of half that | 1,536, 1,725 | 4,027, 3,759 | 641, 680 | 1,719, 1,631 |
+| both, and no workers up to 4.5 MB | 2,004, 1,665 | 5,834, 5,822 | 897, 790 | 1,610, 1,748 |
+
+This processor is slow to pass a cache line between cores. Where all cores share one cache, streaming may lose a little, which we could not measure.
+A rank that is alone on its host now also checks a message or a gather while it arrives. That was not timed by itself.
+
+**What failed:** `sendfile` on a lane's first connection ([the patch](small-calls-sendfile.patch)). A sum of 1.3 MB on 2 hosts took 1,873 and 2,168 µs with it, and 1,103 and 1,107 without.
+
+### Start-up
+An agent that probed its seed just before that listened waited 50 ms. A small job now tries again after a few, which took 84 ms to between 34 and 50. Most of the rest is imports, and PyTorch's search for our entry point.
+
+## What is left
+- A message needs two hops between agents and two sockets to them, where Gloo writes to one socket. Matching it would take a message with no commit, and so a weaker promise.
+- Each byte crosses between cores three times, and Gloo's once. Receiving straight into the result would save a copy.
+- `reduce` is an `all_reduce` whose result most ranks drop. A rank's own part of a `scatter`, `gather` or `all_to_all` goes through its agent.
+- At 5 MB `all_reduce` is worse than on either side. The pacing of its input and the larger slices both begin at 4 MiB. Neither was tried without the other.
