@@ -13,4 +13,5 @@ Letting the half with host 0 win would be safe at the start, but the hosts can't
 `DistributedDataParallel` broadcasts as it is built, outside any iteration, so it needs every rank. A run that began short and ended before its first commit is taken for such a program. The next waits for all hosts, and starts all ranks again.
 
 ## The price
-If all other hosts boot at once while the only one that still has the state is cut off for `--host-timeout`, the job begins again from its checkpoint. That was so with a spare, and is now so with `max_missing` too.
+If all other hosts boot at once while the only one that still has the state is cut off, they can't tell that from a first start. So each launcher notes on its disk that the job has begun (`run/note.rs`), and one such note makes the job wait.
+An orderly exit removes the note. Otherwise a job that was pre-empted, and has saved, could not come back with fewer hosts. Hosts with no note begin again after `--host-timeout`, as they always did with a spare.

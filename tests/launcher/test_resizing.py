@@ -1,6 +1,11 @@
 """A job starts with the hosts that are there, and takes the others in as they come."""
 
-from launched import RANK, hosts  # noqa: F401
+import signal
+
+import counting_job
+import pytest
+from harness import until
+from launched import RANK, hosts, send  # noqa: F401
 from needs import needs_torch
 
 SOON = ("--restart", "--host-timeout=2s")
@@ -54,6 +59,41 @@ def test_a_program_that_needs_every_rank_to_set_up_waits_for_the_late_host(hosts
     job.boot(2)
     job.until(0, "run 1 has 3 ranks")
     job.finish()
+
+
+@pytest.mark.parametrize("has_disk", [True, False])
+def test_the_state_outlives_a_boot_of_all_other_hosts(hosts, tmp_path, monkeypatch, has_disk):  # noqa: F811
+    def first_commits():
+        return sum(it["number"] == 0 for it in counting_job.events(tmp_path, "commit"))
+
+    monkeypatch.setenv("HOME", str(tmp_path))
+    job = hosts(4, *SOON, program=counting_job.program(), replica_size=1, max_missing=1)
+    until(lambda: len(list(tmp_path.glob(".driftsum/*"))) == 4)
+    until(lambda: counting_job.committed(tmp_path) > 3)
+    send([pid for host in range(4) for pid in job.processes(host)], signal.SIGSTOP)
+    for host in range(3):
+        send(job.processes(host), signal.SIGKILL)
+    until(lambda: not any(map(job.processes, range(3))))
+    for note in [] if has_disk else list(tmp_path.glob(".driftsum/*")):
+        note.unlink()
+    for host in range(3):
+        job.boot(host)
+    job.until(0, "its state, which may be on host 3" if has_disk else "starts without some")
+    until(lambda: has_disk or first_commits() == 7)
+    send(job.processes(3), signal.SIGCONT)
+    if not has_disk:
+        job.first_to_say("is still in an earlier run", 0, 1, 2)
+        for host in range(3):
+            job.launchers[host].send_signal(signal.SIGINT)
+        job.exit_codes(0, 1, 2)
+        until(lambda: not any(map(job.processes, range(3))))
+        for host in range(3):
+            job.boot(host)
+    goal = counting_job.committed(tmp_path) + 5
+    until(lambda: counting_job.committed(tmp_path) > goal)
+    job.finish()
+    assert first_commits() == (4 if has_disk else 7)
+    assert not list(tmp_path.glob(".driftsum/*"))
 
 
 def test_a_host_with_a_longer_hostfile_is_told_how_a_job_grows(hosts):  # noqa: F811

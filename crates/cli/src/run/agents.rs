@@ -21,6 +21,7 @@ use rustix::net::{SocketFlags, accept_with};
 use rustix::process::Pid;
 use serde::Serialize;
 
+use super::note::Note;
 use super::output::{Relays, Sink};
 use super::ranks::Ranks;
 use super::say;
@@ -124,12 +125,14 @@ pub struct Plan {
     pub seeds: Vec<String>,
     pub hang_timeout: Option<Duration>,
     pub give_up_after: Option<Duration>,
+    pub note: Note,
 }
 
 impl Agents {
     pub fn new(listener: OwnedFd, plan: Plan) -> Agents {
         Agents {
             wanted: Some(plan.guess.clone()),
+            next_record: Record::after_a_boot(plan.note.exists()),
             listener,
             plan,
             callers: VecDeque::new(),
@@ -138,7 +141,6 @@ impl Agents {
             has_lost_touch: false,
             assignment: None,
             records: BTreeMap::new(),
-            next_record: Record::default(),
             ended_jobs: BTreeMap::new(),
             pids: BTreeSet::new(),
             corruptions: 0,
@@ -376,6 +378,9 @@ impl Agents {
             too_late: report.too_late,
         });
         self.has_lost_touch &= report.run.is_none();
+        if orders.record.knows_of_state() && self.plan.seeds.len() > 1 {
+            self.plan.note.write();
+        }
         self.next_record = orders.record.for_next_job();
         let ending = match &orders.verdict {
             Some(Verdict::Finished { committed, .. }) => {

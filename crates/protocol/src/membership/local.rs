@@ -93,6 +93,11 @@ impl Local {
         self.may_have_state() && (has_absentee || !self.ranks.closing.is_empty())
     }
 
+    /// Whether all that this host knows of its job is that it isn't new.
+    pub fn has_forgotten(&self) -> bool {
+        self.known.generation == 0 && self.post.iter().any(|it| it.launch.record.has_forgotten)
+    }
+
     /// Whether the job has gone past all that the ranks here hold.
     pub fn is_passed_by(&self, head: Head) -> bool {
         !self.is_unsettled() && self.ranks.holdings.values().all(|it| it.is_passed_by(head))

@@ -1,12 +1,12 @@
 //! A stand-in for `driftsum run --restart`: it starts its host's agent, tells it of every exit, and obeys its orders.
 //!
-//! Like the real one it decides nothing about other hosts, and it forgets everything when its host boots.
+//! Like the real one it decides nothing about other hosts, and it forgets all but its note when its host boots.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftsum_protocol::{
-    AgentId, Assignment, Fate, Host, Launch, Leave, Orders, Rank, Ranks, Verdict,
+    AgentId, Assignment, Fate, Host, Launch, Leave, Orders, Rank, Ranks, Record, Verdict,
 };
 
 use super::agent::AgentEvent;
@@ -43,6 +43,8 @@ pub struct Launchers {
     pub restarts_ranks: bool,
     /// `--restart-job`.
     pub restarts_job: bool,
+    /// They have a disk on which to note that the job has begun.
+    pub keeps_notes: bool,
 }
 
 /// One launcher's process.
@@ -53,6 +55,7 @@ pub struct Launcher {
     /// The exits that no agent has answered yet, and whether each was a success.
     exits: BTreeMap<Rank, bool>,
     has_notice: bool,
+    owns_note: bool,
     /// The events that arrived while its host was paused.
     pub held: Vec<LauncherEvent>,
 }
@@ -107,7 +110,9 @@ impl<M: Simulated> World<M> {
     pub fn start_launcher(&mut self, host: Host) {
         let machine = &mut self.machines[host as usize];
         if machine.launcher.is_none() && machine.kills == 0 {
-            (machine.launcher, machine.place) = (Some(Launcher::default()), None);
+            let mut launcher = Launcher::default();
+            launcher.orders.record = Record::after_a_boot(machine.has_note);
+            (machine.launcher, machine.place) = (Some(launcher), None);
             machine.boots += 1;
             machine.slots.values_mut().for_each(|slot| slot.has_left = false);
             // The agent of an earlier launcher may still be taking its leave.
@@ -156,6 +161,8 @@ impl<M: Simulated> World<M> {
 
     /// Ends a launcher in good order. Its ranks must have gone.
     pub(super) fn stop_launcher(&mut self, host: Host) {
+        let machine = &mut self.machines[host as usize];
+        machine.has_note &= !machine.launcher.iter().any(|it| it.owns_note);
         if let Some(agent) = self.machines[host as usize].launcher.take().and(self.agent(host)) {
             // The agent has read of its ranks' ends by then.
             let event = Event::Agent(host, agent, Box::new(AgentEvent::LauncherLeft));
@@ -259,7 +266,11 @@ impl<M: Simulated> World<M> {
     }
 
     fn obey(&mut self, host: Host, mut orders: Orders) {
-        let launcher = self.machines[host as usize].launcher.as_mut().expect("it runs");
+        let keeps_notes = self.cluster.launchers.iter().any(|it| it.keeps_notes);
+        let machine = &mut self.machines[host as usize];
+        let launcher = machine.launcher.as_mut().expect("it runs");
+        launcher.owns_note |= keeps_notes && orders.record.knows_of_state();
+        machine.has_note |= launcher.owns_note;
         // A new agent may have no word at first, which takes nothing back.
         orders.assignment = orders.assignment.or(launcher.orders.assignment.clone());
         orders.verdict = launcher.orders.verdict.clone().or(orders.verdict);

@@ -82,6 +82,9 @@ impl<'a> Planner<'a> {
             // All who have come may have just booted, while an absent host holds a whole replica.
             let is_known = self.head.generation > 0;
             require(is_known || self.have_lacked_all_for(launch.host_timeout), Need::Time)?;
+            let is_new = !self.entries.iter().any(|it| it.offer.has_forgotten);
+            let may_lose = !is_known && !is_new && !self.absent.is_empty();
+            require(!may_lose || self.has_given_up(), Need::State)?;
         }
         let mut places = self.seat_holders(None);
         self.seat_spares(&mut places, false)?;
@@ -168,11 +171,7 @@ impl<'a> Planner<'a> {
         if is_sure && self.is_whole(newest, shards) {
             return self.resume(newest, shards, false);
         }
-        let has_given_up = self
-            .cx
-            .launch
-            .is_some_and(|it| it.restarts_job && self.have_lacked_all_for(it.give_up_after));
-        require(is_complete || has_given_up, Need::State)?;
+        require(is_complete || self.has_given_up(), Need::State)?;
         if self.settings.checkpoints.is_some()
             && !self.is_ending(shards)
             && let Some(aim) = self.fall_back_on_files(newest, shards, may_go_back)?
@@ -189,6 +188,13 @@ impl<'a> Planner<'a> {
             Some(best) => self.resume(best, shards, true),
             None => self.go_back(),
         }
+    }
+
+    /// Whether the job may do without whatever state the absent hosts hold.
+    fn has_given_up(&self) -> bool {
+        self.cx
+            .launch
+            .is_some_and(|it| it.restarts_job && self.have_lacked_all_for(it.give_up_after))
     }
 
     /// The best whole state that some rank holds.
