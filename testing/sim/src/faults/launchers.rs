@@ -29,7 +29,7 @@ pub fn mix_in(case: &mut Case, rng: &mut Rng) {
         give_up_after: if rng.chance(30) { rng.micros(5_000_000, 15_000_000) } else { NEVER },
         restarts_ranks: case.program.training.is_some() || !restarts_job || rng.chance(50),
         restarts_job,
-        keeps_notes: false,
+        keeps_notes: true,
     };
     launch(case, launchers);
     for fault in &mut case.schedule {
