@@ -14,3 +14,5 @@ Of 80,000 seeds of `outages` and `consents`, eight ended so, just after 0ca08a1.
 
 A ninth, 28000709091, kept spares out of a broken job that could not start again. They are now let in.
 In a later sweep, the ranks that lingered on a replaced host kept a finished job from counting as over (28000005433 at 08207ae). That is mended too.
+
+One cause of the second row is mended: a rank that hung while its replica was out never counted as hung, since no step waited for it. The other rows have not been looked into again.
