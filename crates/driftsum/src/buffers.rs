@@ -526,7 +526,7 @@ mod tests {
 
     #[test]
     fn the_result_hurries_the_copy_also_if_it_goes_to_another_buffer() {
-        let (input, mut output) = (vec![1u8; 16 * FIRST_CHUNK_BYTES], [0; 4]);
+        let (input, mut output) = (vec![1u8; 32 * FIRST_CHUNK_BYTES], [0; 4]);
         let (input, output) = (Region::of(&input), Region::of_mut(&mut output));
         let call = RawCall::new(Collective::AllGather, DataType::U8, input, output);
         let copy = Input::Staged(Staging::default().take(input.len()).unwrap());
@@ -534,7 +534,7 @@ mod tests {
         // SAFETY: the vector and the array outlive the buffers.
         let mut buffers = unsafe { Buffers::new(call, copy, [None, None]) };
         buffers.pace = Pace::new(began, input.len(), 1.0, Duration::from_secs(1));
-        assert!(buffers.fill() && buffers.fill() && buffers.due() > Some(began));
+        assert!((0..4).all(|_| buffers.fill()) && buffers.due() > Some(began));
         // SAFETY: the vector is readable.
         unsafe { buffers.stream(1, input, Vec::from_iter(Some(0..FIRST_CHUNK_BYTES))) };
         assert_eq!(buffers.due(), Some(began));

@@ -3,7 +3,7 @@
 //! A host tells its row how far it is prepared. Once it has heard from its whole row, it tells a contact in each
 //! other row how far the row is prepared. So commit takes two hops, and no host is special.
 //!
-//! Where a hop costs less than many messages, a host may tell only its [quad](quads), which passes the news on.
+//! Where a hop costs less than many messages, a host may tell only its quad, which passes the news on.
 
 use std::collections::BTreeMap;
 
