@@ -50,14 +50,17 @@ Between the last two columns:
 Two sites of two hosts at 500 Mbit/s, 20 buckets of 1 MiB through PyTorch, and a second between steps. The wire takes 0.50 s, so three round trips more are 0.62.
 Median steps in seconds, in three alternating runs on a quiet machine, with compression off. The three variants ran side by side.
 
-| TCP | 2e0c33d | now |
-|---|---|---|
-| the kernel's defaults | 0.75, 0.75, 0.76 | **0.67, 0.65, 0.67** |
-| `tcp_slow_start_after_idle=0` | 0.72, 0.71, 0.71 | **0.56, 0.56, 0.56** |
-| BBR, which needs no such setting | 0.75, 0.79, 0.72 | 0.58, 0.68, 0.60, but a step of 0.8 to 1.1 in each run |
+| TCP | 2e0c33d | one connection a lane | the same, in a second sitting | and with eight stripes, as built |
+|---|---|---|---|---|
+| the kernel's defaults | 0.75, 0.75, 0.76 | 0.67, 0.65, 0.67 | 0.67, 0.69, 0.68 | **0.59, 0.61, 0.59** |
+| `tcp_slow_start_after_idle=0` | 0.72, 0.71, 0.71 | 0.56, 0.56, 0.56 | 0.59, 0.56, 0.58 | 0.60, 0.59, 0.59 |
+| BBR, which needs no such setting | 0.75, 0.79, 0.72 | 0.58, 0.68, 0.60 | | |
 
-**So with the kernel's defaults it is still four round trips.** TCP starts slowly after each pause, no socket option stops that, and the simulator doesn't model it.
-A draft took those frames' wait in the socket for a full path, so a burst's first two windows now shrink nothing. BBR's long step came after 10 s, when it drains the path to measure the RTT. We kept CUBIC.
+TCP starts slowly after each pause, no socket option stops that, and the simulator doesn't model it. A draft took those frames' wait in the socket for a full path, so a burst's first two windows now shrink nothing.
+BBR had a step of 0.8 to 1.1 s in each run, after about 10 s, probably as it drained the path to measure the RTT.
+
+So a lane with an RTT of 10 ms or more opens eight stripes, which start with eight times the window. That has two costs. **A job's first step takes 1.3 to 1.5 s, and not 0.9**; we did not find out why.
+And the lab's `sites-narrow` takes 593 to 621 ms, and not 578 to 590. Its floor is 419.
 
 ## What is left
 

@@ -28,13 +28,15 @@ pub struct Lanes {
     arrivals: Arc<Arrivals>,
     /// How many of the open lanes send on stripes.
     striped: usize,
+    /// A lane has been distant. Such a one uses stripes even without workers.
+    has_distant: bool,
 }
 
 impl Lanes {
     pub fn new(registry: Arc<Registry>, pool: Arc<Pool>, mut rdma: Rdma) -> Lanes {
         let (open, by_name, due, arrivals) = Default::default();
         rdma.start(&pool, &arrivals);
-        Lanes { registry, pool, rdma, open, by_name, due, arrivals, striped: 0 }
+        Lanes { registry, pool, rdma, open, by_name, due, arrivals, striped: 0, has_distant: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,7 +49,9 @@ impl Lanes {
 
     pub fn open(&mut self, primary: PrimaryConnection, keys: Keys) {
         self.by_name.insert(keys.lane_name, primary.id);
-        self.open.insert(primary.id, Lane::new(primary, keys, self.pool.clone(), &self.rdma));
+        let (id, lane) = (primary.id, Lane::new(primary, keys, self.pool.clone(), &self.rdma));
+        self.has_distant |= lane.is_distant;
+        self.open.insert(id, lane);
     }
 
     /// Adds a stripe to its lane. If that has gone, the stripe is closed.
@@ -138,7 +142,7 @@ impl Lanes {
 
     /// Gives the transports their share of this turn's frames, and returns the connections that should be dialled.
     pub fn offload(&mut self, now: Time, workers: &mut Workers) -> Vec<Purpose> {
-        if workers.count() == 0 && self.rdma.is_off() {
+        if workers.count() == 0 && self.rdma.is_off() && !self.has_distant {
             return Vec::new();
         }
         self.due
