@@ -34,6 +34,7 @@ That is `benchmarks/checkpoints.py`, with four ranks on 32 cores of an EPYC that
 
 ## Wrong guesses
 
+- At first each rank chose by itself what to load in `share_state`. With one damaged file, a call before the loop then mixed a loaded shard with an initial one. A replica's ranks now agree first.
 - A `Replica` that is behind the job loads, resigns, replays, and loads again. When all ranks resume, the first to resign aborted the others' loads, up to once a rank. They now wait for each other first.
 - A JSON header brought `serde_json` into the library. Its `PartialEq` for integers breaks type inference in users' programs, as it did in two of our own tests. The header is postcard's now.
 - The new family of seeds found nothing wrong in 5,000 but an older fault: a host that woke from a pause vouched for a paused peer for 5 s.

@@ -110,6 +110,24 @@ def test_a_resumed_loop_makes_no_iteration_too_many(start, saved, more, capfd):
     assert capfd.readouterr().err.count(f"resumes after {count} iterations") == 1
 
 
+@pytest.mark.parametrize("layout", [PAIRS, [[0, 1]]], ids=str)
+def test_a_damaged_file_mixes_no_states_before_the_loop(start, saved, layout):
+    def script(comm):
+        MEMORY.state = np.zeros(50_000, np.int64)
+        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+        comm.barrier()
+        assert comm.committed == older and (expected(comm.shard, older) == MEMORY.state).all()
+        updates = []
+        while comm.committed < newer:
+            with comm.iteration(lambda: updates.append(1)):
+                comm.barrier()
+        return len(updates)
+
+    older, newer = map(count_of, saved)
+    os.truncate(saved[1] / "shard-1-of-2", 500)
+    assert set(start(layout).run(script)) == {newer - older}
+
+
 def test_load_may_use_what_is_defined_only_after_share_state(start, saved):
     def script(comm):
         comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))

@@ -50,7 +50,13 @@ impl Communicator {
         let sharing = Sharing { save: Box::new(save), load: Box::new(load) };
         let mut slot = self.session().sharing.try_lock().ok_or_else(busy)?;
         let replaced = slot.take();
-        let loaded = self.session().load_early(slot.insert(sharing));
+        let loaded = self.session().load_early(slot.insert(sharing), |values| {
+            let size = self.replica_size().unwrap_or(1);
+            let mates = Vec::from_iter(self.replica() * size..(self.replica() + 1) * size);
+            self.named_group(&mates, "driftsum resumes")?
+                .all_reduce(values, crate::Op::Max)
+                .map(drop)
+        });
         drop((slot, replaced));
         loaded
     }

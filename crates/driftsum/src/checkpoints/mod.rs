@@ -16,4 +16,5 @@ mod tests;
 
 pub(crate) use self::claim::Claim;
 pub(crate) use self::folder::{Folder, Unread};
+pub(crate) use self::format::Header;
 pub(crate) use self::snapshot::Snapshot;

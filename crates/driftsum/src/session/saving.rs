@@ -12,9 +12,12 @@ use parking_lot::Mutex;
 use super::sweeper::with_signals_blocked;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
-use crate::checkpoints::{Claim, Snapshot, Unread};
+use crate::checkpoints::{Claim, Folder, Header, Snapshot, Unread};
 use crate::heal::Sharing;
-use crate::{Error, Result};
+use crate::{Error, ErrorKind, Result};
+
+/// One for each checkpoint that a folder may have.
+const EARLY_ROUNDS: usize = 3;
 
 pub(super) struct Saver {
     claim: Arc<Claim>,
@@ -24,7 +27,7 @@ pub(super) struct Saver {
     /// The thread of the latest write. Each waits for the one before.
     writer: Mutex<Option<JoinHandle<()>>>,
     has_failed_to_list: AtomicBool,
-    /// The user has been told of this checkpoint, which the rank has yet to read as it enters.
+    /// The checkpoint that this rank's replica has agreed on, until the rank reads one as it enters.
     loaded_early: Mutex<Option<StateName>>,
 }
 
@@ -120,46 +123,80 @@ impl Session {
     /// This rank's shard of a checkpoint. One rank tells the user where the job's state comes from.
     pub fn read_checkpoint(&self, state: StateName) -> Result<Vec<Vec<u8>>, Unread> {
         let saver = self.saver.get().expect("only a job with a folder resumes");
-        let (folder, is_news) =
-            (&saver.claim.folder, saver.loaded_early.lock().take() != Some(state));
+        let folder = &saver.claim.folder;
+        let early = saver.loaded_early.lock().take();
+        // This shard's file may be sound. But with its count, the loop could end on this rank alone.
+        if early.is_some_and(|it| it.age() < state.age() && it.count == self.committed()) {
+            let text = format!("{} has lost a file", folder.subfolder(state).display());
+            return Err(Unread { text, is_set_aside: true });
+        }
+        let has_told = early == Some(state) && self.options.rank == 0;
         let (header, parts) = folder.read(state)?;
-        if is_news && (folder.shard == 0 || !self.has_resumed()) {
-            let listing = folder.list().unwrap_or_default();
-            let newer = listing.entries().iter().filter(|it| it.state.age() > state.age());
-            for lost in newer.filter(|it| it.was_whole && it.shards.len() < folder.shards) {
-                let path = folder.subfolder(lost.state);
-                self.say(&format!("finds that the checkpoint {} has lost a file", path.display()));
-            }
-            self.say(&format!(
-                "resumes after {} iterations, from the checkpoint {}, which job {:?} wrote at {}",
-                state.count,
-                folder.subfolder(state).display(),
-                header.job,
-                header.written_at
-            ));
+        if !has_told && (folder.shard == 0 || !self.has_resumed()) {
+            self.tell_of_resuming(folder, state, &header);
         }
         Ok(parts)
     }
 
-    /// See [`Client::may_load_early`]. A file that can't be read is left for the first attempt to deal with.
-    pub fn load_early(&self, sharing: &mut Sharing) -> Result<()> {
-        let Some(saver) = self.saver.get().filter(|_| self.has_resumed()) else { return Ok(()) };
-        let (folder, count) = (&saver.claim.folder, self.with_client(|it| it.may_load_early()));
-        let Some(state) = count.and_then(|count| folder.newest().filter(|it| it.count == count))
-        else {
-            return Ok(());
-        };
-        let parts = match self.options.rank {
-            0 => self.read_checkpoint(state),
-            _ => folder.read(state).map(|(_, parts)| parts),
-        };
-        match parts {
-            Ok(parts) => {
-                *saver.loaded_early.lock() = Some(state).filter(|_| self.options.rank == 0);
-                (sharing.load)(parts).map_err(Error::interrupted)?;
-                self.with_client(|client| client.loaded_early(state.count));
+    fn tell_of_resuming(&self, folder: &Folder, state: StateName, header: &Header) {
+        let listing = folder.list().unwrap_or_default();
+        let newer = listing.entries().iter().filter(|it| it.state.age() > state.age());
+        for lost in newer.filter(|it| it.was_whole && it.shards.len() < folder.shards) {
+            let path = folder.subfolder(lost.state);
+            self.say(&format!("finds that the checkpoint {} has lost a file", path.display()));
+        }
+        self.say(&format!(
+            "resumes after {} iterations, from the checkpoint {}, which job {:?} wrote at {}",
+            state.count,
+            folder.subfolder(state).display(),
+            header.job,
+            header.written_at
+        ));
+    }
+
+    /// See [`Client::may_load_early`]. The program may use the state at once, so a replica's ranks load only what all of
+    /// them could read. `greatest` is an all-reduce among them.
+    pub fn load_early(
+        &self,
+        sharing: &mut Sharing,
+        greatest: impl Fn(&mut [i64]) -> Result<()>,
+    ) -> Result<()> {
+        let is_early =
+            || self.has_resumed() && self.with_client(|it| it.may_load_early()).is_some();
+        let Some(saver) = self.saver.get().filter(|_| is_early()) else { return Ok(()) };
+        let (folder, agreed) = (&saver.claim.folder, *saver.loaded_early.lock());
+        // A damaged file is set aside, so the next round finds the older checkpoint.
+        for _ in 0..EARLY_ROUNDS {
+            let state = agreed.or_else(|| folder.newest());
+            let read = state.map(|it| folder.read(it));
+            let name = state.filter(|_| matches!(read, Some(Ok(_)))).unwrap_or_default();
+            let (generation, count) = (name.generation as i64, name.count as i64);
+            let mut bounds = [generation, count, -generation, -count];
+            match agreed.map_or_else(|| greatest(&mut bounds), |_| Ok(())) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => return Err(error),
+                // Other replicas may have loaded, so this rank must make no call until it has.
+                Err(_) => {
+                    self.with_client(Client::resign);
+                    break;
+                }
+                Ok(()) => {}
             }
-            Err(unread) => self.say(&format!("finds that {}", unread.text)),
+            match read {
+                Some(Ok((header, parts))) if bounds == [generation, count, -generation, -count] => {
+                    if self.options.rank == 0 && agreed.is_none() {
+                        self.tell_of_resuming(folder, name, &header);
+                    }
+                    *saver.loaded_early.lock() = Some(name);
+                    (sharing.load)(parts).map_err(Error::interrupted)?;
+                    self.with_client(|client| client.loaded_early(name.count));
+                    break;
+                }
+                Some(Err(unread)) if !unread.is_set_aside => {
+                    return Err(Error::config(unread.text));
+                }
+                Some(Err(unread)) => self.say(&format!("finds that {}", unread.text)),
+                _ => {}
+            }
         }
         Ok(())
     }
