@@ -20,6 +20,9 @@ const MIN_PAUSE: Duration = Duration::from_micros(250);
 /// Below every timeout, since timers wait for the pause too.
 const MAX_PAUSE: Duration = Duration::from_millis(4);
 
+/// A pause stands in for waits for a processor, so it counts as such, up to this many times the last turn's work.
+const PAUSE_COUNTS_FOR: u32 = 2;
+
 /// How long the loop polls before it sleeps after all.
 const POLL_FOR: Duration = Duration::from_micros(500);
 /// It polls only while it works for at least this share of the time, which bounds the time that polling wastes.
@@ -82,6 +85,9 @@ pub struct Resting {
     is_urgent: bool,
     /// All the time spent polling, for any reason. The loop adds to it.
     pub polled: Duration,
+    /// All the pauses, as far as they count, and how long the last turn took.
+    paused: Duration,
+    last_worked: Duration,
 }
 
 impl Resting {
@@ -105,11 +111,12 @@ impl Resting {
     pub fn occupied(&self) -> Duration {
         let ran = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let waited = Duration::from_nanos(Usage::of_this_thread().map_or(0, |it| it.waited));
-        (ran + waited).saturating_sub(self.polled)
+        (ran + waited + self.paused).saturating_sub(self.polled)
     }
 
     /// A turn has ended that began with frames in flight.
     pub fn observe(&mut self, rested: Duration, worked: Duration) {
+        self.last_worked = worked;
         let all = rested + worked;
         let shortfall = worked.as_secs_f32() - self.busy_share * all.as_secs_f32();
         self.busy_share += shortfall / all.max(BUSY_MEMORY).as_secs_f32();
@@ -126,7 +133,11 @@ impl Resting {
         }
         let is_busy = !slack.is_zero() && self.busy_share >= LEAST_BUSY_SHARE;
         match now < self.short_until {
-            true if slack >= MIN_PAUSE => Rest::Pause(slack.min(MAX_PAUSE)),
+            true if slack >= MIN_PAUSE => {
+                let pause = slack.min(MAX_PAUSE);
+                self.paused += pause.min(PAUSE_COUNTS_FOR * std::mem::take(&mut self.last_worked));
+                Rest::Pause(pause)
+            }
             false if is_busy && self.has_own_processor => {
                 self.urgent_until = now + VERDICT_LASTS;
                 Rest::PollUntil(now + POLL_FOR)
@@ -166,6 +177,18 @@ mod tests {
         assert_eq!(rest(resting, 3, MIN_PAUSE / 2, 40, 199), Rest::Nothing);
         assert_eq!(rest(resting, 4, MIN_PAUSE, 50, 199), Rest::Pause(MIN_PAUSE));
         assert_eq!(rest(resting, 20, LONG, 60, 199), Rest::Nothing);
+    }
+
+    #[test]
+    fn a_pause_counts_as_a_wait_only_in_proportion_to_the_work() {
+        let counted_us = [100, 9000].map(|worked_us| {
+            let resting = &mut Resting::new(32);
+            rest(resting, 0, LONG, 0, 0);
+            resting.observe(Duration::ZERO, Duration::from_micros(worked_us));
+            (1..3).for_each(|second| _ = rest(resting, second, LONG, 1, 9));
+            resting.paused.as_micros()
+        });
+        assert_eq!(counted_us, [200, MAX_PAUSE.as_micros()]);
     }
 
     #[test]
