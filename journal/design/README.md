@@ -40,6 +40,10 @@
 | [naming-a-slow-nic](naming-a-slow-nic.md) | How is a slow or lossy NIC told from an idle one, and from busy processors? |
 | [one-order](one-order.md) | In what order should a host's frames leave, and who does the sums, when hosts differ and NICs flap? |
 | [lossless](lossless.md) | Which lossless coders pay, and when? |
+| [sites](sites.md) | How does a job cross between distant sites? |
+| [recovering-nics](recovering-nics.md) | How does a slow NIC show that it has recovered? |
+| [ways-to-a-peer](ways-to-a-peer.md) | How does a job start behind NAT, on one subnet, or on a path with the wrong MTU? |
+| [checking-a-network](checking-a-network.md) | How does `driftsum check` name a bad NIC, and no good one? |
 | [nccl-plugin](nccl-plugin.md) | How can NCCL's own traffic go round a slow NIC? |
 
 ## Processors and memory
@@ -62,6 +66,7 @@
 | [one-pass](one-pass.md) | How few times can a sum touch its bytes, with every CRC kept? |
 | [cost-of-a-byte](cost-of-a-byte.md) | What does a byte still cost in the agent? |
 | [results-in-place](results-in-place.md) | Should the agent write a result straight into the rank's array? |
+| [small-calls](small-calls.md) | How can a small call take less time than Gloo's, although it commits? |
 | [the-client-as-a-machine](the-client-as-a-machine.md) | How can the client's rules be tested without processes? |
 
 ## Membership and recovery
@@ -93,6 +98,10 @@
 | [a-short-limit-for-silence](a-short-limit-for-silence.md) | Can a silent host be left out after 2 s, without evicting live ones? |
 | [a-crash-keeps-the-step](a-crash-keeps-the-step.md) | Must a view change throw the open step away? |
 | [repeat-the-sums](repeat-the-sums.md) | When may an attempt go on in the next view? |
+| [automatic-checkpoints](automatic-checkpoints.md) | How a job saves itself, and resumes |
+| [leaving-on-purpose](leaving-on-purpose.md) | How does a host leave a job without costing it an attempt or a commit? |
+| [starting-short](starting-short.md) | How does a job start with the hosts that are there, grow and shrink? |
+| [checking-formations](checking-formations.md) | How can the simulator check a job that has several runs? |
 | [what-a-fault-costs](what-a-fault-costs.md) | Where does the time go in the soak and in a heal? |
 
 ## PyTorch
@@ -113,6 +122,9 @@
 | [checkpoints-that-load](checkpoints-that-load.md) | How does a save know that it will load, now and in later versions? |
 | [checkpoints-without-a-meeting](checkpoints-without-a-meeting.md) | Can a checkpoint be written without finding out who else is saving? |
 | [a-thin-backend](a-thin-backend.md) | How can the backend do without a thread for each operation? |
+| [frameworks-through-crashes](frameworks-through-crashes.md) | How do the Trainer, Accelerate and Lightning survive a lost rank in their own loops? |
+| [receiving-from-any-source](receiving-from-any-source.md) | How can `recv` take any source, when a message is a step of a group of two? |
+| [saves-without-a-meeting](saves-without-a-meeting.md) | `save_checkpoint` without a collective |
 | [hsdp-overlap](hsdp-overlap.md) | How can HSDP's sums run beside backward? |
 
 ## Security and the code base
