@@ -27,6 +27,14 @@ The log showed a host that called six of its eight NICs slow, when one was. Ther
 With the first three, one group of 512 hosts with 8 NICs of 25 Gbit/s, 280 MB and moving faults took 1.139 and 1.148 in its two steps. It ran once, with free processors, frames of the agent's choice,
 and `--delay-us 5 --jitter-us 5 --burst-us 0`. The 3.15 of 2e0c33d was with frames of 512 KiB, so much of that gain is from small frames, which real agents can't yet afford at that rate.
 
+`simulated/ranks-256` now takes 1.08, and `simulated/shards-128` 1.12 for 1.16.
+
+## 32,768 ranks
+
+One draw of 4,096 such hosts in 8 replicas, with the same options. It was short: 40 buckets of 3.5 MB, which is half a step, and two steps with other faults in each. A scenario has at most 1,023 hosts, so its 512 independent
+sets ran in eight parts with `--apart`. That leaves out the membership traffic between sets. The second step took 20.2 ms, or 1.07 floors; the parts by themselves took 1.05 to 1.22.
+The first, in which faults strike before any rate is known, took 1.85.
+
 ## What lost
 
 | idea | result |
