@@ -14,6 +14,7 @@ from pathlib import Path
 
 from testing.checks.faults.cluster import ISOLATE
 
+from .departures import Departures
 from .episodes import Episodes
 from .forgeries import unnoticed
 from .history import History
@@ -84,7 +85,8 @@ def main() -> int:
     if options.command == "inside":
         if os.getppid() != 1:
             parser.error("this changes the network that it is in, so only `run` may start it")
-        Episodes(Site(options.folder, draw(options.seeds[0]))).run(options.seconds)
+        site = Site(options.folder, draw(options.seeds[0]))
+        (Departures if site.job.saves_itself else Episodes)(site).run(options.seconds)
         return 0
     has_failed = False
     for seed in options.seeds:

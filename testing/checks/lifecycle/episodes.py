@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from . import faults
@@ -43,9 +43,7 @@ class Episodes:
             end = time.time() + seconds
             while time.time() < end and not site.is_lost:
                 site.wait(rng.uniform(0.1, 1))
-                episode = rng.choice([self.storm] * 5 + [self.loss] * 2 + [self.nuisance] * 2)
-                if self.job.seed >= FIRST_HALVING_SEED:
-                    episode = self.halving
+                episode = self.choose_episode()
                 site.note("episode", name=episode.__name__)
                 episode()
                 history = History(self.job, Reader(site.folder).news())
@@ -58,6 +56,10 @@ class Episodes:
         except StuckError:
             site.note_status()
         site.note("end")
+
+    def choose_episode(self) -> Callable[[], None]:
+        episode = self.rng.choice([self.storm] * 5 + [self.loss] * 2 + [self.nuisance] * 2)
+        return self.halving if self.job.seed >= FIRST_HALVING_SEED else episode
 
     def owe(self, reason: str, whole: bool = False, delay: float = 0) -> None:
         site, since = self.site, time.time()

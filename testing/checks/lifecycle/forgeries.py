@@ -79,6 +79,8 @@ def forgeries(job: Job, events: list[Event]) -> Iterator[Forgery]:
             )
     if any(it["event"] == "finished" for it in events):
         yield "a second training", "ran again", rival(job, events, first, events[-1]["at"])
+    if history.notes["left"]:
+        yield "a false farewell", "wrong exit", changed(events, "left", "due", lambda _: [1])
     yield "a stall", "stuck", changed(events, "owed", "since", lambda _: start)
     note = {"at": start - 1e-6, "process": "faults"}
     victim = calm[-1].senders[0]

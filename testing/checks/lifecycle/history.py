@@ -102,6 +102,10 @@ class History:
         dead = self.working_hosts(at) & self.harmed("ends", at)
         return self.job.must_not_start_again and 2 * len(dead) > self.job.places
 
+    def saved_count(self, at: float) -> int:
+        """The iterations in the newest whole checkpoint, when the operator last looked."""
+        return next((it["count"] for it in reversed(self.notes["on_disk"]) if it["at"] < at), 0)
+
     def harmed(self, how: str, at: float) -> set[int]:
         """The processes or hosts that those faults name under `how`."""
         return {victim for fault in self.faults_before(at) for victim in fault.get(how, [])}

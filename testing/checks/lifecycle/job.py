@@ -10,6 +10,8 @@ from dataclasses import dataclass
 PATIENCE, HOST_TIMEOUT, LONG_PAUSE = 2, 4, 30
 # From here on, jobs are plain and under `--restart`, and half of their agents die again and again.
 FIRST_HALVING_SEED = 1_000_000
+# From here on, they are transactional and save themselves: see departures.py.
+FIRST_SAVING_SEED = 2_000_000
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,10 @@ class Job:
     @property
     def hosts(self) -> int:
         return self.places + self.spares
+
+    @property
+    def saves_itself(self) -> bool:
+        return self.seed >= FIRST_SAVING_SEED
 
     @property
     def must_not_start_again(self) -> bool:
@@ -77,7 +83,7 @@ class Job:
 def draw(seed: int) -> Job:
     rng = random.Random(f"lifecycle {seed}")
     places, slots = rng.choice([2, 2, 3, 3, 4, 4, 4, 5, 6, 6, 7, 8]), rng.choice([1, 1, 2])
-    is_halved = seed >= FIRST_HALVING_SEED
+    is_halved = FIRST_HALVING_SEED <= seed < FIRST_SAVING_SEED
     places -= is_halved and places % 2
     world = places * slots
     launcher = rng.choice(["--restart-job"] * 4 + ["--restart"] * 3 + [""])
@@ -86,6 +92,8 @@ def draw(seed: int) -> Job:
     replacements = bool(replica_size or not launcher or rng.random() < 0.5)
     if is_halved:
         launcher, replica_size, replacements = "--restart", 0, True
+    if seed >= FIRST_SAVING_SEED:
+        launcher, replica_size, replacements = launcher or "--restart", replica_size or slots, True
     unit = replica_size or 1
     most = (world // unit - 1) * unit if replica_size else (world - 1) // 2
     has_long_pauses = rng.random() < 0.2

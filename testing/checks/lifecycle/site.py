@@ -60,6 +60,9 @@ class Site:
             "REPLICA_SIZE": job.replica_size or "",
             "REPLACEMENTS": "" if job.replacements else "off",
         }
+        if job.saves_itself:
+            every = ["50ms", "500ms", "3s"][job.seed % 3]
+            settings |= {"CHECKPOINTS": self.folder / "checkpoints", "CHECKPOINT_EVERY": every}
         if not job.launcher:
             settings |= {"WORLD_SIZE": job.world, "SEEDS": ",".join(map(address, range(job.hosts)))}
         return settings
@@ -108,6 +111,9 @@ class Site:
         self.note(
             "evicted", hosts=hosts, are_dead=are_dead, code=self._start(asked, command).wait()
         )
+
+    def drain(self, host: int, asked: int) -> subprocess.Popen[bytes]:
+        return self._start(asked, [DRIFTSUM, "drain", f"--ask={address(asked)}", address(host)])
 
     def note_status(self) -> None:
         """For whoever has to find out why the job is stuck."""

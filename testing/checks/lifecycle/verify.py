@@ -165,6 +165,15 @@ def have_all_died(history: History, tip: Commit, at: float) -> bool:
     return not history.job.launcher and all(life.pid in killed for life in tip.senders)
 
 
+def may_go_back(history: History, tip: Commit, commit: Commit) -> bool:
+    """A job that saves itself goes no further back than the checkpoint that was last seen whole."""
+    if not lost_shards(history, tip, commit.sent):
+        return False
+    if not history.job.saves_itself:
+        return history.job.launcher == "--restart-job"
+    return commit.number >= history.saved_count(commit.sent)
+
+
 def forks(history: History, counts: Counter[str]) -> Findings:
     """Each commit follows the last, unless the job had to go back. It never returns from that."""
     line: list[Commit] = []
@@ -194,7 +203,7 @@ def forks(history: History, counts: Counter[str]) -> Findings:
                 counts["repeated one"] += 1
             elif commit.number == 0 and have_all_died(history, tip, commit.sent):
                 counts["began anew"] += 1
-            elif history.job.launcher == "--restart-job" and lost_shards(history, tip, commit.sent):
+            elif may_go_back(history, tip, commit):
                 counts["went back"] += 1
             else:
                 yield f"lost state: iteration {commit.number} came after {tip.number}"
@@ -266,9 +275,20 @@ def wrong_deaths(history: History) -> Findings:
             was_killed
             or has_hung(history, life, at)
             or lost_its_place(history, life)
+            or resumes_from_files(history, at)
             or started_out_of_date(history, life)
         ):
             yield f"wrong kill: {life.name} on host {life.host} was killed for no reason"
+
+
+def resumes_from_files(history: History, at: float) -> bool:
+    """`--restart-job` starts all ranks again once every copy of a shard has been saved and left."""
+    job, gone = history.job, history.harmed("boots", at)
+    earlier = [commit for commit in history.commits if commit.sent < at]
+    if not (job.saves_itself and job.launcher == "--restart-job" and earlier):
+        return False
+    staying = [life for life in earlier[-1].senders if life.host not in gone]
+    return len({life.rank % job.replica_size for life in staying}) < job.replica_size
 
 
 def started_out_of_date(history: History, life: Life) -> bool:
@@ -301,7 +321,10 @@ def wrong_exits(history: History) -> Findings:
         )
         since = [fault for fault in history.faults if launch < fault["at"] < at]
         members = [life for life in last.witnesses if life.host == host] if last else []
-        if any(host in fault.get("boots", []) for fault in since):
+        ended = [fault for fault in since if host in fault.get("boots", [])]
+        if ended and ended[-1]["kind"] == "drain_command" and at <= ended[-1]["until"]:
+            is_true = code == 0
+        elif any(fault["kind"] != "drain_command" for fault in ended):
             is_true = code != 0
         elif code == JOB_IS_LOST:
             # After a rank has finished, even --restart-job forms no new run.
@@ -330,6 +353,27 @@ def wrong_exits(history: History) -> Findings:
             yield f"wrong exit: evicting the {state} hosts {it['hosts']} gave {it['code']}"
 
 
+def wrong_departures(history: History, counts: Counter[str]) -> Findings:
+    """A job that has a checkpoint is never lost, and a host that leaves it says truly why."""
+    for it in history.notes["left"]:
+        exits = [e for e in history.notes["exited"] if it["since"] < e["at"] <= it["at"]]
+        codes = [e["code"] for e in exits if e["host"] == it["host"]]
+        counts[f"left with {codes}"] += 1
+        if codes != it["due"]:
+            yield f"wrong exit: host {it['host']} left with {codes}, and not with {it['due']}"
+    for it in history.notes["exited"]:
+        if it["code"] == JOB_IS_LOST and history.saved_count(it["at"]):
+            yield f"lost state: host {it['host']} gave up a job that has checkpoints"
+    # Whether a commit came in time depends on the machine, so these are only counted.
+    summed = {ticket for commit in history.commits for ticket in commit.tickets}
+    for fault in history.faults:
+        if fault["kind"] in ("notice", "pre-emption", "drain_command"):
+            sends = [it for it in history.sends.values() if fault["at"] < it["at"] < fault["until"]]
+            counts[f"{fault['kind']} with an abort"] += any(
+                it["ticket"] not in summed for it in sends
+            )
+
+
 def violations(history: History, counts: Counter[str]) -> Findings:
     yield from wrong_sums(history)
     yield from wrong_states(history)
@@ -338,3 +382,5 @@ def violations(history: History, counts: Counter[str]) -> Findings:
     yield from wrong_deaths(history)
     yield from wrong_exits(history)
     yield from stalls(history)
+    if history.job.saves_itself:
+        yield from wrong_departures(history, counts)
