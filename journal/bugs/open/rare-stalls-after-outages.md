@@ -16,3 +16,5 @@ A ninth, 28000709091, kept spares out of a broken job that could not start again
 In a later sweep, the ranks that lingered on a replaced host kept a finished job from counting as over (28000005433 at 08207ae). That is mended too.
 
 One cause of the second row is mended: a rank that hung while its replica was out never counted as hung, since no step waited for it. The other rows have not been looked into again.
+
+Seed 35000000151 stalls at 7ff5df1. A rank hangs on a spare in the first iteration of a resumed run. It is dropped but never killed, so the job trains on without its replica.
