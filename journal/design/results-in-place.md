@@ -1,6 +1,6 @@
 # Should the agent write a result straight into the rank's array?
 
-**Yes, for a sum of 1 MiB or more on a shared array.** That takes a fifth off one large call, and nearly a third off a sharded step. It costs a copy of the input outside iterations,
+**Yes, for a sum of 1 MiB or more on a shared array.** That takes a fifth off one large call, and nearly a third off a sharded step. It costs a copy of the input,
 and a result is no longer checked again once it is in the program's array. [The manual](../../docs/internals/agent.md#results-in-place) has the rules.
 
 ## The problem
@@ -14,7 +14,7 @@ The agent alone [was near bare TCP](../measurements/the-serial-limit.md). But th
 | before, in an iteration | 3 | 2.5 | 5.5 | 2 |
 | in place, and the agent saves what it overwrites | 1 | 4 | 5 | 0 |
 | **in place, and the rank copies the input as it takes its CRCs** | 2 | 2.5 | 4.5 | 0 |
-| **in place with no copy** (iterations) | 1 | 2.5 | 3.5 | 0 |
+| in place with no copy (iterations; [withdrawn](#no-copy-in-iterations-was-a-mistake)) | 1 | 2.5 | 3.5 | 0 |
 | swapping pages at the commit | 1 | 2.5 | 3.5 | 0 |
 
 ## The decisions
@@ -62,6 +62,29 @@ A second sitting was a tenth slower, and noisier:
 
 Nothing there is sure but the frames' size. The shared CRC is kept for its own figures: 256 KiB in the cache of a Zen 5 take 6.3 µs in place of 11.0 with 256-bit vectors, 8.6 in place of 22.2 with 128, and 5.6 as before with 512.
 
+## Against 2e0c33d
+
+| three runs in turn, ms | 2e0c33d | 770b4c8b | bare TCP (six runs) | Open MPI |
+|---|---|---|---|---|
+| `open-2` | 85, 71, 80 | 65, 61, 60 | 34 to 40, median 39 | |
+| in an iteration, with no copy (withdrawn) | 84, 73, 82 | 61, 58, 58 | | |
+| `open-shards-2`, 30 buckets | 226, 225, 221 | 166, 131, 141 | 93 to 120, median 112 | 173, 160, 177 |
+| in an iteration, with no copy (withdrawn) | 223, 210, 238 | 142, 129, 143 | | |
+| `fast`, in floors | 1.45, 1.23, 1.26 | 1.14, 1.12, 1.14 | | |
+| `fast-moving`, 15 steps, in floors | 1.52, 1.30, 1.31 | 1.18, 1.14, 1.12 | | |
+| those shards on 8 NICs of 5 Gbit/s, one at a tenth, and a late rank, in floors | not run | 1.35, 1.40, 1.29 | | |
+
+These are from `driftsum lab`, with 7 to 15 steps and shortened compute times, and leave out the first three steps. Times are medians on 18 cores, and floors are means on 32. Other tenants disturbed the first run.
+Both builds gave the same bits. Gloo was not timed.
+
+So one large call moves 0.64 of what bare TCP does, and the shards 0.80. Why `open-2` is slower in the lab than in the script above is not traced.
+
+## No copy in iterations was a mistake
+
+Every figure above that says "in an iteration" is without a copy. I had read that arrays need not survive an error there. But the manual excuses only an *abort*: a wait may time out, and the attempt still commit.
+The independent check found arrays changed so, in its seeds 1000 and 1900. **The library now keeps the copy in iterations too,** so they should take as long as other calls, which is 0 to 10% longer than above.
+A lost replica then costs only the sum again. The agent and the simulator still have the rules for overwriting an input, which no rank uses.
+
 ## Wrong guesses
 
 - **That the rank's pass hurts by flushing the agent's frames from the cache.** Prefetching past it changed nothing.
@@ -72,9 +95,8 @@ Nothing there is sure but the frames' size. The shared CRC is kept for its own f
 
 ## What it costs
 
-- Outside iterations a rank holds a copy of all that it has in flight, and its first call waits for those pages. If that is over a sixteenth of the free memory, the call goes the old way.
+- A rank holds a copy of all that it has in flight, and its first call waits for those pages. If that is over a sixteenth of the free memory, the call goes the old way.
 - A timeout copies the call's pages before it returns.
-- A job that makes one large sum an iteration loses its computing if a replica dies during that sum. Before, only the sum was done again.
 - The agent still gets pages ready for a result when a shared array is made, and they may now go unused.
 
 ## Not tried

@@ -139,24 +139,18 @@ def test_writing_to_the_input_of_a_sum_in_place_changes_no_result(launch, layout
 
 
 @pytest.mark.parametrize("layout", [[[0], [1]], [[0, 1]]])
-def test_in_an_iteration_that_input_has_no_copy_and_the_write_ends_the_agent(
-    start, assert_ended, layout
-):
+def test_nor_does_such_a_write_in_an_iteration(launch, layout):
     def enter_and_begin(comm):
         MEMORY.block = comm.iteration(lambda: None)
         MEMORY.block.__enter__()
         begin(comm, shared=True)
 
-    job = start(layout, timeout=10, replica_size=1)
-    agent = job.agent(0)
+    job = launch(layout, replica_size=1)
     job[0].run(enter_and_begin)
-    # Whichever slices this host owns, they wait for rank 1.
     job[0].run(lambda _: MEMORY.array[::1000].fill(0))
     job[1].run(enter_and_begin)
-    job.start(lambda _: MEMORY.handle.wait())
-    job[0].error(driftsum.AgentLost)
-    job[1].error(driftsum.Error)
-    assert_ended(job, agent, CHANGED_INPUT, "a shared array changed while its call was in flight")
+    job.run(lambda _: MEMORY.handle.wait().step)
+    assert job.run(lambda _: (MEMORY.array == sum(VALUES[:2])).all()) == [True, True]
 
 
 def test_an_ordinary_array_that_changes_while_it_is_copied_is_not_taken_for_corruption(launch):

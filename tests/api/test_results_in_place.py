@@ -119,8 +119,7 @@ def test_an_agent_that_wakes_after_a_timeout_cannot_touch_the_array(start, repli
     pause(own)
     job[3].run(lambda _: MEMORY.go_on())
     job.run(time_out, [0, 1])
-    if not replica_size:
-        job.run(has_its_input, [0, 1])
+    job.run(has_its_input, [0, 1])
     # One rank uses its array again. The other's pages would follow the agent's until written to.
     job[0].run(lambda _: MEMORY.array.fill(-1))
     job.run(lambda _: setattr(MEMORY, "before", MEMORY.array.copy()), [0, 1])
@@ -164,11 +163,9 @@ def test_the_input_comes_back_if_the_agent_dies(start):
         rank.run(has_its_input)
 
 
-def test_an_attempt_whose_inputs_are_overwritten_aborts_when_a_replica_is_lost(start):
+def test_an_attempt_whose_arrays_are_overwritten_goes_on_when_a_replica_is_lost(start):
     job, rest = start(replica_size=1, silence=50), [0, 1, 2]
     job.run(enter)
     stick_with_part_of_the_result(job)
     job[3].kill()
-    assert job.run(leave, rest) == [False] * 3
-    job.run(lambda comm: (enter(comm), begin(comm)), rest)
     assert job.run(leave, rest) == [True] * 3

@@ -6,7 +6,7 @@
 //!
 //! | the call | the agent reads | after an error the array has |
 //! |---|---|---|
-//! | in an iteration, across replicas | the array itself, and writes over it | any bytes |
+//! | in an iteration, across replicas, unless [`ArrayLoan::with_copy`] | the array itself, and writes over it | any bytes |
 //! | any other | a copy, which the rank makes as it takes the input's checksums | its input, from that copy |
 //!
 //! The agent's half is [`crate::Memory::in_place`].
@@ -46,6 +46,12 @@ impl ArrayLoan {
     /// Whether the agent must be given a copy of the input. If not, the result overwrites the only one.
     pub fn has_copy(&self) -> bool {
         self.has_copy
+    }
+
+    /// Keeps a copy in an iteration too. The library always does: a wait may time out in an attempt that goes on to commit,
+    /// and the program is then promised its input.
+    pub fn with_copy(self) -> ArrayLoan {
+        ArrayLoan { has_copy: true, ..self }
     }
 
     /// The program gets its array back, although the agent has not answered.
