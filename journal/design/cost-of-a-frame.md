@@ -63,8 +63,8 @@ Its first 6 steps took 3.2 floors, and 1.52 at 2e0c33d. Frames had about 12 kB, 
 | 37 kB, with no such limit, no weak NICs and half as many estimates | 2.09 |
 
 So a thread's measured cost for a frame now includes its waits for a processor, and can raise frames to 48 KiB whatever the rate. **That alone did not help: 2.95.**
-The loop's pauses between turns were not counted, so it probably looked half idle. They now count too, up to twice the work. **That has not been timed.**
-If that is not enough, check whether any rate is known at all there: without one, frames have 12 KiB and this rule does nothing.
+The loop's pauses between turns were not counted, so it probably looked half idle. They now count too, up to twice the work. **That gives 2.13, which is still slower than 2e0c33d.**
+A GB now takes 9.6 processor-seconds, near that version's 9.0. The next suspect is the limit on a host's own queue, which a pause of 4 ms outlasts.
 
 ## Where it ends
 
