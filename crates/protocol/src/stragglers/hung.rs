@@ -3,7 +3,7 @@
 use super::tied::is_tied;
 use super::{Snapshot, StragglerDetector};
 use crate::ranks::{LocalRank, RankState};
-use crate::{Bits, Hung, Memory, Rank, Ranks, Time};
+use crate::{Bits, Hung, Memory, Rank, Ranks, StateName, Time};
 
 impl StragglerDetector {
     /// The local ranks that have been mute for `patience`: while they held a step up, after they were dropped, or since
@@ -88,8 +88,19 @@ impl<M: Memory> Snapshot<'_, M> {
 
     /// Whether the rank holds a state, and no other rank that answers and passes the test is known to hold its shard.
     fn is_last_copy(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
-        self.ranks.get(rank).is_some_and(|local| local.gate.holding().state.is_some())
+        let state = self.ranks.get(rank).and_then(|local| local.gate.holding().state);
+        state.is_some_and(|state| !self.has_only_what_is_stored(rank, state))
             && !self.has_other_holder(now, rank, counts)
+    }
+
+    /// Whether the rank was dropped before the first commit of a run that began from files. Its view then names no
+    /// holder, and its host may never see the commit that makes some.
+    fn has_only_what_is_stored(&self, rank: Rank, state: StateName) -> bool {
+        self.collectives.view().is_some_and(|view| {
+            view.state == state
+                && view.members[rank as usize].is_none()
+                && view.replicas.as_ref().is_some_and(|it| it.is_stored(rank))
+        })
     }
 
     fn has_other_holder(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
