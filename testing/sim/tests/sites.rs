@@ -7,13 +7,17 @@ const RTT_S: f64 = 0.04;
 const STEPS: usize = 5;
 
 fn run(sites: &[usize], bucket_bytes: usize, more: &str) -> Report {
+    run_seed(sites, bucket_bytes, more, 0)
+}
+
+fn run_seed(sites: &[usize], bucket_bytes: usize, more: &str, seed: u64) -> Report {
     let hosts: usize = sites.iter().sum();
     let text = format!(
         "hosts = {hosts}\nsites = {sites:?}\nsite_rtt_ms = 40\nrail_mbit = 500\nsteps = {STEPS}
         buckets = 4\nbytes = {bucket_bytes}\ncompute_ms = 2000\n{more}"
     );
     let report =
-        run_scenario(&Scenario::parse(&text).unwrap(), &Machines::default(), 0, None, |_| {});
+        run_scenario(&Scenario::parse(&text).unwrap(), &Machines::default(), seed, None, |_| {});
     assert_eq!(report.steps.len(), STEPS, "{:?}", report.stopped);
     report
 }
@@ -37,10 +41,14 @@ fn only_one_sum_for_each_subtree_and_one_result_cross_between_sites() {
         (&[32, 16], 2.0),
     ];
     for (sites, buffers) in layouts {
-        let report = run(sites, 500_000, "");
-        let crossed = report.crossed_bytes as f64 / (STEPS * 2_000_000) as f64;
+        // How many frames are sent twice depends on the jitter, so this takes the mean of several draws.
+        let reports = Vec::from_iter((0..8).map(|seed| run_seed(sites, 500_000, "", seed)));
+        let bytes: f64 = reports.iter().map(|report| report.crossed_bytes as f64).sum();
+        let crossed = bytes / (reports.len() * STEPS * 2_000_000) as f64;
         assert!(crossed < 1.15 * buffers, "{crossed:.2} buffers between {sites:?}");
-        assert_eq!(report.steps[STEPS - 1].epoch, 1, "all borders take one view change");
+        for report in reports {
+            assert_eq!(report.steps[STEPS - 1].epoch, 1, "all borders take one view change");
+        }
     }
 }
 

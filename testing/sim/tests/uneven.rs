@@ -7,9 +7,13 @@ use driftsum_sim::speed::{Machines, Report, run_scenario};
 const TWO_RAILS: &str = "hosts = 8\nrails = 2\nrail_mbit = 500\nbytes = 8000000\ncompute_ms = 10";
 
 fn run(cluster: &str, faults: &str) -> Report {
+    run_seed(cluster, faults, 0)
+}
+
+fn run_seed(cluster: &str, faults: &str, seed: u64) -> Report {
     let scenario = Scenario::parse(&format!("{cluster}\nsteps = 5\nevents = [{faults}]")).unwrap();
     let machines = Machines { account: true, ..Machines::default() };
-    let report = run_scenario(&scenario, &machines, 0, None, |_| {});
+    let report = run_scenario(&scenario, &machines, seed, None, |_| {});
     assert_eq!(report.steps.len(), 5, "{:?}", report.stopped);
     report
 }
@@ -43,8 +47,10 @@ fn a_slow_nic_is_not_flooded_by_a_frame_from_every_peer() {
     let cluster = "hosts = 24\nrails = 2\nrail_mbit = 100\nbytes = 6000000";
     let fault =
         "{ step = 1, kind = 'slow_rail', host = 1, rail = 0, factor = 0.1, direction = 'in' }";
-    let last = run(cluster, fault).steps.remove(4);
-    assert!(last.wait_s < 1.25 * last.floors.physical, "{last}");
+    // One step of one draw says little: whether a queue overflows in it depends on the jitter.
+    let last_steps = (0..12).map(|seed| run_seed(cluster, fault, seed).steps.remove(4));
+    let floors = Vec::from_iter(last_steps.map(|step| step.wait_s / step.floors.physical));
+    assert!(floors.iter().sum::<f64>() < 1.22 * floors.len() as f64, "{floors:.2?}");
 }
 
 #[test]
