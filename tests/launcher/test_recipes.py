@@ -99,11 +99,14 @@ STEPS = """
 
 @needs_slurm
 def test_the_slurm_recipe_loses_nothing_to_a_requeue_or_to_its_time_limit(slurm, tmp_path):
-    """Slurm sends SIGUSR1 before the time limit, and a requeued job waits two minutes."""
+    """Slurm sends SIGUSR1 before the time limit, and a requeued job waits two minutes.
+
+    Slurm refuses one that is hurried into the very second in which its last run was revoked.
+    """
     script = f"""true{STEPS}
         hurry() {{
             until [ "$(squeue -h -t pending)" ]; do sleep 0.2; done
-            scontrol update job=1 starttime=now
+            scontrol update job=1 starttime=now+3
         }}
         {SAVING} sbatch -N2 -o out {COUNTING}
         train_on 2; scontrol requeue 1; hurry
