@@ -20,3 +20,4 @@
 | [failed-runs](failed-runs.md) | Which runs of a fault test or a check have failed, and why? |
 | [checking-the-faster-paths](checking-the-faster-paths.md) | Do the promises hold on the faster paths? |
 | [promise-check](promise-check.md) | What was the verdict on each promise? |
+| [checking-saves-and-loans](checking-saves-and-loans.md) | Do results in place, checkpoints, notices and drains keep their promises on real processes? |

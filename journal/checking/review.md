@@ -530,3 +530,40 @@ These were read for wrong answers and lost state. None was found by reading.
 | d09262e Heal an earlier model's modules even if the script has dropped their container | It follows the modules that a model had when its `Replica` was made. One that is added later is covered only by a later `Replica`, which training it needs anyway. |
 | 36fbcb8 Let an attempt go on without a lost replica | A reading or a vote that crosses the news of a carry ends the attempt on both sides. A rank can't say that its results are kept while it has a call unanswered. |
 | 1257a9f Copy a state once on each side of a heal | The CRC still covers the lengths and every part, and is compared before `load`. It is now taken beside the copy, so it is less likely to notice a thread that writes to the donor's state, which the manual forbids. |
+
+## Second readings after 08207ae
+
+A star marks a commit whose title asks for no second reader. [The runs](checking-saves-and-loans.md) have their own page.
+
+### Weaker than before
+
+| commit | how |
+|---|---|
+| b0c8b8d9 Let simulated launchers keep the note | **Objection.** A failing seed passes since booted hosts now keep their disks. The families that mix launchers in no longer boot with an empty one, where the fault remains. |
+| adbed97b Name the conflict between short starts and a silent holder | It is true, and weakens P60 and P180: progress that a live host holds can be passed over. Before short starts the job waited. |
+| 9b8039d0 Record the gate's lossy row over 48 seeds | **Objection.** A row that failed got other seeds and higher limits: both means, by 0.012 and 0.009, and the free worst step from 1.45 to 1.57. The message names only the first. |
+| 886afbd2 Give two noisy rows more seeds | The limits stay, and two other rows' are tighter. But the seeds were changed after the rows had failed. |
+| 5e85cada Gate only the first eight steps of thousand | Two of its draws of faults are gone. |
+| 805ce831 Count a result in the program's own array as the program's | P150 no longer covers a flip or a write in a stored part of a shared array. Its tests are weaker just there. |
+| 95941bb5 Let the tests of compression outlast a coder's rest | The best of eight tries counts for the size. The bits are checked in all. |
+| \*e21d9ca0 Keep a lone small call on the loop's thread | It undid 380bc0eb without saying so. 9c0d8d90 restores that. |
+| \*9f290c99 Give larger frames to a thread that waits; \*0950ce6e Let a slow NIC show that it has recovered | Each drops a unit test's case with the rule of speed that it changes. |
+
+### Agreed
+
+| commit | remark |
+|---|---|
+| feac9a2c, 1cfe620d, \*c7550475, 3990eef1 | Moves. By a diff of words, only paths, imports and shared helpers changed. All 134 promises stay; the notes on P6 and P8 are brought up to date. |
+| cb1e50df, \*276b4a84, \*a782268f, \*8ac6cb15 | CI runs the same tasks and tests, and one more task. |
+| 3195f411, e350dbd4, 6170303d | Each excuse needs the new feature, and checks its condition. |
+| 766ced8b Test saves that hold no roll call | The deleted tests were of deleted code. Refusals became demands for a checkpoint. |
+| 2e48bd1b, 83135d5e, 380bc0eb, 9c0d8d90, 9f6a5e09, 7dde9a91, 357cbc42, 344e2a6d, 18cf9101, fa4ec02b, cc653455, 5a479a49 | Set-up, or a feature that now works. As strict on results. |
+| 8aca4705, d6bfeff3, dc234607, \*4294f42b, \*8060ed9d, \*32743be2 | Stricter. |
+| \*ef7bcbf0 Swap a lone small sum | The model allows one completion on each host only in a swap. |
+| \*726d099c, \*a6156710, \*df64f4db, \*00e98e1d | The mutations break the same rules. |
+| \*edd1e26b, \*799c8f21, \*102fcd85, \*b0fcce6a, \*a5300773, \*58cb1baf, \*d5207fde, \*b6d5584f, \*6cd904bb, \*8b342f09, \*c1d79c3d, \*a0a9a758, \*10bd7f6f | They follow new interfaces or add cases. |
+
+### The library's changes
+
+f8e81020 is sound: only a host that another seat has displaced stops clearing departures. Results in place, swaps, the checkpoints' files, notices, the planner and `recv` from any source were read for wrong answers.
+That found one, in 8060ed9d, which 5984ee49 fixes.
