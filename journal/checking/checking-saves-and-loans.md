@@ -29,6 +29,11 @@ A drain's refusal is judged only by the job's going on, and not by its reason. N
 
 **This check missed one.** After a timeout inside an iteration, an array that was summed in place held part of its result. CI's families found that. `lenders` followed P22, which speaks only of calls outside iterations, but the page on errors promised more.
 
+## After the last fixes
+
+bbcd4bec fixes that one. On 0f286a33, with two cores, all of these passed: `lenders` 0, 1, 3 and 101, `buckets` 1, and `lifecycle` 2000055 and 2100017.
+For these runs, `lenders` also demanded its input back after each of 36 timeouts in an iteration. The committed one doesn't yet: its excuse in `finish` should apply only if the error is not one of `WAITS`.
+
 ## Every run that failed
 
 Each was the check's own mistake. No limit, seed or fault was changed.

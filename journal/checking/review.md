@@ -542,6 +542,7 @@ A star marks a commit whose title asks for no second reader. [The runs](checking
 | b0c8b8d9 Let simulated launchers keep the note | **Objection.** A failing seed passes since booted hosts now keep their disks. The families that mix launchers in no longer boot with an empty one, where the fault remains. |
 | adbed97b Name the conflict between short starts and a silent holder | It is true, and weakens P60 and P180: progress that a live host holds can be passed over. Before short starts the job waited. |
 | 9b8039d0 Record the gate's lossy row over 48 seeds | **Objection.** A row that failed got other seeds and higher limits: both means, by 0.012 and 0.009, and the free worst step from 1.45 to 1.57. The message names only the first. |
+| 9160aeac Judge two simulated speeds by the mean of several draws | **Objection.** Seed 0 failed both tests, and the tests changed, not the system. One limit is lower, but no single draw is bounded any more. The known issues have the slow step. |
 | 886afbd2 Give two noisy rows more seeds | The limits stay, and two other rows' are tighter. But the seeds were changed after the rows had failed. |
 | 5e85cada Gate only the first eight steps of thousand | Two of its draws of faults are gone. |
 | 805ce831 Count a result in the program's own array as the program's | P150 no longer covers a flip or a write in a stored part of a shared array. Its tests are weaker just there. |
@@ -558,6 +559,8 @@ A star marks a commit whose title asks for no second reader. [The runs](checking
 | 3195f411, e350dbd4, 6170303d | Each excuse needs the new feature, and checks its condition. |
 | 766ced8b Test saves that hold no roll call | The deleted tests were of deleted code. Refusals became demands for a checkpoint. |
 | 2e48bd1b, 83135d5e, 380bc0eb, 9c0d8d90, 9f6a5e09, 7dde9a91, 357cbc42, 344e2a6d, 18cf9101, fa4ec02b, cc653455, 5a479a49 | Set-up, or a feature that now works. As strict on results. |
+| bbcd4bec Keep the copy of a lent array in iterations too | Stricter. But the simulator still lends without a copy across replicas, so there it runs the withdrawn path, and not the library's. |
+| 5649f23e, \*2312fbfe | Set-up, and hints. |
 | 8aca4705, d6bfeff3, dc234607, \*4294f42b, \*8060ed9d, \*32743be2 | Stricter. |
 | \*ef7bcbf0 Swap a lone small sum | The model allows one completion on each host only in a swap. |
 | \*726d099c, \*a6156710, \*df64f4db, \*00e98e1d | The mutations break the same rules. |
@@ -566,4 +569,4 @@ A star marks a commit whose title asks for no second reader. [The runs](checking
 ### The library's changes
 
 f8e81020 is sound: only a host that another seat has displaced stops clearing departures. Results in place, swaps, the checkpoints' files, notices, the planner and `recv` from any source were read for wrong answers.
-That found one, in 8060ed9d, which 5984ee49 fixes.
+That found one, in 8060ed9d, which 5984ee49 fixes. 1470644d is sound: it gives a copy up only if the view has a file of that very state and shard.
