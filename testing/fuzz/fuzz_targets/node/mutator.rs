@@ -45,7 +45,7 @@ impl Mutator {
 /// contacts takes its row for slow, and passes its turns as the top row on.
 pub fn claim_backlog(packet: &mut Vec<u8>) {
     /// A link report, up to and with that number.
-    type Report = ((u32, u16, [u32; 2], bool, u32, u32, u32, Vec<u32>, [u8; 3], u8), u64);
+    type Report = ((u32, u16, [u32; 2], bool, u32, u32, u32, Vec<u32>, [u8; 3], bool, u8), u64);
     let ((before, _), after) = postcard::take_from_bytes::<Report>(packet).unwrap();
     *packet = [&postcard::to_stdvec(&(before, 1_u64 << 30)).unwrap(), after].concat();
 }
