@@ -17,7 +17,9 @@ pub struct Note {
 impl Note {
     /// `identity` must tell this host of this launch from any other.
     pub fn of(identity: &str) -> Note {
-        let name = format!("{:.32}.running", blake3::hash(identity.as_bytes()).to_hex());
+        // By this prefix the Slurm recipe finds the notes of dead nodes, once the job has ended.
+        let job = std::env::var("SLURM_JOB_ID").map_or(String::new(), |id| id + ".");
+        let name = format!("{job}{:.32}.running", blake3::hash(identity.as_bytes()).to_hex());
         Note { name, is_ours: false }
     }
 
