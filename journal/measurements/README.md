@@ -17,3 +17,4 @@
 | [sensitivity](sensitivity.md) | How much does each of the scheduler's constants matter? |
 | [figures-at-scale](figures-at-scale.md) | What did start-up, control messages and mass losses cost at 1,000 hosts, and what does the simulator predict for Larkspur? |
 | [the-serial-limit](the-serial-limit.md) | What limits one large call, and what one of a megabyte? |
+| [the-headline-rows](the-headline-rows.md) | What were the runs behind the README's five rows? |
