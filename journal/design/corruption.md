@@ -78,3 +78,22 @@ To do better, the CRC would have to be folded in the registers that hold the ope
 `tests/api/test_corruption.py` flips bits in real processes: in the copy of an input for each collective, in operands and partial sums that wait, in sums that wait to be
 sent, in results, and at random during training. `memory/corruption/tests.rs` does so for each kind of value and each use. No test flips a bit under RDMA, whose frames get
 their CRC from the same function, and are checked by the same one.
+
+## Each check, and what follows it
+
+| bytes | get their CRC | are checked |
+|---|---|---|
+| a rank's input | as the rank copies it, or at the call if it is a shared array | by the agent, each time that it adds, sends or stores a slice |
+| a sum | from the registers that hold it | as it is added to another |
+| a frame, also if relayed, compressed, encrypted or sent by RDMA | with the value that it carries | by its receiver, who refuses it or hangs up if it is wrong. The sender then checks its own copy |
+| a result | from those of its slices | by the rank, as it copies it, or before it is [borrowed](../../docs/reference/api.md#borrowed-results). If an error must leave the array as it was, and no copy of the input could restore it, also once before that |
+| a result in place | the same | by the agent, as it stores it in the array |
+| the state in a heal | when `save` returns | before `load` is called. If it is wrong, the attempt is aborted |
+
+| what was found | the agent's log says | its exit code | its ranks get |
+|---|---|---|---|
+| corrupt memory | `memory is corrupt`, and where | 86 | `AgentLost`. Outside an iteration their arrays are as they were |
+| a shared array that changed during its call, by a write or by a flip | `a shared array changed` | 87 | the same. That call's error says so, unless its result is in place |
+
+A rank prints `memory is corrupt` and aborts if its array has been partly overwritten and can't be put right: if a bit flips in a result between the rank's two checks,
+or in the part of an input's copy that must restore the array of a failed call.

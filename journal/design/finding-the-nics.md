@@ -45,3 +45,30 @@ The speed that a driver reports was not used: virtual NICs report none or a made
 - Several NICs on one subnet need routing rules by source address. Binding sockets to devices would steer what is sent, but Linux answers ARP on any NIC by default, and a bound socket drops what arrives on another.
 - A host can't tell a NIC that is dead from the start from one that belongs to another network. The status can, since it sees all hosts.
 - The simulator's hosts all list their NICs. So only the lab and `tests/test_nics.py` put the pairing and minor rails under faults.
+
+## The rules in full
+
+Unless [`DRIFTSUM_NICS`](../../docs/reference/settings.md#choosing-nics) says otherwise, an agent offers its peers one address of every NIC, up to 32. The NIC that routes to the
+seeds is rail 0, and the others follow by name. It leaves out loopback, link-local addresses, and [names](../../crates/ipc/src/nics.rs) such as `docker0`,
+`virbr0`, `cni0` or `wg0`, unless the seeds are reached through them. A job with no token, or whose seeds are all loopback addresses, uses only loopback.
+
+Any two hosts **pair their NICs by address**, each for itself and with the same outcome. Their NICs that route to the seeds are one pair. Among the rest, the
+closest addresses are paired first, by their XOR. That finds rails on separate subnets, and routed rails such as `10.RAIL.HOST.1` or `10.HOST.RAIL.1`. An address
+that both hosts have is never dialled. Two hosts that both list whole names pair them in that order instead.
+
+Such a pair is a guess until it has had a lane. Till then its failure blames no NIC, and a refused connection does not mean that the peer has died. Start-up
+waits for no pair. A NIC that has reached nobody is dialled every few seconds, so one that was dead at the start is used once it works. It needs its address from the start, though.
+
+A rail that has never reached 15% of the fastest one's rate is **minor**, as a management network is. It carries frames only while it is about as quick as
+the others, or they have failed, and now and then one to see whether that has changed.
+
+A lane is dialled in [several ways](../../crates/agent/src/net/ways.rs) if [the network](../../docs/operate/networks.md) calls for that. Behind NAT, a refusal counts only from an address that has led to that agent.
+
+Start-up goes round dead paths and NICs, even the NIC that has a seed's address. Every second probe of a silent seed leaves by another NIC, and also goes to the address that the seed would have
+on that NIC's subnet if it were numbered as this host is. So it fails only if hosts set `arp_ignore` or a strict `rp_filter`, *and* number their rails unalike: list an address of each rail in `DRIFTSUM_SEEDS` then.
+
+While a host is absent, the others look for it at the seeds, and on
+every NIC that its last agent had. So it can come back although the NIC that the seeds name is dead.
+
+A seed's name that does not resolve at first is tried again until the job starts. A seed without a port is looked for
+along the [default range](../../docs/operate/security.md#ports), which lets several jobs, or several `DRIFTSUM_HOST`s, share a machine.

@@ -42,3 +42,12 @@ numbered again. `driftsum sim --seeds 1000000000..1000008000 --marks` gives such
 - A rank keeps a count for each distinct name that it has given to `group`, in about 30 bytes. Ranks drop a group at different times, so they couldn't agree on when to forget it. Tags have no such count.
 - A job that can't change its view, having lost its quorum, forgets nothing. Nor does a transactional job within one iteration.
 - A view change's reports name every group with a step, and are limited to 64 MB, or some 250,000 groups. A job with more than that in use at once can't change its view. That is not new, but now a healthy job may ask for one.
+
+## The limits that a user may meet
+
+A group is freed some time after nothing refers to it and its calls have ended; one of PyTorch's also needs `dist.destroy_process_group(group)`. Only a count of the groups made under each list of ranks and
+name stays, in about 30 bytes. Agents forget freed groups at the next view change, and ask for one when a host has 2,048 of them (fewer
+beyond 32 hosts, down to 256). That drops nobody, and in a transactional job it waits for a commit. But like any view change it needs a quorum, and waits for a
+silent host that the job can't do without. A host can have 65,000 groups at once, the freed but unforgotten among them.
+
+A message's tag that is idle while many others are used may be freed, and its reports then count steps from 0 again.

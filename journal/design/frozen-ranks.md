@@ -70,3 +70,14 @@ one at a time. The simulator has no other library, so only `tests/test_stalls.py
 
 We also found no simple rule for a program that hangs with a callback or a PyTorch collective unfinished. DDP takes each collective's future at once and waits for it in C++,
 so counting from the first `wait` or `get_future`, as for messages, would change nothing where it matters.
+
+## Which waits excuse a rank
+
+In PyTorch, every unfinished collective counts, since DDP waits where we can't see it. An `isend` or `irecv` counts from the first `wait`,
+`is_completed` or `get_future`.
+
+So a program that hangs, without being stopped, is excused while it has an unfinished PyTorch collective or a call with a callback. If another hung rank holds that call up, the
+two are dropped one `patience` after the other. If the call waits for a rank that in turn waits for this one, nobody is dropped, and the calls time out.
+
+A rank that waits in the other library looks late, though its mate may only be waiting here for a hung replica. So a late replica is spared while any of its ranks
+waits here for other replicas, and all the rest are dropped together. If every late replica has such a rank, only the idlest is dropped, and the next may cost another `patience`.

@@ -38,3 +38,23 @@ Control groups were tested only as text: the tests make PID namespaces and steps
 
 All output passed through its `srun`. Now each node writes a file, which the first copies into the job's log, so that log looks as before. Making all nodes wait for each other, to end an orphaned
 job in every case, would hang a healthy one whose task was killed before it left its mark. So only the last to finish ends it, and only if Slurm has taken the first node off the job.
+
+## The variables in full
+
+The first row whose variables are both set is used.
+
+| launcher | rank | world size |
+|---|---|---|
+| torchrun | `RANK` | `WORLD_SIZE` |
+| Open MPI | `OMPI_COMM_WORLD_RANK` | `OMPI_COMM_WORLD_SIZE` |
+| MPICH | `PMI_RANK` | `PMI_SIZE` |
+| Slurm | `SLURM_PROCID` | `SLURM_STEP_NUM_TASKS`, else `SLURM_NTASKS` |
+
+Slurm's node list is `SLURM_STEP_NODELIST`, else `SLURM_JOB_NODELIST`, else `SLURM_NODELIST`. Open MPI and MPICH name no hosts, so
+a job of several needs `DRIFTSUM_SEEDS`.
+
+Variables are inherited, so a process may have those of several launchers. **A world of one is refused** if another launcher's variables give more ranks, or a rank with no size,
+as under `mpirun` in a pod that has `WORLD_SIZE=1`. It stands if the program itself passes `world_size=1`, or if the process's ancestors show that the launcher of one is the inner one, as in
+`srun -n 8 driftsum run -n 1`. A program that a Slurm batch script of several tasks starts without `srun` is refused too.
+
+Variables that Kubernetes makes for a Service named `driftsum` or `driftsum-…` are ignored.

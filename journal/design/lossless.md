@@ -59,3 +59,35 @@ That also bounds the raw bytes behind a window, and the memory that a peer's fra
 - **Backlogs stay in raw bytes.** Queues add and subtract sizes, which a changing estimate would unbalance. The transport converts at its edge.
 - **Off by default with encryption**, since lengths show something of the data. **Off with RDMA**, which is chosen to spare the processors.
 - **Not done.** The simulator charges nothing for coding, and its fault seeds run without it. Nothing was timed on ARM, for which `BitPacker8x` has no vector code.
+
+## The gain through PyTorch, and the rules as shipped
+
+`python benchmarks/compression.py --mbit N` sums one block of distilgpt2's gradients through PyTorch, on four of the lab's hosts. These are shares of the
+figures without compression, from one run each of a development build on a busy 32-core AMD EPYC. Sums over more ranks have longer mantissas, so the second row then gains less.
+
+| values | 500 Mbit/s: bytes | time | 2 Gbit/s: bytes | time |
+|---|---|---|---|---|
+| float32 | 0.87 | 0.86 | 0.87 | 0.95 |
+| bfloat16 summed in float32 | 0.50 | 0.52 | 0.48 | 0.55 |
+| bfloat16 | 0.76 | 0.75 | 0.76 | 0.84 |
+| float16 | 0.95 | 0.99 | 0.96 | 0.99 |
+| a broadcast of float32 weights | 0.84 | 0.86 | 0.91 | 0.98 |
+
+The sender chooses for each frame, by the rate of the slower host's NICs together.
+
+| rate | coder |
+|---|---|
+| under 0.64 Gbit/s | `planes`: a Huffman code for each byte of a number |
+| under 24 Gbit/s | `patched`: each block of 256 numbers is packed to the bits that it needs |
+| higher, or not known yet, as early in a job's first large call | none |
+
+Nothing is compressed
+- while frames wait for threads more than for links, unless that still moves more than the links could have carried;
+- in a frame under 4 KiB, or one that would shrink by less than a 32nd;
+- by a host that uses [RDMA](../../docs/operate/rdma.md).
+
+Floats and integers of 2, 4 and 8 bytes are coded as such. Plain bytes, such as the state in a heal, are taken for float32 or bfloat16, whichever they look like.
+No frame shrinks to less than a quarter, so even zeros show a slow NIC. A result is coded once for all its receivers, and a relay passes a frame on as it came. An agent keeps up to 32 MiB of values in coded form for that.
+[The journal](lossless.md) has the reasons, and the lab's scenarios with and without it.
+
+The simulator shrinks each frame by the factor that real gradients have for its coder and its number of terms. It charges no processor time for that.

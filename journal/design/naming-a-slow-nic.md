@@ -96,3 +96,12 @@ To repeat: `cargo test --package driftsum-sim naming`, `./x python tests/test_st
 [An earlier sweep](../checking/failed-runs.md) saw the router's estimate of a host stay at 0. That seed no longer shows it, even at the commit that followed. In 6,000 `slowdowns` seeds I marked every NIC that
 was idle and still near 0 after 3 s. Most had no lanes, which is right, or were updated next after a long pause. One cause was a fault, in 10 seeds: while a rail's rate was unknown, the estimator
 returned before it forgot anything. That is fixed. Whether it was the cause in that sweep is not known.
+
+## What that means for `max_slowdown`
+
+With `max_slowdown` set, a host withdraws its ranks from the sum once it has been over the limit for at least half a second of traffic. It always logs a warning
+first, which names the NIC and its rate. In simulation, a host at a tenth of its speed is out after 0.6 to 1.1 s. A host whose NICs are all slow is named only below a third
+of their rate, so there a limit under about 1.6 acts as 1.6. Each NIC counts by what its rail can do on other hosts, and rails within a factor of 3 of the fastest count alike. So a rail that is slow everywhere may get a
+warning, but takes no host out. And it takes two other hosts in the sum to tell which one is slow. If half of a host's peers are degraded, it may name its own sound NICs, and step out.
+
+A host that is paused, or cut off altogether, doesn't count as slow. `patience` deals with that case.

@@ -71,3 +71,34 @@ a bounded head start. Messages shorter than 1 ms take no turns, so none of this 
 | NCCL 2.32.3's verbs transport on Soft-RoCE, 2 hosts x 2 NICs, through 40 faults | 1,937 | 0 |
 
 The simulation passed 15,400 seeds. On Soft-RoCE a call took 165 ms, and 325 ms with one of the two NICs slow or dead.
+
+## Verdicts, notes and their cost, as shipped
+
+NCCL's connections go one way. Each gets a *lane*, a connection of the wrapped plugin, on the pair of NICs that NCCL chose: its *home*. The receiver decides which lane each
+message takes, and tells the sender in small UDP *notes*. While home is well, one note covers all future messages. A send of up to 32 KiB from host memory is copied, and waits for no note.
+Any other ends when the receiver has acknowledged it.
+
+While it has messages under way, a sender reports every 5 ms. A path is slow once it is 60 ms behind a third of the rate of the host's other NICs. Only time counts in which both ends
+had posted a message and were polling it, and whatever either NIC moves for anybody counts in its favour. So late ranks, busy processors and shared NICs raise no alarm.
+The receiver then closes the lane, and the other NICs take its messages in turn. A host's ranks share their verdicts, and probe with scratch bytes until the path is well.
+On a NIC so slow that a message lasts a millisecond, they also take turns to send while it carries detours, so that its queue doesn't overflow.
+
+`python -m testing.nccl`, with `--queue 400k` or `--bytes 4096`: a ring over TCP on 4 hosts x 8 ranks x 8 NICs of 500 Mbit/s, in network namespaces on one AMD EPYC of 32 cores.
+Each figure is a call's mean time over that of a healthy call without the plugin, in three runs. Without the plugin a NIC at a tenth costs about 10, and a dead one stops the ring.
+
+| 16.8 MB a rank | queues of 4 MB | queues of 400 KB |
+|---|---|---|
+| healthy | 0.998 to 1.002 | 1.001 to 1.004 |
+| a NIC at a tenth | 1.14 | 1.14 to 1.18 |
+| a dead NIC, where the best possible is 1.14 | 1.14 | 1.17 to 1.20 |
+| the call in which it slows or dies | 1.19 to 1.36 | 1.20 to 1.35 |
+
+A healthy call of 4 KB costs 1.07 to 1.09, and 1.14 between two ranks that never sleep. Where the processor is the limit, as with one rank a host on unshaped links, 280 MB costs 1.08 to 1.13.
+
+| | |
+|---|---|
+| `cargo test -p driftsum-detour` | the rules, from seeds, against a simulated plugin that refuses, breaks, buffers and closes late, with notes that are lost and reordered |
+| `testing/mutations/run testing/mutations/detour/*` | breaks each rule, and sees that simulation fail |
+| `pytest tests/operator/test_nccl_plugin.py` | the shipped library in network namespaces. [`ring.c`](../../testing/nccl/ring.c) plays NCCL's part and checks every element, also through NCCL's own loader for each version |
+| `./x verbs` | that ring over NCCL's own verbs transport, on Soft-RoCE in emulated hosts |
+| `python -m testing.nccl` | times that ring while NICs change |

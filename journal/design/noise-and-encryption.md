@@ -72,3 +72,25 @@ a machine (`python benchmarks/scale.py 256x1 1000x1`):
 |---|---|---|
 | 256 | 0.23, 0.31, 0.26 | 0.70, 0.44, 0.38 |
 | 1,000 | 1.66, 2.21 | 2.28, 2.10 |
+
+## Each threat and its defence
+
+| against | how |
+|---|---|
+| a stranger who connects to an agent | Every connection begins with a [Noise](https://noiseprotocol.org) handshake, `Noise_NNpsk0_25519_AESGCM_SHA256`, whose pre-shared key is derived from the token. The dialler goes first. Until it has proved the token, nothing that it sends is decoded, it is sent nothing that depends on the token, and it costs the agent no Diffie-Hellman. |
+| a recorded handshake | The listener opens with a fresh 128-bit nonce, its id and the wire version, and those are the Noise prologue. |
+| another job, or a downgrade | Both sides state their job's name and their `DRIFTSUM_ENCRYPT` inside the handshake, where they cannot be altered, and hang up if either differs. |
+| forged, repeated, dropped or reordered packets | Each carries a 64-bit tag over its bytes, its place in its connection, and its payload's length and checksum. The keys are new for each connection and direction. One wrong tag ends the connection, so tags cannot be tried in bulk. |
+| damage on the way | Payloads have a CRC-32C, on top of TCP's checksum. Damage ends the lane, and logs a warning. The lane is dialled again and its frames are sent again. |
+| idle strangers | At most 4,096 unproved callers are kept (fewer if descriptors are short), for 60 s and at most 16 KiB each. The oldest makes way for the newest, so a real peer needs its place for one round trip only. |
+| another user of the machine | The ranks' socket checks the other side's user both ways, and then both prove the token. Shared memory has no name, and only travels over that socket. Another user's connection is closed on a thread of its own, since descriptors that were sent on it can make that sleep. A `driftsum` that lies near the package or the program is run as the agent only if it belongs to you, to root or to the owner of that package or program. |
+| a broken rank | Its memory must be sealed against shrinking, so it cannot make the agent fault. Results are sealed against writing, or checked as they leave its array, so it cannot change what its neighbours read. Its messages, segments and unread answers are bounded. A rank that breaks a rule is sent away, and the others go on as if it had crashed. |
+
+| fuzz target | input |
+|---|---|
+| `messages` | any bytes, as each kind of packet and local message |
+| `frames` | a lane's stream, clear and encrypted, edited and cut anywhere |
+| `coders` | any numbers, through each lossless coder, and then any edits of the coded form |
+| `handshake` | anything that a stranger might say to either side, and real messages that were altered |
+| `local` | any datagrams and descriptors from a rank |
+| `node` | a running job of three real nodes, or of six in three rows whose top rows move, with edited packets, arbitrary requests, iterations, healing, crashes and cut lanes |

@@ -66,3 +66,27 @@ PyTorch takes a non-empty list to mean that C++ backends are registered. Leaving
 seemed harmless too, but `async_save`, `broadcast_from_rank0` and `monitored_barrier` all read it.
 So it is empty only until PyTorch has made the group. We also ignored a
 `new_group`'s own timeout until the suite waited 60 s for one of 1 s.
+
+## PyTorch's own tests, and its tools
+
+`tests/backend/test_torch_upstream.py` runs the distributed suite that ships in PyTorch's wheel, with
+Driftsum in Gloo's place. On 2.16 Gloo passes 90 tests on the CPU, and the other 195 skip. Driftsum
+passes 89 of those 90. The suite checks profiler events only for backends that it knows, so those
+assertions don't run for us.
+
+| tests that differ | why |
+|---|---|
+| `monitored_barrier_gloo` | it wants the other ranks to blame rank 0, which leads Gloo's barrier. Ours has no leader, and every rank names the absent one |
+
+Set `UPSTREAM_BACKEND=gloo` to run it on Gloo.
+
+In `torch.profiler` each operation is a span such as `driftsum:all_reduce`, from its call to its completion. With `record_shapes=True` it has its inputs' shapes,
+and holds an event `driftsum_arguments` with the group's name, description and ranks, and the numbers of elements, under the keys that NCCL uses.
+
+The flight recorder keeps each call with its sizes, group, stack and state, and writes its file (`TORCH_FR_DUMP_TEMP_FILE`) when an operation times out.
+To read it at another time, pass `backend="driftsum"` to `torch._C._distributed_c10d._dump_fr_trace`. The sums of `Replica` and `average_hook` bypass
+`torch.distributed`, so only the profiler has them. `TORCH_DISTRIBUTED_DEBUG=DETAIL` and `TORCH_DIST_NAN_CHECK=1` work too.
+With PyTorch 2.11, Driftsum [writes the file itself](../bugs/fixed/no-flight-recorder-on-the-oldest-pytorch.md). Read that with the `torchfrtrace` of 2.16.
+
+A result for separate or strided CPU tensors, as of `all_gather` into a list or a coalesced `all_reduce`, is [borrowed](../../docs/reference/api.md#borrowed-results) and copied
+straight to them. So it takes one copy, like any other.

@@ -95,3 +95,24 @@ carries real data. After the change, 42 runs of 42 in the same conditions ended 
 
 The cost: a rank whose link, not the lack of compute, keeps it behind is now admitted too, and the
 others wait while it is handed what it missed.
+
+## The figures for DDP and FSDP2
+
+`python benchmarks/overlap.py --hosts 8 --rail-mbit 500 --batch 256` trains a DDP model of 105 MB on 8 hosts of the lab, each with four
+NICs of 500 Mbit/s. An iteration has 0.57 s of compute, and its gradients need 0.74 s on the wire.
+These are iterations an hour, from two runs on a quiet machine of 32 cores, as recorded in commit b23089b.
+
+| | healthy | one NIC of four at a tenth |
+|---|---|---|
+| the compute alone | 6,470; 6,211 | |
+| Driftsum | 3,315; 3,253 | 3,344; 3,060 (94%) |
+| Gloo, given all four NICs | 2,540; 2,330 | 409; 400 |
+| Gloo, with a hook that splits each bucket over the NICs | 3,012; 2,679 | 469; 463 |
+
+From DDP's first full bucket to its last, the NICs are busy all the time. Smaller buckets start them
+sooner: `bucket_cap_mb=4` gained 8%, for Gloo too. Leave the agent a core of its own: where every core is taken, the
+lead over a healthy Gloo is lost. [The journal](pytorch-overlap.md) has every run.
+
+For S bytes of weights, an FSDP2 iteration (two gathers and a scatter) moves 3 S through each host, which is the least.
+The model above makes 1,202 iterations an hour under FSDP2, and 1,200 with the slow NIC
+(`python benchmarks/overlap.py fsdp --hosts 8 --rail-mbit 500 --batch 256`, as recorded in commit e03cea6).

@@ -108,3 +108,18 @@ pair for all peers and an address handle for each. Lanes already reorder frames,
 datagrams and put them together, with a copy, or else use EFA's READ and WRITE, with keys. Tags would count by frame number and not
 by arrival. No error would take a lane down, so it would need a timer. libfabric's `efa` provider does the cutting, and would be the sensible
 base: a third `Transport`, about as large as this one. Nothing emulates EFA, so it has to be written on AWS.
+
+## Memory, and the tests
+
+- **Sending copies nothing.** Ranks' inputs, partial sums and results are sent from where they lie.
+- **Receiving takes 64 buffers of 1 MiB for each port,** however many peers there are. A payload of 256 KiB or more is summed or passed on
+  right where it arrived. Up to 192 more buffers may be held that way. Beyond that, and if they are smaller, payloads are copied out.
+- **A peer can reach nothing but a buffer that was posted for it.** Only SEND is used, and no memory has any remote right.
+- **No late write can land in reused memory.** A buffer leaves its queue only with its completion, or after the queue and all its
+  pairs have been destroyed. [`verbs.rs`](../../crates/agent/src/net/rdma/verbs.rs) has the argument, and all the `unsafe` code.
+- **A late read changes no sum.** On a slow rail, a device may read an input after its rank has taken it back. The payload then fails
+  its checksum and is dropped. If its step is not over at the receiver, the frame is refused, and sent again.
+
+Four emulated hosts with two rails each never stop summing, and check every byte. Meanwhile a rail drops to a tenth, dies, or drops out
+for a moment; a host is killed, paused or loses its power; lanes are cut again and again; and hosts lack a device, the library, lockable
+memory or IP addresses on their rails.

@@ -95,3 +95,37 @@ So a fault adds about as much to a step as it did, but the runs are not like for
 
 A host that exceeds `max_slowdown` used to follow the job, and saw its own speed by doing so. Now it moves nothing while it is out. It
 returns when its estimate has faded, after a few seconds, and stays out for 10 s, 20 s and so on if it is still slow.
+
+## What the state may hold
+
+An array keeps the order of its axes in memory. Views of one buffer still share it, and so does a list or dict that occurs twice. Masked arrays, record arrays, `matrix`, `chararray`,
+`Counter`, `OrderedDict`, and a `defaultdict` of numbers, strings, lists or dicts keep their types. Any other subclass arrives as the nearest of these or as its base class, so `load` must make it again.
+A member of an enum of numbers or strings arrives as the newcomer's own member of that name, or as its value if there is not exactly one.
+If a subclass is such an enum or overrides a method, the newcomer checks that by calling `save`, and raises `InvalidArgument` if it is gone.
+
+`save` and `load` run on the program's own thread, while it enters a block. The state travels in pieces of 8 MiB, and each postpones the deadline for entering by the time that it took. A job whose ranks all leave `share_state` out moves no state.
+
+## Beside torchft, on a busy machine
+
+Four replicas of one process each train the same model of 105 MB, with Driftsum and with torchft 0.2.0 on Gloo. *Tight* is 3 s as Driftsum's
+`patience`, and as torchft's timeouts. Each cell is the range of three runs, as recorded in commit 0e3eab1. **The four columns ran side by side on 32 cores at a load of about 150**,
+so only large differences mean anything. `benchmarks/beside_torchft.py` repeats it.
+
+| seconds | torchft | torchft, tight | Driftsum | Driftsum, tight |
+|---|---|---|---|---|
+| a healthy iteration | 2.1 to 2.7 | 2.1 to 4.9 | 1.1 to 1.8 | 1.1 to 2.5 |
+| longest gap between commits after `kill -9` | 20.2 to 44.7 | 5.3 to 8.7 | 3.4 to 6.6 | 2.3 to 3.7 |
+| from the replacement's first call to the library until it is in a commit | 2.8 to 13.9 | 6.5 to 11.0 | 1.1 to 4.8 | 1.4 to 2.7 |
+| longest gap in a pause of 30 s | 32.2 to 34.5 | 5.9 to 9.5 | 11.8 to 14.6 | 4.6 to 9.1 |
+| from waking until it is in a commit | 1.2 to 3.3 | 2.0 to 6.7 | 0.1 to 2.8 | 1.7 to 4.0 |
+
+Driftsum sees a kill at once, whatever its settings, and torchft needs short timeouts to come close. With those, a pause costs both about the same.
+torchft's gradients are summed after `backward()`, since its DDP wrapper ended the survivors with an assertion when a sum failed. That may cost it some
+of a healthy iteration. [The journal](transactions.md#what-it-costs) has the figures for sharded jobs, from a quiet machine.
+
+- An error after a fault, in the body or in `on_commit`, is dropped as usual, unless it made some of the replica's ranks skip calls in that library that others made. Then
+  they raise, and the replica is restarted. It is also restarted if the others are over 30 s behind. A Gloo pipeline of over two stages is restarted after any such error, since its
+  stages' counts of calls can't be compared. If every replica is restarted, the state is lost. NCCL doesn't count messages, so there a skipped receive is noticed only if its send
+  blocks, and that code has never run.
+
+The comparisons cost under 1% of the time, even of iterations with a batch of one row (`driftsum run -n 3 -- python benchmarks/comparing.py`).

@@ -68,3 +68,22 @@ the new rank 0 was taken for a replacement, and **its call 0 was summed with the
 Our first version still failed the relaunch: the orphan's own node refused the new rank 1, since two processes claimed it. That refusal now has a
 type, and under torchrun the new worker waits there too. The orphan's next step needs the rank that has left, and fails; it exits, and the
 new job starts. An orphan that makes no call holds the launch up until `timeout`, with a message. An orphan can't `rejoin` the new job either.
+
+## The names in full
+
+| how the job starts | its name |
+|---|---|
+| `job=` or `DRIFTSUM_JOB` is set | that text, of up to 512 bytes |
+| `driftsum run` on one machine, or with `--via` | random |
+| `driftsum run --hostfile` in one Slurm step | the job, the step and the command. [Elsewhere it is refused](../../docs/operate/launchers.md#several-hosts) |
+| `dist.init_process_group("driftsum")`, with any `init_method` | random, and agreed through PyTorch's store each time |
+| the job has one rank | its process id |
+| torchrun | `MASTER_ADDR`, `MASTER_PORT` and the run id; on one node, the restart count too |
+| `mpirun` | `MASTER_ADDR` and `MASTER_PORT` if set, and the id that `mpirun` draws |
+| MPICH's `mpirun`, on one machine | the same two, and the process id of its helper there |
+| anything else | those that are set of `MASTER_ADDR`, `MASTER_PORT`, and Slurm's job, step and restart count. With one `srun` for each node and both `MASTER_` variables, the step is left out |
+
+Under torchrun, `driftsum.init()` and `driftsum.torch.init_process_group()` may get the name of an earlier launch with the same command, or
+on several nodes that of an earlier attempt. That job still runs if a worker has outlived its torchrun. But torchrun never replaces a single worker,
+so **a new worker never joins a running job, unless `DRIFTSUM_JOB` is set**. It says so, and waits for up to `timeout` until that job has ended.
+The old job's steps that need the new worker's rank fail at once, which usually ends it.

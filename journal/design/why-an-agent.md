@@ -31,3 +31,35 @@ its vote was needed. Reading that code showed worse. A rank that arrived during 
 but not membership's end, so that agent would never have served or left. Now a newcomer waits while the job may be
 ending (`Membership::welcomes`). That delays the replacement of a rank that closed by up to 2 s. It was
 not enough for ranks that close further apart than that: see [which job a rank joins](which-job-a-rank-joins.md).
+
+## When an agent starts and ends
+
+- **Start.** Ranks in one network namespace with the same user, `DRIFTSUM_TOKEN`, `DRIFTSUM_HOST`, `DRIFTSUM_PORT`
+  and [job name](../../docs/reference/settings.md#several-jobs-on-one-machine) look for the same abstract Unix socket. Whoever binds it first runs `driftsum agent`, which takes its NICs, seeds
+  and timeout from that rank. If the agent cannot start, every rank gets the reason as an error.
+  If the job cannot start, as when two processes claim a rank, those that come within 3 s are told so. Later ones wait for a new agent, and try afresh.
+- **Independence.** It runs in a Unix session of its own, as a daemon, so it survives the rank that started it, and that
+  rank's process group. It does end with a container, a control group or a Slurm step, so ranks in different ones get an agent each, and count as
+  different hosts. If `DRIFTSUM_PORT` is set, the first has that port, and the others take default ones. One agent a machine is faster: for that, give all
+  the same `DRIFTSUM_HOST`, and end no container before the job. Under `driftsum run --restart` a host's ranks always share one.
+- **End.** It leaves about 1.5 s after the job's last rank, on any host, and at once if it is the only host. If most
+  other hosts are silent, or its own ranks crashed and a host with a member doesn't answer, it can't tell whether the job is over, and stays for up to a minute (or `timeout`, if that is less).
+  Under `driftsum run --restart` it stays until the job is over or the launcher leaves. Ranks that
+  call `init()` while a job is ending wait for that, and start a new job. So does a process that has
+  [closed](../../docs/reference/api.md#leaving) the job, however long the others take. Its sockets and memory have no names in the
+  file system, so nothing is left even after SIGKILL.
+- **Signals.** SIGTERM, SIGINT and SIGHUP end it once its own ranks have gone, so that they can still take a checkpoint.
+  SIGUSR1 and SIGUSR2 are ignored.
+
+## Its log
+
+A healthy job prints nothing. Anything else goes to the standard error of the host's lowest connected rank. Lines are
+dropped while no rank is connected, or while that rank's pipe is full. A thread of its own writes them, so a full disk or a terminal that nobody
+reads costs only lines. If a rank's standard streams are closed, `init` opens `/dev/null` in their place.
+
+| variable | meaning |
+|---|---|
+| `DRIFTSUM_LOG` | a level, such as `debug`, or levels by module: `warn,driftsum_agent::net=trace` |
+| `DRIFTSUM_LOG_FILE` | a file to append to instead, which loses nothing unless writes fail, or fall 65,536 lines behind |
+
+If either can't be used, the agent warns, and goes on with the default.

@@ -115,3 +115,26 @@ A larger window doesn't bring that back, and another run before the change also 
 
 These are unshaped links and borrowed results, one run each, from `benchmarks/threads.py`, as recorded in commit a3f9c84. One thread moves 12 to 13 Gbit/s, and five move 20 to 22.
 More add little while all hosts share one machine, and each byte costs more.
+
+## The rules in full
+
+One thread, the **loop**, runs the protocol. On slow links it does everything else too. When it is busy for 60% of the time, and
+sends, receives and stores 600 MB/s together (about 2 Gbit/s each way) in frames of 32 KiB or more, it starts **workers**: one for each 600 MB/s.
+They read, check, add, store and write frames, and the loop no longer touches a large frame's bytes. Workers end after a minute
+or two without such traffic, and use no processor time in between steps.
+
+- **How many.** At most half of the processors that the agent's control group allows, or 3 on a small machine.
+  `DRIFTSUM_THREADS` sets another limit, which counts the loop: with 1 there are no workers. Hosts need not agree.
+- **Where.** On the NUMA nodes of the NICs, if those have enough allowed processors. All workers serve all NICs.
+- **Who does what.** Whichever worker is free takes a task or a ready stripe, first those whose bytes it has just read itself, since they are still in its cache. Another is woken only when a backlog forms.
+- **Small calls.** While a host's open calls total 1.5 MiB or less, the loop does their work itself. For up to 3 ms after a lone call of that size, it and the rank poll instead of sleeping, unless other work needs their processors.
+- **What a rank sees.** The agent holds back each message to a rank until the workers have finished every earlier task. So a rank is never shown bytes that have
+  yet to be stored, and never gets an input back that has yet to be read. `loom` checks that in `workers/tests.rs`,
+  and also the hand-over of the sockets when workers end and start again.
+- **Polling.** A loop without workers that is busy for a third of the time, and has a processor to itself, polls for 0.5 ms before it sleeps. It does so only while frames are in flight.
+- **When processors are short.** A loop without workers that waits for a processor longer than it runs pauses between turns, so that each turn handles several
+  packets. The pause is a quarter of the time for which its frames in flight keep the NICs busy, and at most 4 ms.
+- **Priority.** The agent asks for a short time slice, and for a nice value 5 below its ranks', or 20 below while its loop polls. If woken workers still queue for a processor,
+  `chrt --all-tasks --rr --pid 1 AGENT_PID` can shorten a step by a fifth, at a higher cost for each byte.
+
+The journal has the figures, and the designs that lost: for [workers](worker-threads.md), for [sums](one-pass.md), and for [the rest of a byte's cost](cost-of-a-byte.md).
