@@ -11,3 +11,20 @@ Other tenants disturbed the first pair. Both commits gave the same digests.
 | `fast` | 263 (1.60), 214 (1.31), 215 (1.30) | 251 (1.50), 191 (1.14), 200 (1.19) |
 | `fast-moving` | 218 (1.48), 196 (1.32), 194 (1.31) | 168 (1.13), 168 (1.14), 176 (1.19) |
 | `small` | 0.51, 0.43, 0.46 | 0.58, 0.37, 0.52 |
+
+## Again, beside Gloo
+
+The same command on the same kind of machine (Zen 3), three rounds in turn. 9b73449c has the data path of 0f286a33. Both commits gave the same digests.
+
+| ms (floors) | 2e0c33d | 9b73449c | Gloo |
+|---|---|---|---|
+| `shards` | 911 (1.105), 924 (1.089), 927 (1.091) | 880 (1.052), 862 (1.049), 869 (1.046) | 1,464, 1,437, 1,496 |
+| `shards-moving` | 237 (1.241), 235 (1.195), 235 (1.212) | 218 (1.146), 206 (1.127), 222 (1.135) | not run |
+| its worst step, in floors | 2.03, 1.94, 1.95 | 1.65, 1.51, 1.59 | |
+| `fast` | 211 (1.275), 210 (1.262), 206 (1.241) | 190 (1.130), 190 (1.131), 191 (1.140) | 225, 217, 217 |
+| `fast-moving` | 192 (1.301), 191 (1.295), 197 (1.333) | 170 (1.152), 166 (1.124), 172 (1.160) | 1,481, 1,487, 1,485 |
+| `small` | 0.43, 0.46, 0.41 | 0.60, 0.41, 0.40 | |
+
+`fast`'s 1.50 did not come back, so it was probably the other tenants. The aims of 1.12 for `shards-moving` and `fast-moving`, and of 1.06 for `fast`, are missed in every run.
+Our first run of `small` was the slowest in both sittings, and we don't know why. Gloo took 1,211 ms in `fast-moving` [over 21 steps on another day](the-round-measured.md); these runs have 15.
+Open MPI was not installed on this machine.
