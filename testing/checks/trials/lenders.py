@@ -114,7 +114,8 @@ class Lender(Stepper):
                 return bucket.handle.wait(timeout)
             except driftsum.Error as error:
                 self.note("error", name=type(error).__name__)
-                if self.is_transactional:  # It may have part of its result.
+                # After an abort, an array means nothing.
+                if self.is_transactional and not isinstance(error, WAITS):
                     bucket.held[:] = bucket.array
                 self.check_held(bucket, f"at {error!r}")
                 if not isinstance(error, WAITS):
