@@ -31,7 +31,8 @@ MOMENTS = {
     "first iteration": (0, [0]),
     "second iteration": (1, [1]),
     "every tenth": (5, [9, 10]),
-    "after a loss": (5, [LOSS_IN]),
+    # The attempt that meets the loss may commit. No other body may run before the comparison.
+    "after a loss": (5, [LOSS_IN, LOSS_IN + 1]),
     "last iteration": (5, [ITERATIONS - 1]),
     "wait_for_all": (ITERATIONS, [ITERATIONS]),
     "never": (None, [ITERATIONS]),
@@ -64,6 +65,8 @@ def rank_main(job: dict, note: Callable) -> None:
     model, tally = torch.nn.Linear(64, 64), Tally()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
 
+    late_bodies: list[int] = []
+
     def differ_if_due() -> None:
         if (comm.rank, tally.values["updates"]) != (job["victim"], MOMENTS[job["moment"]][0]):
             return
@@ -88,26 +91,27 @@ def rank_main(job: dict, note: Callable) -> None:
     def body(i: int) -> None:
         if job["moment"] == "after a loss" and (comm.rank, i) == (job["bystander"], LOSS_IN):
             os.kill(os.getpid(), SIGKILL)
+        late_bodies.extend([i] * (i >= LOSS_IN))
         inputs = torch.randn(8, 64, generator=torch.Generator().manual_seed(i * HOSTS + comm.rank))
         model(inputs).square().mean().backward()
         time.sleep(0.05)
 
     def note_warning(record: logging.LogRecord) -> None:
         if "is outvoted" in (text := record.getMessage()):
-            note("outvoted", updates=tally.values["updates"], text=text)
+            note("outvoted", updates=tally.values["updates"], text=text, bodies=late_bodies)
 
     (handler := logging.Handler()).emit = note_warning
     logging.getLogger("driftsum").addHandler(handler)
     differ_if_due()
     note("built", weights=digest())
     every = {"compare_every": 10} if job["moment"] == "every tenth" else {}
-    ending = {"name": "none", "text": ""}
+    ending: dict = {"name": "none", "text": ""}
     try:
         replica = driftsum.torch.Replica(model, optimizer, state=[tally], update=update, **every)
         replica.run(ITERATIONS, body)
         replica.wait_for_all(seconds=1)
     except driftsum.Error as error:
-        ending = {"name": type(error).__name__, "text": str(error)}
+        ending = {"name": type(error).__name__, "text": str(error), "bodies": late_bodies}
     note("ended", updates=tally.values["updates"], weights=digest(), **ending)
     comm.abort() if ending["text"] else comm.close()
 
@@ -157,6 +161,9 @@ def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
         if sorted(it["rank"] for it in ends) != ranks or len({it["updates"] for it in ends}) != 1:
             yield f"{moment}: the ranks did not end alike: {ends}"
         outvoted = [it for it in own if it["event"] == "outvoted"]
+        for it in outvoted + ends if moment == "after a loss" else []:
+            if it.get("bodies", []) not in ([], [LOSS_IN]):
+                yield f"a body ran after the loss, and before any comparison: {it}"
         if difference in OUTVOTED and moment != "never":
             is_right = [it["rank"] for it in outvoted] == [victim]
             is_right = is_right and outvoted[0]["updates"] in MOMENTS[moment][1]
