@@ -46,6 +46,7 @@ JOBS |= {family: (draw_outage_job, KINDS[name]) for family, name in SHARDED.item
 PROGRAM = [sys.executable, "-m", "testing.checks"]
 # No task empties this folder. A seed doesn't fix the timing, so its record is the only evidence.
 FAILED_RECORDS = Path(__file__).parents[2] / "target" / "failed-records"
+BRIEF_TRIALS = [("lenders", 0), ("lenders", 1)]
 
 
 def record(folder: Path, seed: int, seconds: float, max_ranks: int, rack_size: int = 0) -> None:
@@ -114,12 +115,15 @@ def first_seeds() -> list[int]:
 
 
 def run_briefly(folder: Path, seconds: float, jobs: int) -> list[bool]:
-    """Records and judges the first seeds of every family, several at a time."""
+    """Records and judges the first seeds of every family and `BRIEF_TRIALS`, several at a time."""
 
-    def passes(seed: int) -> bool:
-        command = [*PROGRAM, "run", folder.resolve(), str(seed)]
+    def passes(run: tuple[str, int]) -> bool:
+        kind, seed = run
+        name, command = kind, [sys.executable, "-m", f"testing.checks.trials.{kind}"]
+        if kind == "seed":
+            name, command = family_of(seed), [*PROGRAM, "run"]
         done = subprocess.run(
-            [*command, f"--seconds={seconds}"],
+            [*command, folder.resolve(), str(seed), f"--seconds={seconds}"],
             cwd=Path(__file__).parents[2],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -127,14 +131,14 @@ def run_briefly(folder: Path, seconds: float, jobs: int) -> list[bool]:
         )
         verdict, details = "passed", ""
         if done.returncode:
-            output = folder / f"seed-{seed}" / "output.txt"
+            output = folder / f"{kind}-{seed}" / "output.txt"
             last_words = output.read_text(errors="replace")[-3000:] if output.exists() else ""
             verdict, details = "FAILED", done.stdout + last_words
-        print(f"{verdict}  {family_of(seed)} (seed {seed})\n{details}", end="", flush=True)
+        print(f"{verdict}  {name} (seed {seed})\n{details}", end="", flush=True)
         return done.returncode == 0
 
     with ThreadPoolExecutor(jobs) as pool:
-        return list(pool.map(passes, first_seeds()))
+        return list(pool.map(passes, BRIEF_TRIALS + [("seed", seed) for seed in first_seeds()]))
 
 
 def main() -> int:

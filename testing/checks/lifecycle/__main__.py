@@ -18,7 +18,7 @@ from .departures import Departures
 from .episodes import Episodes
 from .forgeries import unnoticed
 from .history import History
-from .job import draw
+from .job import FIRST_SAVING_SEED, draw
 from .record import Reader
 from .site import Site
 from .story import tell
@@ -26,7 +26,7 @@ from .verify import violations
 
 ROOT = Path(__file__).parents[3]
 PROGRAM = [sys.executable, "-m", "testing.checks.lifecycle"]
-BRIEF_SEEDS = list(range(1, 13))
+BRIEF_SEEDS = [*range(1, 13), FIRST_SAVING_SEED, FIRST_SAVING_SEED + 1]
 # The shell stays as process 1, and reaps orphans as a real host's would.
 INIT = ["sh", "-c", '"$@"; exit $?', "init"]
 
