@@ -10,7 +10,7 @@ import re
 import subprocess
 import sys
 
-from testing.checks.faults.cluster import Machine, batch
+from testing.checks.faults.cluster import Machine, address, batch
 from testing.checks.trials import stories, trial
 
 MBIT = 200
@@ -48,7 +48,7 @@ class Surveys(stories.Stories):
         present = [it for it in self.machines if (fault, it.number) != ("absent host", victim)]
         codes, report = self.check_on(present)
         findings = re.findall(rf"^\[\d+\] ({'|'.join(VERDICTS)})  +(.*)", report, re.MULTILINE)
-        place = f"host {victim}" if fault == "absent host" else f"rail{rail} of host {victim}"
+        place = address(victim) if fault == "absent host" else f"rail{rail} of host {victim}"
         seen = {"fault": fault, "place": place, "codes": codes, "findings": findings}
         self.saw("faulty" if fault else "healthy", seen)
 
