@@ -56,3 +56,43 @@ The check had measured 61 s to 10 minutes for a lost host.
 - A launcher that left took its agent along. In a plain job of two hosts that was the quorum, so a drain restarted all ranks. That agent now stays. The next launcher can't adopt it, and so kills no hung rank there.
 
 Two reproducers of f7d8a68's bugs, on a lost state and on a host that comes back after the end, launch several hosts with no name, which [is now refused](a-name-is-made-once.md).
+
+## Signals, restarts and bare TCP in full
+
+A signal goes to the rank's process group. If it ends the process that the launcher started, it also goes to whatever that has started in other groups, as
+under `timeout` or `setsid`, except to the helpers of a process that handles the signal. Such processes are known by the variable `DRIFTSUM_LIFELINE`, and a `driftsum watchdog` kills them if the launcher is killed.
+Start a daemon that should outlive that with `env -u DRIFTSUM_LIFELINE setsid`. Drop the variable for `sbatch` and `at` too, which pass it on to their jobs.
+
+Hosts that were given different `-n` fail as soon as their ranks meet. But `dist.init_process_group` first waits for PyTorch's store, until its own
+timeout: on every rank if the first host expects more ranks than there are, and otherwise on a rank that comes after rank 0 has failed.
+`driftsum.torch.init_process_group` has no such wait.
+
+| when | the launcher |
+|---|---|
+| a rank fails | starts it again after a second, and counts that in `DRIFTSUM_RESTARTS` |
+| its replica has [another library inside](../../docs/guide/replica.md#another-library-inside-each-replica) | also kills and restarts the rest of that replica on this host. Those on other hosts fail in that library |
+| a spare takes a lower rank while a rank is starting | kills and restarts that rank, which may be looking for PyTorch's store on the old host |
+| a rank fails after its wait for others ran out, or is killed for one of those two reasons | restarts it, and doesn't count that against the limit |
+| a rank has failed `--max-restarts` times (10), less one for each `--restart-decay` (1h) | gives the place to a spare if one is free, and else lets the other ranks go on |
+| the agent dies | starts another. After two that found their memory corrupt, it gives the place up |
+| a rank exits with 0 | leaves it: only that exit says that a rank has finished |
+| the job finishes, having committed without a rank | ends that rank, and counts it as no failure |
+| a rank fails after the last commit, or all fail after closing | exits with an error, and never trains again |
+| it holds no state, and has found no job for `timeout` | restarts nothing, and exits with an error. So keep `timeout` above `--host-timeout` |
+
+The second runs training steps, and every rank prints a line of JSON for each: `rank`, `group`, `step`, `bytes`,
+`late`, `called` and `returned` (Unix times), then `members` (how many), `missing`, `included` and
+`wrong`, or else `error`. A rank that is dropped or restarted goes on from the job's next step.
+
+`--buckets 80` makes a step 80 calls of `--bytes`, all in flight at once. `--replicas 8` gives the sharded layout, in which a
+rank sums only with the seven that hold the same shard. With either, a rank that is dropped exits.
+
+To see how near the cluster's limits that is, keep each host's lines in a file, and compare them with the floor and with bare TCP:
+
+```sh
+driftsum bench --steps 5 --bare-tcp hosts --ranks 8 > $(hostname).log     # once on every host, with no launcher
+python benchmarks/waits.py --mbit 25000 *.log                             # for the logs of either kind of run
+```
+
+`--bare-tcp` moves the bytes of an ideal all-reduce of the same layout, as [the lab's](../../testing/lab/README.md#how-the-other-libraries-are-set-up)
+`--library tcp` does, between the IPv4 addresses in the hostfile. It sums nothing, authenticates nobody, and has no late ranks.

@@ -112,3 +112,17 @@ reports the round trip of idle lanes as its usual one, and each sender's other l
 went through third hosts into the same full NIC. Now a copy takes a relay around a slow path only if the sender has a shorter queue for that relay,
 and so something to compare with. The same run then gave 1.11, at a load of 67 on 32 cores; the rest is hedges. The price is that a lone
 `send` doesn't avoid a slow path. It still avoids slow NICs and dead paths.
+
+## Each collective's routes
+
+The other collectives use the same machinery. Every call is a list of **routes** (`collective/transfer/plan.rs`). A route's source is either the sum over all
+ranks, or one rank. Its destination is either all ranks, or one. A sum for one rank is owned by that rank's host, so stage 3 falls away. A copy for one rank
+goes straight to its host. Each step also has a **barrier route**: an empty sum for everyone, which shows that all ranks made the same call.
+
+| collective | routes | bytes that a host receives | hops |
+|---|---|---|---|
+| `all_reduce` | everyone to everyone | 2 S | 2 or 4, then 1 or 2 to commit |
+| `reduce_scatter` | everyone to each rank | S | 1 or 2, beside the barrier |
+| `broadcast`, `all_gather` | one rank, or each, to everyone | the result's size | 1 to 3, beside the barrier |
+| `send`, `gather`, `scatter`, `all_to_all` | rank to rank | its own ranks' outputs | 1, beside the barrier |
+| `barrier` | only the barrier route | none | those of an `all_reduce` |
