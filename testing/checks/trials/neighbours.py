@@ -16,6 +16,7 @@ import json
 import os
 import re
 import secrets
+import select
 import socket
 import subprocess
 import sys
@@ -112,20 +113,19 @@ def knock(names: list[str]):
                 yield "the agent's socket"
 
 
-def squat(name: str, seconds: float):
-    """Listens where the agent did, and yields what ranks hand over."""
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+def squat(names: list[str], seconds: float):
+    """Listens wherever the agent did, and yields what ranks hand over."""
+    listeners = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in names]
+    for listener, name in zip(listeners, names, strict=True):
         listener.bind(name)
         listener.listen()
-        listener.settimeout(seconds)
-        with contextlib.suppress(TimeoutError):
-            for _ in range(RANKS):
-                with listener.accept()[0] as rank, contextlib.suppress(OSError):
-                    yield "a visit"
-                    rank.settimeout(1)
-                    rank.send(bytes(64))
-                    if any(socket.recv_fds(rank, 1 << 16, 100)[:2]):
-                        yield "a rank's message"
+    while ready := select.select(listeners, [], [], seconds)[0]:
+        with ready[0].accept()[0] as rank, contextlib.suppress(OSError):
+            yield "a visit"
+            rank.settimeout(1)
+            rank.send(bytes(64))
+            if any(socket.recv_fds(rank, 1 << 16, 100)[:2]):
+                yield "a rank's message"
 
 
 def holding(token: bytes, paths: list[str]):
@@ -171,7 +171,7 @@ class Neighbours(stories.Stories):
         send([agent], SIGKILL)
         self.wait_until(lambda: agent not in self.machines[0].processes())
         waker = subprocess.Popen(["sh", "-c", f"sleep 2; kill -CONT {' '.join(map(str, ranks))}"])
-        self.saw("squatter got", as_user(self.machines[0], STRANGER, lambda: squat(names[0], 8)))
+        self.saw("squatter got", as_user(self.machines[0], STRANGER, lambda: squat(names, 8)))
         waker.wait()
         self.saw("squatted", [it["name"] for it in self.await_notes("ended", RANKS)])
 
