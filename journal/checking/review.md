@@ -570,3 +570,12 @@ A star marks a commit whose title asks for no second reader. [The runs](checking
 
 f8e81020 is sound: only a host that another seat has displaced stops clearing departures. Results in place, swaps, the checkpoints' files, notices, the planner and `recv` from any source were read for wrong answers.
 That found one, in 8060ed9d, which 5984ee49 fixes. 1470644d is sound: it gives a copy up only if the view has a file of that very state and shard.
+
+## The last readings
+
+| commit | verdict |
+|---|---|
+| 539d6d31 Check results in place, notices, drains and the job's own checkpoints | As strict: lower seeds keep their draws and rules. Its excuse in `lenders` was too wide, which 0146d550 mends. |
+| 63a43e10, 459ea79c | As strict. A line of a mutation's context, and a field of the fuzzer's report. |
+| 6b828ecf Save a Replica's checkpoint without roll calls | Read only in part: the client's and the wire's changes are sound. The Python that writes was not read. Its tests changed in 766ced8b, above, and eight runs of `checkpoints` passed. |
+| fc59d8ed Remove dead nodes' notes when a Slurm job ends | **Objection,** by reading. A note's name begins with the Slurm job's id, so the same named job under another id misses it, and may start without a silent holder of the state. |
