@@ -56,3 +56,62 @@ Each parameter now gets an alias, and the buckets are laid out again if a parame
 - **A gather was refused in `record`,** as in a body. Now the job waits for the replica that is out, and runs the function again.
 - **A batch norm's statistics were each replica's own,** so a moving average in `state`, which copies them, raised `Diverged` with no fault. They are now the first present replica's after each body, at the cost of one small broadcast.
   Other buffers are left alone: a cache may have another shape in each replica, and a queue of samples is meant to differ.
+
+## Rare cases under `Replica`
+
+**All replicas have bit-identical weights** after every iteration: those of one process that averages over the same replicas. That is tested, with and without a kill,
+for every optimizer in `torch.optim` but LBFGS, five types, `channels_last`, tied, frozen and unused weights, DDP, FSDP2, HSDP, and tensor and sequence parallelism.
+
+**Initial weights and buffers** are the first replica's, so only that needs to read pretrained ones. Iteration 0 waits for it, unless DDP has spread them or a checkpoint was loaded. After `timeout` all ranks
+get `Timeout`. If the first replica is restarted before then and builds other weights than the rest, in a script that reads `comm.joined_late`, all get `StateLost`.
+
+**Buffers.** After each body, all replicas take the running statistics of batch and instance norms from the first that is present. Other buffers that a body changes are each replica's own,
+so a healed rank has its donor's, and a copy of them in `state` raises `Diverged`.
+
+**A heal** brings the model, the optimizer and `state`, each module's `train()` or `eval()` mode, and buffers that aren't persistent, with the numbers, strings and tensors that have changed beside them.
+A replacement leaves out barriers, and the collectives that DDP, FSDP2 and DTensor make while the model is built.
+
+**A script may make several `Replica`s in a row,** as for phases with different optimizers. Only the newest may train. A heal also brings the earlier ones' models.
+
+**Random numbers** are the same in every attempt and in a replacement, and ranks that were seeded alike draw alike, as dropout under tensor parallelism needs. A seed that a body or `on_commit` sets lasts for that iteration.
+The exception is the seed that DTensor broadcasts to all GPUs, which lasts.
+
+An aborted body runs on to its end, and its collectives give stand-ins. A gather gives copies of the rank's own part, a reduction of up to 64 KiB
+its own value, and the rest zeros. `replica.aborted` says whether that has begun. Then `Replica` puts back the model's buffers and modes, the optimizer's
+settings, and `state`, which it copies before every body. So log in `on_commit`, where results are final.
+Before every attempt, each FSDP2 module of the process is resharded and loses its unreduced gradients.
+
+All ranks run the function as they do a body: it may change `state`, and after a fault it is run again. They get the result of the first rank whose own is not `None`.
+The function may make any collective. One that needs a replica which is out, such as a gather, raises `Incomplete`. Unless the function catches that, the job waits for the replica, and runs the function again.
+After `timeout`, `record` raises `Incomplete` on all ranks, and the script may go on.
+The result may be up to 1 MiB of tensors, which arrive on the CPU, NumPy arrays, numbers and strings, in dicts, lists and tuples.
+Keep the best weights so far in `state`, and copy them in that function.
+
+`break` works too, if all ranks take it in one iteration. But to the loop's iterator it looks like an exception, and neither can be taken back:
+
+| the ranks | outcome |
+|---|---|
+| all leave | the loop has ended |
+| one is killed, and the others leave with real results | the same |
+| some leave, and others stay | those that left get `ConfigError`, and the loop goes on |
+| all leave after stand-ins, as `if loss < 0.1: break` may | they get `ConfigError`. Where ranks are restarted they first pass their state on, and the loop goes on |
+
+Between loops, a rank whose own replica has lost a rank or an agent gets `driftsum.Incomplete` or `driftsum.AgentLost`
+from its next collective. If the script catches that, the next loop brings the rank back. A replacement runs the code between the loops that it has missed alone, and leaves its collectives out, with a warning.
+It has run none of their bodies, so it lacks any variable that those set, such as the last loss.
+So evaluate in `on_commit` or `record`, and save in `on_commit`.
+
+The ranks that hold one shard compare their parameters, their optimizers and `state`. They do so in a job's first two iterations, in the two
+after any rank has come or gone, in every 200th (`compare_every`), in a loop's last, and in `wait_for_all`. Buffers aren't compared.
+
+**With three replicas or more, a rank whose tensors hold other values than most is outvoted.** It logs a warning, gives its state up, and is healed, with no restart. Its gradients since the last comparison stay in the model.
+A rank that has just been healed has no vote.
+
+Any other difference stops the job before its next update, and every rank raises `driftsum.Diverged`. That is so if there is no majority, if a setting or a shape differs,
+or if a rank is outvoted again within `compare_every` iterations, or for the third time:
+
+```
+the replicas differ after 0 iterations: optimizer.param_groups.0.lr is (0.2) on rank 2, but (0.1) on rank 0. Give all the same model and ...
+```
+
+The cause is a setting that differs, state that isn't in `state`, an `update` that isn't deterministic, or faulty hardware.

@@ -85,3 +85,20 @@ One thread polls the events of all inputs, copies them into pinned shared memory
 ## What is left
 Python and PyTorch's dispatcher still add about 50 µs to a call, spread evenly over some 60 functions. The calls that lose to Gloo only move bytes.
 Gloo writes those straight to a socket, while ours are copied to the agent, committed, checked and copied out, one after the other.
+
+## Callbacks, and CUDA tensors, in full
+
+An asynchronous call returns once it has handed its input to the agent. The callbacks of futures run on one thread, in order. They may make calls, and wait for operations and futures, but one that blocks in any other way holds the rest up.
+A callback's call raises, and stops its group, if the program has started a later operation in that group. It may have been in time on another rank, so the ranks compare which callback made each call, and raise `Mismatch` rather than pair the wrong ones.
+For that Driftsum wraps `then` and `add_done_callback` of PyTorch's futures. To make a callback run at once, call `wait()` before `get_future()`. PyTorch's own hooks need nothing.
+
+A CUDA tensor is copied into pinned memory that the agent maps too. Its result is borrowed, and copied to the GPU straight from the agent's memory.
+
+- An asynchronous call returns at once. One thread of Driftsum's polls for the work that was on the
+  caller's stream, and then copies on a stream of its own. The caller's stream never waits for it.
+- `Work.wait()` blocks the calling *thread* until the result is on the GPU, as with Gloo and unlike
+  NCCL, because that is the only way for an error to reach it. Any stream may use the result then.
+  So DDP overlaps fully. FSDP2 makes synchronous calls, during which the GPU runs only the kernels
+  that it has been given already.
+- Pinned buffers are reused, and kept until the process group is destroyed.
+- A call can't be captured in a CUDA graph, and raises an error that says so.

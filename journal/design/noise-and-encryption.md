@@ -94,3 +94,17 @@ a machine (`python benchmarks/scale.py 256x1 1000x1`):
 | `handshake` | anything that a stranger might say to either side, and real messages that were altered |
 | `local` | any datagrams and descriptors from a rank |
 | `node` | a running job of three real nodes, or of six in three rows whose top rows move, with edited packets, arbitrary requests, iterations, healing, crashes and cut lanes |
+
+## Keys, and denial of service
+
+- **Keys** come from the handshake's ephemeral X25519 exchange, so a token that leaks later does not decrypt recorded frames.
+  Each connection and direction has its own, and replaces it after every 64 GiB. A nonce is the frame's position on its
+  connection, and is never used twice.
+- **Every rank must set it alike.** A host that finds its job with the other setting raises `ConfigError` at once, and so does a
+  rank whose host's agent has the other setting. The host that was dialled logs a warning, and names the setting if it times out.
+
+- **Availability.** A flood of thousands of connections in each round trip can keep new lanes from opening, though open
+  ones go on. Somebody on the path can reset connections, or forge the refusal that makes a host look dead; within
+  `max_missing` that host's ranks are then dropped, and every report says so. Another user who has seen the name of a job's
+  local socket can take that name once the agent has gone, and ranks then fail with `AuthError`. By flooding that socket, they can
+  also delay new ranks, and keep the agent busy.
