@@ -23,6 +23,17 @@ What follows a commit runs once, outside any transaction. The framework's own co
 
 These four were weighed by reading the frameworks, and not built.
 
+## A script's own call after the commit
+
+With `max_missing=0` the weights must be an undisturbed run's. But a hook's average was made again among the survivors, and a hook whose gather failed was cut short with a warning. Either could change weights.
+The lost rank's input is gone, so no result is right. Such a call now raises, whether it goes through `torch.distributed` or the framework's `gather` or `reduce`.
+The cost: a hook that only logs must catch the error, or a kill between the commit and its call ends the job, as it does under plain DDP.
+
+| other option, not built | why not |
+|---|---|
+| refuse the call before any fault | it would refuse every script that logs a mean loss there |
+| compare callbacks' plain variables between ranks | progress bars, timers and writers differ by design. A replacement's variable is what the plain Trainer's own resume gives (`test_hooks.py`), so the contract states that |
+
 ## Evaluation
 
 | framework | after a fault | why |

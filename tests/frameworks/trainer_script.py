@@ -79,7 +79,7 @@ def train(is_plain=False, is_random=True, streams=False, resume=None, **options)
     torch.manual_seed(0)
     drops = dict.fromkeys(("resid_pdrop", "embd_pdrop", "attn_pdrop"), 0.1 * is_random)
     config = GPT2Config(vocab_size=32, n_positions=8, n_embd=8, n_layer=1, n_head=1, **drops)
-    callbacks = [Points()]
+    callbacks = [Points(), *options.pop("callbacks", ())]
     if patience := options.pop("patience", None):
         callbacks.append(transformers.EarlyStoppingCallback(patience))
     settings = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "logging_steps": 1}

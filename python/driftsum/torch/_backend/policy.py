@@ -60,6 +60,8 @@ class Policy:
         """Whether a `Replica`'s loop is running. Unlike `phase`, another thread can rely on it."""
         self.is_recording = False
         """Whether the body is a function of `Replica.record`, which can wait for all replicas."""
+        self.hooks_follow_commits = False
+        """Whether a framework's hooks run in place of `on_commit`. They may change weights."""
         self.partial_sums = False
         """The user has said that a sum over the rest is right too, whatever it is used for."""
         self.attempt: driftsum.Iteration | None = None
@@ -80,6 +82,12 @@ class Policy:
     def absent(self) -> frozenset[int]:
         """The ranks that `attempt` lacks. Once a body has asked, a lost replica aborts it."""
         return frozenset(self.attempt.missing if self.attempt else ())
+
+    @property
+    def hook_needs_all(self) -> bool:
+        """Whether a result that lacks a rank could change weights that must be a calm run's."""
+        is_in_hook = self.hooks_follow_commits and self.phase is Phase.ON_COMMIT
+        return is_in_hook and not self.may_lose_replicas
 
     @property
     def unguarded(self) -> str | None:
@@ -160,6 +168,15 @@ class Policy:
 def is_batch_norm() -> bool:
     """Whether the caller is `SyncBatchNorm`. It counts its rows, so it is right among fewer."""
     return callers.include("torch.nn.modules._functions")
+
+
+def lost_in_a_hook(ranks: Iterable[int]) -> driftsum.Incomplete:
+    return driftsum.Incomplete(
+        f"this call follows the optimizer's step and lacks ranks {(lost := sorted(ranks))}, so the "
+        "weights might differ from an undisturbed run's. Make it before the step, where a fault "
+        "repeats it. If it only serves a log, catch driftsum.Error round it",
+        ranks=lost,
+    )
 
 
 def _needs_all(name: str) -> Exception:

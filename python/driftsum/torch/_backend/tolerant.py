@@ -17,7 +17,7 @@ from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.group import ProcessGroup, op_of
 from driftsum.torch._backend.line import Line
 from driftsum.torch._backend.memory import PinnedPool
-from driftsum.torch._backend.policy import Need, Phase, Policy, is_batch_norm
+from driftsum.torch._backend.policy import Need, Phase, Policy, is_batch_norm, lost_in_a_hook
 from driftsum.torch._backend.stand_ins import StandIn
 from driftsum.torch._backend.work import Work, uncompiled
 
@@ -79,12 +79,14 @@ class TolerantChannel(Channel):
         policy = self._policy
         if not self.spans_replicas or policy.phase in (Phase.BODY, Phase.BARE, Phase.SET_UP):
             return (yield [call(self)])[0]
-        absent = policy.absent
+        absent, needs_all = policy.absent, policy.hook_needs_all
         while True:
             try:
                 return (yield [call(self._without(absent))._replace(is_last=False)])[0]
             except driftsum.Incomplete as error:
                 lost = policy.whole_replicas(error.ranks)
+                if needs_all:
+                    raise lost_in_a_hook(lost) from error
                 if self.ranks[self.rank] in lost or lost <= absent:
                     raise
                 absent, policy.disturbed = absent | lost, True

@@ -66,7 +66,7 @@ class TeamAccelerator(accelerate.Accelerator):
 
     def gather(self, tensor: Any) -> Any:
         def gather_one(it: torch.Tensor) -> torch.Tensor:
-            return torch.cat(self.team.gather(it if it.dim() else it[None]))
+            return self.team.for_script(torch.cat(self.team.gather(it if it.dim() else it[None])))
 
         return operations.recursively_apply(gather_one, tensor, error_on_other_type=True)
 
@@ -81,8 +81,8 @@ class TeamAccelerator(accelerate.Accelerator):
     def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
         """As in Accelerate, `scale` is only for XLA, and the reduction "none" is a sum."""
         op = "sum" if reduction == "none" else reduction
-        return operations.recursively_apply(
-            self.team.reduce, tensor, error_on_other_type=True, op=op
+        return self.team.for_script(
+            operations.recursively_apply(self.team.reduce, tensor, error_on_other_type=True, op=op)
         )
 
     def wait_for_everyone(self) -> None:
@@ -103,7 +103,7 @@ class TeamAccelerator(accelerate.Accelerator):
         self.team.by_first(self.as_only_process()(lambda: action(*arguments, **options)))
 
     def _gather_objects(self, items: Iterable[_Result]) -> list[_Result]:
-        return [it for own in self.team.gather_objects(items) for it in own]
+        return self.team.for_script([it for own in self.team.gather_objects(items) for it in own])
 
     def _read(self, loader: "Loader") -> Iterator[Any]:
         return loader.share(self.team.ranks, self.team)

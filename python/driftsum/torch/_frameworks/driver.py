@@ -222,11 +222,15 @@ class Driver(Replica):
 
     @contextlib.contextmanager
     def hook(self) -> Iterator[None]:
-        """Round a hook of the script's, whose own `torch.distributed` calls a fault may fail."""
+        """Round a hook of the script's, whose own `torch.distributed` calls a fault may fail.
+
+        A hook that is cut short may skip a change of the weights. So that is allowed only where
+        `max_missing` lets them differ from an undisturbed run's.
+        """
         try:
             yield
         except Exception as error:
-            if self.is_in_body or not is_fault(error):
+            if self.is_in_body or self._policy.hook_needs_all or not is_fault(error):
                 raise
             warnings.warn(f"a lost rank has cut a hook short: {error!r}", stacklevel=1)
 
@@ -270,6 +274,7 @@ class Driver(Replica):
         self.team.stand_aside()
         self.is_in_body = self._is_open = False
         pause = self._loop.throw(error) if error else next(self._loop, None)
+        self._policy.hooks_follow_commits = pause == COMMITTED
         if pause is None:
             self.is_over = True
             self.wait_for_all(_LAST_WAIT_S if self._attempts.comm._native.is_restarted() else 0)
@@ -299,6 +304,7 @@ class Driver(Replica):
 
     def _fail(self, error: BaseException) -> None:
         self.is_in_body, self.is_over = False, True
+        self._policy.hooks_follow_commits = False
         self.team.cut_off()
         with contextlib.suppress(Raised):
             self._loop.throw(Raised(error))

@@ -27,6 +27,7 @@ from torch import Tensor
 import driftsum
 from driftsum.torch._backend import registration
 from driftsum.torch._backend.memory import as_bytes
+from driftsum.torch._backend.policy import lost_in_a_hook
 
 _Result = TypeVar("_Result")
 # Well below any `patience`.
@@ -48,6 +49,7 @@ class _Mode(enum.Enum):
 class Team:
     def __init__(self, comm: driftsum.Communicator) -> None:
         self._comm = weakref.proxy(comm)
+        self._policy = weakref.proxy(registration.context().policy)
         self.rank, self.world_size = comm.rank, comm.world_size
         self.is_writing = False
         """Whether this rank is doing the first rank's work, in `by_first`."""
@@ -147,6 +149,14 @@ class Team:
         if op not in folds:
             raise driftsum.InvalidArgument(f'the reduction "{op}" is none of mean, {[*folds]}')
         return torch.as_tensor(folds[op](rows, 0), dtype=tensor.dtype)
+
+    def for_script(self, result: _Result) -> _Result:
+        """Passes a call's result on, unless it lacks a rank and weights might depend on it."""
+        is_final = self._counted_on is None and not (self._is_alone or self.is_aside)
+        needs_all = is_final and self._policy.hook_needs_all
+        if needs_all and (lost := set(range(self.world_size)).difference(self.ranks)):
+            raise lost_in_a_hook(lost)
+        return result
 
     def repeating(self, function: Callable[[], _Result]) -> _Result:
         """Between attempts: runs it until no rank is lost meanwhile. It shares its work by `ranks`.

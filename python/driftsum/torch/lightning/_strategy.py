@@ -104,7 +104,7 @@ class Strategy(DDPStrategy):
         if self._evaluation and self._evaluation.is_in_batch:
             self._evaluation.need_all()
         op = (reduce_op if isinstance(reduce_op, str) else kind_of(op_of(reduce_op))).lower()
-        return self._team.reduce(tensor, "mean" if op == "avg" else op)
+        return self._team.for_script(self._team.reduce(tensor, "mean" if op == "avg" else op))
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
         return bool(self._team.reduce(torch.tensor(int(decision)), "min" if all else "max"))
@@ -115,7 +115,7 @@ class Strategy(DDPStrategy):
             return super().all_gather(tensor, group, sync_grads)
         if evaluation:
             evaluation.need_all()
-        rows = team.gather(tensor)
+        rows = team.for_script(team.gather(tensor))
         is_stand_in = team.is_aside or team.is_cut_off
         return torch.stack(rows * team.world_size if is_stand_in else rows)
 
