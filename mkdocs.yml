@@ -14,7 +14,6 @@ validation:
 not_in_nav: |
   *
   !/docs/**/*.md
-  /docs/data/*
 
 theme:
   name: material

@@ -110,8 +110,8 @@ A larger window doesn't bring that back, and another run before the change also 
 
 ## Speed and cost against threads
 
-![Gbit/s against an agent's threads](../../docs/pictures/threads-speed.svg)
-![Processor-seconds a GB against an agent's threads](../../docs/pictures/threads-cost.svg)
+![Gbit/s against an agent's threads](../measurements/pictures/threads-speed.svg)
+![Processor-seconds a GB against an agent's threads](../measurements/pictures/threads-cost.svg)
 
 These are unshaped links and borrowed results, one run each, from `benchmarks/threads.py`, as recorded in commit a3f9c84. One thread moves 12 to 13 Gbit/s, and five move 20 to 22.
 More add little while all hosts share one machine, and each byte costs more.

@@ -2,7 +2,7 @@
 
 Figures come from three places, and each says which: real processes in the [lab](../../docs/internals/lab.md), on one machine of 32 cores
 and 125 GB that other work was using too; separate VMs; and the [simulator](../../docs/internals/simulator.md). The tables behind the pictures
-are in [data](../../docs/data), and `python benchmarks/draw_scale.py` draws them. The [journal](scale.md) has the bottlenecks.
+are in [data](data), and `benchmarks/draw_scale.py` of 2e0c33d drew them. The [journal](scale.md) has the bottlenecks.
 
 Figures that name no commit are from 7aff0b9 or earlier. Commits named here that the history lacks were drafts of 7aff0b9.
 Start-up has since become [a few tenths of a second slower](../design/noise-and-encryption.md).
@@ -14,7 +14,7 @@ worst step 1.22. The first step is not timed. It takes [1.1 times as long](../de
 
 ## Start-up
 
-![Seconds to the first view and the first step](../../docs/pictures/start-up.svg)
+![Seconds to the first view and the first step](pictures/start-up.svg)
 
 From the last process's start to the last return of a first step of 4 KiB, with native ranks and the host list, as recorded in commit 35db0f2:
 
@@ -36,7 +36,7 @@ host in turn, and restarts them.
 
 ## Control messages
 
-![Control messages of the busiest host](../../docs/pictures/messages.svg)
+![Control messages of the busiest host](pictures/messages.svg)
 
 Simulated; sent and received by the busiest host, without acks. Start-up and view changes are from membership alone, with
 8 ranks a host, every host started at the same moment, delays of 0.1 to 1.1 ms, and processors that take no time.
@@ -63,7 +63,7 @@ handles 106 messages in start-up and 677 in a view change.
 
 ## An agent's footprint
 
-![Sockets of an agent](../../docs/pictures/sockets.svg)
+![Sockets of an agent](pictures/sockets.svg)
 
 Idle after start-up, on real processes. The largest of any agent:
 

@@ -4,7 +4,7 @@ The simulator could charge agents for each message and each byte, but the costs 
 they weren't fitted to. **Eight of twelve are within 15%, and the other four within 24%.**
 
 `benchmarks/calibrate.py` confines each lab run to so many processors a host, and searches for the costs with the simulator in the loop. The lab's waits are the median
-and range of three runs on a quiet VM of 32 AMD EPYC processors, with the data path of d39be21. [Raw figures](../../docs/data/processor-time.csv): run, ms, and the agents' processor-seconds a GB.
+and range of three runs on a quiet VM of 32 AMD EPYC processors, with the data path of d39be21. [Raw figures](data/processor-time.csv): run, ms, and the agents' processor-seconds a GB.
 
 | run, and cores a host | | lab, ms | simulated | error | agents taking no time |
 |---|---|---|---|---|---|

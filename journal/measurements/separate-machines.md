@@ -51,9 +51,9 @@ Two later commits changed the least size of frames (8c5fe4a and 0e56bf3), and we
 
 ## Healthy, at fd368a8
 
-![Mean wait on 8 to 128 VMs](../../docs/pictures/separate-machines.svg)
+![Mean wait on 8 to 128 VMs](pictures/separate-machines.svg)
 
-Mean wait in seconds, and over the floor. Raw figures: [separate-machines.csv](../../docs/data/separate-machines.csv).
+Mean wait in seconds, and over the floor. Raw figures: [separate-machines.csv](data/separate-machines.csv).
 *Before* is 65a73c2 on the same VMs. `baseline` ran earlier, on other VMs. Those two and Gloo are one run each.
 
 | hosts x ranks | floor | worst of three runs | the other two | before | `baseline` | Gloo |
@@ -74,7 +74,7 @@ return, and so call again, at scattered times, which lowers its floor: compare s
 
 ## Faults at fd368a8, on 64 hosts x 16 ranks
 
-Raw figures: [separate-machines-faults.csv](../../docs/data/separate-machines-faults.csv). Each run with late ranks has its own `--seed`, 1 to 3.
+Raw figures: [separate-machines-faults.csv](data/separate-machines-faults.csv). Each run with late ranks has its own `--seed`, 1 to 3.
 
 | | worst of three runs | the other two | before | at ec05c96, other VMs | `baseline`, other VMs |
 |---|---|---|---|---|---|
