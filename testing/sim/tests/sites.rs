@@ -5,6 +5,8 @@ use driftsum_sim::speed::{Machines, Report, run_scenario};
 
 const RTT_S: f64 = 0.04;
 const STEPS: usize = 5;
+/// The layouts in which single runs still send too much between sites, and the buffers that they need.
+const WASTEFUL: [(&[usize], f64); 3] = [(&[2, 2, 2], 4.0), (&[3, 12], 3.33), (&[32, 16], 2.0)];
 
 fn run(sites: &[usize], bucket_bytes: usize, more: &str) -> Report {
     run_seed(sites, bucket_bytes, more, 0)
@@ -20,6 +22,11 @@ fn run_seed(sites: &[usize], bucket_bytes: usize, more: &str, seed: u64) -> Repo
         run_scenario(&Scenario::parse(&text).unwrap(), &Machines::default(), seed, None, |_| {});
     assert_eq!(report.steps.len(), STEPS, "{:?}", report.stopped);
     report
+}
+
+/// How many buffers crossed between sites in a step, with buckets of 500,000 bytes.
+fn crossed_buffers(report: &Report) -> f64 {
+    report.crossed_bytes as f64 / (STEPS * 2_000_000) as f64
 }
 
 #[test]
@@ -41,15 +48,27 @@ fn only_one_sum_for_each_subtree_and_one_result_cross_between_sites() {
         (&[32, 16], 2.0),
     ];
     for (sites, buffers) in layouts {
-        // How many frames are sent twice depends on the jitter, so this takes the mean of several draws.
         let reports = Vec::from_iter((0..8).map(|seed| run_seed(sites, 500_000, "", seed)));
-        let bytes: f64 = reports.iter().map(|report| report.crossed_bytes as f64).sum();
-        let crossed = bytes / (reports.len() * STEPS * 2_000_000) as f64;
-        assert!(crossed < 1.15 * buffers, "{crossed:.2} buffers between {sites:?}");
+        let crossed = Vec::from_iter(reports.iter().map(crossed_buffers));
+        let mean = crossed.iter().sum::<f64>() / crossed.len() as f64;
+        assert!(mean < 1.15 * buffers, "{crossed:.2?} buffers between {sites:?}");
+        println!("{crossed:.2?} buffers between {sites:?}");
+        if !WASTEFUL.contains(&(sites, buffers)) {
+            assert!(crossed[0] < 1.15 * buffers, "{crossed:.2?} buffers between {sites:?}");
+        }
         for report in reports {
             assert_eq!(report.steps[STEPS - 1].epoch, 1, "all borders take one view change");
         }
     }
+}
+
+/// No draw of the jitter should exceed the bound. This passes for as long as one does.
+#[test]
+fn still_open_some_sites_can_send_over_15_percent_more_than_they_need() {
+    let exceeds = |(sites, buffers): (&[usize], f64), seed| {
+        crossed_buffers(&run_seed(sites, 500_000, "", seed)) >= 1.15 * buffers
+    };
+    assert!(WASTEFUL.into_iter().any(|layout| (0..8).any(|seed| exceeds(layout, seed))));
 }
 
 #[test]
@@ -61,6 +80,6 @@ fn hosts_that_are_all_far_apart_need_no_view_change() {
 fn a_border_outlasts_the_host_that_it_begins_at() {
     let crash = "max_missing = 1\nexpect = 'survivors'
         events = [{ step = 0, kind = 'kill_host', host = 4 }]";
-    let crossed = run(&[4, 4], 500_000, crash).crossed_bytes as f64 / (STEPS * 2_000_000) as f64;
+    let crossed = crossed_buffers(&run(&[4, 4], 500_000, crash));
     assert!(crossed < 2.5, "{crossed:.2} buffers");
 }
