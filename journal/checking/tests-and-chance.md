@@ -125,7 +125,3 @@ everything, and to have no verdict depend on luck.
 - **Families** run real processes, so their timing can't be fixed. They judge no speed, and the other two run at the lowest priority.
 
 On a busy 32-core machine, 40 mutations took 27 minutes of processor time from a cold start, the fuzzers 5 with their build, and the families 8, in under three minutes.
-
-## Running the tests of security
-
-```sh

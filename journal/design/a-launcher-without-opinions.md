@@ -96,3 +96,8 @@ python benchmarks/waits.py --mbit 25000 *.log                             # for 
 
 `--bare-tcp` moves the bytes of an ideal all-reduce of the same layout, as [the lab's](../../testing/lab/README.md#how-the-other-libraries-are-set-up)
 `--library tcp` does, between the IPv4 addresses in the hostfile. It sums nothing, authenticates nobody, and has no late ranks.
+
+## Logs under Slurm
+
+Each node writes its own log, such as `slurm-7.out.node3`, and the first node copies them into the job's. If that node fails, training and the other logs go on, and the last node to finish
+cancels the job. That needs a shared home, and Slurm to have noticed the failure by then. Otherwise the job holds its nodes until its time limit.
