@@ -2,6 +2,7 @@
 //!
 //! A NIC is slow if frames for nearly all neighbours queue longer at it than at its siblings, and yet it carries less.
 //! [`Witnesses`] has the votes on that. Their evidence adds up, so a grave fault is named soon, and a mild one later.
+//! Routing keeps the queue short at a NIC that it takes for slow. How little that NIC carries then shows how grave it is.
 //! A NIC that loses packets counts as slow too, though TCP may make up for nearly all of it.
 //!
 //! If it has no siblings, or all are slow, the neighbours' NICs must do as the yardstick. A host that is short of
@@ -55,6 +56,8 @@ struct Nic {
     best_line: f32,
     /// Its rail may be slower than the others by design.
     is_lesser: bool,
+    /// See [`NicReading::is_spared`].
+    is_spared: bool,
     /// All that it did in this window, and what it did in that time with frames in flight or lanes down.
     work: Work,
     busy: Work,
@@ -147,6 +150,7 @@ impl Nics {
         let fresh = Vec::from_iter(self.nics.iter_mut().zip(readings).map(|(nic, reading)| {
             let before = std::mem::replace(&mut nic.moved, reading.moved);
             (nic.line, nic.best_line) = (reading.line, reading.best_line);
+            nic.is_spared = reading.is_spared;
             nic.is_lesser = !self.are_listed && 1.5 * nic.best_line <= fastest;
             Work { bytes: [0, 1].map(|way| reading.moved[way] - before[way]), time: took }
         }));
@@ -167,7 +171,8 @@ impl Nics {
         self.witnesses.end_window(lanes);
         let best = self.nics.iter().map(|nic| nic.work.rate()).fold(0.0, f32::max);
         for rail in 0..self.nics.len() {
-            let (nic, lag) = (&mut self.nics[rail], self.witnesses.take_lag(rail));
+            let nic = &mut self.nics[rail];
+            let lag = self.witnesses.take_lag(rail, nic.is_spared);
             let evidence = lag.map(|lag| {
                 nic.weigh(lag, self.witnesses.unusual_loss(rail), best, self.is_suspected)
             });
@@ -208,7 +213,14 @@ impl Nic {
         let falls_short =
             !busy.time.is_zero() && (!self.is_lesser || 4.0 * busy.rate() < self.best_line);
         let carries_less = falls_short && work.rate() < FAIR_SHARE * best;
-        let times = if carries_less { lag.by_siblings } else { lag.by_siblings.min(1.0) };
+        let times = match lag.by_siblings {
+            times if !carries_less => times.min(1.0),
+            // So few frames would cross a healthy NIC sooner than those that queue at its siblings.
+            times if self.is_spared && times > 1.0 => {
+                times.max(self.meanwhile.rate() / busy.rate() / LIKE_RATES)
+            }
+            times => times,
+        };
         let most = 1.0 / LEAST_VOTES as f32;
         let by_delay = match falls_short && lag.by_neighbours && 3.0 * best < self.line {
             true if is_suspected => most,
@@ -285,6 +297,7 @@ mod tests {
                 line: 0.0,
                 best_line: 0.0,
                 is_used: true,
+                is_spared: false,
             });
             nics.sample(now, TOOK, Who { me: 0, names: &names }, readings.into_iter(), &lanes);
         }
@@ -297,6 +310,44 @@ mod tests {
         assert_eq!(slow_with(long, 1), [1]);
         assert_eq!(slow_with(Duration::MAX, 0), [1]);
         assert_eq!(slow_with(long, 0), [0; 0]);
+    }
+
+    /// The verdict after half a second in which routing spares rail 1. That carries a tenth of what rail 0 does, for
+    /// only so many of 15 neighbours, and its frames take so many times as long.
+    fn slow_while_spared(guests: u32, times: f64) -> Vec<Rail> {
+        let (mut nics, names) = (Nics::new(2, true), Names::default());
+        for sample in 1..=50 {
+            let moved = [300_000, 30_000].map(|bytes| bytes * u64::from(sample));
+            let to = |host, rail: Rail| {
+                let (users, round_trip_s) = [(15, 0.01), (guests, 0.01 * times)][rail];
+                let delivered = if host <= users { moved[rail] / u64::from(users) } else { 0 };
+                let totals =
+                    LaneTotals { delivered, byte_seconds: delivered as f64 * round_trip_s };
+                LaneReading { host, totals, ..lane(rail, TOOK * sample, 0, delivered.min(1)) }
+            };
+            let lanes = Vec::from_iter((1..=15).flat_map(|host| [to(host, 0), to(host, 1)]));
+            let readings = (0..2).map(|rail| NicReading {
+                moved: [moved[rail]; 2],
+                line: 3e7,
+                best_line: 3e7,
+                is_used: true,
+                is_spared: rail == 1,
+            });
+            nics.sample(TOOK * sample, TOOK, Who { me: 0, names: &names }, readings, &lanes);
+        }
+        nics.slow().collect()
+    }
+
+    #[test]
+    fn a_spared_nic_is_named_though_few_neighbours_use_it_and_its_queue_is_short() {
+        assert_eq!(slow_while_spared(5, 3.0), [1]);
+        assert_eq!(slow_while_spared(5, 1.2), [1]);
+    }
+
+    #[test]
+    fn a_spared_nic_is_not_named_if_its_frames_are_prompt_or_on_the_word_of_three() {
+        assert_eq!(slow_while_spared(5, 0.9), [0; 0]);
+        assert_eq!(slow_while_spared(3, 3.0), [0; 0]);
     }
 
     /// The proven speed of a suspected host after ten seconds. Each NIC has its rail's rate, and the rate that it
@@ -315,6 +366,7 @@ mod tests {
                 line: 1e6 * line,
                 best_line: 1e6 * line,
                 is_used: line > 0.0,
+                is_spared: false,
             });
             nics.sample(TOOK * sample, TOOK, Who { me: 0, names: &names }, readings, &lanes);
         }

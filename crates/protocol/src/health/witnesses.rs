@@ -11,6 +11,7 @@
 //! Only those from the same moments count. Lone frames all take the quickest lane, and the others are used only in bursts.
 //!
 //! One lane can't tell this host's NIC from the far one. So the neighbours vote, and a vote stays open until nearly all agree.
+//! But routing spares a NIC that it takes for slow, and most of its lanes then carry nothing. Their votes are not waited for.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +35,8 @@ const UNUSUAL_LOSS: f32 = 8.0;
 const MEMORY: f32 = 0.95;
 /// A neighbour has a vote if it has lately been sent at least this share of what the second busiest has.
 const LEAST_SHARE: f32 = 1.0 / 8.0;
+/// So many neighbours decide on a NIC that routing spares. Fewer might all be slow themselves.
+const QUORUM: usize = 4;
 
 /// How far behind a lane is, or most lanes of a NIC are.
 #[derive(Clone, Copy)]
@@ -96,12 +99,15 @@ impl Witnesses {
     }
 
     /// The outcome of the vote on a NIC, if the lanes that have yet to vote can't overturn it. The next vote then opens.
-    pub fn take_lag(&mut self, rail: Rail) -> Option<Lag> {
+    pub fn take_lag(&mut self, rail: Rail, is_spared: bool) -> Option<Lag> {
         let mut votes = Vec::from_iter(self.voters().map(|it| it.lanes[rail].lag));
         // Slow far NICs abstain, or they would outvote the few neighbours that can tell. But one alone accuses nobody.
         let can_tell = |vote: &Option<Lag>| vote.is_none_or(|it| !it.is_far_end);
         if votes.iter().filter(|it| can_tell(it)).count() >= 2 {
             votes.retain(can_tell);
+        }
+        if is_spared && votes.iter().flatten().filter(|it| !it.is_far_end).count() >= QUORUM {
+            votes.retain(Option::is_some);
         }
         let count = |says: fn(&&Lag) -> bool| votes.iter().flatten().filter(says).count();
         // A slow NIC delays the frames for every neighbour. A bare majority may just be two of three that are slow

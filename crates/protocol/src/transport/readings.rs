@@ -17,6 +17,8 @@ pub(crate) struct NicReading {
     pub best_line: f32,
     /// The user has listed it, or it has reached another host.
     pub is_used: bool,
+    /// Routing takes it for slow, and so lets only a few frames at a time through it.
+    pub is_spared: bool,
 }
 
 /// The way to one neighbour on one rail. Times leave out the round trip with empty queues.
@@ -77,11 +79,12 @@ impl LaneTotals {
 
 impl<V> Transport<V> {
     pub fn nic_readings(&self) -> impl Iterator<Item = NicReading> {
-        self.nics.iter().map(|nic| NicReading {
+        self.nics.iter().enumerate().map(|(rail, nic)| NicReading {
             moved: nic.total,
             line: nic.line,
             best_line: nic.best_line,
             is_used: nic.is_used,
+            is_spared: self.watch.weak().slow.contains(rail),
         })
     }
 
