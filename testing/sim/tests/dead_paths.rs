@@ -21,7 +21,7 @@ fn assert_steps_complete(hosts: u32, alive: &[(u32, u32)], more_events: &str) {
     assert!(report.steps.iter().all(|step| step.missing == 0));
 }
 
-/// All hosts but 5 report trouble with host 0. Hosts 1 and 2 used to hand its frames to and fro.
+/// All hosts but 5 report trouble with host 0. Hosts 1 and 2 must not hand its frames to and fro.
 #[test]
 fn frames_find_a_relay_that_only_another_relay_reaches() {
     assert_steps_complete(6, &[(1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4), (4, 5), (5, 0)], "");
