@@ -7,11 +7,8 @@ Status: open
 
 **Measured**, on a release build of 9b73449c. The test's job has four hosts, of which one calls first, two later and one last. The first host's equal share of the waiting sums
 is 256 MiB. It [reserves twice that](../fixed/late-rank-overruns-memory.md), and results leave a margin of 128 MiB. With three such jobs at once on two cores, its agent's `VmData` was about 10 MiB
-before the other hosts called. These are the MiB at the end of the first 21 runs:
-
-116, 195, 201, 248, 253, 269, 278, 317, 317, 324, 332, 343, 390, 421, 446, 455, 480, 489, 494, **578**, **659**
-
-So two runs exceeded the reservation, and one the margin too. A frame's allocation that fails ends the agent.
+before the other hosts called. At the end of 54 runs it was 116 to 659 MiB, with a median of 297.
+Three runs exceeded the reservation. One exceeded the margin too, and had 21 MiB of addresses left. No agent died in them, so this is the likely cause, and not a proven one. A frame's allocation that fails ends the agent.
 
 **Cause**, from reading the code; the moves were not traced. A host that is behind on the way in gives slices to the peers that have least left to receive (`Relief` in `collective/transfer/rule.rs`).
 Leaves that have arrived, and wait for the last host, are no longer in that backlog. So a host that holds many looks idle, and is given more. The taker is not asked, and can't fail a step once it has sent its part.
