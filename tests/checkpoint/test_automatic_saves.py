@@ -137,6 +137,33 @@ def test_load_may_use_what_is_defined_only_after_share_state(start, saved):
     assert start().run(script) == [[count_of(saved[1])]] * 4
 
 
+def test_a_finished_loop_stays_finished_though_load_could_not_run_at_once(start, saved):
+    def script(comm):
+        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+        MEMORY.state = np.zeros(50_000, np.int64)
+        while comm.committed < count:
+            train(comm)
+        return comm.committed, bool((expected(comm.shard, count) == MEMORY.state).all())
+
+    count = count_of(saved[1])
+    assert start().run(script) == [(count, True)] * 4
+
+
+def test_no_call_runs_on_the_initial_state_if_all_checkpoints_are_damaged(start, saved):
+    def script(comm):
+        MEMORY.state = np.zeros(50_000, np.int64)
+        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+        with pytest.raises((driftsum.Aborted, driftsum.Incomplete, driftsum.StateLost)):
+            comm.all_reduce(MEMORY.state)
+        train(comm)
+
+    for checkpoint in saved:
+        os.truncate(checkpoint / "shard-0-of-2", 500)
+    (job := start()).start(script)
+    for rank in job:
+        rank.error(driftsum.StateLost)
+
+
 @pytest.mark.parametrize("damage", ["a bit", "its end", "all of it", "another state's"])
 def test_a_job_goes_on_from_the_older_checkpoint_if_a_file_is_bad(start, saved, damage, capfd):
     older, newer = saved

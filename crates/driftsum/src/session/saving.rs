@@ -174,11 +174,7 @@ impl Session {
             let mut bounds = [generation, count, -generation, -count];
             match agreed.map_or_else(|| greatest(&mut bounds), |_| Ok(())) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => return Err(error),
-                // Other replicas may have loaded, so this rank must make no call until it has.
-                Err(_) => {
-                    self.with_client(Client::resign);
-                    break;
-                }
+                Err(_) => break,
                 Ok(()) => {}
             }
             match read {
@@ -189,7 +185,7 @@ impl Session {
                     *saver.loaded_early.lock() = Some(name);
                     (sharing.load)(parts).map_err(Error::interrupted)?;
                     self.with_client(|client| client.loaded_early(name.count));
-                    break;
+                    return Ok(());
                 }
                 Some(Err(unread)) if !unread.is_set_aside => {
                     return Err(Error::config(unread.text));
@@ -198,6 +194,8 @@ impl Session {
                 _ => {}
             }
         }
+        // This rank has only its initial state, so it must make no call until it has entered and loaded.
+        self.with_client(Client::resign);
         Ok(())
     }
 
