@@ -105,3 +105,29 @@ of their rate, so there a limit under about 1.6 acts as 1.6. Each NIC counts by 
 warning, but takes no host out. And it takes two other hosts in the sum to tell which one is slow. If half of a host's peers are degraded, it may name its own sound NICs, and step out.
 
 A host that is paused, or cut off altogether, doesn't count as slow. `patience` deals with that case.
+
+## A NIC that routing spares
+
+**The problem.** `test_it_follows_moving_stragglers` missed one or two of its 20 slow NICs in some runs. Each is slow for three steps, or about 2.5 s.
+We logged every sample of five runs of `moving` in the lab, and replayed them through the rules.
+
+Routing lets only a few frames at a time through a NIC that it takes for slow. That hid the fault in two ways:
+
+- A vote waited for three quarters of 15 neighbours, and most of them carried no frame on that rail. One vote took up to four windows, and a verdict takes three votes.
+- The queue was short. A NIC that carried 26 Mbit/s beside 195 showed a lag of only 1.5, which counted for half a vote.
+
+So better routing made naming worse, and the misses came with processors to spare. We had suspected [the rules for recovering NICs](recovering-nics.md) and the agent's polling. We did not bisect, so which change used up the margin is not shown.
+
+**The rule.** While routing spares a NIC, a vote closes once four neighbours have cast it, and all four must agree to accuse. If the NIC lags at all, the vote weighs by how little it carries.
+Routing's opinion alone names nothing: it spared a healthy NIC 21 times in one run of `healthy` on three cores.
+
+| on the same samples | old rule | new rule |
+|---|---|---|
+| slow spells named, of 130 | 128 | 130 |
+| from being spared to being named, three runs on all cores: mean | 1.01, 0.85, 1.00 s | 0.61, 0.61, 0.60 s |
+| the same: worst | 2.14, 2.31, 2.54 s | 0.97, 1.29, 1.22 s |
+| on three cores and on five: worst | 1.88, 1.60 s | 1.71, 1.41 s |
+| healthy NICs named, in these and six runs of other scenarios | 0 | 0 |
+
+The two halves of the rule were not measured apart. A host with fewer than five neighbours gains only from the second.
+We did not try sending more frames through a slow NIC, since that would cost steps time for the sake of a report.

@@ -49,4 +49,4 @@ The first, in which faults strike before any rate is known, took 1.85.
 
 - A host whose other NICs suffice for its results sends little to a recovered one, and may need a step and a half to notice. That cost 0.03 more than before in those steps.
 - In `flood`, queues still overflow about 25 times a step. TCP repairs that in time, unless it loses the same packet twice.
-- The operator hears of a slow NIC up to a step later: in `moving`, after 1.1 s and not 0.5.
+- The operator heard of a slow NIC up to a step later: in `moving`, after 1.1 s and not 0.5. [Naming now allows for that](naming-a-slow-nic.md#a-nic-that-routing-spares).
