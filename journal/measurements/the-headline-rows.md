@@ -27,4 +27,16 @@ The same command on the same kind of machine (Zen 3), three rounds in turn. 9b73
 
 `fast`'s 1.50 did not come back, so it was probably the other tenants. The aims of 1.12 for `shards-moving` and `fast-moving`, and of 1.06 for `fast`, are missed in every run.
 Our first run of `small` was the slowest in both sittings, and we don't know why. Gloo took 1,211 ms in `fast-moving` [over 21 steps on another day](the-round-measured.md); these runs have 15.
-Open MPI was not installed on this machine.
+
+Half an hour later, on a fresh machine of that kind with Open MPI:
+
+| ms (floors) | 2e0c33d | 9b73449c | peers |
+|---|---|---|---|
+| `small` | 0.44, 0.46, 0.46 | 0.44, 0.47, 0.46 | Open MPI: 0.159, 0.125, 0.116 |
+| `thousand-fast:6` | 1,088 (1.615) | 1,096 (1.621) | |
+| `shards-moving` | | | Gloo: 7,142 |
+| `shards` | | | Open MPI: 1,589; its ring: 1,778 |
+| `fast` | | | Open MPI: 582; its ring: 552 |
+| `fast-moving` | | | Open MPI: 2,022; its ring: 1,611 |
+
+So [`thousand-fast`'s 2.13 against 1.52](../design/cost-of-a-frame.md) did not come back in this pair, though no fix was made in between. One pair doesn't show that the loss is gone.
