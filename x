@@ -152,6 +152,8 @@ task_frameworks() {
     local own=$VIRTUAL_ENV/frameworks
     make_venv_on_top "$own"
     PIP_CONSTRAINT='' step "$own/bin/pip" install --quiet --requirement packaging/requirements-frameworks.txt
+    # TorchTitan's `datasets` brings an old one, which would hide the one that transformers needs.
+    step "$own/bin/pip" uninstall --quiet --yes huggingface-hub
     step "$own/bin/python" -m pytest tests/frameworks/{recipes,titan_replicas,under_torchft}.py "$@"
 }
 
