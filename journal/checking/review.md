@@ -579,3 +579,6 @@ That found one, in 8060ed9d, which 5984ee49 fixes. 1470644d is sound: it gives a
 | 63a43e10, 459ea79c | As strict. A line of a mutation's context, and a field of the fuzzer's report. |
 | 6b828ecf Save a Replica's checkpoint without roll calls | Read only in part: the client's and the wire's changes are sound. The Python that writes was not read. Its tests changed in 766ced8b, above, and eight runs of `checkpoints` passed. |
 | fc59d8ed Remove dead nodes' notes when a Slurm job ends | **Objection,** by reading. A note's name begins with the Slurm job's id, so the same named job under another id misses it, and may start without a silent holder of the state. |
+| 929af93b Restore a dropped case of slices that pair up | Stricter. |
+| ff05566b, 116c594b | Stricter than just before, and they show the misses. But the first bounds are still not met, so the objections to 9160aeac and 9b8039d0 stand. |
+| \*8a3ad547, \*7246273e | Their tests only add. The contract's new sentence on callbacks repeats the guide to frameworks. |

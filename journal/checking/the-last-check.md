@@ -28,3 +28,14 @@ No record had a wrong answer or lost state. `lenders` now demands its input back
 | `divergers` 69, 72 | It expected a comparison in the iteration that meets a loss. Under P57 that attempt now commits, so `Diverged` comes one update later than it once did. | It counts bodies: no attempt that begins after the loss may run one before the comparison. 69 and 70 then passed. |
 | `neighbours` 68, 72 | Its squatter took one of the agent's several socket names, so two ranks never met it. A first guess, that it left too soon, was wrong, and failed once more. | It takes them all. 68 then passed. |
 | `surveys`, four runs | The new trial missed the rank's prefix on each line, and then looked for an absent host by number, where the report gives its address. | 3 then passed. |
+
+## After the last fixes
+
+Both builds had debug assertions. Every run passed.
+
+| build | runs |
+|---|---|
+| 335626b2, whose library is that of 9b73449c | ten of `lifecycle`, `gateways` 33 to 35, `folders` 1, `adapters` 3 and 4, `lenders` 83 and 183, `buckets` 82 |
+| 5b101f9e, with the fixes of hooks, slow NICs and resumed ranks | `lifecycle` 7300, 2007300, 2007301 and 2107300, `folders` 2, `lenders` 85, `gateways` 38, seed 1385 |
+
+The check did not meet two gaps that are known otherwise: a short start can pass a silent holder over (P60, P180), and [moved slices can overrun an agent's memory](../bugs/open/moved-slices-overrun-the-reservation.md) (P72).
