@@ -40,8 +40,13 @@ def script(last=12, at_body=lambda iteration: None, width=8):
         ran.append(iteration)
         model(batch(iteration, MEMORY.comm.shard)).square().mean().backward()
 
+    def evaluate():
+        at_body("evaluation")
+        ran.append("evaluation")
+        return 0.25
+
     replica.run(4, body)
-    factor = replica.record(lambda: ran.append("evaluation") or 0.25)
+    factor = replica.record(evaluate)
     optimizer.param_groups[0]["weight_decay"] *= factor
     replica.run(last, body)
     assert replica.wait_for_all(0) == []
@@ -53,8 +58,9 @@ def crash_in(iteration, launch, folder, size):
 
     def at_body(number):
         commits = MEMORY.comm.committed
-        # The attempt of `record` has waited for no writer, so the next save may be left out.
-        if commits > 1 and number != 4:
+        # A commit is not saved while the last is being written. The files come first, since a
+        # writer's thread has no name until it has begun to run.
+        if commits > 1:
             until(lambda: list(folder.glob(f"iteration-{commits:09}-*/whole")))
         until(lambda: not is_writing())
         if number == iteration:

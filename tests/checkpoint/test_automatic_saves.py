@@ -229,7 +229,7 @@ def test_a_stalled_job_saves_what_it_has(start, tmp_path):
     job[3].kill()
     until(lambda: job[0].run(lambda comm: is_broken(comm)))
     job.start(train, [0, 1])
-    until(lambda: whole(tmp_path))
+    until(lambda: 7 in map(count_of, whole(tmp_path)))
     job.destroy()
     assert start().run(train) == [[7]] * 4
 
