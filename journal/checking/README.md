@@ -21,3 +21,4 @@
 | [checking-the-faster-paths](checking-the-faster-paths.md) | Do the promises hold on the faster paths? |
 | [promise-check](promise-check.md) | What was the verdict on each promise? |
 | [checking-saves-and-loans](checking-saves-and-loans.md) | Do results in place, checkpoints, notices and drains keep their promises on real processes? |
+| [the-last-check](the-last-check.md) | Did each promise hold after the last changes to the library? |
