@@ -317,7 +317,7 @@ def test_two_callbacks_of_one_function_are_never_summed_with_each_other(job, is_
     assert job.run(run) == [[1, 100]] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_one_rank_may_have_used_a_callback_more_often_while_its_twin_is_pending(job):
     def run(_):
         if dist.get_rank() == 0:

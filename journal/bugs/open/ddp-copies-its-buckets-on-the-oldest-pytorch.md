@@ -3,7 +3,7 @@
 Status: open
 
 **How it showed.** `test_buffers_are_shared[none]` failed on 2.16 with 2.11's limit imitated. An independent check saw the same on 2.11 itself. With that one assertion taken out, the rest passed on both, so the gradients are right.
-But [the guide](../../../docs/guide/pytorch.md#shared-memory) says that the agent reads DDP's buckets where they are.
+But [the guide](../../../docs/guide/pytorch.md#shared-memory-and-overlap) says that the agent reads DDP's buckets where they are.
 
 **Cause.** DDP's C++ gets its buckets from a `Backend`, and 2.11 allows none to be written in Python. It never called our process group's `supports_tensor_alloc`. So the buckets are ordinary tensors, which each call copies.
 
