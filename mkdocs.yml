@@ -91,13 +91,13 @@ nav:
       - Why it is safe: crates/protocol/SAFETY.md
       - Congestion control: crates/protocol/CONGESTION.md
       - The agent: docs/internals/agent.md
-      - Related work: docs/internals/related-work.md
+      - Related work: journal/design/related-work.md
       - The design journal: journal/README.md
   - How it is checked:
       - Every promise: docs/reference/promises.md
       - The lab: docs/internals/lab.md
       - Scenarios: scenarios/README.md
-      - The simulator: docs/internals/simulator.md
+      - The simulator: testing/sim/README.md
       - An independent check: testing/checks/README.md
   - The project:
       - Contributing: CONTRIBUTING.md

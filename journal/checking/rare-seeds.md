@@ -1,6 +1,6 @@
 # What a million seeds found
 
-Seeds 0 to 999,999 of the [simulator](../../docs/internals/simulator.md) ran on commit 98f6668: 82 failed, and one never ended. None
+Seeds 0 to 999,999 of the [simulator](../../testing/sim/README.md) ran on commit 98f6668: 82 failed, and one never ended. None
 broke one of the five promises, or let a buffer without a gradient into a sum. 62 stopped making progress. This page is
 about the other 21, and then about all that was left of the 83. They replay on that commit with `driftsum sim --seed N --log debug`.
 

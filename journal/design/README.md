@@ -4,6 +4,7 @@
 
 | page | the question |
 |---|---|
+| [related-work](related-work.md) | What do other systems do, and what did we borrow? |
 | [no-schedule](no-schedule.md) | Why not compute a better schedule around the stragglers? |
 | [fixed-order-of-the-sum](fixed-order-of-the-sum.md) | Why is the order of additions fixed? |
 | [why-an-agent](why-an-agent.md) | Why does each host have a process of its own? |

@@ -3,7 +3,7 @@
 Simulated with 4,096 ranks on eight NICs of 25 or 400 Gbit/s a host, steps with stragglers took 1.7 to 3.4 floors, where
 the lab's slow networks give 1.1. Every figure here is **simulated**: wait over floor, for 280 MB, with
 `--delay-us 5 --jitter-us 5 --burst-us 0`. Each is one step of one run, and differences under 0.05 are noise. A job's
-first step is left out, since no rate is known in it. [simulator.md](../../docs/internals/simulator.md) has the full-size results.
+first step is left out, since no rate is known in it. [simulator.md](../../testing/sim/README.md) has the full-size results.
 
 One row of that job shows it all, in a minute: `scenarios/simulated/ranks-256.toml`. Even its healthy steps took up to 1.97.
 

@@ -1,7 +1,7 @@
 # Figures at scale
 
 Figures come from three places, and each says which: real processes in the [lab](../../docs/internals/lab.md), on one machine of 32 cores
-and 125 GB that other work was using too; separate VMs; and the [simulator](../../docs/internals/simulator.md). The tables behind the pictures
+and 125 GB that other work was using too; separate VMs; and the [simulator](../../testing/sim/README.md). The tables behind the pictures
 are in [data](data), and `benchmarks/draw_scale.py` of 2e0c33d drew them. The [journal](scale.md) has the bottlenecks.
 
 Figures that name no commit are from 7aff0b9 or earlier. Commits named here that the history lacks were drafts of 7aff0b9.

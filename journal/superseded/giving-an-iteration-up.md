@@ -32,7 +32,7 @@ never failed can get `FellBehind`.
 
 **Wrong guesses.**
 
-- I thought that this was the last way to stall. The simulator then got [ranks that count their own iterations](../../docs/internals/simulator.md), and
+- I thought that this was the last way to stall. The simulator then got [ranks that count their own iterations](../../testing/sim/README.md), and
   they found 22 stalls in 10,000 seeds, of which this fix ended 18. The rest had other causes, and so did two wrong sums: see [training-loops.md](../checking/training-loops.md).
 - I first kept results only while the world was stalled. But a subgroup can get ahead before any rank has failed (seed 1000029655).
 - My first form counted a missing result as a setback at once. A rank that was alone in its group then sent the others back, when it could

@@ -17,7 +17,7 @@ coordinator. The systems below each do some of that, and several do their part f
 
 | | its idea | how Driftsum differs |
 |---|---|---|
-| [StragglAR](https://arxiv.org/abs/2505.23523) | The punctual ranks reduce-scatter while one straggler is late, and a precomputed schedule then finishes in about half a ring's time. | It gets that gain with no schedule, for late ranks that nobody has named, and for slow links too. [The journal](../../journal/design/no-schedule.md) compares them. |
+| [StragglAR](https://arxiv.org/abs/2505.23523) | The punctual ranks reduce-scatter while one straggler is late, and a precomputed schedule then finishes in about half a ring's time. | It gets that gain with no schedule, for late ranks that nobody has named, and for slow links too. [The journal](no-schedule.md) compares them. |
 | [R2CCL](https://arxiv.org/abs/2512.25059) | Moves a failed NIC's connections to the host's other NICs, and rebalances the load. It has run on GPUs and InfiniBand. | It also handles slow paths, late ranks and crashes. |
 | [OptCC](https://arxiv.org/abs/2606.01680) | A lower bound for all-reduce when a host has lost bandwidth, and a pipelined algorithm that approaches it. | It need not know the bandwidths beforehand, and they may change in mid-step. |
 | [OptiReduce](https://arxiv.org/abs/2310.06993) | Bounds a step's time by dropping the gradient entries that are late. | A sum is exact. A rank is left out only whole, only if `max_missing` allows, and every report says so. |
@@ -26,7 +26,7 @@ coordinator. The systems below each do some of that, and several do their part f
 
 | | its idea | how Driftsum differs |
 |---|---|---|
-| [torchft](https://github.com/pytorch/torchft), and Meta's [FT-HSDP](https://arxiv.org/abs/2602.00277) | Replicas are the unit of failure. A coordinator forms a quorum, and a replica that returns copies its state from a live one. | [`Replica`](../guide/replica.md) follows that model, with no coordinator, and sees a kill at once, where torchft [needs short timeouts](../../journal/design/transactions.md#beside-torchft-on-a-busy-machine) to come close. With those, a pause costs both about the same. Driftsum can also [carry torchft's sums](../guide/frameworks.md#torchft). |
+| [torchft](https://github.com/pytorch/torchft), and Meta's [FT-HSDP](https://arxiv.org/abs/2602.00277) | Replicas are the unit of failure. A coordinator forms a quorum, and a replica that returns copies its state from a live one. | [`Replica`](../../docs/guide/replica.md) follows that model, with no coordinator, and sees a kill at once, where torchft [needs short timeouts](transactions.md#beside-torchft-on-a-busy-machine) to come close. With those, a pause costs both about the same. Driftsum can also [carry torchft's sums](../../docs/guide/frameworks.md#torchft). |
 | [Prime's PCCL](https://arxiv.org/abs/2505.14065) | Peers join and fail over the public internet, with bit-identical shared state, under a master. | It is for datacentres, has no master, and reroutes within a step. |
 
 ## What we borrowed
