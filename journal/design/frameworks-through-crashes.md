@@ -34,6 +34,31 @@ The cost: a hook that only logs must catch the error, or a kill between the comm
 | refuse the call before any fault | it would refuse every script that logs a mean loss there |
 | compare callbacks' plain variables between ranks | progress bars, timers and writers differ by design. A replacement's variable is what the plain Trainer's own resume gives (`test_hooks.py`), so the contract states that |
 
+## Figures that are logged after the commit
+
+That rule had holes. Reading every call that a script can reach found six, each of which gave other weights with no error:
+
+| call | what it gave | now |
+|---|---|---|
+| `self.log(on_epoch=True)` after the step | it was pooled only at the next commit. After a kill *anywhere* in the next step, the replacement took the donor's part for its own | pooled in the exchange that precedes each attempt anyway, so a kill in a body changes nothing. A part that is lost before that makes the figure *void* |
+| `strategy.broadcast`, `reduce_boolean_decision` | the survivors' value | raise. Lightning's own calls agree on a time, a path or a pooled figure, and are excused by name |
+| a torchmetrics metric of training | the replacement began it again | all ranks get each other's states before each commit, up to 32 KiB a metric |
+| any other metric's `compute()` after the step | the survivors' value | raises |
+| `gather` or `reduce` in `accelerator.evaluate`, or in the Trainer's evaluation | other padding and other means, among fewer ranks | raise. `gather_for_metrics` is excused |
+| the framework's `gather` or `reduce` before training | a replacement got only its own part | refused at the start, as `dist.all_reduce` is there |
+
+A void figure is NaN. Sums, resets, undoing and heals then carry the mark with no code of ours. Loggers get it, so a script that only logs survives. `self.log(sync_dist=True)` in `on_train_batch_end` used to end the job.
+A lookup of that name in the trainer's tables raises. Iterating over a table gives the NaN.
+
+| other option, not built | why not |
+|---|---|
+| raise in `self.log` | a kill would end every script that logs in `on_train_epoch_end` |
+| log the survivors' value, and keep a flag beside it | the flag must follow the value through four containers, and the log would hold a wrong number that looks right |
+| let early stopping and schedulers monitor such a figure until it is void | such figures mostly come from a list of the epoch's outputs, which a replacement lacks after any kill. So they are refused before any fault |
+| copy metrics of any size | a confusion matrix of 1,000 classes is 8 MB from every rank in each step. Such a metric gets a warning, and is a known issue |
+
+What failed: a subclass of `dict` with a second argument. Lightning's teardown rebuilds its tables as `type(table)(items)`.
+
 ## Evaluation
 
 | framework | after a fault | why |

@@ -10,6 +10,7 @@ from accelerate_script import PAIRS
 from adapters import hash_of, point
 from torch import nn
 from torch.utils.data import DataLoader
+from torchmetrics import MeanMetric
 from transformers.trainer_callback import ExportableState, TrainerCallback
 
 import driftsum
@@ -32,6 +33,11 @@ CALLS = {
     "dist.broadcast": broadcast,
     "self.all_gather": lambda module, own: module.all_gather(own).mean(),
     "strategy.reduce": lambda module, own: module.trainer.strategy.reduce(own),
+    "strategy.broadcast": lambda module, own: module.trainer.strategy.broadcast(own, 1),
+    "a survivor's broadcast": lambda module, own: module.trainer.strategy.broadcast(own, 2),
+    "a decision": lambda module, own: module.trainer.strategy.reduce_boolean_decision(own != 1),
+    "a metric": lambda _, own: MeanMetric(dist_sync_on_step=True)(own),
+    "a mean in an evaluation": lambda it, own: it.evaluate(lambda: it.reduce(own, "mean")),
     "accelerator.gather": lambda accelerator, own: accelerator.gather(own).mean(),
     "accelerator.reduce": lambda accelerator, own: accelerator.reduce(own, "mean"),
 }
@@ -56,6 +62,8 @@ def under_accelerate(hook):
     torch.manual_seed(0)
     optimizer = torch.optim.SGD((model := nn.Linear(8, 1)).parameters(), 0.1)
     model, optimizer, loader = accelerator.prepare(model, optimizer, DataLoader(PAIRS[:30], 2))
+    if hook.is_early:
+        hook(accelerator, model, 0)
     for _ in accelerator.epochs(1, loader):
         for inputs, labels in loader:
             accelerator.backward(nn.functional.mse_loss(model(inputs), labels))
@@ -83,7 +91,7 @@ class Counts(TrainerCallback, ExportableState):
         return {"args": {}, "attributes": {"exported": self.exported}}
 
 
-def train(framework=None, call=None, only_logs=False, **options):
+def train(framework=None, call=None, only_logs=False, is_early=False, **options):
     """Without a `framework`, it gives the `Counts` of a Trainer with these `options`."""
 
     @torch.no_grad()
@@ -94,6 +102,7 @@ def train(framework=None, call=None, only_logs=False, **options):
         if not only_logs:
             next(model.parameters()).mul_(1 - figure / 100)
 
+    hook.is_early = is_early
     if framework:
         return globals()[f"under_{framework}"](hook)
     options |= {"restore_callback_states_from_checkpoint": True, "eval_strategy": "no"}

@@ -19,6 +19,10 @@ KILLS = [(1, "hook 2")]
         ("trainer", "dist.broadcast"),
         ("lightning", "self.all_gather"),
         ("lightning", "strategy.reduce"),
+        ("lightning", "strategy.broadcast"),
+        ("lightning", "a decision"),
+        ("lightning", "a metric"),
+        ("accelerate", "a mean in an evaluation"),
         ("accelerate", "accelerator.gather"),
         ("accelerate", "accelerator.reduce"),
     ],
@@ -41,6 +45,18 @@ def test_a_call_that_lacks_the_lost_rank_raises(launch, tmp_path, framework, cal
 def test_a_hook_that_only_logs_may_catch_that(launch, tmp_path, framework, call):
     trains = training(framework=framework, call=call, only_logs=True)
     assert not scripts.assert_same_with_kills(launch, tmp_path, trains, KILLS, ranks=3).errors
+
+
+def test_a_broadcast_needs_only_its_source(launch, tmp_path):
+    trains = training(framework="lightning", call="a survivor's broadcast")
+    assert not scripts.assert_same_with_kills(launch, tmp_path, trains, KILLS, ranks=3).errors
+
+
+def test_a_call_before_training_is_refused_since_a_replacement_would_be_alone(launch, tmp_path):
+    trains = training(framework="accelerate", call="accelerator.reduce", is_early=True)
+    outcome = run(launch, tmp_path / "job", trains, restarts=0)
+    assert outcome.results == [None] * 3
+    assert any("before its first iteration" in it for it in outcome.errors), outcome.errors
 
 
 def test_a_replacements_callback_is_that_of_the_plain_trainers_own_resume(launch, tmp_path):

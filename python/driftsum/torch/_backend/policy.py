@@ -174,7 +174,8 @@ def lost_in_a_hook(ranks: Iterable[int]) -> driftsum.Incomplete:
     return driftsum.Incomplete(
         f"this call follows the optimizer's step and lacks ranks {(lost := sorted(ranks))}, so the "
         "weights might differ from an undisturbed run's. Make it before the step, where a fault "
-        "repeats it. If it only serves a log, catch driftsum.Error round it",
+        "repeats it. Under Accelerate an evaluation may use gather_for_metrics. If the call only "
+        "serves a log, catch driftsum.Error round it",
         ranks=lost,
     )
 

@@ -71,11 +71,15 @@ class TeamAccelerator(accelerate.Accelerator):
         return operations.recursively_apply(gather_one, tensor, error_on_other_type=True)
 
     def gather_for_metrics(self, *arguments: Any, **options: Any) -> Any:
-        with patched(accelerate.accelerator, gather_object=self._gather_objects):
+        """Over a whole evaluation it gives the same rows for any ranks. `gather` adds padding."""
+        with (
+            patched(accelerate.accelerator, gather_object=self._gather_objects),
+            self.team.excused(self.team.is_repeating),
+        ):
             return super().gather_for_metrics(*arguments, **options)
 
     def pad_across_processes(self, *arguments: Any, **options: Any) -> Any:
-        with patched(operations, gather=self.gather):
+        with patched(operations, gather=self.gather), self.team.excused(self.team.is_repeating):
             return super().pad_across_processes(*arguments, **options)
 
     def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:

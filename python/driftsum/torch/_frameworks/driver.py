@@ -25,7 +25,7 @@ import driftsum
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.steered import ABORTED, COMMITTED, Standing, Steered
-from driftsum.torch._frameworks.team import join
+from driftsum.torch._frameworks.team import Team, join
 from driftsum.torch._replica.attempts import Raised
 from driftsum.torch._replica.replica import Replica
 from driftsum.torch._replica.seeding import BODIES, RECORDS
@@ -78,6 +78,10 @@ class Progress(abc.ABC):
     @abc.abstractmethod
     def log_late(self, record: Any) -> None:
         """Rank 0 was out when the others gave this to `Driver.log`."""
+
+    def meet(self, team: Team, purpose: str) -> None:
+        """The last exchange before an attempt, and so before a heal copies one rank's progress."""
+        team.exchange(purpose)
 
 
 class Driver(Replica):
@@ -146,7 +150,7 @@ class Driver(Replica):
         """Opens a body, or raises `Rewind` if a heal has brought this rank elsewhere."""
         assert not self.is_in_body, "an adapter commits each body before the next"
         if not self._is_open:
-            self.team.exchange(str(place))
+            self._progress.meet(self.team, str(place))
             if self.team.is_cut_off:
                 self._training.standing = min(self._training.standing, Standing.CUT_OFF)
             self._go_to(place)

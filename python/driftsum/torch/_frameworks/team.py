@@ -27,7 +27,8 @@ from torch import Tensor
 import driftsum
 from driftsum.torch._backend import registration
 from driftsum.torch._backend.memory import as_bytes
-from driftsum.torch._backend.policy import lost_in_a_hook
+from driftsum.torch._backend.policy import Phase, lost_in_a_hook
+from driftsum.torch._frameworks.patching import patched
 
 _Result = TypeVar("_Result")
 # Well below any `patience`.
@@ -58,7 +59,7 @@ class Team:
         self._mode = _Mode.ASIDE if comm._joined_late else _Mode.TOGETHER
         self._members: Callable[[], list[int]] = lambda: list(range(self.world_size))
         self._groups: dict[tuple[int, ...], driftsum.Group] = {}
-        self._is_alone = False
+        self._is_alone = self._is_excused = False
         # In `repeating`: the ranks that the function has been shared out to.
         self._counted_on: list[int] | None = None
         self._lock = threading.Lock()
@@ -79,9 +80,22 @@ class Team:
         return self._members() if is_together else [self.rank]
 
     @property
+    def lost(self) -> set[int]:
+        """The ranks whose part a result lacks for good, though it must be an undisturbed run's."""
+        policy = self._policy
+        is_set_up = policy.phase is Phase.SET_UP and not policy.may_lose_replicas
+        if self._is_alone or self.is_aside or not (policy.hook_needs_all or is_set_up):
+            return set()
+        return set(range(self.world_size)).difference(self.ranks)
+
+    @property
+    def is_repeating(self) -> bool:
+        return self._counted_on is not None
+
+    @property
     def is_spoilt(self) -> bool:
         """Whether the function in `repeating` will have to run again."""
-        return self._counted_on is not None and self._counted_on != self.ranks
+        return self.is_repeating and self._counted_on != self.ranks
 
     def regroup(self, members: Callable[[], list[int]]) -> None:
         self._mode, self._members = _Mode.TOGETHER, members
@@ -96,11 +110,14 @@ class Team:
     @contextlib.contextmanager
     def alone(self) -> Iterator[None]:
         """For code that not all ranks run."""
-        was_alone, self._is_alone = self._is_alone, True
-        try:
+        with patched(self, _is_alone=True):
             yield
-        finally:
-            self._is_alone = was_alone
+
+    @contextlib.contextmanager
+    def excused(self, is_excused: bool = True) -> Iterator[None]:
+        """For code that is known to be right among fewer ranks. `for_script` lets it pass."""
+        with patched(self, _is_excused=is_excused):
+            yield
 
     def exchange(self, purpose: str, data: bytes = b"") -> list[bytes]:
         """Each rank's `data`, in their order. All must give the same `purpose`."""
@@ -150,11 +167,18 @@ class Team:
             raise driftsum.InvalidArgument(f'the reduction "{op}" is none of mean, {[*folds]}')
         return torch.as_tensor(folds[op](rows, 0), dtype=tensor.dtype)
 
-    def for_script(self, result: _Result) -> _Result:
-        """Passes a call's result on, unless it lacks a rank and weights might depend on it."""
-        is_final = self._counted_on is None and not (self._is_alone or self.is_aside)
-        needs_all = is_final and self._policy.hook_needs_all
-        if needs_all and (lost := set(range(self.world_size)).difference(self.ranks)):
+    def for_script(self, result: _Result, source: int | None = None) -> _Result:
+        """Passes a call's result on, unless it lacks a rank and weights might depend on it.
+
+        Every call that a script can reach goes through here. A broadcast needs only its `source`.
+        """
+        if self._is_excused or self._is_alone:
+            return result
+        if source is None and not self.is_repeating:
+            # Before training, a replacement would get only its own part. `Replica` refuses that.
+            self._comm._note_call("the framework's gather or reduce")
+        lost = self.lost if self._policy.hook_needs_all else set()
+        if lost and (source is None or source in lost):
             raise lost_in_a_hook(lost)
         return result
 
@@ -163,7 +187,7 @@ class Team:
 
         After a loss it runs on to its end with its own answers, and any error of its is dropped.
         """
-        if self._counted_on is not None:
+        if self.is_repeating:
             return function()
         while True:
             self._counted_on = self.ranks

@@ -22,7 +22,8 @@ from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
 from driftsum.torch._replica.batches import _samplers
 from driftsum.torch._state.carried import Modes
-from driftsum.torch.lightning._figures import Figures, gather_state, metrics_of
+from driftsum.torch.lightning._figures import Figures
+from driftsum.torch.lightning._metrics import Metrics
 
 
 class Evaluation:
@@ -31,6 +32,7 @@ class Evaluation:
         self.driver: Driver | None = None
         self.begin_validation: Callable[[], None]
         """Set with `driver`, once training has begun."""
+        self.metrics = Metrics(trainer.lightning_module, team)
         self._figures: Figures | None = None
         # While ranks are out: those, and this rank's batches as a multiple of its usual number.
         self._absent: list[int] = []
@@ -44,9 +46,7 @@ class Evaluation:
             patches.enter_context(patched(loop, run=run, setup_data=team.alone()(loop.setup_data)))
         predict = functools.partial(self._predict, trainer.predict_loop.run)
         patches.enter_context(patched(trainer.predict_loop, run=predict))
-        for metric in metrics_of(trainer.lightning_module):
-            if metric.dist_sync_fn is None and metric.process_group is None:
-                patches.enter_context(patched(metric, dist_sync_fn=gather_state))
+        patches.enter_context(self.metrics.gathering())
 
     @property
     def is_in_training_step(self) -> bool:
@@ -77,7 +77,7 @@ class Evaluation:
         loop.setup_data()
         if loop.skip:
             return []
-        figures = Figures(self._trainer, loop._results, self.team)
+        figures = Figures(self._trainer, loop._results, self.team, self.metrics)
         if self.driver and not self.driver.is_over:
             self.begin_validation()
             return self._run_once(loop, run, figures, self.driver.commit)

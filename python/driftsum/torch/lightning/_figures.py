@@ -5,10 +5,11 @@ import math
 from collections.abc import Callable
 from typing import Any
 
-from torch import Tensor, nn
-from torchmetrics import Metric
+from torch import Tensor
 
-from driftsum.torch._frameworks.team import Team, join
+from driftsum.torch._frameworks.team import Team
+from driftsum.torch.lightning._metrics import Metrics, metrics_of
+from driftsum.torch.lightning._voids import Voids
 
 _SETTINGS = (
     "fx",
@@ -24,15 +25,6 @@ _SETTINGS = (
 _VALUES = ("value", "cumulated_batch_size", "_forward_cache", "_computed", "_update_count")
 
 
-def gather_state(tensor: Tensor, group: object = None) -> list[Tensor]:
-    """A metric's `dist_sync_fn`."""
-    return join().gather(tensor)
-
-
-def metrics_of(module: nn.Module) -> list[Any]:
-    return [it for it in module.modules() if isinstance(it, Metric)]
-
-
 class Figures:
     """Those of one loop.
 
@@ -40,8 +32,9 @@ class Figures:
     is lost with a rank, and all callbacks decide alike, with or without `sync_dist`.
     """
 
-    def __init__(self, trainer: Any, results: Any, team: Team) -> None:
-        self._trainer, self.results, self._team = trainer, results, team
+    def __init__(self, trainer: Any, results: Any, team: Team, metrics: Metrics) -> None:
+        self._trainer, self.results, self._team, self._metrics = trainer, results, team, metrics
+        self.voids = Voids(trainer._logger_connector, team)
         # Each figure's sum and weight after the last `pool`.
         self._pooled: dict[str, list[float]] = {}
 
@@ -49,7 +42,7 @@ class Figures:
         """Lightning has reset them."""
         self._pooled = {}
 
-    def pool(self, weight: float = 1) -> None:
+    def pool(self, weight: float = 1, purpose: str = "the logged figures") -> None:
         """`weight` is this rank's in a mean, for a figure that it has made of all its batches."""
         news = {}
         for key, it in self.results.items():
@@ -57,11 +50,11 @@ class Figures:
             is_common = it.is_tensor and not (sync.rank_zero_only or sync.group)
             if is_common and it.meta.on_epoch and not it.has_reset:
                 now, before = _sums(it), self._pooled.get(key)
-                if now != before:
+                if str(now) != str(before):  # NaN is no news either.
                     factor = weight if it.meta.is_mean_reduction else 1
                     gains = [factor * (a - b) for a, b in zip(now, before or (0, 0), strict=True)]
                     news[key] = [now[0], *gains]
-        answers = self._team.exchange("the logged figures", json.dumps(news).encode())
+        answers = self._team.exchange(purpose, json.dumps(news).encode())
         tables = [json.loads(it) for it in answers]
         for key in {key for table in tables for key in table} & self.results.keys():
             self._take(key, *zip(*(it[key] for it in tables if key in it), strict=True))
@@ -80,13 +73,14 @@ class Figures:
         else:
             final = value = (max if it.meta.is_max_reduction else min)(values)
         it.value, it._computed = it.value.new_tensor(value), it.value.new_tensor(final)
+        self.voids.check(it)
         self._pooled[key] = _sums(it)
 
     def note(self) -> Callable[[], None]:
         """Gives a function that undoes what is logged later, or added to the module's lists."""
         module, pooled = self._trainer.lightning_module, dict(self._pooled)
-        results = dict(self.results)
-        owners = [(it, dict(vars(it))) for it in (*results.values(), *metrics_of(module))]
+        results, copies = dict(self.results), self._metrics.copies
+        owners = [(it, dict(vars(it))) for it in (*results.values(), *metrics_of(module).values())]
         for owner, attributes in owners:
             for name in owner._defaults:
                 state = attributes[name]
@@ -94,13 +88,14 @@ class Figures:
         lists = [(it, list(it)) for it in vars(module).values() if type(it) is list]
 
         def undo() -> None:
-            self._pooled = pooled
+            self._pooled, self._metrics.copies = pooled, copies
             self.results.clear()
             self.results.update(results)
             for owner, attributes in owners:
                 vars(owner).update(attributes)
             for outputs, before in lists:
                 outputs[:] = before
+            self.voids.guard()
 
         return undo
 
@@ -113,14 +108,14 @@ class Figures:
             values = {name: vars(it)[name] for name in _VALUES if it.is_tensor and name in vars(it)}
             if not (it.has_reset or sync.rank_zero_only or sync.group):
                 figures.append((settings, values))
-        return figures, self._pooled
+        return figures, self._pooled, self.voids.lost, self._metrics.save()
 
     def load(self, saved: Any) -> None:
-        """A torchmetrics metric begins again, since the donor's state is only the donor's part."""
-        module, (figures, self._pooled) = self._trainer.lightning_module, saved
+        module = self._trainer.lightning_module
+        figures, self._pooled, self.voids.lost, metrics = saved
+        self.voids.guard()
         self.results.clear()
-        for metric in metrics_of(module):
-            metric.reset()
+        self._metrics.load(metrics)
         for settings, values in figures:
             value = (
                 values["value"] if values else module.get_submodule(settings["metric_attribute"])

@@ -16,7 +16,8 @@ from driftsum.torch._frameworks.driver import Driver, Place, Stage
 from driftsum.torch._frameworks.epochs import Epochs
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch.lightning._evaluation import Evaluation
-from driftsum.torch.lightning._figures import Figures, metrics_of
+from driftsum.torch.lightning._figures import Figures
+from driftsum.torch.lightning._metrics import metrics_of
 from driftsum.torch.lightning._progress import FitProgress
 
 # Each replaces parameters, schedulers or loaders in the course of training.
@@ -27,6 +28,14 @@ _REBUILDERS = (
     callbacks.StochasticWeightAveraging,
 )
 
+# The hooks that may log, and that don't run again after a fault.
+_OUTSIDE_BODIES = (
+    "on_train_start",
+    "on_train_epoch_start",
+    "on_train_batch_end",
+    "on_train_epoch_end",
+)
+
 
 class Fit:
     """One call of `trainer.fit`."""
@@ -34,11 +43,13 @@ class Fit:
     def __init__(self, trainer: Any, evaluation: Evaluation, patches: contextlib.ExitStack) -> None:
         self._trainer, self._evaluation, self._team = trainer, evaluation, evaluation.team
         self._loop, self._epoch_loop = trainer.fit_loop, trainer.fit_loop.epoch_loop
-        self._figures = Figures(trainer, self._epoch_loop._results, self._team)
+        results = self._epoch_loop._results
+        self._figures = Figures(trainer, results, self._team, evaluation.metrics)
         self._progress = FitProgress(trainer, self._figures)
         self._is_validation_due = False
         self._refuse_what_cannot_be_healed()
         patches.enter_context(patched(self._loop, run=self._run))
+        patches.enter_context(self._figures.voids.watching(results))
         if self._team.is_aside:
             patches.enter_context(patched(trainer, num_sanity_val_steps=0))
 
@@ -116,6 +127,7 @@ class Fit:
     def _clip_and_commit(self, clip: Callable[..., None], *arguments: Any) -> None:
         clip(*arguments)
         self._figures.pool()
+        self._evaluation.metrics.share()
         self._check_monitors()
         self._driver.commit()
 
@@ -130,7 +142,7 @@ class Fit:
     def _begin_validation(self) -> None:
         self._driver.begin(self._place(Stage.VALIDATION))
         # A replacement has no cached value, and would be alone in gathering.
-        for metric in metrics_of(self._trainer.lightning_module):
+        for metric in metrics_of(self._trainer.lightning_module).values():
             metric._computed = None
 
     def _log(self, log: Callable[..., None], *arguments: Any, **options: Any) -> None:
@@ -172,11 +184,12 @@ class Fit:
         for it in self._figures.results.values():
             meta = it.meta
             is_shared = it.is_tensor and (meta.on_epoch or meta.sync.should)
-            if not is_shared and monitors & {meta.name, meta.forked_name(on_step=False)}:
+            names = {meta.name, meta.forked_name(on_step=True), meta.forked_name(on_step=False)}
+            if monitors & names and (meta.fx in _OUTSIDE_BODIES or not is_shared):
                 raise ConfigError(
                     f'the course of training depends on "{meta.name}", of which each rank has its '
-                    "own part, and a replacement none. Log it as a number with sync_dist=True, or "
-                    "monitor a figure of the validation's"
+                    "own part, and a replacement none. Log it in training_step, as a number with "
+                    "sync_dist=True, or monitor a figure of the validation's"
                 )
 
     def _refuse_what_cannot_be_healed(self) -> None:

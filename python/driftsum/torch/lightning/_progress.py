@@ -18,18 +18,14 @@ from torch.utils._pytree import tree_map, tree_map_only
 
 from driftsum.torch._frameworks.driver import Place, Progress, Stage
 from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.team import Team
 from driftsum.torch.lightning import _loggers
 from driftsum.torch.lightning._figures import Figures
+from driftsum.torch.lightning._voids import TABLES
 
 # `Replica` carries the first two, and each process has made the rest itself.
 _LEFT_OUT = ("optimizer_states", "lr_schedulers", "loops")
-_OF_THE_CONNECTOR = (
-    "_callback_metrics",
-    "_logged_metrics",
-    "_progress_bar_metrics",
-    "_current_fx",
-    "_first_loop_iter",
-)
+_OF_THE_CONNECTOR = (*TABLES, "_current_fx", "_first_loop_iter")
 # They decide whether it saves, but its `state_dict` lacks them or its `load_state_dict` skips them.
 _OF_A_CHECKPOINTER = (
     "dirpath",
@@ -75,6 +71,10 @@ class FitProgress(Progress):
             undo_figures()
 
         return undo
+
+    def meet(self, team: Team, purpose: str) -> None:
+        if not team.is_aside:
+            self._figures.pool(purpose=purpose)
 
     def log_late(self, record: Any) -> None:
         with patched(rank_zero_only, rank=0):

@@ -2,12 +2,13 @@
 
 import contextlib
 import os
+from collections.abc import Iterator
 from typing import Any
 
 import torch
 from fsspec.core import strip_protocol
 from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, Timer
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from lightning.pytorch.strategies import DDPStrategy, ddp
 from lightning.pytorch.trainer.connectors import data_connector
@@ -77,6 +78,7 @@ class Strategy(DDPStrategy):
                 file_exists=lambda it, path, _: team.broadcast(it._fs.exists(path)),
                 _link_checkpoint=lambda _, *names: team.by_first(lambda: link(*names)),
             ),
+            *_excuses(trainer, team),
         ):
             self._patches.enter_context(patch)
 
@@ -96,7 +98,7 @@ class Strategy(DDPStrategy):
         self._team.exchange("a barrier")
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
-        return self._team.broadcast(obj, src)
+        return self._team.for_script(self._team.broadcast(obj, src), src)
 
     def reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
         if not isinstance(tensor, Tensor) or not _is_world(group):
@@ -107,7 +109,8 @@ class Strategy(DDPStrategy):
         return self._team.for_script(self._team.reduce(tensor, "mean" if op == "avg" else op))
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
-        return bool(self._team.reduce(torch.tensor(int(decision)), "min" if all else "max"))
+        joint = self._team.reduce(torch.tensor(int(decision)), "min" if all else "max")
+        return bool(self._team.for_script(joint))
 
     def all_gather(self, tensor: Tensor, group: Any = None, sync_grads: bool = False) -> Any:
         team, evaluation = self._team, self._evaluation
@@ -139,6 +142,21 @@ class Strategy(DDPStrategy):
             firsts = self._team.broadcast([it.detach().cpu() for it in tensors])
             for tensor, first in zip(tensors, firsts, strict=True):
                 write(tensor, first)
+
+
+def _excuses(trainer: Any, team: Team) -> Iterator[contextlib.AbstractContextManager[None]]:
+    """Lightning's own calls agree on a time, a path or a pooled figure, which any rank knows."""
+    for owner, name in (
+        (EarlyStopping, "_run_early_stopping_check"),
+        (ModelCheckpoint, "check_monitor_top_k"),
+        (ModelCheckpoint, "on_train_batch_end"),
+        (Timer, "_check_time_remaining"),
+    ):
+        yield patched(owner, **{name: team.excused()(getattr(owner, name))})
+    yield patched(type(trainer), log_dir=property(team.excused()(type(trainer).log_dir.fget)))
+    # A save calls the script's hooks.
+    connector = trainer._checkpoint_connector
+    yield patched(connector, dump_checkpoint=team.excused(False)(connector.dump_checkpoint))
 
 
 def _is_world(group: Any) -> bool:
