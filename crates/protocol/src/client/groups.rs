@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use super::{CallId, Misfit};
 use crate::iteration::Attempt;
-use crate::{Group, GroupId, Rank, Step};
+use crate::{Group, GroupId, Step};
 
 /// Unused groups are kept until the job's ranks may have this many between them, so that messages which reuse their
 /// tags cost nothing extra. But no rank keeps fewer or more than these bounds.
@@ -108,12 +108,6 @@ impl Groups {
     pub fn introduce(&mut self, id: GroupId) -> Option<Group> {
         let (group, _) = self.made.get(&id)?;
         self.joined.insert(id).then(|| group.clone())
-    }
-
-    /// A subgroup's lowest and highest rank.
-    pub fn outermost_ranks(&self, id: GroupId) -> Option<(Rank, Rank)> {
-        let (Group { ranks, .. }, _) = self.made.get(&id)?;
-        Some((*ranks.first()?, *ranks.last()?))
     }
 
     /// A new agent knows of no group.

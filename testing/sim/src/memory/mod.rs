@@ -94,8 +94,8 @@ pub trait Simulated: Memory + Default {
     /// From now on, only this much of the input may be read.
     fn set_valid(input: &Self::Input, bytes: u64);
 
-    /// Lets the agent store the result in the call's array. Unless it `has_copy`, that array is the input.
-    fn lend_array(_input: &Self::Input, _has_copy: bool) {}
+    /// Lets the agent store the result in the call's array. The input is a copy of it.
+    fn lend_array(_input: &Self::Input) {}
 
     /// From now on the program would see any store to that array, so there must be none.
     fn return_array(_input: &Self::Input) {}

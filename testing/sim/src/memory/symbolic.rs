@@ -103,17 +103,9 @@ pub struct Input {
     array: OnceCell<Rc<Array>>,
 }
 
-impl Input {
-    fn is_overwritten(&self, range: &Range<u64>) -> bool {
-        let overlaps = |it: &Range<u64>| it.start < range.end && range.start < it.end;
-        self.array.get().is_some_and(|it| it.is_input && it.stored.borrow().iter().any(overlaps))
-    }
-}
-
 /// The pages that a call has lent for its result.
 #[derive(Debug, Default)]
 struct Array {
-    is_input: bool,
     is_returned: Cell<bool>,
     stored: RefCell<Vec<Range<u64>>>,
 }
@@ -190,10 +182,6 @@ impl Memory for Symbolic {
         Some(Rc::new(Buffer { bytes, pieces: RefCell::default(), arrays }))
     }
 
-    fn is_spent(&self, input: &Rc<Input>) -> bool {
-        input.is_overwritten(&(0..input.bytes))
-    }
-
     fn input_bytes(&self, input: &Rc<Input>) -> u64 {
         input.bytes
     }
@@ -204,7 +192,7 @@ impl Memory for Symbolic {
 
     fn read(&mut self, input: &Rc<Input>, range: Range<u64>) -> Rc<[Piece]> {
         let bytes = length_within(&range, input.bytes);
-        Rc::new([if range.end <= input.valid_bytes.get() && !input.is_overwritten(&range) {
+        Rc::new([if range.end <= input.valid_bytes.get() {
             Piece { term: input.term.clone(), source: range.start, bytes }
         } else {
             Piece::garbage(format!("{range:?} of {}, read too early or late", input.term), bytes)
@@ -275,8 +263,8 @@ impl Simulated for Symbolic {
         Rc::new(Input { term: Term::new(Formula::Input(call)), bytes, valid_bytes, array })
     }
 
-    fn lend_array(input: &Rc<Input>, has_copy: bool) {
-        input.array.get_or_init(|| Rc::new(Array { is_input: !has_copy, ..Array::default() }));
+    fn lend_array(input: &Rc<Input>) {
+        input.array.get_or_init(Rc::default);
     }
 
     fn return_array(input: &Rc<Input>) {

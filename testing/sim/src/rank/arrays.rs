@@ -52,11 +52,11 @@ impl<M: Simulated> Arrays<M> {
         Arrays(BTreeMap::new())
     }
 
-    pub fn lend(&mut self, id: CallId, loan: ArrayLoan, input: M::Input) {
-        M::lend_array(&input, loan.has_copy());
+    pub fn lend(&mut self, id: CallId, input: M::Input) {
+        M::lend_array(&input);
         let (taken_at, restored_at, returned_at, has_lost_writes) = Default::default();
         let array = Array { input, taken_at, restored_at, returned_at, has_lost_writes };
-        self.0.insert(id, (loan, array));
+        self.0.insert(id, (ArrayLoan::default(), array));
     }
 
     /// Does to a call's array what the library would. An error says what the program would find wrong.
@@ -66,34 +66,33 @@ impl<M: Simulated> Arrays<M> {
         chore: &Chore<M::Buffer>,
     ) -> Result<(), &'static str> {
         let Some((loan, array)) = self.0.get_mut(&call.id) else { return Ok(()) };
-        let mut found = None;
+        let (mut found, mut is_in_place) = (None, false);
         match chore {
             Chore::Stream { .. } => return Ok(()),
             Chore::Withdraw | Chore::Detach(_) | Chore::Abandon(_) => loan.withdraw(array),
             Chore::Deliver(Err(_)) => loan.handle_failure(array),
             Chore::Deliver(Ok(it)) => {
-                found = Some(loan.find_result(M::is_in_place(&it.result), array));
+                is_in_place = M::is_in_place(&it.result);
+                found = Some(loan.find_result(is_in_place, array));
             }
             Chore::Release => {}
         }
         let (reached, stored) = (array.reached(), M::stored_bytes(&array.input));
         match found {
             Some(Found::InTheOldPages) => mark("a result is found in an array's old pages".into()),
-            Some(Found::WithTheAgent) if stored > 0 => mark("a sum in place is done again".into()),
-            None if stored > 0 && !loan.has_copy() => {
-                mark("a call fails with its input overwritten".into());
+            Some(Found::WithTheAgent) if stored > 0 && call.made_in.is_some() => {
+                mark("a sum in place is carried over".into());
             }
+            Some(Found::WithTheAgent) if stored > 0 => mark("a sum in place is done again".into()),
             _ => {}
         }
-        let is_whole = array.returned_at.is_none() && reached == stored;
+        let is_whole = is_in_place && array.returned_at.is_none() && reached == stored;
         let verdict = match found {
             _ if *array.returned_at.get_or_insert(reached) != reached || array.has_lost_writes => {
                 Err("using an array that was written to after it got it back")
             }
             Some(Found::InTheArray) if !is_whole => Err("given an array that lacks its result"),
-            None if call.made_in.is_none() && reached > array.restored_at => {
-                Err("given an array back that is not as it was")
-            }
+            None if reached > array.restored_at => Err("given an array back that is not as it was"),
             _ => Ok(()),
         };
         if !matches!(chore, Chore::Withdraw | Chore::Detach(_)) {

@@ -419,11 +419,10 @@ impl<M: Simulated> Process<M> {
         let bound = self.client.begin_submission(now, id, step.attempt()).and_then(|mut it| {
             let room = self.client.poll_room(now, &mut it)?;
             assert!(matches!(room, Progress::Ready(_)), "no program has that many calls in flight");
-            let lends = program.lends_array(self.rank, step, &signature);
-            let loan = lends.then(|| self.client.lend_array(&it));
-            Ok((self.client.bind(it, |binding| binding)?, loan))
+            self.client.bind(it, |binding| binding)
         });
-        let Ok((binding, loan)) = bound else { return true };
+        let Ok(binding) = bound else { return true };
+        let lends = program.lends_array(self.rank, step, &signature);
         let Process { rank, incarnation, round, state, .. } = *self;
         let state = self.file.filter(|_| part == Part::Healing).unwrap_or(state);
         let signature = Signature { iteration: binding.iteration, ..signature };
@@ -432,8 +431,8 @@ impl<M: Simulated> Process<M> {
         self.computing_since = None;
         self.observe(Observation::Called(call));
         let request = self.calls.make(binding, call, program);
-        if let (Some(loan), Request::Call { input, .. }) = (loan, &request) {
-            self.arrays.lend(binding.id, loan, input.clone());
+        if let (true, Request::Call { input, .. }) = (lends, &request) {
+            self.arrays.lend(binding.id, input.clone());
         }
         self.request(request);
         self.copy_in(now, part, program);

@@ -40,10 +40,10 @@ fn an_agent_goes_on_storing_after_a_timeout_and_the_program_sees_none_of_it() {
 }
 
 #[test]
-fn an_attempt_whose_inputs_are_overwritten_is_not_carried_over() {
+fn an_attempt_whose_arrays_are_overwritten_is_carried_over_from_the_copies() {
     run_regression_from(FIRST_LOOP_SEED, &[], |case| {
         strike_a_long_step(case, Kind::KillHost, 1);
         case.program.training.iter_mut().for_each(|it| it.reads_members = false);
     })
-    .reach(&["a call fails with its input overwritten"]);
+    .reach(&["a sum in place is carried over"]);
 }
