@@ -104,3 +104,6 @@ A lost replica then costs only the sum again. The agent and the simulator still 
 - A blocking call could leave its CRCs to the agent's first read, and take the rest itself only if the step stalls. On 2 hosts that saves half of that pass.
 - Results in place for `all_gather` and `reduce_scatter`. In iterations they need no undo.
 - Reading a result from its socket straight into the array.
+
+The client's mode without a copy has since been deleted, and the simulator lends as the library does. The agent and the protocol still handle an array that is its own input (`is_input`, `is_spent`).
+No client sends one, so only the agent's unit tests reach that code, and it can go.
