@@ -19,10 +19,13 @@ A generator sees `break` and an exception alike, as `GeneratorExit`. It can neit
 
 Each rank says whether it is still in the loop, has left with real results, has left after a stand-in, or has just been healed.
 The loop has ended if none stays, and one was sure. Otherwise those that left fail, but the first replica's wait until another replica has the state and no such rank.
-So `if mean_loss < x: break` costs a restart of the ranks that it fooled, and no iteration. So does an uncaught `Aborted` from `comm.all_reduce` in a `for` body.
+So `if mean_loss < x: break` costs a restart of the ranks that it fooled, and no iteration.
+An `Aborted` from `comm.all_reduce` in a `for` body cost the same, or the job if it had no restarts. So such a call now gives a stand-in (`direct_calls.py`). `run` and other threads still get the error.
 
 One history remains that looks like a `break`: the only survivor has an exception of its own, just as another rank is killed. The replacement then leaves the loop too.
 If no rank that was sure comes to the next loop or `wait_for_all`, all get `ConfigError` there.
+
+A job without restarts still ends if all survivors `break` after a stand-in. `if i == 3: break` and `if mean_loss < x: break` then look the same, and only the first may end the loop. Nothing can take a script back into its `for`, so no answer is right for both.
 
 ## What failed
 - *Doubt by "the attempt is aborted".* A background thread hears of the kill, so ranks with real results were refused by a race. Now a rank is in doubt only if it got a stand-in, read `replica.aborted` as true, or made a direct call in that body.

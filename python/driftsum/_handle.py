@@ -36,6 +36,10 @@ class Report:
         return [rank for rank in range(self.world_size) if rank not in missing]
 
 
+Rescue = Callable[[Exception], Report | None]
+"""Gives a report to take the place of a call's error, or None to have that raised."""
+
+
 class Handle:
     """A call that is bound to its step. It goes on, and keeps its arrays, if this is dropped.
 
@@ -43,8 +47,8 @@ class Handle:
     nothing is written to them until somebody waits once more.
     """
 
-    def __init__(self, native: _native.Handle) -> None:
-        self._native = native
+    def __init__(self, native: _native.Handle, rescue: Rescue | None = None) -> None:
+        self._native, self._rescue = native, rescue
 
     @property
     def step(self) -> int:
@@ -53,7 +57,12 @@ class Handle:
 
     def wait(self, timeout: float | None = None) -> Report:
         """Waits for the result: for `timeout` seconds, or else as the job's `timeout` says."""
-        return Report(*self._native.wait(timeout))
+        try:
+            return Report(*self._native.wait(timeout))
+        except Exception as error:
+            if self._rescue and (report := self._rescue(error)):
+                return report
+            raise
 
     def done(self) -> bool:
         """Whether `wait` would return or raise at once."""
@@ -69,3 +78,23 @@ class Handle:
 
     def __repr__(self) -> str:
         return f"<driftsum.Handle of step {self.step}>"
+
+
+class Rescued(Handle):
+    """Of a call that has failed as it was started, and has been given a report all the same."""
+
+    def __init__(self, report: Report) -> None:
+        self._report = report
+
+    @property
+    def step(self) -> int:
+        return self._report.step
+
+    def wait(self, timeout: float | None = None) -> Report:
+        return self._report
+
+    def done(self) -> bool:
+        return True
+
+    def add_done_callback(self, callback: Callable[[Handle], object]) -> None:
+        callback(self)

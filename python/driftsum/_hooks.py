@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from driftsum._native import Origin
+    from driftsum._handle import Rescue
+    from driftsum._native import Call, Origin
 
 NO_CALLBACK = 0, False, 0, False
 """The origin of a call that nothing is known of. A message's two ends are never compared."""
@@ -21,6 +22,8 @@ class Hooks:
     """Waits until those calls have ended, and gives an error of theirs that nobody got."""
     origin: Callable[[], "Origin"] = lambda: NO_CALLBACK
     """Which callback is making a call. The ranks compare that."""
+    rescue: Callable[["Call", int], "Rescue"] | None = None
+    """If set, it says what becomes of each call's error. It gets the group's size too."""
     on_rejoin: Callable[[], object] = lambda: None
     why_unfinished: Callable[[], Exception | None] = lambda: None
     """Why this process must not tell the job that it has finished, if there is a reason."""

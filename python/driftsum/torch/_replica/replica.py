@@ -199,7 +199,7 @@ class Replica:
         Args:
             name: tells this loop from others with the same count that the script might take.
         """
-        loop = self._start(count, name, None)
+        loop = self._start(count, name, None, drops_errors=False)
         reference, was_ended = weakref.ref(loop), list[bool]()
 
         def end() -> None:
@@ -322,11 +322,14 @@ class Replica:
         self._saving.note_modes()
         self._seeding.take_the_jobs_seed()
 
-    def _start(self, count: int, name: str | None, body: object) -> Generator[int, None, None]:
+    def _start(
+        self, count: int, name: str | None, body: object, drops_errors: bool = True
+    ) -> Generator[int, None, None]:
         if not isinstance(name, str | None):
             raise driftsum.InvalidArgument(f"a loop's name must be a string, not {name!r}")
         self._begin_loop()
         self._checks.before_loop()
+        self._training.drops_errors = drops_errors
         # A loop is known by its count, which must be the same number whatever its type.
         return self._training.loop(math.ceil(min(count, sys.maxsize)), name or "", body)
 

@@ -11,7 +11,7 @@ from torch.optim import Optimizer
 
 import driftsum
 from driftsum.torch._backend.policy import Phase
-from driftsum.torch._replica import leaving
+from driftsum.torch._replica import direct_calls, leaving
 from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
@@ -60,6 +60,8 @@ class Training:
     initial: InitialWeights
     saving: Saving
     seeding: Seeding
+    drops_errors = True
+    """Whether the loop's caller can catch a body's errors. A `for` loop can't."""
 
     def loop(self, count: int, name: str, function: object) -> Generator[int, None, None]:
         """`function` is the body that `run` calls, or None for a `for` loop."""
@@ -133,7 +135,11 @@ class Training:
     @contextlib.contextmanager
     def _round_body(self, undo: Undo, is_last: bool, is_watched: bool) -> Iterator[None]:
         checks = self.checks.round_body(is_watched)
-        with self.body.run(undo, is_last, checks):
+        stand_ins = direct_calls.with_stand_ins(self.attempts.comm, self.attempts.policy)
+        with (
+            self.body.run(undo, is_last, checks),
+            contextlib.nullcontext() if self.drops_errors else stand_ins,
+        ):
             yield
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
