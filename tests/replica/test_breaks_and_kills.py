@@ -2,7 +2,9 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 from launching import environment
 
@@ -85,6 +87,8 @@ def breaks_on_a_stand_in(test):
         (own := loss(model, i)).backward()
         if test == "a large mean":
             is_small = mean_of_many(own) < 1e-6
+        elif test == "a direct call":
+            is_small = not MEMORY.comm.all_gather(None, np.ones(1)).result.any()
         elif test == "the gradients":
             is_small = nn.utils.get_total_norm([it.grad for it in model.parameters()]) < 1e-6
         else:
@@ -100,7 +104,9 @@ def mean_of_many(value):
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-@pytest.mark.parametrize("test", ["the mean loss", "a large mean", "the gradients"])
+@pytest.mark.parametrize(
+    "test", ["the mean loss", "a large mean", "the gradients", "a direct call"]
+)
 def test_a_stand_in_never_ends_the_training(launch, tmp_path, layout, test):
     script, kills = lambda: breaks_on_a_stand_in(test), [(1, "body 3")]
     outcome = assert_same_with_kills(launch, tmp_path, script, kills, **LAYOUTS[layout])
@@ -127,12 +133,36 @@ def test_survivors_pass_their_state_on_when_an_abort_raises_in_a_for_loop(launch
         model, replica = linear()
         for i in replica.iterations(6):
             point(f"body {i}")
-            MEMORY.comm.barrier()
+            ThreadPoolExecutor().submit(MEMORY.comm.barrier).result()  # It gets no stand-in.
             loss(model, i).backward()
         return finish(replica, model)
 
     outcome = assert_same_with_kills(launch, tmp_path, script, [(1, "body 3")])
     assert [it.partition(":")[0] for it in outcome.errors] == ["Aborted"]
+
+
+def test_the_librarys_own_calls_give_stand_ins_in_a_for_loop(launch, tmp_path):
+    def script():
+        (model, replica), comm = linear(), MEMORY.comm
+        for i in replica.iterations(6):
+            comm.barrier()
+            point(f"body {i}")
+            own, ragged = np.full(2, comm.rank + 1.0), np.ones(comm.rank + 1, np.complex64)
+            report = comm.all_reduce(total := own.copy())
+            comm.all_gather_async(rows := np.empty(4), own).wait()
+            borrowed = [
+                comm.all_reduce(own, borrow=True).result,
+                comm.all_gather(None, own).result,
+                comm.all_gather(None, ragged, [1, 2]).result,
+                comm.reduce_scatter(None, own).result,
+                comm.all_to_all(None, own).result,
+            ]
+            assert list(map(len, borrowed)) == [2, 4, 3, 1, 2]
+            comm.send(own, 0) if comm.rank else comm.recv(own, 1)
+            loss(model, i, total[0] / len(report.members) + rows.sum() + own[0]).backward()
+        return finish(replica, model)
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(1, "body 3")]).errors
 
 
 def test_one_ranks_break_is_not_the_jobs(launch, tmp_path):

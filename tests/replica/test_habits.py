@@ -404,18 +404,7 @@ def test_a_sum_that_lacks_a_rank_names_its_iteration(launch):
     assert job[0].error(driftsum.Incomplete, "a call in iteration 3 lacks ranks [2]").step == 3
 
 
-@pytest.mark.parametrize(
-    "loop",
-    [
-        "run",
-        pytest.param(
-            "iterations",
-            marks=pytest.mark.xfail(
-                strict=True, raises=driftsum.Aborted, reason="a loop can't catch its body's errors"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("loop", ["run", "iterations"])
 def test_a_call_of_the_library_s_own_in_a_body_survives_an_abort(launch, loop):
     def script(comm):
         model = nn.Linear(8, 1)
