@@ -53,7 +53,7 @@ end_the_job_if_orphaned() {
     for node in $(scontrol show hostnames "$nodes"); do
         [[ $node != "$first_node" && -e $ended/$node ]] || return 0
     done
-    [[ $node ]] && rm -rf "$settings" "$ended" "${settings%.env}".*.running && scancel "$SLURM_JOB_ID"
+    [[ $node ]] && rm -rf "$settings" "$ended" && scancel "$SLURM_JOB_ID"
 }
 
 # `wait` also returns when a trap has run.

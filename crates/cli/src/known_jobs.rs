@@ -42,8 +42,6 @@ pub fn find() -> Vec<KnownJob> {
         fs::symlink_metadata(path.parent()?).ok().filter(is_ours)?;
         Some((fs::metadata(&path).ok()?.modified().ok()?, fs::read_to_string(path).ok()?))
     }));
-    // A launcher's note is no job's description.
-    files.retain(|(_, text)| !text.is_empty());
     files.sort_by_key(|&(written, _)| Reverse(written));
     let jobs = files.iter().map(|(_, text)| {
         let pairs = text.lines().filter_map(|it| it.split_once('=').filter(|it| !it.1.is_empty()));
@@ -63,7 +61,7 @@ pub struct Record(PathBuf);
 
 impl Record {
     pub fn write(stem: &str, variables: &[(&str, String)]) -> io::Result<Record> {
-        make_records()?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(records())?;
         let path = records().join(format!("{stem}.env"));
         let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         variables.iter().try_for_each(|(name, value)| writeln!(file, "{name}={value}"))?;
@@ -75,11 +73,7 @@ impl Record {
     }
 }
 
-pub fn make_records() -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(records())
-}
-
-pub fn records() -> PathBuf {
+fn records() -> PathBuf {
     env::home_dir().unwrap_or_default().join(".driftsum")
 }
 

@@ -21,7 +21,6 @@ use rustix::net::{SocketFlags, accept_with};
 use rustix::process::Pid;
 use serde::Serialize;
 
-use super::note::Note;
 use super::output::{Relays, Sink};
 use super::ranks::Ranks;
 use super::say;
@@ -125,14 +124,15 @@ pub struct Plan {
     pub seeds: Vec<String>,
     pub hang_timeout: Option<Duration>,
     pub give_up_after: Option<Duration>,
-    pub note: Note,
+    /// No launcher of this launch can have run on this host before.
+    pub is_first: bool,
 }
 
 impl Agents {
     pub fn new(listener: OwnedFd, plan: Plan) -> Agents {
         Agents {
             wanted: Some(plan.guess.clone()),
-            next_record: Record::after_a_boot(plan.note.exists()),
+            next_record: Record::new(plan.is_first),
             listener,
             plan,
             callers: VecDeque::new(),
@@ -378,9 +378,6 @@ impl Agents {
             too_late: report.too_late,
         });
         self.has_lost_touch &= report.run.is_none();
-        if orders.record.knows_of_state() && self.plan.seeds.len() > 1 {
-            self.plan.note.write();
-        }
         self.next_record = orders.record.for_next_job();
         let ending = match &orders.verdict {
             Some(Verdict::Finished { committed, .. }) => {

@@ -57,6 +57,8 @@ pub struct Handover {
     pub hosts: Vec<Host>,
     /// The token, if it is not the user's own. The launcher records it for `driftsum status`.
     pub drawn_token: Option<String>,
+    /// The starter has just drawn the name or the token, so no host can have been in this launch before.
+    pub is_new: bool,
     directory: OsString,
     variables: Vec<(OsString, OsString)>,
 }
@@ -75,6 +77,7 @@ pub fn start(shell: &str, hosts: Vec<Host>, only: Option<usize>) -> anyhow::Resu
     variables.extend(drawn_token.iter().map(|token| ("DRIFTSUM_TOKEN".into(), token.into())));
     let handover = Handover {
         hosts,
+        is_new: only.is_none() && (drawn_token.is_some() || given("DRIFTSUM_JOB").is_none()),
         drawn_token,
         directory: env::current_dir().context("there is no working directory")?.into(),
         variables: variables.into_iter().collect(),

@@ -149,7 +149,7 @@ impl Membership {
             votes: run.as_ref().is_some_and(|run| run.votes()) && may_return,
             anchor: run.as_ref().and_then(|run| run.anchor()),
             remembers: local.remembers,
-            has_forgotten: local.has_forgotten(),
+            may_have_forgotten: local.may_have_forgotten(),
             is_behind_nat: local.is_behind_nat,
             is_unsettled: local.is_unsettled(),
             is_over: condition >= Condition::Over,
@@ -262,14 +262,6 @@ impl Membership {
             self.review_at = now;
         } else if theirs.run.is_none() || theirs.generation < ours.generation {
             self.tell_of_run(from);
-        } else if run.view().origin.is_short && !std::mem::replace(&mut self.has_met_a_rival, true)
-        {
-            tracing::warn!(
-                "{} is still in an earlier run of this job, and may hold a newer state. To go on \
-                 from that, end all other launchers and start them again. To give it up, restart \
-                 the launcher there",
-                from.rails[0]
-            );
         }
         true
     }

@@ -42,7 +42,7 @@ impl Membership {
             remembers: self.local.remembers && post.place().is_none(),
             settings: Some(self.local.settings.clone()).filter(|_| known.generation > 0),
             finished: post.finished.iter().copied().collect(),
-            has_forgotten: self.local.has_forgotten(),
+            may_have_forgotten: self.local.may_have_forgotten(),
         };
         let (assignment, verdict) = (post.assignment.clone(), post.verdict.clone());
         let has_spare = !self.spares().is_empty();

@@ -93,9 +93,9 @@ impl Local {
         self.may_have_state() && (has_absentee || !self.ranks.closing.is_empty())
     }
 
-    /// Whether all that this host knows of its job is that it isn't new.
-    pub fn has_forgotten(&self) -> bool {
-        self.known.generation == 0 && self.post.iter().any(|it| it.launch.record.has_forgotten)
+    /// Whether this host knows of no run, though it may have been in one before it booted.
+    pub fn may_have_forgotten(&self) -> bool {
+        self.known.generation == 0 && self.post.iter().any(|it| it.launch.record.may_have_forgotten)
     }
 
     /// Whether the job has gone past all that the ranks here hold.

@@ -28,7 +28,7 @@ pub struct Launch {
     pub give_up_after: Duration,
     /// `--restart-job`: a job that can't go on starts again. So does any plain job whose ranks can't be replaced singly.
     pub restarts_job: bool,
-    /// The last [`Orders::record`] that an earlier agent gave this launcher, or else [`Record::after_a_boot`].
+    /// The last [`Orders::record`] that an earlier agent gave this launcher, or else [`Record::new`].
     pub record: Record,
     /// The local ranks whose processes are older than this agent and still run. They may hold state, so the job gives
     /// nothing up until each has connected or exited.
@@ -69,25 +69,19 @@ pub struct Record {
     pub(crate) remembers: bool,
     /// The local ranks that have left for good.
     pub(crate) finished: Ranks,
-    /// The host knew of a state before it booted, and has heard of no run since.
-    pub(crate) has_forgotten: bool,
+    /// An earlier launcher on this host may have been in the job, and this one has heard of no run.
+    pub(crate) may_have_forgotten: bool,
 }
 
 impl Record {
-    /// The record for a launcher's first agent. `knew_of_state`: a launcher of this job has died here, whose record
-    /// [knew of state](Record::knows_of_state).
-    pub fn after_a_boot(knew_of_state: bool) -> Record {
-        Record { has_forgotten: knew_of_state, ..Record::default() }
-    }
-
-    /// Whether the job is transactional, and has begun.
-    pub fn knows_of_state(&self) -> bool {
-        self.settings.as_ref().is_some_and(|it| it.replica_size.is_some())
+    /// The record for a launcher's first agent. `is_first`: it is certain that no launcher of this job has run on its host.
+    pub fn new(is_first: bool) -> Record {
+        Record { may_have_forgotten: !is_first, ..Record::default() }
     }
 
     /// The record for the first agent of the next job, where a program runs several in turn.
     pub fn for_next_job(&self) -> Record {
-        Record { assignment: self.assignment.clone(), ..Record::after_a_boot(self.has_forgotten) }
+        Record { assignment: self.assignment.clone(), ..Record::new(!self.may_have_forgotten) }
     }
 }
 

@@ -29,7 +29,6 @@ pub fn mix_in(case: &mut Case, rng: &mut Rng) {
         give_up_after: if rng.chance(30) { rng.micros(5_000_000, 15_000_000) } else { NEVER },
         restarts_ranks: case.program.training.is_some() || !restarts_job || rng.chance(50),
         restarts_job,
-        keeps_notes: true,
     };
     launch(case, launchers);
     for fault in &mut case.schedule {
@@ -89,7 +88,6 @@ pub fn consents(rng: &mut Rng) -> Case {
         give_up_after: rng.micros(3_000_000, 8_000_000),
         restarts_ranks: true,
         restarts_job: rng.chance(90),
-        keeps_notes: false,
     };
     launch(&mut case, launchers);
     let (hosts, places) = (case.cluster.host_count(), case.cluster.hosts.len());

@@ -1,6 +1,6 @@
 //! A stand-in for `driftsum run --restart`: it starts its host's agent, tells it of every exit, and obeys its orders.
 //!
-//! Like the real one it decides nothing about other hosts, and it forgets all but its note when its host boots.
+//! Like the real one it decides nothing about other hosts, and it forgets everything when its host boots.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,8 +43,6 @@ pub struct Launchers {
     pub restarts_ranks: bool,
     /// `--restart-job`.
     pub restarts_job: bool,
-    /// They have a disk on which to note that the job has begun.
-    pub keeps_notes: bool,
 }
 
 /// One launcher's process.
@@ -55,7 +53,6 @@ pub struct Launcher {
     /// The exits that no agent has answered yet, and whether each was a success.
     exits: BTreeMap<Rank, bool>,
     has_notice: bool,
-    owns_note: bool,
     /// The events that arrived while its host was paused.
     pub held: Vec<LauncherEvent>,
 }
@@ -111,7 +108,7 @@ impl<M: Simulated> World<M> {
         let machine = &mut self.machines[host as usize];
         if machine.launcher.is_none() && machine.kills == 0 {
             let mut launcher = Launcher::default();
-            launcher.orders.record = Record::after_a_boot(machine.has_note);
+            launcher.orders.record = Record::new(machine.boots == 0);
             (machine.launcher, machine.place) = (Some(launcher), None);
             machine.boots += 1;
             machine.slots.values_mut().for_each(|slot| slot.has_left = false);
@@ -161,8 +158,6 @@ impl<M: Simulated> World<M> {
 
     /// Ends a launcher in good order. Its ranks must have gone.
     pub(super) fn stop_launcher(&mut self, host: Host) {
-        let machine = &mut self.machines[host as usize];
-        machine.has_note &= !machine.launcher.iter().any(|it| it.owns_note);
         if let Some(agent) = self.machines[host as usize].launcher.take().and(self.agent(host)) {
             // The agent has read of its ranks' ends by then.
             let event = Event::Agent(host, agent, Box::new(AgentEvent::LauncherLeft));
@@ -266,11 +261,7 @@ impl<M: Simulated> World<M> {
     }
 
     fn obey(&mut self, host: Host, mut orders: Orders) {
-        let keeps_notes = self.cluster.launchers.iter().any(|it| it.keeps_notes);
-        let machine = &mut self.machines[host as usize];
-        let launcher = machine.launcher.as_mut().expect("it runs");
-        launcher.owns_note |= keeps_notes && orders.record.knows_of_state();
-        machine.has_note |= launcher.owns_note;
+        let launcher = self.machines[host as usize].launcher.as_mut().expect("it runs");
         // A new agent may have no word at first, which takes nothing back.
         orders.assignment = orders.assignment.or(launcher.orders.assignment.clone());
         orders.verdict = launcher.orders.verdict.clone().or(orders.verdict);

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | too many absent hosts: see [`Count`] | none |
 //! | no state, in a job that is new or has gone back | a run from nothing, once every rank has come that has a host |
+//! | no state, while a host is absent and the job may not be new | none; with `--restart-job`, only until `--give-up-after` |
 //! | every shard of the newest state, and that nothing newer can exist | a run from that state |
 //! | less, while an absent host or a rank may hold more | none; with `--restart-job`, only until `--give-up-after` |
 //! | every shard of the newest state that is known | a run from that state |
@@ -82,9 +83,10 @@ impl<'a> Planner<'a> {
             // All who have come may have just booted, while an absent host holds a whole replica.
             let is_known = self.head.generation > 0;
             require(is_known || self.have_lacked_all_for(launch.host_timeout), Need::Time)?;
-            let is_new = !self.entries.iter().any(|it| it.offer.has_forgotten);
-            let may_lose = !is_known && !is_new && !self.absent.is_empty();
-            require(!may_lose || self.has_given_up(), Need::State)?;
+            require(
+                is_known || !self.may_pass_over_a_holder() || self.has_given_up(),
+                Need::State,
+            )?;
         }
         let mut places = self.seat_holders(None);
         self.seat_spares(&mut places, false)?;
@@ -111,6 +113,14 @@ impl<'a> Planner<'a> {
         let origin = Origin { is_short, ..self.origin(None, self.restarts > 0) };
         let view = View { closed: shortfall.closed, ..self.view(&places, &members, origin) };
         self.begin_from_files(view.with_settings(self.settings))
+    }
+
+    /// Whether an absent host may hold the state of a run that those who are here have all forgotten. A host with an empty
+    /// disk looks like one that was never in the job, so only the way in which the launchers were started can rule that out.
+    fn may_pass_over_a_holder(&self) -> bool {
+        self.settings.replica_size.is_some()
+            && !self.absent.is_empty()
+            && self.entries.iter().any(|it| it.offer.may_have_forgotten)
     }
 
     /// A plain job has no state to offer, so the only way on is to start all ranks again.

@@ -41,8 +41,8 @@ pub struct Offer {
     pub anchor: Option<Anchor>,
     /// It has been in a view or a formation since it started, so it has forgotten no commit that its host voted for.
     pub remembers: bool,
-    /// Its host knew of a state before it booted, and has heard of no run since.
-    pub has_forgotten: bool,
+    /// It knows of no run, though its host may have been in one before it booted.
+    pub may_have_forgotten: bool,
     /// Its address doesn't say which machine it is on.
     pub is_behind_nat: bool,
     /// Its launcher has a rank that may hold a state or have finished, and it has yet to learn which.

@@ -27,7 +27,6 @@ fn a_large_job_forms_again_after_half_of_its_hosts_have_lost_power() {
                 give_up_after,
                 restarts_ranks: true,
                 restarts_job: false,
-                keeps_notes: false,
             },
         );
         let cut =

@@ -24,14 +24,8 @@ pub(super) fn hosts(case: &mut Case, count: u32, size: u32, max_missing: u32) {
 /// Launchers that may go back, but never give up on a silent host.
 pub(super) fn with_spares(case: &mut Case, spares: u32) -> &mut Launchers {
     let (host_timeout, give_up_after) = (Duration::from_secs(3), Duration::from_secs(3600));
-    let launchers = Launchers {
-        spares,
-        host_timeout,
-        give_up_after,
-        restarts_ranks: true,
-        restarts_job: true,
-        keeps_notes: false,
-    };
+    let launchers =
+        Launchers { spares, host_timeout, give_up_after, restarts_ranks: true, restarts_job: true };
     launch(case, launchers);
     case.cluster.launchers.as_mut().expect("it has just got them")
 }

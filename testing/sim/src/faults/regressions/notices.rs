@@ -160,13 +160,13 @@ fn a_job_starts_without_a_host_and_takes_it_in_later() {
     }
 }
 
-/// The others know only from their notes that the job isn't new.
+/// The others come back with empty disks.
 #[test]
 fn hosts_that_have_all_booted_wait_for_the_absent_one_that_has_the_state() {
     for (max_missing, spares) in [(1, 0), (0, 1)] {
         run_regression_from(FIRST_LOOP_SEED, &[], |case| {
             hosts(case, 4, 1, max_missing);
-            with_spares(case, spares).keeps_notes = true;
+            with_spares(case, spares);
             case.schedule = vec![at_once(Kind::PauseHost, 0, ms(14_000))];
             case.schedule.extend((1..4 + spares).map(|it| then(0, Kind::PowerCut, it, ms(1000))));
         })
