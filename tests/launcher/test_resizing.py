@@ -3,7 +3,6 @@
 import signal
 
 import counting_job
-import pytest
 from harness import until
 from launched import RANK, hosts, send  # noqa: F401
 from needs import needs_torch
@@ -31,7 +30,7 @@ print("weights", model.weight.tolist())
 
 
 def test_a_job_starts_without_a_host_and_takes_it_in_later(hosts):  # noqa: F811
-    job = hosts(4, *SOON, max_missing=2, down=[0])
+    job = hosts(4, *SOON, max_missing=2, down=[0], is_new=True)
     job.until(2, "run 0 has 2 ranks")
     job.boot(0)
     job.until(0, "run 0 has 4 ranks")
@@ -54,46 +53,39 @@ def test_half_of_the_hosts_start_only_once_the_others_are_evicted(hosts):  # noq
 
 def test_a_program_that_needs_every_rank_to_set_up_waits_for_the_late_host(hosts):  # noqa: F811
     needy = RANK.replace("while not", "comm.joined_late or comm.barrier()\nwhile not")
-    job = hosts(3, *SOON, program=needy, replica_size=1, max_missing=1, down=[2])
+    job = hosts(3, *SOON, program=needy, replica_size=1, max_missing=1, down=[2], is_new=True)
     job.until(0, "the job waits for its state")
     job.boot(2)
     job.until(0, "run 1 has 3 ranks")
     job.finish()
 
 
-@pytest.mark.parametrize("has_disk", [True, False])
-def test_the_state_outlives_a_boot_of_all_other_hosts(hosts, tmp_path, monkeypatch, has_disk):  # noqa: F811
-    def first_commits():
-        return sum(it["number"] == 0 for it in counting_job.events(tmp_path, "commit"))
+def test_a_job_that_may_not_be_new_starts_without_a_host_once_that_is_evicted(hosts):  # noqa: F811
+    job = hosts(4, *SOON, replica_size=1, max_missing=1, down=[3])
+    job.until(0, "its state, which may be on host 3")
+    assert job.command("evict", "3")[0] == 0
+    job.until(0, "run 0 has 3 ranks")
+    job.boot(3)
+    job.until(3, "run 0 has 4 ranks")
+    job.finish()
 
-    monkeypatch.setenv("HOME", str(tmp_path))
+
+def test_the_state_outlives_a_boot_of_all_other_hosts(hosts, tmp_path):  # noqa: F811
     job = hosts(4, *SOON, program=counting_job.program(), replica_size=1, max_missing=1)
-    until(lambda: len(list(tmp_path.glob(".driftsum/*"))) == 4)
     until(lambda: counting_job.committed(tmp_path) > 3)
     send([pid for host in range(4) for pid in job.processes(host)], signal.SIGSTOP)
     for host in range(3):
         send(job.processes(host), signal.SIGKILL)
     until(lambda: not any(map(job.processes, range(3))))
-    for note in [] if has_disk else list(tmp_path.glob(".driftsum/*")):
-        note.unlink()
+    job.env["HOME"] = str(tmp_path / "an empty disk")
     for host in range(3):
         job.boot(host)
-    job.until(0, "its state, which may be on host 3" if has_disk else "starts without some")
-    until(lambda: has_disk or first_commits() == 7)
+    job.until(0, "its state, which may be on host 3")
     send(job.processes(3), signal.SIGCONT)
-    if not has_disk:
-        job.first_to_say("is still in an earlier run", 0, 1, 2)
-        for host in range(3):
-            job.launchers[host].send_signal(signal.SIGINT)
-        job.exit_codes(0, 1, 2)
-        until(lambda: not any(map(job.processes, range(3))))
-        for host in range(3):
-            job.boot(host)
     goal = counting_job.committed(tmp_path) + 5
     until(lambda: counting_job.committed(tmp_path) > goal)
     job.finish()
-    assert first_commits() == (4 if has_disk else 7)
-    assert not list(tmp_path.glob(".driftsum/*"))
+    assert sum(it["number"] == 0 for it in counting_job.events(tmp_path, "commit")) == 4
 
 
 def test_a_host_with_a_longer_hostfile_is_told_how_a_job_grows(hosts):  # noqa: F811
@@ -112,7 +104,7 @@ def test_a_host_with_a_longer_hostfile_is_told_how_a_job_grows(hosts):  # noqa: 
 
 @needs_torch
 def test_a_replica_is_added_to_a_model_that_trains(hosts):  # noqa: F811
-    job = hosts(3, *SOON, program=REPLICA, replica_size=1, max_missing=1, down=[2])
+    job = hosts(3, *SOON, program=REPLICA, replica_size=1, max_missing=1, down=[2], is_new=True)
     job.until(0, "2 replicas")
     job.boot(2)
     job.until(2, "3 replicas", times=3)
