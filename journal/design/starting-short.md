@@ -12,6 +12,14 @@ Letting the half with host 0 win would be safe at the start, but the hosts can't
 ## Calls during set-up
 `DistributedDataParallel` broadcasts as it is built, outside any iteration, so it needs every rank. A run that began short and ended before its first commit is taken for such a program. The next waits for all hosts, and starts all ranks again.
 
-## The price
-If all other hosts boot at once while the only one that still has the state is cut off, they can't tell that from a first start. So each launcher notes on its disk that the job has begun (`run/note.rs`), and one such note makes the job wait.
-An orderly exit removes the note. Otherwise a job that was pre-empted, and has saved, could not come back with fewer hosts. Hosts with no note begin again after `--host-timeout`, as they always did with a spare.
+## How do hosts know that it is the start?
+If all other hosts boot at once while the only one that still has the state is cut off, they can't tell that from a first start.
+
+| evidence | verdict |
+|---|---|
+| No note on any disk says that the job has begun | Built first, and wrong: new pods have no notes, and began again without the holder. Deleted |
+| A record in the folder of checkpoints that no run is open | Not built. It needs a write before the first commit, and does nothing for a job with no folder |
+| **The launch's name or token was made for this very start**, by `--via` or a Slurm step | Built. It needs no disk |
+| **The operator's word**: `driftsum evict`, or `--give-up-after` | Built: any other job waits as a stalled one does |
+
+The price is that a job which is named by hand no longer starts short after `--host-timeout`, even if only a spare is absent.
