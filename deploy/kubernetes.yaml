@@ -14,6 +14,11 @@
 #
 #   kubectl exec job/train -- driftsum drain train-2.driftsum
 #
+# The job starts once all five pods run, since new pods can't know whether an absent one holds its state. To
+# start without a pod that is Pending or gone for sure:
+#
+#   kubectl exec A-RUNNING-POD -- driftsum evict train-4.driftsum
+#
 # An indexed Job gives each pod a stable name, which a pod that replaces it takes over.
 apiVersion: v1
 kind: Service

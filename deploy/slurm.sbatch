@@ -69,7 +69,8 @@ run_on_node() {
     # They ignore this one, and only the launcher gets SIGTERM.
     trap 'kill -TERM $!' WINCH
     # Each node writes its own hostfile, so that no shared file system is needed.
-    driftsum run -n "${RANKS_PER_NODE:-8}" --restart-job --spares "${SPARES:-0}" \
+    # The launch is --new since this script has just drawn its token, also after a requeue.
+    driftsum run -n "${RANKS_PER_NODE:-8}" --new --restart-job --spares "${SPARES:-0}" \
         --hostfile <(scontrol show hostnames "$SLURM_JOB_NODELIST") --host-index "$SLURM_NODEID" \
         -- "$@" &
     outwait $!

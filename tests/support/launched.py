@@ -85,18 +85,13 @@ def run(folder, options, *parts, **variables):
 class Hosts:
     """A launcher of one rank for each of some loopback addresses."""
 
-    def __init__(self, folder, count, options, program, down, is_new, settings):
+    def __init__(self, folder, count, options, program, down, settings):
         self.folder, self.launchers = folder, {}
         *ports, store_port = free_ports(count + 1)
         lines = [f"127.0.0.{2 + host}:{port}\n" for host, port in enumerate(ports)]
         (folder / "hosts").write_text("".join(lines))
         self.env = environment(**{"job": "lasting"} | settings)
         self.env |= {"TMPDIR": str(folder), "MASTER_PORT": str(store_port)}
-        if is_new:
-            # A Slurm step names its launch, so its launchers know that they have no predecessors.
-            del self.env["DRIFTSUM_JOB"]
-            self.env |= {"SLURM_JOB_ID": str(store_port), "SLURM_STEP_ID": "0"}
-            self.env["SLURM_STEP_NUM_TASKS"] = str(count)
         self.options = ["--hostfile=hosts", *options]
         if not any(it.startswith("--host-timeout") for it in options):
             self.options.append("--host-timeout=8s")
@@ -195,10 +190,8 @@ def send(pids, number):
 def hosts(tmp_path):
     made = []
 
-    def hosts(count, *options, program=RANK, down=(), is_new=False, **settings):
-        made.append(
-            Hosts(tmp_path, count, options, program, down, is_new, {"replica_size": 2} | settings)
-        )
+    def hosts(count, *options, program=RANK, down=(), **settings):
+        made.append(Hosts(tmp_path, count, options, program, down, {"replica_size": 2} | settings))
         return made[-1]
 
     yield hosts

@@ -57,14 +57,19 @@ pub struct Handover {
     pub hosts: Vec<Host>,
     /// The token, if it is not the user's own. The launcher records it for `driftsum status`.
     pub drawn_token: Option<String>,
-    /// The starter has just drawn the name or the token, so no host can have been in this launch before.
+    /// The name or the token is new, so no host can have been in this launch before.
     pub is_new: bool,
     directory: OsString,
     variables: Vec<(OsString, OsString)>,
 }
 
 /// Starts the launchers of all `hosts`, or for a repair `only` one, and waits for them. `shell` is a command such as `ssh`.
-pub fn start(shell: &str, hosts: Vec<Host>, only: Option<usize>) -> anyhow::Result<ExitCode> {
+pub fn start(
+    shell: &str,
+    hosts: Vec<Host>,
+    only: Option<usize>,
+    has_new_name: bool,
+) -> anyhow::Result<ExitCode> {
     let shell = shlex::split(shell).filter(|words| !words.is_empty());
     let shell = shell.context("--via must be a command, such as `ssh` or `ssh -p 2222`")?;
     let (job, token) = match only {
@@ -77,7 +82,7 @@ pub fn start(shell: &str, hosts: Vec<Host>, only: Option<usize>) -> anyhow::Resu
     variables.extend(drawn_token.iter().map(|token| ("DRIFTSUM_TOKEN".into(), token.into())));
     let handover = Handover {
         hosts,
-        is_new: only.is_none() && (drawn_token.is_some() || given("DRIFTSUM_JOB").is_none()),
+        is_new: only.is_none() && (has_new_name || drawn_token.is_some()),
         drawn_token,
         directory: env::current_dir().context("there is no working directory")?.into(),
         variables: variables.into_iter().collect(),

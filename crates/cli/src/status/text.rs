@@ -137,7 +137,7 @@ impl Text<'_> {
         let absent = stall.absent.iter().map(|&seat| {
             let name = self.seat(seat);
             match stall.need {
-                Need::AbsentHosts | Need::State => {
+                Need::AbsentHosts | Need::State | Need::History => {
                     format!("{name} is absent. If it is dead: driftsum evict {name}")
                 }
                 _ => format!("{name} is absent"),

@@ -262,6 +262,14 @@ impl Membership {
             self.review_at = now;
         } else if theirs.run.is_none() || theirs.generation < ours.generation {
             self.tell_of_run(from);
+        } else if run.view().origin.is_short && !std::mem::replace(&mut self.has_met_a_rival, true)
+        {
+            tracing::warn!(
+                "{} is still in an earlier run of this job, and may hold a newer state. To go on \
+                 from that, end all other launchers and start them again. To give it up, restart \
+                 the launcher there",
+                from.rails[0]
+            );
         }
         true
     }

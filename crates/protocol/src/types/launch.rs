@@ -213,6 +213,8 @@ pub enum Need {
     Checkpoint,
     /// Most hosts of a plain job have died, and it may not start again.
     Quorum,
+    /// No host here knows of a state, but they may have booted since a run whose state an absent host still holds.
+    History,
 }
 
 impl fmt::Display for Stall {
@@ -236,6 +238,14 @@ impl fmt::Display for Stall {
             }
             Need::State => {
                 write!(f, "the job waits for its state, which may be on {absent}. {evict}")
+            }
+            Need::History => {
+                let seats = Vec::from_iter(self.absent.iter().map(Seat::to_string)).join(" ");
+                write!(
+                    f,
+                    "the job waits for {absent}, which may hold its state if it has run before. To \
+                     start without that, type `driftsum evict {seats}` on any other of its hosts"
+                )
             }
             Need::Nothing => write!(f, "the ranks of some host have exited before the job began"),
             Need::Quorum => write!(

@@ -80,13 +80,9 @@ impl<'a> Planner<'a> {
     /// A run from nothing needs every rank, but for the replicas that it may do without and that lack a host.
     pub(super) fn begin(&self) -> Result<Aim, Need> {
         if let Some(launch) = self.cx.launch {
-            // All who have come may have just booted, while an absent host holds a whole replica.
+            require(!self.may_pass_over_a_holder() || self.has_given_up(), Need::History)?;
             let is_known = self.head.generation > 0;
             require(is_known || self.have_lacked_all_for(launch.host_timeout), Need::Time)?;
-            require(
-                is_known || !self.may_pass_over_a_holder() || self.has_given_up(),
-                Need::State,
-            )?;
         }
         let mut places = self.seat_holders(None);
         self.seat_spares(&mut places, false)?;
@@ -118,9 +114,11 @@ impl<'a> Planner<'a> {
     /// Whether an absent host may hold the state of a run that those who are here have all forgotten. A host with an empty
     /// disk looks like one that was never in the job, so only the way in which the launchers were started can rule that out.
     fn may_pass_over_a_holder(&self) -> bool {
-        self.settings.replica_size.is_some()
-            && !self.absent.is_empty()
-            && self.entries.iter().any(|it| it.offer.may_have_forgotten)
+        let sure = self.entries.iter().filter(|it| !it.offer.may_have_forgotten).count();
+        // If the job has gone back, a few hosts that remember only that may have been absent from the next run.
+        let are_few = Count::new(&self.layout, self.settings).outnumbers(sure);
+        let is_ruled_out = sure == self.entries.len() || self.head.generation > 0 && !are_few;
+        self.settings.replica_size.is_some() && !self.absent.is_empty() && !is_ruled_out
     }
 
     /// A plain job has no state to offer, so the only way on is to start all ranks again.
