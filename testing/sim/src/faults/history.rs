@@ -228,11 +228,9 @@ impl History {
             Rule::OneRun,
             || format!("the history forks: {origin:?} follows {tip:?}"),
         )?;
-        // Hosts that have all just booted can't know of the job. They wait only `--host-timeout` for one that does.
-        let wait = world.cluster.launchers.as_ref().filter(|_| !origin.went_back);
         // The iteration in flight may have committed for others, unseen by those who still have their votes for it.
         let kept = count + Step::from(is_newest_known);
-        self.check_loss(facts, previous, kept, wait.map(|it| it.host_timeout))?;
+        self.check_loss(facts, previous, kept)?;
         mark(format!(
             "a run goes back to {}",
             if count == 0 {
@@ -250,18 +248,12 @@ impl History {
     /// Somebody has been told that the state is lost, so it must be.
     pub fn check_lost(&mut self, facts: Facts, run: u64) -> Verdict {
         let newest = self.find(run).expect("it was seen").iterations.commits();
-        self.check_loss(facts, run, newest.saturating_sub(1), None)
+        self.check_loss(facts, run, newest.saturating_sub(1))
     }
 
     /// The job gives up all of this run's states that have more than `kept` commits. None of them may live, unless the job
     /// has waited in vain for as long as it must.
-    fn check_loss(
-        &mut self,
-        facts: Facts,
-        run: u64,
-        kept: Step,
-        wait: Option<Duration>,
-    ) -> Verdict {
+    fn check_loss(&mut self, facts: Facts, run: u64, kept: Step) -> Verdict {
         let record @ Record { iterations, .. } = self.find(run).expect("it was seen");
         // The program itself has given up on an iteration that keeps failing.
         if self.abandoned == Some(run) || record.has_kept_failing() {
@@ -272,7 +264,7 @@ impl History {
         let living = iterations.states().rfind(is_living);
         if let Some(living) = living {
             let may_give_up = facts.world.cluster.launchers.as_ref().filter(|it| it.restarts_job);
-            let wait = wait.or(may_give_up.map(|it| it.give_up_after));
+            let wait = may_give_up.map(|it| it.give_up_after);
             let has_waited = wait.is_some_and(|it| iterations.moved_at() + it <= facts.world.now());
             require(has_waited && has_hidden_a_holder(facts), Rule::Loss, || {
                 format!("the job gives up {living:?}, though a copy of each shard lives")
@@ -299,7 +291,7 @@ impl History {
             // A host may hear of it only after the next run has begun.
             let is_news = world.orders_restarts() > first.seating.restarts;
             let saved = checkpoints::newest(world, Duration::ZERO).map_or(0, |it| it.count);
-            return if is_news { self.check_loss(facts, run, saved, None) } else { Ok(()) };
+            return if is_news { self.check_loss(facts, run, saved) } else { Ok(()) };
         }
         // The other copy may have died too lately for the agent to know.
         let deaths = log.intervals(InjectedFault::destroys_state);
