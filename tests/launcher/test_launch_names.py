@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import signal
 import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -292,6 +293,29 @@ def test_a_host_that_was_down_at_the_launch_is_named_and_can_be_added(cluster):
     (line,) = re.findall(r"^  (DRIFTSUM_JOB=.*)", starter.log(), re.MULTILINE)
     cluster.finish([cluster.type(line.replace("INDEX", "1"), DRIFTSUM_TOKEN="")])
     assert starter.wait(LIMIT_S) == 255 and sums(starter) == {"2"}
+
+
+@pytest.mark.parametrize(
+    ("variables", "words"),
+    [
+        ("", "starts without some of its hosts"),
+        ("DRIFTSUM_JOB=mine DRIFTSUM_TOKEN=", "starts without some of its hosts"),
+        ("DRIFTSUM_JOB=mine", "type `driftsum evict 2`"),
+    ],
+    ids=["name", "token", "neither"],
+)
+def test_via_starts_short_only_if_it_has_drawn_the_name_or_the_token(
+    cluster: Cluster, variables: str, words: str
+) -> None:
+    (cluster.folder / "hosts").write_text("127.0.0.2\n127.0.0.3\n127.0.0.4\n")
+    (cluster.folder / "127.0.0.4 is down").touch()
+    line = "driftsum run --hostfile hosts --via ssh --restart --host-timeout=2s -- python rank.py"
+    starter = cluster.type(f"{variables} {line}", DRIFTSUM_MAX_MISSING="1")
+    try:
+        starter.until(words)
+    finally:
+        starter.send_signal(signal.SIGINT)
+        starter.wait(LIMIT_S)
 
 
 def test_via_passes_signals_on(cluster):

@@ -38,7 +38,7 @@ def test_a_spare_finds_a_job_whose_settings_are_in_the_program(net: Network) -> 
 
 @on_a_network
 def test_a_spare_replaces_a_host_that_is_down_at_the_launch(net: Network) -> None:
-    net.build(4, *LONG_JOB, "--spares=1", replica_size=1, patience=1, iterations=20)
+    net.build(4, *LONG_JOB, "--new", "--spares=1", replica_size=1, patience=1, iterations=20)
     net.hosts[0].plug(False)
     net.launch(1, 2, 3)
     net.judge()

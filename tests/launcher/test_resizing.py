@@ -3,6 +3,7 @@
 import signal
 
 import counting_job
+import pytest
 from harness import until
 from launched import RANK, hosts, send  # noqa: F401
 from needs import needs_torch
@@ -30,7 +31,7 @@ print("weights", model.weight.tolist())
 
 
 def test_a_job_starts_without_a_host_and_takes_it_in_later(hosts):  # noqa: F811
-    job = hosts(4, *SOON, max_missing=2, down=[0], is_new=True)
+    job = hosts(4, *SOON, "--new", max_missing=2, down=[0])
     job.until(2, "run 0 has 2 ranks")
     job.boot(0)
     job.until(0, "run 0 has 4 ranks")
@@ -53,7 +54,7 @@ def test_half_of_the_hosts_start_only_once_the_others_are_evicted(hosts):  # noq
 
 def test_a_program_that_needs_every_rank_to_set_up_waits_for_the_late_host(hosts):  # noqa: F811
     needy = RANK.replace("while not", "comm.joined_late or comm.barrier()\nwhile not")
-    job = hosts(3, *SOON, program=needy, replica_size=1, max_missing=1, down=[2], is_new=True)
+    job = hosts(3, *SOON, "--new", program=needy, replica_size=1, max_missing=1, down=[2])
     job.until(0, "the job waits for its state")
     job.boot(2)
     job.until(0, "run 1 has 3 ranks")
@@ -62,7 +63,8 @@ def test_a_program_that_needs_every_rank_to_set_up_waits_for_the_late_host(hosts
 
 def test_a_job_that_may_not_be_new_starts_without_a_host_once_that_is_evicted(hosts):  # noqa: F811
     job = hosts(4, *SOON, replica_size=1, max_missing=1, down=[3])
-    job.until(0, "its state, which may be on host 3")
+    job.until(0, "type `driftsum evict 3`")
+    assert "driftsum evict 3" in job.command("status")[1]
     assert job.command("evict", "3")[0] == 0
     job.until(0, "run 0 has 3 ranks")
     job.boot(3)
@@ -70,7 +72,20 @@ def test_a_job_that_may_not_be_new_starts_without_a_host_once_that_is_evicted(ho
     job.finish()
 
 
-def test_the_state_outlives_a_boot_of_all_other_hosts(hosts, tmp_path):  # noqa: F811
+def test_such_a_job_starts_by_itself_once_it_may_give_the_host_up(hosts):  # noqa: F811
+    options = "--restart-job", "--host-timeout=2s", "--give-up-after=4s"
+    job = hosts(4, *options, replica_size=1, max_missing=1, down=[3])
+    job.until(0, "run 0 has 3 ranks")
+    job.boot(3)
+    job.until(3, "run 0 has 4 ranks")
+    job.finish()
+
+
+@pytest.mark.parametrize("is_said_to_be_new", [False, True])
+def test_the_state_outlives_a_boot_of_all_other_hosts(hosts, tmp_path, is_said_to_be_new):  # noqa: F811
+    def first_commits():
+        return sum(it["number"] == 0 for it in counting_job.events(tmp_path, "commit"))
+
     job = hosts(4, *SOON, program=counting_job.program(), replica_size=1, max_missing=1)
     until(lambda: counting_job.committed(tmp_path) > 3)
     send([pid for host in range(4) for pid in job.processes(host)], signal.SIGSTOP)
@@ -78,14 +93,25 @@ def test_the_state_outlives_a_boot_of_all_other_hosts(hosts, tmp_path):  # noqa:
         send(job.processes(host), signal.SIGKILL)
     until(lambda: not any(map(job.processes, range(3))))
     job.env["HOME"] = str(tmp_path / "an empty disk")
+    job.options += ["--new"] * is_said_to_be_new
     for host in range(3):
         job.boot(host)
-    job.until(0, "its state, which may be on host 3")
+    job.until(0, "starts without some" if is_said_to_be_new else "host 3, which may hold its state")
+    until(lambda: not is_said_to_be_new or first_commits() == 7)
     send(job.processes(3), signal.SIGCONT)
+    if is_said_to_be_new:
+        job.first_to_say("is still in an earlier run", 0, 1, 2)
+        for host in range(3):
+            job.launchers[host].send_signal(signal.SIGINT)
+        job.exit_codes(0, 1, 2)
+        until(lambda: not any(map(job.processes, range(3))))
+        job.options.remove("--new")
+        for host in range(3):
+            job.boot(host)
     goal = counting_job.committed(tmp_path) + 5
     until(lambda: counting_job.committed(tmp_path) > goal)
     job.finish()
-    assert sum(it["number"] == 0 for it in counting_job.events(tmp_path, "commit")) == 4
+    assert first_commits() == (7 if is_said_to_be_new else 4)
 
 
 def test_a_host_with_a_longer_hostfile_is_told_how_a_job_grows(hosts):  # noqa: F811
@@ -104,7 +130,7 @@ def test_a_host_with_a_longer_hostfile_is_told_how_a_job_grows(hosts):  # noqa: 
 
 @needs_torch
 def test_a_replica_is_added_to_a_model_that_trains(hosts):  # noqa: F811
-    job = hosts(3, *SOON, program=REPLICA, replica_size=1, max_missing=1, down=[2], is_new=True)
+    job = hosts(3, *SOON, "--new", program=REPLICA, replica_size=1, max_missing=1, down=[2])
     job.until(0, "2 replicas")
     job.boot(2)
     job.until(2, "3 replicas", times=3)
