@@ -18,8 +18,13 @@ If all other hosts boot at once while the only one that still has the state is c
 | evidence | verdict |
 |---|---|
 | No note on any disk says that the job has begun | Built first, and wrong: new pods have no notes, and began again without the holder. Deleted |
+| The note, found under any Slurm job's id | Built. It mends one way of missing the note, and not new pods |
+| Kubernetes' count of an index's failures is 0 | Not built. No cluster was at hand to show that it counts every replaced pod |
 | A record in the folder of checkpoints that no run is open | Not built. It needs a write before the first commit, and does nothing for a job with no folder |
 | **The launch's name or token was made for this very start**, by `--via` or a Slurm step | Built. It needs no disk |
-| **The operator's word**: `driftsum evict`, or `--give-up-after` | Built: any other job waits as a stalled one does |
+| **The operator's word**: `--new`, `driftsum evict`, or `--give-up-after` | Built: any other job waits as a stalled one does |
 
 The price is that a job which is named by hand no longer starts short after `--host-timeout`, even if only a spare is absent.
+The first draft had no `--new`. The Slurm recipe, which draws a token but keeps its name for a requeue, then waited five minutes for a dead node with a spare idle, and a test of just that failed.
+
+One host that remembered the job going back used to be enough to begin at once. But it may have been absent from the next run. Now it takes too many hosts to have been absent together.
