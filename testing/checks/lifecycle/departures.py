@@ -57,10 +57,10 @@ class Departures(Episodes):
         for host in hosts:
             site.note("left", host=host, since=since, due=[SIGNALLED])
 
-    def bring_back(self, hosts: list[int]) -> None:
+    def bring_back(self, hosts: list[int], *options: str) -> None:
         for host in self.rng.sample(hosts, len(hosts)):
             if host not in self.site.launchers:
-                self.rng.choice([self.site.boot, self.site.launch])(host)
+                self.rng.choice([self.site.boot, self.site.launch])(host, *options)
 
     def notices(self) -> None:
         """Some hosts leave, often with every copy of a shard."""
@@ -80,15 +80,16 @@ class Departures(Episodes):
         self.bring_back(self.everyone)
 
     def preemption(self) -> None:
-        """All hosts leave. One comes back late, and is evicted if the job can start without it."""
+        """All hosts leave. One comes back late, if the job is said to start without it."""
         job, late = self.job, self.rng.randrange(self.job.places)
         self.dismiss("pre-emption", self.everyone)
         if job.places >= 4 and job.can_commit_without(job.ranks_at([late])):
             with faults.noted(self.site, "short_start", silences=[late]):
-                self.bring_back([host for host in self.everyone if host != late])
-                self.site.wait(HOST_TIMEOUT + 2)
-                self.site.evict([late], asked=(late + 1) % job.places)
-                self.owe(f"a start without host {late}")
+                self.bring_back([host for host in self.everyone if host != late], "--new")
+                if job.hosts_to_commit() > 1:
+                    self.owe(f"a start without host {late}", delay=HOST_TIMEOUT)
+                else:
+                    self.site.wait(HOST_TIMEOUT + 2)
         self.bring_back(self.everyone)
 
     def drains(self) -> None:

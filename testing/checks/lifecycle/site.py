@@ -81,13 +81,13 @@ class Site:
             time.sleep(0.002)
         return process
 
-    def boot(self, host: int) -> None:
+    def boot(self, host: int, *options: str) -> None:
         if self.machines[host].scrapped:
             self.machines[host] = Machine(host, self.job.rails)
         self._homes[host] = tempfile.mkdtemp(prefix="disk-", dir=self.folder)
-        self.launch(host)
+        self.launch(host, *options)
 
-    def launch(self, host: int) -> None:
+    def launch(self, host: int, *options: str) -> None:
         job = self.job
         self.note("launched", host=host)
         if not job.launcher:
@@ -99,7 +99,7 @@ class Site:
         command += [f"--host-timeout={HOST_TIMEOUT}s", f"--hang-timeout={job.hang_timeout}s"]
         if job.launcher == "--restart-job":
             command += [f"--give-up-after={job.give_up_after}s"]
-        self.launchers[host] = self._start(host, [*command, "--", *self._program])
+        self.launchers[host] = self._start(host, [*command, *options, "--", *self._program])
 
     def _start_rank(self, host: int, rank: int) -> None:
         self.machines[host].ranks[rank] = self._start(host, self._program, DRIFTSUM_RANK=str(rank))
