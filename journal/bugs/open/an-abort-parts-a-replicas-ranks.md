@@ -16,7 +16,7 @@ A third way was built, and dropped. After each small reduction across replicas, 
 But it broke a right script in which each shard takes the `MAX` of its own lengths: one got the other's smaller value, failed its check, and left its mate waiting. Sharing only between calls with equal inputs mended that. But it then leaves out the usual case, a loss or a flag
 that differs between the shards and is reduced over all ranks. And each such call of every healthy iteration would wait for the store, and so for the replica's first rank. No shard can compute the true result, since a part of it may never have been sent.
 
-**Test.** `tests/test_replica_inside.py` for the errors, and `test_a_shard_whose_check_is_aborted_gets_its_own_value_and_not_zero` in `tests/test_replica_places.py`.
+**Test.** `tests/replica/test_another_library.py` for the errors, and `test_a_shard_whose_check_is_aborted_gets_its_own_value_and_not_zero` in `tests/replica/test_replacements.py`.
 `test_a_result_from_across_replicas_may_decide_a_call_in_another_library` is expected to fail.
 
 **Cost.** A copy of each small reduction's input, and one small call in the other library after each body.

@@ -9,4 +9,4 @@ So such a rank frees old results only in its calls, [as all ranks once did](../f
 
 **Fix.** None was tried. Keeping the thread brings back a process that only SIGKILL ends, which is worse. Mount `/proc`, or make a call now and then.
 
-**Test.** `test_an_idle_rank_without_proc_keeps_the_thread_that_frees_memory` in `tests/test_without_proc.py` is expected to fail.
+**Test.** `test_an_idle_rank_without_proc_keeps_the_thread_that_frees_memory` in `tests/api/test_without_proc.py` is expected to fail.

@@ -8,7 +8,7 @@ Status: open
 
 **Fix.** The backend's threads use CUDA's relaxed mode of capture.
 
-**Test.** The check `completes_beside_a_capture` in `tests/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
+**Test.** The check `completes_beside_a_capture` in `tests/backend/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** None known.
 

@@ -12,7 +12,7 @@ out before the first iteration, but not in a body.
 with](../fixed/restart-splits-generators.md). An abort undoes the call, so that all ranks make it again. If a replica is out at the time, all leave it out, and then
 ranks must have been seeded alike, as PyTorch asks.
 
-**Test.** `test_a_rank_comes_back_though_dtensor_broadcasts_its_seed_in_a_body` in `tests/test_replica_leftovers.py`. **The fix is written, but not yet run on a GPU.**
-`test_the_calls_that_pytorch_makes_only_with_a_gpu_survive_a_fault` in `tests/test_replica_leftovers.py` imitates the calls on the CPU.
+**Test.** `test_a_rank_comes_back_though_dtensor_broadcasts_its_seed_in_a_body` in `tests/replica/test_unsaved_state.py`. **The fix is written, but not yet run on a GPU.**
+`test_the_calls_that_pytorch_makes_only_with_a_gpu_survive_a_fault` in `tests/replica/test_unsaved_state.py` imitates the calls on the CPU.
 
 **Cost.** It uses a private name of PyTorch's.

@@ -10,7 +10,7 @@ offload on PyTorch 2.11 all 6 were, and with a branch of the model on a side str
 **Fix.** Each hook notes its stream. The copy waits for those streams, and tells the allocator that it uses the gradients' memory.
 
 **Test.** `test_a_branch_of_the_model_runs_on_another_of_the_gpu_s_streams` and `test_fsdp_is_still_reducing_on_a_stream_of_its_own`, in
-`tests/test_replica_gradients.py`. **The fix is written, but not yet run on a GPU.**
+`tests/replica/test_gradients.py`. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** With CPU offload, backward's thread waits for the GPU once a bucket.
 

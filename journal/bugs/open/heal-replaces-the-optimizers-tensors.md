@@ -11,7 +11,7 @@ sets the rate through its own tensor, keeps the old. The trial heal of 7aff0b9 d
 **Fix.** An optimizer is loaded into the tensors that it has, wherever they fit. State for a GPU goes to the model's, and a heal first waits for that GPU's
 streams. An abort also puts back a rate that the body has changed in place.
 
-**Test.** `test_a_heal_fills_the_tensors_that_the_optimizer_has` in `tests/test_replica_leftovers.py`, on the CPU, and on a GPU with a graph. **The fix is written, but not yet run on a GPU.**
+**Test.** `test_a_heal_fills_the_tensors_that_the_optimizer_has` in `tests/replica/test_unsaved_state.py`, on the CPU, and on a GPU with a graph. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** One more copy of the optimizer's state in each heal.
 

@@ -10,6 +10,6 @@ Status: open
 commoner kind, the rank then got no signal and outlived its launcher: `test_a_script_that_traps_the_signal_only_to_clean_up_does_not_shield_its_rank` failed. The two scripts differ only in what the trap does last, which may be after the launcher has gone.
 A second signal is the lesser harm. Start the rank with `exec`, or leave it in its script's group.
 
-**Test.** `tests/test_launcher_verdicts.py`: `test_a_rank_gets_no_signal_but_the_one_that_an_inner_script_passes_on`, which is expected to fail.
+**Test.** `tests/launcher/test_verdicts.py`: `test_a_rank_gets_no_signal_but_the_one_that_an_inner_script_passes_on`, which is expected to fail.
 
 **Cost.** None.

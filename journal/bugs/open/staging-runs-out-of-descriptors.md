@@ -9,7 +9,7 @@ Status: open
 **Fix.** Calls under 64 KiB, and those beyond 256 shared buffers, go through PyTorch's own pinned memory. For what follows a call that can't
 be staged at all, see [the shifted calls](../fixed/calls-shift-after-a-failed-operation.md).
 
-**Test.** The check `stages_many_calls_with_few_descriptors` in `tests/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
+**Test.** The check `stages_many_calls_with_few_descriptors` in `tests/backend/cuda_checks.py` needs a GPU. **The fix is written, but not yet run on a GPU.**
 
 **Cost.** Those calls take one more copy on the CPU.
 
