@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 /// The first `input size / this` bytes are copied at once. If that is below a minimum, the input is not paced at all.
 const HEAD_START_SHARE: usize = 16;
 const LEAST_HEAD_START_BYTES: usize = 256 << 10;
+/// Nor is it if all of a host's ranks have less than this to copy. That takes them a few milliseconds, and waiting for a
+/// rate that was measured on such short calls would take longer. See journal/design/pacing-the-copy.md.
+const LEAST_HOST_BYTES: usize = 32 << 20;
 /// The rest is copied at this multiple of the host's estimated send rate.
 const LEAD_OVER_NICS: f64 = 1.5;
 /// In case that estimate is too low, the copy also keeps `bytes copied >= this * result bytes received`.
@@ -29,6 +32,11 @@ impl Pace {
         let bytes_per_second = (LEAD_OVER_NICS * f64::from(host_rate)).max(least);
         let is_worthwhile = host_rate > 0.0 && chunk_bytes >= LEAST_HEAD_START_BYTES;
         is_worthwhile.then_some(Pace { began, bytes_per_second, chunk_bytes })
+    }
+
+    /// Whether a host has enough to copy for a schedule to pay, if each of its ranks has an input of `bytes`.
+    pub fn is_needed(bytes: usize, local_ranks: usize) -> bool {
+        bytes.saturating_mul(local_ranks) >= LEAST_HOST_BYTES
     }
 
     /// When the next chunk must be copied, if `filled` bytes have been, and `heard` bytes of the result have come.
