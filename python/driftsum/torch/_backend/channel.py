@@ -28,6 +28,9 @@ _REDUCIBLE[torch.bool] = "uint8"
 NOTHING = torch.empty(0, device="cpu")
 """The input of a rank that only receives, or the output of one that only sends."""
 
+RECENT_ROUTES = 16
+"""Messages keep what they have set up for this many directions and tags, since most recur."""
+
 
 class Call(NamedTuple):
     """A call that has yet to be made."""
@@ -73,6 +76,7 @@ class Channel:
         self.position = self._group.rank()
         """This rank's number in the library's group, whose ranks ascend."""
         self.rank = self._positions.index(self.position)
+        self._message_group = functools.lru_cache(RECENT_ROUTES)(self._group.message_group)
 
     def all_reduce(self, out: Tensor | None, data: Tensor, op: Op) -> Step:
         """Fails if the result lacks a rank, since PyTorch would mistake it for the full sum."""
@@ -132,7 +136,7 @@ class Channel:
         dtype = (data if source == self.rank else out).dtype
         source, to = self._positions[source], self._positions[to]
         call = self._call("send", out, data, (int(source > to), int(to > source)), _carried(dtype))
-        return Call(self._group.message_group(source, to, tag), call.arguments)
+        return Call(self._message_group(source, to, tag), call.arguments)
 
     def have_sent(self, senders: Sequence[int], tag: int, is_waiting: bool) -> list[int]:
         """Those whose next message to this rank lacks a receive, in the same order."""

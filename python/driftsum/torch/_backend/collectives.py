@@ -260,17 +260,22 @@ def _joined(tensors: Tensors) -> Tensor | None:
     """One view of the tensors, if they lie end to end already, as the pieces of a `split` do."""
     if len(tensors) != 1 or tensors[0].layout is not torch.strided:
         _check(tensors)
-        for one, other in itertools.pairwise(tensors):
-            if one.data_ptr() + one.nbytes != other.data_ptr():
-                return None
-            if one.untyped_storage().data_ptr() != other.untyped_storage().data_ptr():
-                return None
     for tensor in tensors:
         if not tensor.is_contiguous() or tensor.is_conj() or tensor.is_neg():
             return None
+    first = tensors[0]
     if len(tensors) == 1:
-        return tensors[0]
-    return tensors[0].as_strided((sum([tensor.numel() for tensor in tensors]),), (1,))
+        return first
+    start = end = first.data_ptr()
+    for tensor in tensors:
+        if tensor.data_ptr() != end:
+            return None
+        end += tensor.nbytes
+    # Tensors with storages of their own may be neighbours by chance.
+    storage = first.untyped_storage()
+    if end > storage.data_ptr() + storage.nbytes():
+        return None
+    return first.as_strided(((end - start) // first.itemsize,), (1,))
 
 
 def _deliver(report: Report, tensors: Tensors) -> None:

@@ -7,6 +7,7 @@ import functools
 import re
 import threading
 import weakref
+from collections import deque
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from types import SimpleNamespace
@@ -22,7 +23,7 @@ from torch.distributed.distributed_c10d import _world
 import driftsum
 from driftsum.torch._backend import callers, collectives, direct, fsdp, several
 from driftsum.torch._backend.any_source import Mailbox
-from driftsum.torch._backend.channel import Channel, Operation
+from driftsum.torch._backend.channel import RECENT_ROUTES, Channel, Operation
 from driftsum.torch._backend.collectives import Tensors, taken
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.line import Line
@@ -61,6 +62,7 @@ class ProcessGroup(dist.ProcessGroup):
         self._mailbox = Mailbox(context.ledger, channel)
         self._asides: dict[str, Line] = {}
         self._message_lines = weakref.WeakValueDictionary[object, Line]()
+        self._recent_lines = deque[Line](maxlen=RECENT_ROUTES)
         if self._is_world:
             context.world_lines.append(self._main_line)
 
@@ -226,6 +228,7 @@ class ProcessGroup(dist.ProcessGroup):
         if not (line := self._message_lines.get(key := (channel, kind, to, tag))):
             line = Line(self._context.ledger, channel, self.observer, of_messages=True)
             self._message_lines[key] = line
+            self._recent_lines.append(line)
         opts = _BLOCKING if callers.is_blocking_message() else None
         return self._start(line, kind(channel, own, to, tag % _TAGS), opts, tensors, own, (), to)
 
