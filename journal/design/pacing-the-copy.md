@@ -45,3 +45,16 @@ was copied after the commit, and the safeguard above did nothing. Now they retur
 
 [A review](../checking/review.md#a-second-review) found two more. The safeguard counted only what was copied early, so it did nothing for
 a call with a separate output. And only a call's own wait copied its input, so a signal handler that waited stopped the copy.
+
+## A host with little to copy
+
+Pacing began at 4 MiB, and a sum of 5 MB lost to Gloo while smaller and larger ones won. So a copy is now paced only if the host's ranks have 32 MiB between them. With 8 ranks that is 4 MiB each, as before.
+These are median times unpaced over paced, on 4 hosts of one rank at 400 Gbit/s, [with the two taking turns](small-calls.md#a-second-pass).
+
+| bytes | 4.6 M | 5.2 M | 9 M | 23 M | 50 M |
+|---|---|---|---|---|---|
+| `all_reduce` | 0.75 | 0.75 | 0.82 | 0.93 | 1.03 |
+| `reduce` | 0.74 | 0.76 | 0.80 | | |
+| `broadcast` | 0.89 | 0.88 | 0.92 | 1.00 | 0.94 |
+
+Hosts of 2 to 7 ranks were not timed. Inputs of 4 to 32 MiB are copied sooner there too.

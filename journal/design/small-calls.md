@@ -86,8 +86,36 @@ A rank that is alone on its host now also checks a message or a gather while it 
 ### Start-up
 An agent that probed its seed just before that listened waited 50 ms. A small job now tries again after a few, which took 84 ms to between 34 and 50. Most of the rest is imports, and PyTorch's search for our entry point.
 
+## A second pass
+Two runs of one commit differ by more than most changes gain. So a trial build read its constants from a mapped file, and the variants took turns from call to call, in a shuffled order ([the patch](small-calls-trials.patch), on ad576f47).
+A variant that changed nothing mostly came within 3% of the base, and at worst 7%. Each figure is the change in the median time on 4 hosts, over the calls that it concerns.
+
+| change | by itself | kept? |
+|---|---|---|
+| [no pacing unless the host has 32 MiB to copy](pacing-the-copy.md#a-host-with-little-to-copy) | sums of 5 MB: -25% | **yes** |
+| a message's `Line` and group are kept for the next one | `send`: -12% at 4 KiB, -6% at 90 KB, -4% at 600 KB | **yes** |
+| a list of tensors is joined with one question to its storage | `gather`, `scatter`: -1 to -3% | **yes**, though that is within the noise |
+| a separate output is written as its parts come, and not after the commit | -5 to -7% at 600 KB, and -11 to -16% at 5 MB; `scatter` 0 | no: see below |
+| polling for calls of any size; a worker polls for 0.5 ms; both | at 5 MB: up to -8%; -7%; -9% | no: each costs a core, also where ranks need it |
+| a rank that drops its result doesn't check it | `reduce`: -2 to -7% | no: it needs a third kind of call |
+| streaming stores into the caller's output | up to -6% | no: the program would then read it from memory |
+| no `Partial` notices below 32 KiB; streaming stores from 8 KiB | 0 to -3%; 0 to -5% | no: within the noise |
+| first chunks of 256 or 512 KiB; chunks that never grow; shorter turns; waking workers sooner; polling without yields or rests | noise | no |
+| no workers up to 3 MiB | at 2.3 MB: `send` -17%, sums +17 to +23% | no |
+| workers from 200 KB | at 600 KB: +11 to +62% | no |
+| a thread for each 1 or 0.5 MiB of a copy | at 2.3 MB: up to +13% and +26% | no |
+| no streaming stores | up to +18% | no |
+| link-time optimisation in one unit | not timed: the build had not ended after 340 s, where it takes 130 | no |
+
+**Writing a separate output early is the largest gain that is left.** The trial had no undo, so a call that failed would have spoilt the output. A real one must first copy the output aside, which costs a pass and as much memory again. The figures are an upper bound.
+
+**A wrong guess.** A call of 4 KiB takes 37 to 48% longer after a sleep of 6 ms, although a barrier comes between. I suspected that the kernel woke the agent on its rank's core.
+But pinning the two apart changed nothing. After a call of Gloo's, polling right through the pause gained at most 11%, and leaving a shared core lost up to 11%. Cold caches are the likelier cause.
+
+**Where the rest goes.** With the library stubbed out and a cold cache, on a busy machine, PyTorch takes about 35 µs of a call and our Python 40 to 80. In `small` the agent spends half of its time in the kernel, and no function of its own has over 2%.
+A third of start-up's processor time is PyTorch's search for entry points, and nearly 60% our 50 imports.
+
 ## What is left
 - A message needs two hops between agents and two sockets to them, where Gloo writes to one socket. Matching it would take a message with no commit, and so a weaker promise.
 - Each byte crosses between cores three times, and Gloo's once. Receiving straight into the result would save a copy.
 - `reduce` is an `all_reduce` whose result most ranks drop. A rank's own part of a `scatter`, `gather` or `all_to_all` goes through its agent.
-- At 5 MB `all_reduce` is worse than on either side. The pacing of its input and the larger slices both begin at 4 MiB. Neither was tried without the other.
