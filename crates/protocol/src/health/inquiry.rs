@@ -103,6 +103,7 @@ impl Inquiries {
                 let reports = reports.into_iter().filter(is_present);
                 collection.reports.extend(reports.map(|report| (report.host, report)));
             }
+            Message::PathVerdict(_) => return,
         }
         self.advance(now, place);
     }

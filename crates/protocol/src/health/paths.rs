@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::path_log::PathLog;
 use super::verdict::{Change, History, Samples, Verdict};
 use super::{Who, median};
 use crate::transport::LaneReading;
@@ -37,12 +38,13 @@ pub(crate) struct Paths {
     paths: BTreeMap<Host, Path>,
     dead: BTreeMap<Host, Time>,
     past: History<PathFinding>,
+    pub(super) log: PathLog,
 }
 
 impl Paths {
     pub fn new(patience: Duration) -> Paths {
-        let (paths, dead, past) = Default::default();
-        Paths { silent_after: DEAD_AFTER + patience / 4, paths, dead, past }
+        let (paths, dead, past, log) = Default::default();
+        Paths { silent_after: DEAD_AFTER + patience / 4, paths, dead, past, log }
     }
 
     /// The far ends of the paths that are slow or dead, ascending.
@@ -64,6 +66,7 @@ impl Paths {
         }
         self.paths.retain(|&peer, _| !gone(peer));
         self.dead.retain(|&peer, _| !gone(peer));
+        self.log.forget(gone);
     }
 
     /// Compares each path's quickest lane with the quickest NIC of each end.
@@ -100,7 +103,8 @@ impl Paths {
             let evidence = if contradicts { 1.0 / WINDOWS } else { -1.0 };
             if let Some(change) = path.verdict.update(window.began, evidence) {
                 let finding = PathFinding { peer, rates: Some(path.rates) };
-                self.announce(who, finding, change);
+                let since = path.verdict.slow_since.unwrap_or(now);
+                self.announce(since, who, finding, change);
             }
         }
     }
@@ -117,7 +121,7 @@ impl Paths {
         let back = self.dead.extract_if(.., |peer, _| !unanswered.contains_key(peer));
         for (peer, began) in Vec::from_iter(back) {
             let change = Change::Recovered { began, ended: now };
-            self.announce(who, PathFinding { peer, rates: None }, change);
+            self.announce(began, who, PathFinding { peer, rates: None }, change);
         }
         unanswered.retain(|&peer, &mut since| {
             now >= since + DEAD_AFTER
@@ -130,7 +134,7 @@ impl Paths {
         let silent = silent();
         for (peer, since) in unanswered.into_iter().filter(|(peer, _)| !silent.contains(peer)) {
             self.dead.insert(peer, since);
-            self.announce(who, PathFinding { peer, rates: None }, Change::Degraded);
+            self.announce(since, who, PathFinding { peer, rates: None }, Change::Degraded);
         }
     }
 
@@ -143,22 +147,15 @@ impl Paths {
         )
     }
 
-    fn announce(&mut self, who: Who, finding: PathFinding, change: Change) {
-        let news = match (change, finding.rates) {
-            (Change::Recovered { began, ended }, _) => {
+    fn announce(&mut self, since: Time, who: Who, finding: PathFinding, change: Change) {
+        let at = match change {
+            Change::Degraded => since,
+            Change::Recovered { began, ended } => {
                 self.past.push(began, ended, finding);
-                format!("has recovered after {:.1?}", ended - began)
+                ended
             }
-            (Change::Degraded, Some((rate, others))) => {
-                let [rate, others] = [rate, others].map(|rate| rate * 8e-6);
-                format!("is slow: {rate:.0} Mbit/s, where others carry {others:.0}")
-            }
-            (Change::Degraded, None) => "is dead".to_owned(),
         };
-        // A round trip is the same from both ends, so one of them says it.
-        if who.me < finding.peer {
-            tracing::warn!("{who}: the path to host {} {news}", finding.peer);
-        }
+        self.log.handle_change(at, who, finding, change);
     }
 }
 

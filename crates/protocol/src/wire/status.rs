@@ -19,6 +19,9 @@ pub(crate) enum Message {
     /// Asks for the reports of the receiver's whole row.
     AskRow(Ticket),
     Reports(Ticket, Vec<HostReport>),
+    /// Comes unasked from the higher end of a path, since the lower end logs for both. It has the
+    /// [`PathFinding::rates`] if the sender has found the path slow, and nothing if the path has recovered.
+    PathVerdict(Option<(f32, f32)>),
 }
 
 /// One host's answer.
