@@ -1,6 +1,7 @@
 //! All open lanes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftsum_protocol::wire::Packet;
 use driftsum_protocol::{LaneId, Time};
@@ -98,6 +99,11 @@ impl Lanes {
     /// See [`Lane::resent_bytes`].
     pub fn resent_bytes(&self, id: LaneId) -> u64 {
         self.open.get(&id).map_or(0, Lane::resent_bytes)
+    }
+
+    /// See [`Lane::busy_time`].
+    pub fn busy_time(&self, id: LaneId) -> Option<Duration> {
+        self.open.get(&id)?.busy_time()
     }
 
     /// See [`Lane::received_bytes`].

@@ -136,6 +136,12 @@ pub fn resent_bytes(socket: &Socket) -> u64 {
     info.tcpi_bytes_retrans.saturating_sub(needless)
 }
 
+/// For how long in all the kernel has had bytes to deliver, without the time in which the far end had no room for them.
+pub fn busy_time(socket: &Socket) -> Duration {
+    let info = tcp_info(socket);
+    Duration::from_micros(info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited))
+}
+
 /// The bytes that have reached the far kernel, in order or not, if all segments were full.
 pub fn delivered_bytes(socket: &Socket) -> u64 {
     let info = tcp_info(socket);

@@ -279,6 +279,7 @@ mod tests {
             queued: Duration::from_secs(3),
             usual_there: Some(Duration::from_millis(1)),
             rate: (in_flight > 0).then_some(1.0),
+            busy: None,
             base_rtt: Duration::ZERO,
             lost_per_mille: None,
             totals: LaneTotals { delivered, byte_seconds },

@@ -1,12 +1,11 @@
 //! Which paths from this host are slow or dead, though the NICs at both ends are well.
 //!
-//! Lanes keep little in flight, so a slow path's queue is only somewhat longer than others. It must also carry much
-//! less than this host's other paths do.
+//! [`PathGauge`] says how a path looks in one sample. Here those samples add up to a verdict.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::path_gauge::{Looks, PathGauge, Usual};
 use super::path_log::PathLog;
 use super::verdict::{Change, History, Samples, Verdict};
 use super::{Who, median};
@@ -14,22 +13,43 @@ use crate::transport::LaneReading;
 use crate::wire::status::{PathFinding, SlowInterval};
 use crate::{Host, Time};
 
-/// How many windows in a row it takes to change the verdict on a path.
+/// How many windows it takes to change the verdict on a path. One that isn't suspect cancels two that were.
 const WINDOWS: f32 = 6.0;
-/// A rate is smoothed over about this many samples.
-const SMOOTHING: f32 = 16.0;
+/// A slow path also looks well when the others have slowed down, for lack of processors. So unless its rate has grown by
+/// this factor, it takes this many windows to recover.
+const RECOVERY: f32 = 1.5;
+const WINDOWS_AT_THE_SAME_RATE: f32 = 60.0;
 /// How long a path is unanswered before it is reported dead. By then, if the far host itself is stopped or cut off, its
 /// other neighbours report trouble too.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Path {
+    gauge: PathGauge,
     window: Samples,
     verdict: Verdict,
-    /// Smoothed over the samples in which it was in use.
-    rate: f32,
     /// This path's rate and the median of the other paths', in the last suspect sample.
     rates: (f32, f32),
+}
+
+impl Path {
+    fn sample(&mut self, now: Time, looks: Looks, usual: Usual) -> Option<Change> {
+        if looks == Looks::Slow {
+            self.rates = (self.gauge.rate(), usual.rate);
+        }
+        let is_slow = self.verdict.slow_since.is_some();
+        let is_suspect = if is_slow { looks != Looks::Well } else { looks == Looks::Slow };
+        let window = self.window.add(now, is_suspect)?;
+        let has_sped_up = self.gauge.rate() > RECOVERY * self.rates.0;
+        let evidence = match is_slow {
+            false if window.is_mostly_suspect() => 1.0 / WINDOWS,
+            false => -2.0 / WINDOWS,
+            true if !window.is_mostly_clear() => -1.0,
+            true if has_sped_up => 1.0 / WINDOWS,
+            true => 1.0 / WINDOWS_AT_THE_SAME_RATE,
+        };
+        self.verdict.update(window.began, evidence)
+    }
 }
 
 pub(crate) struct Paths {
@@ -74,34 +94,13 @@ impl Paths {
         let usual_on = |rail| median(lanes.iter().filter(|it| it.rail == rail).map(|it| it.queued));
         let rails = BTreeSet::from_iter(lanes.iter().map(|lane| lane.rail));
         let Some(usual_here) = rails.into_iter().filter_map(usual_on).min() else { return };
-        let rates = self.paths.values().map(|path| path.rate as u64);
-        let others =
-            median(rates.filter(|&rate| rate > 0).map(Reverse)).map_or(0.0, |it| it.0 as f32);
+        let usual = Usual::of(self.paths.values().map(|path| &path.gauge));
         for lanes in lanes.chunk_by(|a, b| a.host == b.host) {
-            let there = lanes.iter().filter_map(|lane| lane.usual_there).min();
-            let queued = lanes.iter().map(|lane| lane.queued).min();
-            let Some((there, queued)) = there.zip(queued) else { continue };
-            // Half as long again. A healthy path between two busy relays crosses two full queues, and takes a third longer
-            // than their others. A higher bar would miss slow paths on hosts where waiting for a processor adds to all.
-            let (peer, lingers) = (lanes[0].host, queued / 3 > usual_here.max(there) / 2);
+            let peer = lanes[0].host;
             let path = self.paths.entry(peer).or_default();
-            // Not their sum, since lanes that happen to be idle would make the path look slow.
-            let Some(best) = lanes.iter().filter_map(|lane| lane.rate).reduce(f32::max) else {
-                continue;
-            };
-            let rate = best * lanes.len() as f32;
-            path.rate += (rate - path.rate) / SMOOTHING;
-            let suspect = lingers && 2.0 * path.rate < others;
-            if suspect {
-                path.rates = (path.rate, others);
-            }
-            let Some(window) = path.window.add(now, suspect) else { continue };
-            let contradicts = match path.verdict.slow_since {
-                Some(_) => window.is_mostly_clear(),
-                None => window.is_mostly_suspect(),
-            };
-            let evidence = if contradicts { 1.0 / WINDOWS } else { -1.0 };
-            if let Some(change) = path.verdict.update(window.began, evidence) {
+            if let Some(looks) = path.gauge.sample(lanes, usual_here, usual)
+                && let Some(change) = path.sample(now, looks, usual)
+            {
                 let finding = PathFinding { peer, rates: Some(path.rates) };
                 let since = path.verdict.slow_since.unwrap_or(now);
                 self.announce(since, who, finding, change);
@@ -162,41 +161,69 @@ impl Paths {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::transport::Busy;
     use crate::wire::status::Names;
 
-    /// The paths that are named after 10 s in which the path to host 2 runs at a tenth of 1 Gbit/s. Every round trip
-    /// also includes a wait for a processor. A lane's window stays the same, so that wait lowers its rate.
-    fn named(for_a_processor: Duration) -> Vec<Host> {
-        let lane = |host, on_the_path_ms| {
-            let queued = Duration::from_millis(on_the_path_ms) + for_a_processor;
-            LaneReading {
-                host,
-                rail: 0,
-                queued,
-                usual_there: Some(Duration::from_millis(3) + for_a_processor),
-                rate: Some(125e3 / queued.as_secs_f32()),
-                base_rtt: Duration::from_micros(50),
-                totals: Default::default(),
-                lost_per_mille: None,
-            }
-        };
+    /// A lane with 125 kB in flight, whose frames take so long on the path, and then wait for processors. The kernel
+    /// sees a tenth of that wait.
+    fn lane(host: Host, on_the_path_ms: u64, wait_ms: u64) -> LaneReading {
+        let queued = Duration::from_millis(on_the_path_ms + wait_ms);
+        let rate = 125e3 / queued.as_secs_f32();
+        let busy_ms = on_the_path_ms as f32 + wait_ms as f32 / 10.0;
+        LaneReading {
+            host,
+            rail: 0,
+            queued,
+            usual_there: Some(Duration::from_millis(2 + wait_ms)),
+            rate: Some(rate),
+            busy: Some(Busy { bytes: rate, seconds: busy_ms / queued.as_millis() as f32 }),
+            base_rtt: Duration::from_micros(50),
+            totals: Default::default(),
+            lost_per_mille: None,
+        }
+    }
+
+    /// The lanes of host 1, whose other paths take 2 ms.
+    fn to_host_2(on_the_path_ms: u64, wait_ms: u64) -> [LaneReading; 3] {
+        [lane(0, 2, wait_ms), lane(2, on_the_path_ms, wait_ms), lane(3, 2, wait_ms)]
+    }
+
+    /// The paths that are named after 4 s of each of these readings in turn.
+    fn named(phases: &[[LaneReading; 3]]) -> Vec<Host> {
         let (mut paths, names) = (Paths::new(Duration::from_secs(10)), Names::default());
-        for now in (0..1000).map(|sample| Time::from_millis(10 * sample)) {
-            paths.sample(now, Who { me: 1, names: &names }, &[lane(0, 3), lane(2, 10), lane(3, 3)]);
+        for (sample, lanes) in (0..).zip(phases.iter().flat_map(|it| [it; 400])) {
+            paths.sample(Time::from_millis(10 * sample), Who { me: 1, names: &names }, lanes);
         }
         paths.slow().collect()
     }
 
     #[test]
-    fn a_slow_path_is_named_if_waits_for_a_processor_are_short() {
-        assert_eq!(named(Duration::ZERO), [2]);
-        assert_eq!(named(Duration::from_millis(2)), [2]);
+    fn waits_for_a_processor_hide_no_slow_path() {
+        for wait_ms in [0, 2, 15, 25] {
+            assert_eq!(named(&[to_host_2(10, wait_ms)]), [2], "{wait_ms} ms");
+        }
     }
 
-    /// An open fault, so this passes for as long as it shows. The slow path's queue is 1.4 times the others', as in
-    /// runs that were logged on a busy machine.
     #[test]
-    fn still_open_long_waits_for_a_processor_hide_a_slow_path() {
-        assert!(named(Duration::from_millis(15)).is_empty(), "the fault no longer shows");
+    fn without_the_kernel_a_slow_path_is_named_only_if_those_waits_are_short() {
+        let untimed = |wait_ms| to_host_2(10, wait_ms).map(|it| LaneReading { busy: None, ..it });
+        assert_eq!(named(&[untimed(2)]), [2]);
+        assert_eq!(named(&[untimed(15)]), [0; 0]);
+    }
+
+    #[test]
+    fn a_path_is_not_blamed_for_two_full_queues_nor_for_a_slow_host_at_its_end() {
+        assert_eq!(named(&[to_host_2(4, 0)]), [0; 0]);
+        let mut lanes = to_host_2(13, 0);
+        lanes[1].usual_there = Some(Duration::from_millis(10));
+        assert_eq!(named(&[lanes]), [0; 0]);
+    }
+
+    #[test]
+    fn a_path_recovers_soon_if_it_speeds_up_and_late_if_the_others_slow_down() {
+        let (slow, starved) = (to_host_2(10, 0), to_host_2(10, 200));
+        assert_eq!(named(&[slow, to_host_2(2, 0)]), [0; 0]);
+        assert_eq!(named(&[slow, starved]), [2]);
+        assert_eq!(named(&[slow, starved, starved, starved]), [0; 0]);
     }
 }

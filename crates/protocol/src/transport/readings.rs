@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::Transport;
 use super::peer::{Path, Peer};
+use super::{Busy, Transport};
 use crate::{Host, Rail, Time};
 
 /// One of this host's NICs.
@@ -32,6 +32,8 @@ pub(crate) struct LaneReading {
     pub usual_there: Option<Duration>,
     /// The bytes a second that its frames in flight make, by Little's law. Nothing if it has none.
     pub rate: Option<f32>,
+    /// Nothing if the kernel can't tell, as under RDMA.
+    pub busy: Option<Busy>,
     /// The round trip with empty queues.
     pub base_rtt: Duration,
     pub totals: LaneTotals,
@@ -108,6 +110,7 @@ impl<V> Transport<V> {
                                 / lane.delay(now).as_secs_f32().max(f32::EPSILON)
                         },
                     ),
+                    busy: lane.and_then(|lane| lane.busy.lately()),
                     base_rtt: peer.base_rtt.get(),
                     totals: lane.map(|lane| lane.totals(now)).unwrap_or_default(),
                     lost_per_mille: lane.and_then(|lane| lane.loss.share()),
