@@ -39,6 +39,7 @@
 | [telling-the-operator](telling-the-operator.md) | When is the evidence good enough to name a bad cable? |
 | [what-faults-cost](what-faults-cost.md) | Who counts the time that a fault costs, and how is a dead host named? |
 | [naming-a-slow-nic](naming-a-slow-nic.md) | How is a slow or lossy NIC told from an idle one, and from busy processors? |
+| [naming-a-slow-path](naming-a-slow-path.md) | How is a slow path told from busy processors? |
 | [one-order](one-order.md) | In what order should a host's frames leave, and who does the sums, when hosts differ and NICs flap? |
 | [lossless](lossless.md) | Which lossless coders pay, and when? |
 | [sites](sites.md) | How does a job cross between distant sites? |

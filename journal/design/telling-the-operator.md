@@ -1,6 +1,6 @@
 # Verdicts that an operator can act on
 
-The rule for NICs has since been replaced: see [naming-a-slow-nic](naming-a-slow-nic.md).
+The rules for NICs and paths have since been replaced: see [naming-a-slow-nic](naming-a-slow-nic.md) and [naming-a-slow-path](naming-a-slow-path.md).
 
 Routing judges links every few milliseconds, and a wrong guess costs it a frame. An operator who is told the same would
 be sent to the wrong rack. So `health/` samples the same measurements every 10 ms, counts them in windows of 16, and

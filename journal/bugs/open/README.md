@@ -2,7 +2,7 @@
 
 [The known issues](../../../docs/known-issues.md) say what each means for a user. A Python test of an open bug is marked `xfail`. A Rust test named `still_open_…` passes for as long as its bug shows.
 
-- [A host that is short of processors may not name a slow path](a-busy-host-misses-a-slow-path.md)
+- [A host that is very short of processors may not name a slow path](a-busy-host-misses-a-slow-path.md)
 - [With another library inside, an abort that only some of a replica's ranks saw hung the job](an-abort-parts-a-replicas-ranks.md)
 - [Where `/proc` is not mounted, an idle rank keeps the memory of old results](an-idle-rank-without-proc-keeps-freed-results.md)
 - [A rank that waits to come back aborts an attempt if a host without members is silent](an-outsiders-wait-aborts-an-attempt.md)
