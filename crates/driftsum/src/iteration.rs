@@ -39,7 +39,8 @@ impl Communicator {
 
     /// Says how this rank gives its state to another that holds the same shard, or takes it: `load` gets a copy of
     /// the parts that a donor's `save` returned. Both run inside [`iteration`](Self::iteration), and make no call.
-    /// In a job that resumes from its own checkpoint, `load` also runs at once, since the loop may be over already.
+    /// If the job has not committed since one of its own checkpoints, `load` also runs at once, since the loop may be
+    /// over already. If that fails, so does this call.
     pub fn share_state(
         &self,
         save: impl FnMut() -> Result<Vec<Part>, BoxError> + Send + 'static,
@@ -57,7 +58,9 @@ impl Communicator {
                 .all_reduce(values, crate::Op::Max)
                 .map(drop)
         });
-        drop((slot, replaced));
+        // A program that goes on regardless must not enter, since its loop may be over.
+        let refused = slot.take_if(|_| loaded.is_err());
+        drop((slot, replaced, refused));
         loaded
     }
 

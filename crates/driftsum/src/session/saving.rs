@@ -13,14 +13,10 @@ use super::sweeper::with_signals_blocked;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::checkpoints::{Claim, Folder, Header, Snapshot, Unread};
-use crate::heal::Sharing;
-use crate::{Error, ErrorKind, Result};
-
-/// One for each checkpoint that a folder may have.
-const EARLY_ROUNDS: usize = 3;
+use crate::{Error, Result};
 
 pub(super) struct Saver {
-    claim: Arc<Claim>,
+    pub claim: Arc<Claim>,
     session: Weak<Session>,
     /// The memory of the last copy, once that has been written.
     spare: Mutex<Snapshot>,
@@ -28,13 +24,13 @@ pub(super) struct Saver {
     writer: Mutex<Option<JoinHandle<()>>>,
     has_failed_to_list: AtomicBool,
     /// The checkpoint that this rank's replica has agreed on, until the rank reads one as it enters.
-    loaded_early: Mutex<Option<StateName>>,
+    pub agreed: Mutex<Option<StateName>>,
 }
 
 impl Saver {
     pub fn new(claim: Arc<Claim>, session: Weak<Session>) -> Arc<Saver> {
-        let (spare, writer, has_failed_to_list, loaded_early) = Default::default();
-        Arc::new(Saver { claim, session, spare, writer, has_failed_to_list, loaded_early })
+        let (spare, writer, has_failed_to_list, agreed) = Default::default();
+        Arc::new(Saver { claim, session, spare, writer, has_failed_to_list, agreed })
     }
 
     fn write(&self, state: StateName, mut copy: Snapshot) {
@@ -124,7 +120,7 @@ impl Session {
     pub fn read_checkpoint(&self, state: StateName) -> Result<Vec<Vec<u8>>, Unread> {
         let saver = self.saver.get().expect("only a job with a folder resumes");
         let folder = &saver.claim.folder;
-        let early = saver.loaded_early.lock().take();
+        let early = saver.agreed.lock().take();
         // This shard's file may be sound. But with its count, the loop could end on this rank alone.
         if early.is_some_and(|it| it.age() < state.age() && it.count == self.committed()) {
             let text = format!("{} has lost a file", folder.subfolder(state).display());
@@ -138,7 +134,7 @@ impl Session {
         Ok(parts)
     }
 
-    fn tell_of_resuming(&self, folder: &Folder, state: StateName, header: &Header) {
+    pub(super) fn tell_of_resuming(&self, folder: &Folder, state: StateName, header: &Header) {
         let listing = folder.list().unwrap_or_default();
         let newer = listing.entries().iter().filter(|it| it.state.age() > state.age());
         for lost in newer.filter(|it| it.was_whole && it.shards.len() < folder.shards) {
@@ -152,51 +148,6 @@ impl Session {
             header.job,
             header.written_at
         ));
-    }
-
-    /// See [`Client::may_load_early`]. The program may use the state at once, so a replica's ranks load only what all of
-    /// them could read. `greatest` is an all-reduce among them.
-    pub fn load_early(
-        &self,
-        sharing: &mut Sharing,
-        greatest: impl Fn(&mut [i64]) -> Result<()>,
-    ) -> Result<()> {
-        let is_early =
-            || self.has_resumed() && self.with_client(|it| it.may_load_early()).is_some();
-        let Some(saver) = self.saver.get().filter(|_| is_early()) else { return Ok(()) };
-        let (folder, agreed) = (&saver.claim.folder, *saver.loaded_early.lock());
-        // A damaged file is set aside, so the next round finds the older checkpoint.
-        for _ in 0..EARLY_ROUNDS {
-            let state = agreed.or_else(|| folder.newest());
-            let read = state.map(|it| folder.read(it));
-            let name = state.filter(|_| matches!(read, Some(Ok(_)))).unwrap_or_default();
-            let (generation, count) = (name.generation as i64, name.count as i64);
-            let mut bounds = [generation, count, -generation, -count];
-            match agreed.map_or_else(|| greatest(&mut bounds), |_| Ok(())) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => return Err(error),
-                Err(_) => break,
-                Ok(()) => {}
-            }
-            match read {
-                Some(Ok((header, parts))) if bounds == [generation, count, -generation, -count] => {
-                    if self.options.rank == 0 && agreed.is_none() {
-                        self.tell_of_resuming(folder, name, &header);
-                    }
-                    *saver.loaded_early.lock() = Some(name);
-                    (sharing.load)(parts).map_err(Error::interrupted)?;
-                    self.with_client(|client| client.loaded_early(name.count));
-                    return Ok(());
-                }
-                Some(Err(unread)) if !unread.is_set_aside => {
-                    return Err(Error::config(unread.text));
-                }
-                Some(Err(unread)) => self.say(&format!("finds that {}", unread.text)),
-                _ => {}
-            }
-        }
-        // This rank has only its initial state, so it must make no call until it has entered and loaded.
-        self.with_client(Client::resign);
-        Ok(())
     }
 
     /// Follows `init`.

@@ -137,8 +137,8 @@ impl<D: Driver> Client<D> {
         self.blocks.reached
     }
 
-    /// For a founder: the count of the checkpoint that it may load before it first enters. Its loop may be over by that
-    /// count, and would otherwise find that out an iteration too late.
+    /// The job's count, if the rank has yet to enter and may load a checkpoint first. Its loop may be over by that count,
+    /// and would otherwise find that out an iteration too late.
     pub fn may_load_early(&self) -> Option<Step> {
         let is_early = self.blocks.latest == BlockId::default() && !self.saves.saves_only_on_entry;
         is_early.then(|| self.participant.committed())
