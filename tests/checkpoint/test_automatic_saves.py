@@ -128,25 +128,51 @@ def test_a_damaged_file_mixes_no_states_before_the_loop(start, saved, layout):
     assert set(start(layout).run(script)) == {newer - older}
 
 
-def test_load_may_use_what_is_defined_only_after_share_state(start, saved):
+def train_to(comm, count):
+    """Gives the iterations that it has run, and the count that it ends with."""
+    MEMORY.state, numbers = np.zeros(50_000, np.int64), []
+    comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+    while comm.committed < count:
+        numbers += train(comm)
+    assert (expected(comm.shard, comm.committed) == MEMORY.state).all()
+    return numbers, comm.committed
+
+
+@pytest.mark.parametrize("more", [0, 1])
+def test_a_resumed_rank_whose_load_cannot_run_yet_is_refused_until_it_can(start, saved, more):
     def script(comm):
-        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
+        with pytest.raises(driftsum.ConfigError, match="Define all that it uses"):
+            comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
         MEMORY.state = np.zeros(50_000, np.int64)
-        return train(comm)
-
-    assert start().run(script) == [[count_of(saved[1])]] * 4
-
-
-def test_a_finished_loop_stays_finished_though_load_could_not_run_at_once(start, saved):
-    def script(comm):
-        comm.share_state(lambda: {"values": MEMORY.state}, lambda it: load(it["values"]))
-        MEMORY.state = np.zeros(50_000, np.int64)
-        while comm.committed < count:
+        with pytest.raises(driftsum.ConfigError, match="Call share_state"):
             train(comm)
-        return comm.committed, bool((expected(comm.shard, count) == MEMORY.state).all())
+        return train_to(comm, count + more)
 
     count = count_of(saved[1])
-    assert start().run(script) == [(count, True)] * 4
+    assert start().run(script) == [([count] * more, count + more)] * 4
+
+
+@pytest.mark.parametrize("more", [0, 1])
+@pytest.mark.parametrize("lost", [[1], [1, 2], [0, 1, 2, 3]], ids=str)
+def test_ranks_that_are_lost_as_a_job_resumes_add_no_iteration(start, saved, lost, more):
+    count = count_of(saved[1])
+    job, others = start(patience=HANG_SECONDS, replacements=True), sorted({0, 1, 2, 3} - {*lost})
+    job.start(lambda comm: train_to(comm, count + more), others)
+    for rank in lost:
+        job[rank].kill()
+        job.restart(rank)
+    job.start(lambda comm: train_to(comm, count + more), lost)
+    assert job.results() == [([count] * more, count + more)] * 4
+
+
+def test_a_replacement_whose_file_is_damaged_adds_no_iteration(start, saved):
+    job = start([[0, 1]], patience=HANG_SECONDS, replacements=True)
+    os.truncate(saved[1] / "shard-1-of-2", 500)
+    job[1].kill()
+    job.restart(1)
+    count = count_of(saved[0])
+    for rank in 1, 0:
+        assert job[rank].run(lambda comm: train_to(comm, count)) == ([], count)
 
 
 def test_no_call_runs_on_the_initial_state_if_all_checkpoints_are_damaged(start, saved):
