@@ -5,6 +5,7 @@ import os
 import resource
 import shutil
 import signal
+import sys
 import time
 
 import numpy as np
@@ -326,6 +327,46 @@ def test_a_programs_next_job_does_not_resume_its_last(start):
     job.run(lambda comm: (train(comm, 2), comm.close()))
     with pytest.raises(driftsum.ConfigError, match="Give each job its own folder"):
         job.init()
+
+
+def start_as(start, *commands):
+    """A job with one replica for each of these command lines."""
+    job = start([list(range(len(commands)))], replica_size=1, init=False)
+    for rank, command in zip(job, commands, strict=True):
+        rank.run(lambda _, command=command: setattr(sys, "argv", command.split()))
+    job.init()
+    return job
+
+
+def save_as(start, folder, *commands):
+    job = start_as(start, *commands)
+    job.run(lambda comm: train(comm, 1, lambda: bool(whole(folder))))
+    job.run(lambda comm: comm.close())
+    job.destroy()
+    return count_of(whole(folder)[-1])
+
+
+def test_another_script_is_refused_until_it_is_given_the_checkpoints(start, tmp_path):
+    start_as(start, "tune.py").destroy()  # It has saved nothing, so the folder is not its own.
+    count, files = save_as(start, tmp_path, "train.py"), set(tmp_path.rglob("*"))
+    with pytest.raises(driftsum.ConfigError, match=r'of "train.py".* is "tune.py".* \.program-\*'):
+        start_as(start, "tune.py")
+    assert set(tmp_path.rglob("*")) == files
+    for note in tmp_path.glob(".program-*"):
+        note.unlink()
+    job = start_as(start, "tune.py")
+    assert job.run(train) == [[count]]
+    job.destroy()
+    with pytest.raises(driftsum.ConfigError, match=r'of "tune.py"'):
+        start_as(start, "train.py")
+
+
+def test_a_jobs_scripts_resume_from_other_paths_with_other_arguments(start, tmp_path):
+    count = save_as(start, tmp_path, "a/chief.py --steps 5", "a/worker/__main__.py")
+    with pytest.raises(driftsum.ConfigError, match=r'of "chief.py" and "worker"'):
+        start_as(start, "a/other/__main__.py")
+    job = start_as(start, "b/worker/__main__.py", "b/chief.py --steps 9", "chief.py")
+    assert job.run(train) == [[count]] * 3
 
 
 def test_a_folder_of_replicas_of_another_size_is_refused_and_kept(start, saved, tmp_path):

@@ -12,9 +12,9 @@ use driftsum_protocol::digest;
 use parking_lot::Mutex;
 use rustix::fs::Access;
 
-use super::Folder;
 use super::folder::sync_folder;
 use super::format::{Flaw, VERSION};
+use super::{Folder, programs};
 
 /// Holds the format's version and a random number. Ranks that read different ones don't share the folder.
 const MARK: &str = ".driftsum";
@@ -30,13 +30,14 @@ static FINISHED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 /// A folder that is this job's to use.
 pub(crate) struct Claim {
     pub folder: Folder,
+    program: String,
     mark: Vec<u8>,
     lock: Mutex<Option<File>>,
 }
 
 impl Claim {
     /// Makes the folder if there is none. Another job that is using it gets `patience` to end.
-    pub fn new(folder: Folder, patience: Duration) -> io::Result<Claim> {
+    pub fn new(folder: Folder, program: String, patience: Duration) -> io::Result<Claim> {
         fs::create_dir_all(&folder.path)?;
         rustix::fs::access(&folder.path, Access::WRITE_OK)?;
         let random = u64::from_le_bytes(driftsum_ipc::random());
@@ -53,8 +54,15 @@ impl Claim {
             ));
         }
         let lock = lock(&folder, Instant::now() + patience)?;
-        folder.list()?;
-        Ok(Claim { folder, mark, lock: Mutex::new(lock) })
+        if folder.list()?.whole(folder.shards).next().is_some() {
+            programs::check(&folder, &program)?;
+        }
+        Ok(Claim { folder, program, mark, lock: Mutex::new(lock) })
+    }
+
+    /// Makes the checkpoints of this run, which the rank is in, its program's. `is_afresh`: the run begins from nothing.
+    pub fn note_program(&self, run: u64, is_afresh: bool) -> io::Result<()> {
+        programs::note(&self.folder, &self.program, run, is_afresh)
     }
 
     /// The same on all ranks that share the folder, whatever its path is on each.

@@ -35,6 +35,7 @@ impl Saver {
 
     fn write(&self, state: StateName, mut copy: Snapshot) {
         let outcome = self.claim.renew().and_then(|()| {
+            self.claim.note_program(state.run, false)?;
             let written = self.claim.folder.write(state, &copy);
             self.claim.folder.tidy_up();
             written
@@ -151,10 +152,13 @@ impl Session {
     }
 
     /// Follows `init`.
-    pub(super) fn tell_of_empty_folder(&self) {
-        if let Some(saver) =
-            self.saver.get().filter(|_| self.options.rank == 0 && !self.joined_late())
-        {
+    pub(super) fn take_folder(&self) {
+        let Some((saver, run)) = self.saver.get().zip(self.with_client(|it| it.run())) else {
+            return;
+        };
+        // Each write tries again, and reports a failure.
+        let _ = saver.claim.note_program(run, !self.joined_late());
+        if self.options.rank == 0 && !self.joined_late() {
             let path = saver.claim.folder.path.display();
             self.say(&format!("finds no whole checkpoint in {path}, so the job starts afresh"));
         }
