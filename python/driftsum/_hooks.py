@@ -1,7 +1,8 @@
 """How a layer above, such as the PyTorch backend, takes part in a job's calls and iterations."""
 
+import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -27,3 +28,5 @@ class Hooks:
     on_rejoin: Callable[[], object] = lambda: None
     why_unfinished: Callable[[], Exception | None] = lambda: None
     """Why this process must not tell the job that it has finished, if there is a reason."""
+    voted_at: float = field(default_factory=lambda: time.clock_gettime(time.CLOCK_BOOTTIME))
+    """When this rank voted for its last commit, or else joined. The job still had it then."""

@@ -17,7 +17,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 import driftsum
-from driftsum.torch._checkpoint import parts
+from driftsum.torch._checkpoint import order, parts
 from driftsum.torch._checkpoint.contents import Contents
 from driftsum.torch._checkpoint.folder import (
     PUBLISHED,
@@ -136,7 +136,7 @@ class Call:
         }
         if writers := [it.replica for it, names in same.items() if PUBLISHED in names]:
             raise _Published(*writers)
-        if any(map(self._is_later, saves)):
+        if self._has_later(saves):
             raise _GivenUp("the folder has a later save")
         if self._comm.replica in (failed := [it.replica for it in same if it.has_failed]):
             raise OSError(f"a rank of this replica has failed to save in {self._name}. {_RULE}")
@@ -167,14 +167,17 @@ class Call:
             out = {rank // self._size for rank in away}
             self._present = [it for it in self._present if it not in out]
 
-    def _is_later(self, other: Found) -> bool:
-        """Whether the job may have made that save after this one, as if this rank was paused."""
+    def _has_later(self, saves: list[Found]) -> bool:
+        """Whether the job may have made one of them after this one, as if this rank was paused."""
+        earlier = order.earlier_than(self._comm._hooks.voted_at, self._name, saves)
+        return any(self._is_later(it, it.name in earlier) for it in saves)
+
+    def _is_later(self, other: Found, precedes_our_commit: bool) -> bool:
         ours, theirs = self._occasion, other.occasion
         if theirs and theirs.run == ours.run:
             return theirs.commits > ours.commits
-        # Runs have no order. But one that has saved before this rank joined was earlier.
         is_out = self._is_alone or self._comm.replica not in self._present
-        return other.iteration > ours.iteration and (is_out or other.began >= self._comm._joined_at)
+        return other.iteration > ours.iteration and (is_out or not precedes_our_commit)
 
     def _wait_for(self, save: Found) -> None:
         if self._writing != save:
@@ -216,7 +219,7 @@ class Call:
         self._tried.add(save.name)
         try:
             found = save.announce()
-            if any(map(self._is_later, found)) or not save.may_begin(is_confirmed=True):
+            if self._has_later(found) or not save.may_begin(is_confirmed=True):
                 return
             rivals = {it.name for it in found if it.occasion == self._occasion}
             save.spare(rivals - lost)
