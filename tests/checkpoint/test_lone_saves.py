@@ -250,21 +250,50 @@ def test_a_sharded_replica_writes_what_the_first_does_not_call_for(launch, tmp_p
     assert results == [False] * 2 + [(True, False)] * 2 and saved_weights(tmp_path) == [1]
 
 
-@pytest.mark.parametrize("age", ["older than the job", "younger"])
-def test_another_runs_later_iteration_is_replaced_only_if_it_is_older(launch, tmp_path, age):
-    """A younger one may be the same job's, which has formed again without this writer."""
+def save_by_another_run(launch, folder, ahead_s):
+    """Of iteration 9, with a clock that is so far ahead."""
 
-    def script(count):
+    def script(_):
+        (replica, train), now_ns = counter(), time.time_ns
+        train(9)
+        with mock.patch("time.time_ns", lambda: now_ns() + ahead_s * 10**9):
+            assert replica.save_checkpoint(folder)
+
+    started(launch, [[0]]).run(script)
+
+
+@pytest.mark.parametrize("ahead_s", [0, 86400, -86400])
+def test_an_earlier_runs_later_iteration_is_replaced_whatever_its_clock(launch, tmp_path, ahead_s):
+    def script(_):
         replica, train = counter()
-        train(count)
+        train(1)
         return save_and_doubt(replica, tmp_path)
 
-    job = started(launch, [[0]]) if age == "younger" else None
-    started(launch, [[0]]).run(lambda _: script(9))
-    (outcome,) = (job or started(launch, [[0]])).run(lambda _: script(1))
-    assert (*outcome, saved_weights(tmp_path)) == (
-        (False, True, [9]) if job else (True, False, [1])
-    )
+    save_by_another_run(launch, tmp_path, ahead_s)
+    assert started(launch, [[0]]).run(script) == [(True, False)]
+    assert saved_weights(tmp_path) == [1]
+
+
+@pytest.mark.parametrize(("has_saved", "ahead_s"), [(False, 0), (True, 86400), (True, -86400)])
+def test_another_runs_save_stays_until_this_job_commits_again(launch, tmp_path, has_saved, ahead_s):
+    """It may be the same job's, which has formed again without this writer."""
+
+    def begin(_):
+        replica, train = MEMORY.counter = counter()
+        train(1)
+        assert not has_saved or replica.save_checkpoint(tmp_path)
+        train(2)
+
+    def save_at(count):
+        replica, train = MEMORY.counter
+        if count > replica.iteration:
+            train(count)
+        return *save_and_doubt(replica, tmp_path), saved_weights(tmp_path)
+
+    (job := started(launch, [[0]])).run(begin)
+    save_by_another_run(launch, tmp_path, ahead_s)
+    assert job.run(lambda _: save_at(2)) == [(False, True, [9])]
+    assert job.run(lambda _: save_at(3)) == [(True, False, [3])]
 
 
 @pytest.mark.parametrize("savers", [[0], [1], [0, 1]], ids=str)
