@@ -102,6 +102,7 @@
 | [a-crash-keeps-the-step](a-crash-keeps-the-step.md) | Must a view change throw the open step away? |
 | [repeat-the-sums](repeat-the-sums.md) | When may an attempt go on in the next view? |
 | [automatic-checkpoints](automatic-checkpoints.md) | How a job saves itself, and resumes |
+| [whose-checkpoint](whose-checkpoint.md) | Which of two runs has saved later, and which program may resume? |
 | [leaving-on-purpose](leaving-on-purpose.md) | How does a host leave a job without costing it an attempt or a commit? |
 | [starting-short](starting-short.md) | How does a job start with the hosts that are there, grow and shrink? |
 | [checking-formations](checking-formations.md) | How can the simulator check a job that has several runs? |
