@@ -7,7 +7,7 @@ import time
 
 import pytest
 import training
-from harness import MEMORY, pause, until
+from harness import MEMORY, captured_stderr, pause, until
 from training import assert_same_state
 
 WAITS_ON = "waits for the outcome of its vote"
@@ -26,11 +26,6 @@ def reach_the_vote(_):
 
 def vote(_):
     return MEMORY.trainer.finish()
-
-
-def until_logged(capfd, text):
-    lines = []
-    until(lambda: lines.append(capfd.readouterr().err) or text in "".join(lines))
 
 
 def test_a_vote_that_times_out_aborts_the_attempt_on_every_rank(launch):
@@ -59,7 +54,7 @@ def test_a_frozen_agent_is_waited_for_beyond_the_timeout(launch, capfd):
     job.run(reach_the_vote)
     pause(agent)
     job.start(vote)
-    until_logged(capfd, WAITS_ON)
+    until(lambda: WAITS_ON in captured_stderr())
     assert not any(rank.is_done() for rank in job)
     os.kill(agent, signal.SIGCONT)
     first, second = job.results()
@@ -74,7 +69,7 @@ def test_a_vote_without_a_quorum_is_waited_for_beyond_the_timeout(launch, capfd)
     job.run(reach_the_vote)
     pause(agent)
     job.start(vote, [0])
-    until_logged(capfd, WAITS_ON)
+    until(lambda: WAITS_ON in captured_stderr())
     assert not job[0].is_done()
     os.kill(agent, signal.SIGCONT)
     assert job[0].result() is False and job[1].run(vote) is False
@@ -99,7 +94,7 @@ def test_update_reads_what_its_block_left_and_the_count_is_that_of_the_state(lau
     job = start(launch, [[0]])
     agent = job.agent(0)
     job.start(loop)
-    until_logged(capfd, WAITS_ON)
+    until(lambda: WAITS_ON in captured_stderr())
     os.kill(agent, signal.SIGCONT)
     total, counts = job[0].result()
     assert total == [1, 1, 1] and all(updates == committed for updates, committed in counts)

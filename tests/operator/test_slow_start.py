@@ -1,7 +1,7 @@
 """A start that cannot succeed says why, long before its timeout."""
 
 import pytest
-from harness import until
+from harness import captured_stderr, until
 from launching import run_in_lab
 
 import driftsum
@@ -62,4 +62,4 @@ def test_ranks_that_name_their_job_differently(launch):
 def test_a_seed_whose_name_is_unknown(launch, capfd):
     job = launch([[0]], init=False, world_size=2, seeds="nobody..invalid", timeout="1h")
     job[0].start_init()
-    until(lambda: "no name server knows the seeds nobody" in capfd.readouterr().err)
+    until(lambda: "no name server knows the seeds nobody" in captured_stderr())

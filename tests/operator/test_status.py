@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 import pytest
 from asking import ask, scrape, status
-from harness import Job, pause, step, until
+from harness import Job, captured_stderr, pause, step, until
 from lab_support import COMMAND, assert_passed, run_lab
 from ports import free_port
 
@@ -64,10 +64,13 @@ def test_a_change_of_members_is_logged_once(
 ) -> None:
     job = launch([[0], [1], [2, 3]], max_missing=1)
     job.run(step)
-    assert warnings(capfd.readouterr().err) == []
+    assert warnings(captured_stderr()) == []
     job[3].kill()
     job.run(step, [0, 1, 2])
-    (line,) = capfd.readouterr().err.splitlines()
+    # A thread of its own writes the log, so the line may come after the step has returned.
+    until(lambda: "members changed" in captured_stderr())
+    job.run(step, [0, 1, 2])
+    (line,) = warnings(captured_stderr())
     assert "members changed: rank 3 left; 3 of 4" in line
 
 

@@ -242,6 +242,11 @@ def until(condition: Callable[[], object]) -> None:
         time.sleep(0.01)
 
 
+def captured_stderr() -> str:
+    """All that `capfd` has captured. `readouterr` loses a line that is written meanwhile."""
+    return os.pread(2, os.fstat(2).st_size, 0).decode(errors="replace")
+
+
 def data(rank: int, step: int, size: int, dtype: Any = np.float32) -> np.ndarray:
     """Values of many magnitudes, so that any other order of additions gives other bits."""
     generator = np.random.default_rng([rank, step])
