@@ -137,16 +137,17 @@ impl<'a> Planner<'a> {
                 && (!self.absent.is_empty() || self.has_been_calm_for(launch.give_up_after));
             require(is_past_help || has_given_up, Need::State)?;
             let could_recover = self.seat_holders(None).iter().all(votes);
-            require(!could_recover && self.has_been_calm_for(RECOVERY), Need::Time)?;
+            require(!could_recover, Need::Time)?;
+            // The surviving ranks hold the program's progress. They get errors, and may save it. This comes before any wait
+            // for time, since that puts off the moment at which launchers give up.
+            let has_survivors = self.current().any(|it| it.offer.must_not_go_back);
+            require(launch.restarts_job || !has_survivors, Need::Quorum)?;
+            require(self.has_been_calm_for(RECOVERY), Need::Time)?;
         }
         require(self.absent.is_empty() || self.has_been_calm_for(SETTLE), Need::Time)?;
         require(self.entries.iter().all(|entry| entry.offer.departed_at.is_none()), Need::Ranks)?;
         let aim = self.go_back()?;
-        // The surviving ranks hold the program's progress. They get errors, and may save it.
-        if !is_broken && !launch.restarts_job {
-            require(!self.current().any(|it| it.offer.must_not_go_back), Need::Quorum)?;
-            require(self.absent.is_empty(), Need::State)?;
-        }
+        require(is_broken || launch.restarts_job || self.absent.is_empty(), Need::State)?;
         Ok(aim)
     }
 
