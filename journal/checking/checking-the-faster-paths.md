@@ -28,7 +28,7 @@ An attempt counts as having gone on if some rank entered it and is no member, an
 |---|---|---|
 | `lifecycle` 9008 | **Lost progress.** When all agents of a plain job died, `--restart` alone killed its live ranks, and began at step 0. | Fixed by a2c73c1. |
 | `backend` 41 | A process's first `Timeout` came 1.7 s late, and up to 5 s under load. The flight recorder's dump imported PyTorch's compiler, which start-up no longer does. | Fixed by bb8848e. |
-| `lifecycle` 9238 | Four of a plain job's five agents die under `--restart`, one with its host, which boots again. All ranks get errors, as promised. But the launchers then restart them into the dead run, once every `timeout`, and neither exit nor begin anew. Presumably `--max-restarts` ends that; the check stopped after two rounds. | **Open.** |
+| `lifecycle` 9238 | Four of a plain job's five agents die under `--restart`, one with its host, which boots again. All ranks get errors, as promised. But the launchers then restart them into the dead run, once every `timeout`, and neither exit nor begin anew. Presumably `--max-restarts` ends that; the check stopped after two rounds. | Mended. Each host that left made the rest wait for calm, which renewed their hope. The seed now passes, with one vain restart. |
 
 The check itself was wrong three times. `lifecycle` demanded progress where the manual now promises an error, or a wait for `driftsum evict` (seeds 9008 and 9445). `averagers` at first synchronized two
 backward passes without FSDP2, which is refused (seed 2), and forgot that a layer which no member has used gets no update (seed 12).
