@@ -67,6 +67,7 @@ def under_accelerate(hook):
     for _ in accelerator.epochs(1, loader):
         for inputs, labels in loader:
             accelerator.backward(nn.functional.mse_loss(model(inputs), labels))
+            point(f"gradients {accelerator.global_step}")
             optimizer.step()
             optimizer.zero_grad()
             if accelerator.sync_gradients:

@@ -47,6 +47,12 @@ def test_a_hook_that_only_logs_may_catch_that(launch, tmp_path, framework, call)
     assert not scripts.assert_same_with_kills(launch, tmp_path, trains, KILLS, ranks=3).errors
 
 
+def test_a_loop_without_accumulate_steps_again_after_an_abort(launch, tmp_path):
+    trains = training(framework="accelerate", call="accelerator.reduce")
+    kills = [(1, "gradients 2")]
+    assert not scripts.assert_same_with_kills(launch, tmp_path, trains, kills, ranks=3).errors
+
+
 def test_a_broadcast_needs_only_its_source(launch, tmp_path):
     trains = training(framework="lightning", call="a survivor's broadcast")
     assert not scripts.assert_same_with_kills(launch, tmp_path, trains, KILLS, ranks=3).errors

@@ -289,6 +289,8 @@ class _Run(Progress):
                     if not self._try(functools.partial(driver.begin, place)):
                         continue
                     self._accelerator.step = 0
+                    # A fault has turned it off, and only `accumulate` would turn it on again.
+                    self._accelerator.sync_gradients = True
                 batch = self._data.get(counts.epoch, counts.batch, begins_step)
                 counts.batch += 1
                 loader.end_of_dataloader = not self._data.has(counts.epoch, counts.batch)
