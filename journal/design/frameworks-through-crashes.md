@@ -48,7 +48,7 @@ That rule had holes. Reading every call that a script can reach found six, each 
 | the framework's `gather` or `reduce` before training | a replacement got only its own part | refused at the start, as `dist.all_reduce` is there |
 
 A void figure is NaN. Sums, resets, undoing and heals then carry the mark with no code of ours. Loggers get it, so a script that only logs survives. `self.log(sync_dist=True)` in `on_train_batch_end` used to end the job.
-A lookup of that name in the trainer's tables raises. Iterating over a table gives the NaN.
+Reading it from the trainer's tables raises. At first only a lookup by name did. The independent check then copied a table by `items()`, compared the NaN, and got other weights. Now only the progress bar's table may be read whole during training.
 
 | other option, not built | why not |
 |---|---|
@@ -57,7 +57,7 @@ A lookup of that name in the trainer's tables raises. Iterating over a table giv
 | let early stopping and schedulers monitor such a figure until it is void | such figures mostly come from a list of the epoch's outputs, which a replacement lacks after any kill. So they are refused before any fault |
 | copy metrics of any size | a confusion matrix of 1,000 classes is 8 MB from every rank in each step. Such a metric gets a warning, and is a known issue |
 
-What failed: a subclass of `dict` with a second argument. Lightning's teardown rebuilds its tables as `type(table)(items)`.
+What failed: voiding only the figures that had changed, since a survivor's maximum may not. And a subclass of `dict` with a second argument. Lightning's teardown rebuilds its tables as `type(table)(items)`.
 
 ## Evaluation
 

@@ -23,6 +23,7 @@ _SETTINGS = (
     "metric_attribute",
 )
 _VALUES = ("value", "cumulated_batch_size", "_forward_cache", "_computed", "_update_count")
+_NOTHING = [0.0, 0.0, 0]
 
 
 class Figures:
@@ -35,7 +36,7 @@ class Figures:
     def __init__(self, trainer: Any, results: Any, team: Team, metrics: Metrics) -> None:
         self._trainer, self.results, self._team, self._metrics = trainer, results, team, metrics
         self.voids = Voids(trainer._logger_connector, team)
-        # Each figure's sum and weight after the last `pool`.
+        # Each figure's sum, weight and number of values after the last `pool`.
         self._pooled: dict[str, list[float]] = {}
 
     def forget(self) -> None:
@@ -49,10 +50,10 @@ class Figures:
             sync = it.meta.sync
             is_common = it.is_tensor and not (sync.rank_zero_only or sync.group)
             if is_common and it.meta.on_epoch and not it.has_reset:
-                now, before = _sums(it), self._pooled.get(key)
+                now, before = _sums(it), self._pooled.get(key, _NOTHING)
                 if str(now) != str(before):  # NaN is no news either.
                     factor = weight if it.meta.is_mean_reduction else 1
-                    gains = [factor * (a - b) for a, b in zip(now, before or (0, 0), strict=True)]
+                    gains = [factor * (a - b) for a, b in zip(now[:2], before[:2], strict=True)]
                     news[key] = [now[0], *gains]
         answers = self._team.exchange(purpose, json.dumps(news).encode())
         tables = [json.loads(it) for it in answers]
@@ -63,7 +64,7 @@ class Figures:
         it, world_size, (values, *gains) = self.results[key], self._team.world_size, columns
         value, count = (
             before + sum(gain) / world_size
-            for before, gain in zip(self._pooled.get(key, (0, 0)), gains, strict=True)
+            for before, gain in zip(self._pooled.get(key, _NOTHING)[:2], gains, strict=True)
         )
         if it.meta.is_mean_reduction:
             it.cumulated_batch_size = it.value.new_tensor(count)
@@ -127,4 +128,6 @@ class Figures:
 
 
 def _sums(figure: Any) -> list[float]:
-    return [figure.value.item(), float(vars(figure).get("cumulated_batch_size", 0))]
+    """A maximum may have had a value and stayed the same, where a lost rank's has grown."""
+    weight = float(vars(figure).get("cumulated_batch_size", 0))
+    return [figure.value.item(), weight, figure._update_count]

@@ -2,13 +2,14 @@
 
 What `self.log` gets after the optimizer's step can't be computed again. If a rank is lost before
 the others have its part, the figure is *void*. Logs show NaN, and training goes on. But whoever
-asks the trainer for it by name might steer by it, and gets an error.
+takes it from the trainer's tables might steer by it, and gets an error.
 """
 
 import contextlib
 import copy
 import math
 import warnings
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -30,6 +31,7 @@ class Voids:
         self._connector, self._team = connector, team
         self.lost: dict[str, list[int]] = {}
         """For each name that has ever been void, the ranks that it lacked."""
+        self._is_training = False
 
     def check(self, figure: Any) -> None:
         """Follows each call that has combined the ranks' parts of it."""
@@ -44,9 +46,13 @@ class Voids:
     def guard(self) -> None:
         """Follows whatever has replaced the connector's tables."""
         for name in TABLES if self.lost else ():
-            setattr(self._connector, name, _guarded(getattr(self._connector, name), self.lost))
+            # Lightning itself reads all values for the progress bar, and in its teardown.
+            is_strict = self._is_training and name != "_progress_bar_metrics"
+            figures = dict.items(getattr(self._connector, name))
+            setattr(self._connector, name, _table_class(self.lost, is_strict)(figures))
 
-    def watching(self, results: Any) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def watching(self, results: Any) -> Iterator[None]:
         """Lightning reduces a step's figure as it is logged, and an epoch's at its first read."""
         update, read = results.update_metrics, results._get_cache
 
@@ -65,7 +71,14 @@ class Voids:
             return read(figure, on_step)
 
         uncompiled = torch.compiler.disable(update_and_check)  # type: ignore[no-untyped-call]
-        return patched(results, update_metrics=uncompiled, _get_cache=check_and_read)
+        try:
+            with (
+                patched(results, update_metrics=uncompiled, _get_cache=check_and_read),
+                patched(self, _is_training=True),
+            ):
+                yield
+        finally:
+            self.guard()
 
 
 def _is_reduced(figure: Any) -> bool:
@@ -73,7 +86,7 @@ def _is_reduced(figure: Any) -> bool:
     return bool(figure.is_tensor and sync.should and not (sync.rank_zero_only or sync.group))
 
 
-def _guarded(figures: dict[str, Any], lost: dict[str, list[int]]) -> dict[str, Any]:
+def _table_class(lost: dict[str, list[int]], is_strict: bool) -> type[dict[str, Any]]:
     class Table(dict[str, Any]):
         """Lightning makes new tables from the type of an old one, so the type must know `lost`."""
 
@@ -94,10 +107,23 @@ def _guarded(figures: dict[str, Any], lost: dict[str, list[int]]) -> dict[str, A
 
         def __deepcopy__(self, memo: dict[int, Any]) -> "Table":
             """`ModelCheckpoint` reads a deep copy."""
-            return Table(copy.deepcopy(dict(self), memo))
+            return type(self)(copy.deepcopy(dict(dict.items(self)), memo))
 
         def __reduce__(self) -> tuple[Any, ...]:
             """A heal carries only plain containers."""
-            return dict, (dict(self),)
+            return dict, (list(dict.items(self)),)
 
-    return Table(figures)
+    class StrictTable(Table):
+        """Any way to the values is a lookup of each."""
+
+        def __iter__(self) -> Iterator[str]:
+            """With an iterator of its own, `copy`, `dict()`, `|` and `**` look each name up."""
+            return super().__iter__()
+
+        def items(self) -> Any:
+            return dict(self).items()
+
+        def values(self) -> Any:
+            return dict(self).values()
+
+    return StrictTable if is_strict else Table
