@@ -15,11 +15,17 @@ from torch.utils.data import DataLoader
 
 from driftsum.torch.lightning import Strategy
 
+READS = {
+    "itself": lambda it: it,
+    "items": lambda it: dict(it.items()),
+    "copy": lambda it: it.copy(),
+}
+
 
 class Model(lightning.LightningModule):
-    def __init__(self, steers_by):
+    def __init__(self, steers_by, read):
         super().__init__()
-        self.layer, self.steers_by = nn.Linear(8, 2), steers_by
+        self.layer, self.steers_by, self.read = nn.Linear(8, 2), steers_by, read
         self.logged, self.by_hand = torchmetrics.MeanMetric(), torchmetrics.SumMetric()
 
     def training_step(self, batch):
@@ -48,7 +54,7 @@ class Model(lightning.LightningModule):
         self.steer(self.by_hand.compute())
         self.by_hand.reset()
         for name in self.steers_by:
-            self.steer(self.trainer.callback_metrics.get(name))
+            self.steer(READS[self.read](self.trainer.callback_metrics).get(name))
 
     def steer(self, figure):
         self.optimizers().param_groups[0]["lr"] *= 1 - figure.item() / 100
@@ -59,7 +65,7 @@ class Model(lightning.LightningModule):
         return [optimizer], [{"scheduler": plateau, "monitor": "loss"}]
 
 
-def train(steers_by=(), monitor="loss"):
+def train(steers_by=(), monitor="loss", read="itself"):
     lightning.seed_everything(0)
     trainer = lightning.Trainer(
         strategy=Strategy(),
@@ -74,7 +80,7 @@ def train(steers_by=(), monitor="loss"):
         max_epochs=3,
         max_time={"days": 1},
     )
-    trainer.fit(model := Model(steers_by), DataLoader(PAIRS[:30], 2))
+    trainer.fit(model := Model(steers_by, read), DataLoader(PAIRS[:30], 2))
     trainer.strategy.barrier()
     with open("lightning_logs/version_0/metrics.csv") as file:
         rows = list(csv.DictReader(file))

@@ -11,9 +11,9 @@ training = functools.partial(script, "figures_script")
 run = functools.partial(scripts.run, ranks=3)
 # Each figure that is logged after the optimizer's step, and a kill that takes a part of it.
 LATE = {
-    "of_the_step": "before the log 7",
-    "of_all_steps": "before the log 7",
-    "unsynced": "before the log 7",
+    "of_the_step": "before the log 10",
+    "of_all_steps": "before the log 10",
+    "unsynced": "before the log 10",
     "of_the_epoch": "epoch end 10",
 }
 
@@ -33,10 +33,13 @@ def test_a_figure_that_lacks_a_part_is_logged_as_nan_and_training_goes_on(launch
     assert outcome.results == [(weights, best, voids)] * 3
 
 
-@pytest.mark.parametrize("name", LATE)
-def test_asking_for_such_a_figure_raises(launch, tmp_path, name):
-    trains = training(steers_by=[name])
-    outcome = run(launch, tmp_path / "job", trains, kills=[(1, LATE[name])], restarts=1)
+@pytest.mark.parametrize(
+    "name, read",
+    [*((it, "itself") for it in LATE), ("of_the_epoch", "items"), ("of_the_epoch", "copy")],
+)
+def test_asking_for_such_a_figure_raises(launch, tmp_path, name, read):
+    trains = training(steers_by=[name], read=read)
+    outcome = run(launch, tmp_path / "job", trains, kills=[(1, LATE[name])], restarts=0)
     assert outcome.results == [None] * 3
     assert any(it.startswith(f'Incomplete: "{name}" was logged') for it in outcome.errors)
 
