@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use driftsum_ipc::Attachment;
+use driftsum_ipc::{Attachment, headroom};
 
 use super::{Allocation, Home};
 use crate::lock;
@@ -15,6 +15,12 @@ static FREE_LISTS: [Mutex<FreeList>; usize::BITS as usize] =
 
 /// The size of all pooled blocks, free or in use.
 static POOL_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// See [`leave_for_results`].
+static UNWRITTEN_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// What is left of memory is read again each time that the pool has grown by this much.
+pub const GROWTH_BYTES: u64 = headroom::MARGIN_BYTES / 16;
 
 /// How far down a free list a thread looks for a block that is still in its own cache.
 const SEARCH_DEPTH: usize = 64;
@@ -71,10 +77,7 @@ impl Block {
         let size = len.next_power_of_two();
         let here = Home::here();
         let room = lock(&FREE_LISTS[size.ilog2() as usize]).take(here);
-        let room = room.unwrap_or_else(|| {
-            POOL_BYTES.fetch_add(size as u64, Ordering::Relaxed);
-            Room::new(size)
-        });
+        let room = room.unwrap_or_else(|| grow(size));
         Block { room: Room { home: Some(here), ..room }, len, ticket: None }
     }
 
@@ -129,6 +132,51 @@ impl DerefMut for Block {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.room.bytes[..self.len]
     }
+}
+
+/// Adds a block to the pool.
+///
+/// Reservations count idle blocks as room for frames. But those of another size are no use, as when a step has started again
+/// with smaller slices. So they are freed before the pool grows into the margin.
+fn grow(size: usize) -> Room {
+    let before = POOL_BYTES.fetch_add(size as u64, Ordering::Relaxed);
+    if before % GROWTH_BYTES + size as u64 >= GROWTH_BYTES
+        && idle_bytes() > GROWTH_BYTES
+        && room_to_grow(UNWRITTEN_BYTES.load(Ordering::Relaxed)) < headroom::MARGIN_BYTES
+    {
+        shrink();
+    }
+    Room::new(size)
+}
+
+fn idle_bytes() -> u64 {
+    FREE_LISTS.iter().enumerate().map(|(log, list)| (lock(list).free.len() as u64) << log).sum()
+}
+
+/// How much more the system could give the pool, if `promised` bytes of its free memory are for something else.
+pub fn room_to_grow(promised: u64) -> u64 {
+    let bytes = headroom::available_bytes().saturating_sub(promised);
+    bytes.min(headroom::available_addresses().unwrap_or(u64::MAX))
+}
+
+/// The same, with the addresses that freed blocks have left in the heap. The system counts those as taken.
+pub fn room_to_regrow(promised: u64) -> u64 {
+    let addresses = headroom::available_addresses().map(|it| it.saturating_add(heap_free_bytes()));
+    headroom::available_bytes().saturating_sub(promised).min(addresses.unwrap_or(u64::MAX))
+}
+
+/// Modulo 4 GiB, which errs on the safe side. The wheel's glibc is too old for `mallinfo2`.
+fn heap_free_bytes() -> u64 {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it has no preconditions.
+    return unsafe { libc::mallinfo() }.fordblks.cast_unsigned().into();
+    #[cfg(not(target_env = "gnu"))]
+    0
+}
+
+/// Tells the pool how much of the system's free memory results have reserved.
+pub fn leave_for_results(bytes: u64) {
+    UNWRITTEN_BYTES.store(bytes, Ordering::Relaxed);
 }
 
 /// How much memory the pool has taken.

@@ -52,7 +52,7 @@ pub trait Memory {
     }
 
     /// Sets memory aside for frames that may have to be kept, if there is enough, until the returned guard is dropped.
-    fn reserve_for_frames(&mut self, _bytes: u64) -> Option<Box<dyn Send>> {
+    fn reserve_for_frames(&mut self, _need: FrameNeed) -> Option<Box<dyn Send>> {
         Some(Box::new(()))
     }
 
@@ -118,6 +118,28 @@ pub fn pairwise<P, T>(
     let (left, right) = parts.split_at(parts.partition_point(|(at, _)| at >> fork & 1 == 0));
     let (left, right) = (pairwise(left, leaf, add)?, pairwise(right, leaf, add)?);
     Some(add(left, right))
+}
+
+/// Frames that a host may have to keep all at once.
+#[derive(Clone, Copy, Debug)]
+pub struct FrameNeed {
+    /// How many there are.
+    pub frames: u64,
+    /// The size of the largest.
+    pub frame_bytes: u64,
+    /// Why they are here.
+    pub purpose: FramePurpose,
+}
+
+/// Why a host keeps frames, which decides what it costs to refuse them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FramePurpose {
+    /// For its own share of a step that its ranks have called. A refusal fails the step.
+    Share,
+    /// For work that a peer has passed on. A refusal only costs time.
+    Extra,
+    /// They have come already, for a step that its ranks have yet to call. A refusal fails the step.
+    Early,
 }
 
 #[cfg(test)]
