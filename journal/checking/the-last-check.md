@@ -38,4 +38,4 @@ Both builds had debug assertions. Every run passed.
 | 335626b2, whose library is that of 9b73449c | ten of `lifecycle`, `gateways` 33 to 35, `folders` 1, `adapters` 3 and 4, `lenders` 83 and 183, `buckets` 82 |
 | 5b101f9e, with the fixes of hooks, slow NICs and resumed ranks | `lifecycle` 7300, 2007300, 2007301 and 2107300, `folders` 2, `lenders` 85, `gateways` 38, seed 1385 |
 
-The check did not meet two gaps that are known otherwise: a short start can pass a silent holder over (P60, P180), and [moved slices can overrun an agent's memory](../bugs/open/moved-slices-overrun-the-reservation.md) (P72).
+The check did not meet two gaps that are known otherwise: a short start can pass a silent holder over (P60, P180), and [moved slices can overrun an agent's memory](../bugs/fixed/moved-slices-overrun-the-reservation.md) (P72).

@@ -65,7 +65,7 @@ host's share of the adding. The step's size is then only the peer's claim, so th
 - The call also makes sure that some segment has addresses for its result. Under `ulimit -v` that leaves the same margin, and so do new workers.
 - The agent maps its ranks' inputs too. If it can't map one, that step fails, and the next call with the same array tries again.
 - A sum also reserves what its host would keep of the others' partial sums if one of them were late, with as much again to spare. On three hosts or more, that is
-  two thirds to twice the call's size, and twice as much for 16-bit floats. Later calls of any kind must leave that free. Slices that move to a host are covered only by what is spare.
+  two thirds to twice the call's size, and twice as much for 16-bit floats. Later calls of any kind must leave that free. Slices that move to a host [are reserved one by one](../bugs/fixed/moved-slices-overrun-the-reservation.md).
 - Frames that wait for a late rank of this host must leave as much again, up to 128 MiB. A step whose frame would not is failed, which frees its other frames. Frames of a view that has yet to
   arrive are not checked.
 - A rank makes the same check before it allocates a shared array or a copy of an input. The kernel counts reserved pages as free until they are written,

@@ -15,7 +15,7 @@ reservation is only a count, which ranks see too, and takes no pages.
 **Test.** `test_frames_that_wait_for_another_hosts_late_rank_are_counted_in_advance` in `tests/test_shared_memory.py`, under a limit on addresses.
 
 **Cost.** Where memory is tight, a sum on three hosts or more may get `OutOfMemory` although it would have fitted with all on time. The reservation
-is no proven bound: a host to which very many slices move could exceed it and the margin too, and [one has](../open/moved-slices-overrun-the-reservation.md).
+was no bound: a host to which very many slices move could exceed it and the margin too, and [one did](moved-slices-overrun-the-reservation.md).
 
 **Attempts to break it.** An independent check killed the agent with all-gathers that took the reserved room. [That is fixed](gather-takes-the-room-of-waiting-sums.md).
 It also found the first reservation too small. Where 256 MiB were reserved, 12 runs on a busy machine took 328 to 424, and the test above failed in 9 of 32 runs,

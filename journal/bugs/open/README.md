@@ -11,7 +11,6 @@
 - [With PyTorch 2.11, DDP's buckets don't come from shared memory](ddp-copies-its-buckets-on-the-oldest-pytorch.md)
 - [Under a script within a script that passes a signal on, a rank gets it twice](inner-script-doubles-a-signal.md)
 - [Behind a TCP proxy, a host that loses large packets is dropped many seconds late](lost-large-packets-behind-a-proxy.md)
-- [Slices that move to a host can take more memory than it has reserved](moved-slices-overrun-the-reservation.md)
 - [After several faults at once, a place can stay empty or a rank can wait until `timeout`](rare-stalls-after-outages.md)
 - [A crash while half of the hosts are paused ends the job if those are replaced too, and the rank is restarted by hand](replacements-look-like-a-relaunch.md)
 - [A view change can't be made if the job's groups take over 1 GiB to list](too-many-groups-stop-a-view-change.md)
