@@ -3,7 +3,7 @@
 **The problem.** A sum of 4 KiB on 8 hosts took 4 times as long as Open MPI's. Between hosts, every PyTorch call that only moves bytes lost to Gloo, by up to 2 times on a quiet machine and 10 on a busy one.
 Such a call is a chain: Python, the rank's socket, three hops between agents, and the same way back. No link was most of it, so each was shortened.
 
-**Where it stands.** Most collectives of 4 KiB now tie with Gloo or beat it. Messages, and calls of 0.4 to 5 MB that only move bytes, still lose by up to 1.9 times. The committed sum of 4 KiB has hardly gained on 2e0c33d.
+**Where it stands.** Most collectives of 4 KiB now tie with Gloo or beat it. Messages, and larger calls that only move bytes, still lose by up to 2.1 times. The committed sum of 4 KiB has hardly gained on 2e0c33d.
 
 All figures are from a quiet virtual AMD EPYC with 32 cores, with hosts joined by veth.
 
@@ -107,10 +107,36 @@ A variant that changed nothing mostly came within 3% of the base, and at worst 7
 | no streaming stores | up to +18% | no |
 | link-time optimisation in one unit | not timed: the build had not ended after 340 s, where it takes 130 | no |
 
-**Writing a separate output early is the largest gain that is left.** The trial had no undo, so a call that failed would have spoilt the output. A real one must first copy the output aside, which costs a pass and as much memory again. The figures are an upper bound.
+**Writing a separate output early.** The trial had no undo, so a call that failed would have spoilt the output. A real one must first copy the output aside, which costs a pass and as much memory again. The figures are an upper bound.
 
 **A wrong guess.** A call of 4 KiB takes 37 to 48% longer after a sleep of 6 ms, although a barrier comes between. I suspected that the kernel woke the agent on its rank's core.
 But pinning the two apart changed nothing. After a call of Gloo's, polling right through the pause gained at most 11%, and leaving a shared core lost up to 11%. Cold caches are the likelier cause.
+
+**The three that were kept, together.** Our time over Gloo's in three runs of each commit in turn, at new sizes. Most cells stayed within the scatter, and these runs gain less than the trial did.
+
+| | ad576f47 | 6378eddf |
+|---|---|---|
+| `all_reduce`, 6.5 MB | 0.99 to 1.02 | 0.83 to 0.94 |
+| `reduce`, 6.5 MB | 1.47 to 1.48 | 1.10 to 1.20 |
+| `send`, 4 KiB; 380 KB | 1.52 to 1.91; 1.48 to 2.32 | 1.29 to 1.58; 1.60 to 1.79 |
+| `broadcast`, 1.3 MB, whose path has hardly changed | 0.98 to 1.04 | **1.06 to 1.21** |
+| `scatter`, 19 MB, which has only 5 samples a run | 1.04 to 1.94 | 0.90 to 2.10 |
+| start-up | 3.8 to 5.6 | 4.3 to 5.6 |
+| a tiny iteration of `Replica`, over DDP's | 0.63 to 1.19 | 0.79 to 1.14 |
+| `small`, µs; Open MPI took 113 to 155 | 416 to 485 | 431 to 662 |
+| the same in an iteration | 250 to 301 | 256 to 274 |
+
+**Slices are too small in a job with pauses, which is the largest loss that is left.** A sum of 600 KB took 1.15 ms among calls that came back to back, and 2.1 ms on the same machine in turns with Gloo's.
+These are three runs of each variant at 600 KB, over Gloo's time:
+
+| | `all_reduce` | `all_to_all` | `send` | `scatter` |
+|---|---|---|---|---|
+| ad576f47 | 0.61 to 0.77 | 1.34 to 1.48 | 1.45 to 1.56 | 1.43 to 1.68 |
+| no `Resting` in the loop | 0.64 to 0.68 | 1.06 to 1.40 | 1.31 to 1.49 | 1.37 to 1.56 |
+| four workers from the start | 0.61 to 0.68 | 1.24 to 1.44 | 1.23 to 1.60 | 1.27 to 1.62 |
+| `frame_bytes` is at least 256 KiB | **0.37 to 0.48** | **0.89 to 1.05** | 0.97 to 1.45 | **0.93 to 1.29** |
+
+A slice's size follows the measured rate, so short calls with pauses probably measure a fast link as slow. A fixed floor would ruin slow links. The fix belongs in the transport's estimate, and was not built.
 
 **Where the rest goes.** With the library stubbed out and a cold cache, on a busy machine, PyTorch takes about 35 µs of a call and our Python 40 to 80. In `small` the agent spends half of its time in the kernel, and no function of its own has over 2%.
 A third of start-up's processor time is PyTorch's search for entry points, and nearly 60% our 50 imports.
