@@ -67,6 +67,26 @@ What failed: voiding only the figures that had changed, since a survivor's maxim
 | Lightning | it is a body, which runs again with the replacement | each rank adds its own figures up, so another split would round in another way, and a scheduler could decide otherwise |
 | Accelerate | every rank reads all, unless the script gives a function | its loop can't be repeated. A loss between the gather of predictions and that of labels would leave them unequal |
 
+## The gap at a kill
+
+The goal was under 2 s. `python benchmarks/framework_gaps.py --steps 200`, and with `--large --steps 22`, kills one of three ranks in backward under `driftsum run --restart`. A gap is the time between two steps, less the median.
+These are single runs, in seconds, on one host with one thread a rank. Its 32 cores had a load of 28 to 38.
+
+| model, and its step | framework | `max_missing=1`: at the kill | and at the heal | the default |
+|---|---|---|---|---|
+| tiny, 0.15 | Trainer | 0.38 | 0.11 | 7.8 |
+| | Accelerate | 0.12 | 0.07 | 8.5 |
+| | Lightning | 0.18 | 0.09 | 8.4 |
+| distilgpt2's shape, with 1 GB of state, 1.0 to 1.3 | Trainer | 2.4 | 3.9 | 16.5 |
+| | Accelerate | 1.7 | 3.6 | 15.3 |
+| | Lightning | 1.9 | 3.5 | 13.8 |
+
+**With the default the goal is missed by far.** The survivors wait for a new process: 1.2 to 1.6 s until it starts, of which the launcher pauses for 1, and 5.6 to 8.6 s in which it imports the frameworks and builds its model. With the tiny model all the rest takes 0.5 to 1.6 s.
+Dropping the pause would save an eighth at most, and was not done. The goal needs a process that has done its imports before the kill, which was not built. A spare host starts its ranks only when it gets a place, so it is no such process, and was not measured.
+The large model's heal has not been profiled.
+
+The first run found a bug. An Accelerate loop without `accumulate()` died at its first abort, since nothing turned `sync_gradients` on again. Every test with an abort had accumulated.
+
 ## Wrong guesses
 
 - **Equal batches would give the Trainer equal losses.** With two ranks in place of three, `eval_loss` was 3.0903 and not 3.0778, and a scheduler then took another course. The Trainer weighs each batch by the labels in the batches that other ranks read at that moment. The adapter turns that off while it evaluates.
