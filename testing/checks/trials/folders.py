@@ -149,6 +149,10 @@ class Folders(stories.Stories):
 def violations(job: dict, events: list[dict], counts: Counter) -> Iterator[str]:
     """Each launch's sums are judged by themselves, and its states across the story's launches."""
     yield from stories.violations(EXPECTED, job, events, counts)
+    yield from wrong_states(events)
+
+
+def wrong_states(events: list[dict]) -> Iterator[str]:
     drawn = {it["ticket"]: it for it in events if it["event"] == "drew"}
     folds, entered = set(), {}
     for it in events:

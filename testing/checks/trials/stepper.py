@@ -23,7 +23,10 @@ class Stepper:
         # The fold of all commits, and the number of the last commit that lacked nobody.
         self.state = np.zeros(2, np.uint64)
         if self.is_transactional:
-            self.comm.share_state(lambda: self.state, lambda saved: np.copyto(self.state, saved))
+            self.comm.share_state(lambda: self.state, self.load)
+
+    def load(self, saved: np.ndarray) -> None:
+        np.copyto(self.state, saved)
 
     def persist(self, action: Callable):
         while True:
