@@ -83,7 +83,7 @@ So one large call moves 0.64 of what bare TCP does, and the shards 0.80. Why `op
 
 Every figure above that says "in an iteration" is without a copy. I had read that arrays need not survive an error there. But the manual excuses only an *abort*: a wait may time out, and the attempt still commit.
 The independent check found arrays changed so, in its seeds 1000 and 1900. **The library now keeps the copy in iterations too,** so they should take as long as other calls, which is 0 to 10% longer than above.
-A lost replica then costs only the sum again. The agent and the simulator still have the rules for overwriting an input, which no rank uses.
+A lost replica then costs only the sum again.
 
 ## Wrong guesses
 
