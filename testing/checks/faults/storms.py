@@ -23,11 +23,14 @@ SHAPES = {
 }
 # Shorter than the eighth of `patience` over which a blocking call may spread its copy.
 HASTY_SECONDS = 0.12
+# A copy is paced only from 32 MiB a host, which few calls of the other seeds reach.
+PACED_SEEDS, PACED_MEGABYTES = range(1590, 1600), 96
 
 
 def draw_stormy_job(seed: int) -> dict:
     rng, family = random.Random(f"job {seed}"), str(family_of(seed))
     hosts, per_host, megabytes, mbits = SHAPES[family]
+    megabytes = [PACED_MEGABYTES] if seed in PACED_SEEDS else megabytes
     sizes = [rng.choice(per_host) for _ in range(rng.choice(hosts))]
     ranks = iter(range(sum(sizes)))
     layout = [list(itertools.islice(ranks, size)) for size in sizes]

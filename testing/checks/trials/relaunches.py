@@ -29,7 +29,7 @@ FAULTS = ["killed after init", "killed", "raises", "sleeps"]
 
 def draw(seed: int) -> dict:
     layout = [[host] for host in range(HOSTS)]
-    return {"layout": layout, "rails": 1, "max_missing": 0, "transactional": False}
+    return {"layout": layout, "rails": 1, "max_missing": 1, "transactional": False}
 
 
 def is_due(fault: str) -> bool:
@@ -77,11 +77,12 @@ class Relaunches(stories.Stories):
     def launch_on(self, hosts: list[int], size: int = 1, count: int = ENDLESS) -> list:
         """Each launch has an empty home, as a new container has."""
         self.launches += 1
+        missing = self.job["max_missing"] if count == ENDLESS else size
         (home := self.folder / f"home-{self.launches}").mkdir()
         command = [stories.DRIFTSUM, "run", "-n1", "--hostfile", self.hostfile(HOSTS)]
         command += [self.restart, f"--host-timeout={HOST_TIMEOUT}s", "--"]
         env = {"HOME": str(home), "TMPDIR": str(home), "FLAGS": str(self.folder)}
-        env |= {"DRIFTSUM_JOB": f"job {self.number}", "DRIFTSUM_MAX_MISSING": str(size)}
+        env |= {"DRIFTSUM_JOB": f"job {self.number}", "DRIFTSUM_MAX_MISSING": str(missing)}
         return [self.launch(it, command, SIZE=str(size), COUNT=str(count), **env) for it in hosts]
 
     def begin(self, saves: bool, size: int) -> None:
