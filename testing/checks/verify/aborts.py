@@ -19,12 +19,16 @@ def needless_aborts(record: Record) -> Iterator[str]:
     smooth: dict[int, set[int]] = defaultdict(set)
     committed_at: dict[int, float] = {}
     aborted: dict[int, list[tuple[float, list[int]]]] = defaultdict(list)
+    # When a rank's `timeout` passed after its vote. It then asks for an abort, and raises nothing.
+    expired: dict[int, list[float]] = defaultdict(list)
     for name, events in record.items():
-        is_smooth, entered = False, {}
+        is_smooth, entered, deadline = False, {}, math.inf
         for event in events:
             kind = event["event"]
             if kind == "entered":
-                entered = event
+                entered, deadline = event, math.inf
+            elif kind == "voted":
+                deadline = event["at"] + events[0].get("timeout", math.inf)
             elif kind == "applied":
                 number = entered["number"]
                 committed_at[number] = min(event["at"], committed_at.get(number, event["at"]))
@@ -32,11 +36,15 @@ def needless_aborts(record: Record) -> Iterator[str]:
                 is_smooth = True
             elif kind == "left" and not event["committed"]:
                 aborted[entered["number"]].append((event["at"], entered["members"]))
+                if deadline <= event["at"]:
+                    expired[entered["number"]].append(deadline)
             elif kind in UPSETS:
                 is_smooth = False
     for number, attempts in sorted(aborted.items()):
         since = committed_at.get(number - 1, 0)
         for at, members in attempts:
+            if any(deadline <= at for deadline in expired[number]):
+                continue
             if at - since < PROMPT_SECONDS and smooth[number].issuperset(members):
                 yield f"an attempt at iteration {number} was aborted at {at:.1f} without cause"
                 break
