@@ -582,3 +582,24 @@ That found one, in 8060ed9d, which 5984ee49 fixes. 1470644d is sound: it gives a
 | 929af93b Restore a dropped case of slices that pair up | Stricter. |
 | ff05566b, 116c594b | Stricter than just before, and they show the misses. But the first bounds are still not met, so the objections to 9160aeac and 9b8039d0 stand. |
 | \*8a3ad547, \*7246273e | Their tests only add. The contract's new sentence on callbacks repeats the guide to frameworks. |
+
+## Readings after ad576f47
+
+| commit | verdict |
+|---|---|
+| 0146d550 | Stricter: only an abort still excuses a changed array. |
+| 335626b2 | As strict: the same demands, on every socket. |
+| 67f3cf4b | As strict. The old words were in no report, and the forgery of a wrong host is still noticed. |
+| 8c7ace1a | The old test was wrong under P57. The new one allows one more update, of the attempt that was under way, and refuses any later body. Accepted. |
+| 07d84c79 | All 143 promises have the same words, by a script. Some tests are named loosely: `checkers/independent` runs no job with `max_slowdown` (P41), which the family `slowdown` does. |
+| 8a3ad547 | Its tests only add, and its code refuses what it says. |
+| 5e85cada | **Weaker.** Two of four draws of faults are not gated, and the worst step, 1.15 floors, was among the seven that went. A known issue says so. |
+| 95941bb5 | **Weaker** on speed: each type's best of eight tries counts. Every try checks the bits. A known issue says so. |
+| 1b5af9ac | Stricter, by a reader other than its author: the simulator demands an input back in iterations too. |
+| 37008700, d42b63bc | As strict. They wait for what they raced with. |
+| a574fd5e, 752460f2, and the tests in 5eaaf066 | They add cases, and an expected failure must now pass. |
+| 63802df7, 7298d59a, f5582cd5, 3228eebd | Stricter: empty disks no longer excuse a lost state. The old case stays, under `--new`. |
+| 69355a92, 3ddb9a23 | P60 is stronger. P98 and P192 are weaker, with an upgrade step. P60 and P180 said more than holds, which 06a23e35 mends. |
+| 70942618 | Two tests go with the deferred `load`. Their successor demands an error, and then the same state. |
+| 7b796017 | Stricter on clocks. One demand is reversed: once a job has committed again, its save replaces another run's later iteration. Accepted, since that commit shows that the job was not replaced. |
+| 90783a57 | **Objection.** It adds two ways to read a figure, but moves three kills to the epoch's last step and allows no restart. So no test demands that a figure still raises after a heal. |
