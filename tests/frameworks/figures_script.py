@@ -2,6 +2,7 @@
 
 import csv
 import datetime
+from pathlib import Path
 
 import lightning
 import torch
@@ -13,9 +14,24 @@ from lightning_script import PAIRS
 from torch import nn
 from torch.utils.data import DataLoader
 
+import driftsum
 from driftsum.torch.lightning import Strategy
 
+
+def noting_refusals(table):
+    """Goes on after each, and leaves a file that names this rank and the figure."""
+    figures = {}
+    for name in table:
+        try:
+            figures[name] = table[name]
+        except driftsum.Incomplete:
+            Path(f"refused {torch.distributed.get_rank()} {name}").touch()
+            figures[name] = torch.zeros(())
+    return figures
+
+
 READS = {
+    "noting refusals": noting_refusals,
     "itself": lambda it: it,
     "items": lambda it: dict(it.items()),
     "copy": lambda it: it.copy(),

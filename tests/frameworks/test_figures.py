@@ -44,6 +44,14 @@ def test_asking_for_such_a_figure_raises(launch, tmp_path, name, read):
     assert any(it.startswith(f'Incomplete: "{name}" was logged') for it in outcome.errors)
 
 
+def test_it_still_raises_after_a_heal_and_in_the_replacement(launch, tmp_path):
+    trains = training(steers_by=["loss"], read="noting refusals")
+    assert not run(launch, tmp_path / "job", trains, kills=[(1, "before the log 7")]).errors
+    names = ("of_all_steps", "unsynced")
+    expected = {f"refused {rank} {name}" for rank in range(3) for name in names}
+    assert {it.name for it in tmp_path.glob("job/refused *")} == expected
+
+
 @pytest.mark.parametrize("name", ["of_the_step", "of_the_epoch"])
 def test_monitoring_one_is_refused_before_any_fault(launch, tmp_path, name):
     outcome = run(launch, tmp_path / "job", training(monitor=name), ranks=1, restarts=0)
