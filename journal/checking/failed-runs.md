@@ -207,5 +207,7 @@ Every failure of a fault test or a check on code that we believed right.
 | On PyTorch 2.11: a script that trains in a second thread, which didn't finish in 100 s, nor in 120 s when it was run again, and `tests/test_replica_outside_the_model.py`, which was cut short after `test_a_parameter_that_trains_in_one_iteration_is_refused` had taken 211 s | 147d19c, and the script at 64d2354 too | That PyTorch was outside `site-packages`, so the walk through an `update`'s inputs went through all of it. | [Fixed](../bugs/fixed/pytorch-outside-site-packages-is-searched-whole.md). |
 | `testing.checks.hoarders`, seed 102 | eed07b2 | glibc kept 40 MiB that an idle agent had freed, where the bound is 32. | None. [It is open](../bugs/fixed/idle-agent-keeps-its-freed-heap.md). |
 | `testing.checks`, seed 1341, in `everything` | eed07b2 | An attempt was aborted for a silent host that took no part in it. No sum was wrong. | None. [It is open](../bugs/open/an-outsiders-wait-aborts-an-attempt.md). |
+| `test_it_names_a_slow_path_whatever_the_processors`, alone on a quiet machine | about ad576f4 | The status named the path, and the log didn't. Only the lower end logged, so presumably only the higher end had found it. It was not reproduced on real processes. | [The higher end tells the lower](../design/naming-a-slow-path.md#which-end-logs). |
+| `test_a_change_of_members_is_logged_once`, at a load of 100 | after ad576f4 | The test was wrong. It read the log at once, and a thread of its own writes that. | It waits for the line, and then makes one more step. |
 
 On PyTorch 2.11, `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks` failed once, in a run that was [cut short before it said why](../bugs/fixed/no-checkpoint-on-the-oldest-pytorch.md).

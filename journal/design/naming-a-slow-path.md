@@ -56,4 +56,19 @@ Once, `driftsum status` named the path and the log was empty. Each end judges by
 We have no samples of that run, but the ends' verdicts came up to 1.2 s apart in the replays of the old rule. The higher end now tells the lower one.
 Logging at both ends would have needed no message, but the manual promises one line for each change. A flag in every link report would have changed every simulated seed.
 
+## How often the tests passed
+
+At loads of 30 to 100, all 161 tests of `tests/operator` passed twice before these changes. Afterwards none of these runs failed:
+
+| test | runs |
+|---|---|
+| each of the two of a slow path; the lossy and mildly slow NICs; a step's report | 7 each |
+| a healthy job; a slow NIC | 9 each |
+| moving stragglers, both forms together | 15 |
+| a dead path; a stopped host | 4 each |
+| all others, except `test_a_lack_of_processors_is_not_blamed_on_links` | 1 or 2 |
+
+So few runs can't rule out a failure in one of twenty. One series is left out, in which no rank could start: we had updated the Python package under an older extension module.
+The agent now leaves its starter's processors, so that last test starves only the ranks.
+
 To repeat: `./x python tests/operator/test_status.py`, and `DRIFTSUM_AGENT_BINDING=keep taskset -c 0 driftsum lab scenarios/slow-path.toml --logs FOLDER`.
