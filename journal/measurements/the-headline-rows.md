@@ -40,3 +40,21 @@ Half an hour later, on a fresh machine of that kind with Open MPI:
 | `fast-moving` | | | Open MPI: 2,022; its ring: 1,611 |
 
 So [`thousand-fast`'s 2.13 against 1.52](../design/cost-of-a-frame.md) did not come back in this pair, though no fix was made in between. One pair doesn't show that the loss is gone.
+
+## After the changes to reservations and pacing
+
+The same command and kind of machine, in turn, with the same digests. No row has moved beyond its scatter.
+
+| ms (floors) | ad576f47 | 0fc91a74 |
+|---|---|---|
+| `shards` | 843 (1.057), 864 (1.047), 870 (1.050) | 867 (1.048), 860 (1.047), 857 (1.053) |
+| `shards-moving` | 213 (1.144), 217 (1.149), 220 (1.148) | 207 (1.142), 218 (1.146), 211 (1.162) |
+| `fast` | 200 (1.193), 194 (1.157), 195 (1.165) | 191 (1.135), 193 (1.151), 198 (1.182) |
+| `fast-moving` | 171 (1.153), 169 (1.141), 170 (1.147) | 167 (1.132), 167 (1.130), 171 (1.157) |
+| `small` | 0.44, 0.40, 0.43 | 0.45, 0.42, 0.45 |
+| `thousand-fast:6`; other tenants disturbed the first | 1,205 (1.773) | 1,087 (1.601) |
+
+One run of `benchmarks/recovery.py` on ad576f47 came within 13% of [the later figures](../../docs/performance.md#recovery), except that `heal-many`'s ranks were back after 956 ms, against 1,161 and 1,184. That was not traced.
+One of `benchmarks/hsdp.py` gave 1.26, 1.18 and 1.18 for the backend, and 1.28, 1.06 and 1.16 for `Replica`. Its summed steps were at most 10% shorter than the later ones, so most of the difference is in the step with no sums.
+
+`benchmarks/compression.py` gave no figures. Its model mostly failed to load there, and when it did load, the gradients were not ready within the minute allowed.
