@@ -116,9 +116,9 @@ impl Lanes {
         self.open.get(&id)?.backlog()
     }
 
-    /// Closes a lane, after writing whatever queued frames fit in the socket's buffer.
+    /// See [`Lane::hang_up`].
     pub fn hang_up(&mut self, id: LaneId) {
-        self.remove(id).into_iter().for_each(|mut lane| lane.flush(&self.registry));
+        self.remove(id).into_iter().for_each(|lane| lane.hang_up(&self.registry));
     }
 
     /// Handles readiness of a lane's primary connection.
