@@ -593,7 +593,7 @@ That found one, in 8060ed9d, which 5984ee49 fixes. 1470644d is sound: it gives a
 | 8c7ace1a | The old test was wrong under P57. The new one allows one more update, of the attempt that was under way, and refuses any later body. Accepted. |
 | 07d84c79 | All 143 promises have the same words, by a script. Some tests are named loosely: `checkers/independent` runs no job with `max_slowdown` (P41), which the family `slowdown` does. |
 | 8a3ad547 | Its tests only add, and its code refuses what it says. |
-| 5e85cada | **Weaker.** Two of four draws of faults are not gated, and the worst step, 1.15 floors, was among the seven that went. A known issue says so. |
+| 5e85cada | **Weaker.** Two of four draws of faults are not gated. A known issue says so. |
 | 95941bb5 | **Weaker** on speed: each type's best of eight tries counts. Every try checks the bits. A known issue says so. |
 | 1b5af9ac | Stricter, by a reader other than its author: the simulator demands an input back in iterations too. |
 | 37008700, d42b63bc | As strict. They wait for what they raced with. |
@@ -602,4 +602,6 @@ That found one, in 8060ed9d, which 5984ee49 fixes. 1470644d is sound: it gives a
 | 69355a92, 3ddb9a23 | P60 is stronger. P98 and P192 are weaker, with an upgrade step. P60 and P180 said more than holds, which 06a23e35 mends. |
 | 70942618 | Two tests go with the deferred `load`. Their successor demands an error, and then the same state. |
 | 7b796017 | Stricter on clocks. One demand is reversed: once a job has committed again, its save replaces another run's later iteration. Accepted, since that commit shows that the job was not replaced. |
-| 90783a57 | **Objection.** It adds two ways to read a figure, but moves three kills to the epoch's last step and allows no restart. So no test demands that a figure still raises after a heal. |
+| 90783a57 | **Objection.** It adds two ways to read a figure, but moves three kills to the epoch's last step and allows no restart. So no test demanded that a figure still raises after a heal, until 30aba305 did. |
+| abc975ea | Its tests are stricter. **P88 is weaker,** through the manual: a path must have under 40% of the others' speed, where it was half, and naming it takes 2 s, where it was 1. On a busy host there is no bound. |
+| 9c09c922, 170641b8, a6638f53 | Accepted by a reader other than their author, who saw only the list of files of the last. |

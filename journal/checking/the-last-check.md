@@ -39,3 +39,34 @@ Both builds had debug assertions. Every run passed.
 | 5b101f9e, with the fixes of hooks, slow NICs and resumed ranks | `lifecycle` 7300, 2007300, 2007301 and 2107300, `folders` 2, `lenders` 85, `gateways` 38, seed 1385 |
 
 The check did not meet two gaps that are known otherwise: a short start can pass a silent holder over (P60, P180), and [moved slices can overrun an agent's memory](../bugs/fixed/moved-slices-overrun-the-reservation.md) (P72).
+Both have been fixed since.
+
+## The check of 0fc91a74
+
+The build had debug assertions. The runs shared four cores, two or three at once, beside CI. The machine's load was 16 to 75. **No record had a wrong answer or lost state.**
+
+| workload | runs | what they met | verdict |
+|---|---|---|---|
+| seeds 93 and 95, and one each of 27 families, from xx93 to xx96 | 29 | 239 faults | all passed |
+| `lifecycle`, 7500 to 7509, and the same plus 1000000, 2000000 and 2100000 | 40 | 17,077 commits, 46 power cuts, 8 short starts | one failed |
+| 28 further workloads, mostly with seed 93 | 34 | 402 faults and launches | two failed |
+
+| failed | cause | change |
+|---|---|---|
+| `watchers` 93 | **P88 was broken.** A healthy NIC was named slow, at "164 of 360 Mbit/s", until over 20 s after both of its host's were at 200 again. The other had been at 20, and then briefly unshaped. Not traced. | None. It is a known issue. |
+| `lifecycle` 2007500 | The record was clean, but the verifier missed its own forgery of a needless kill. By reading, it excuses any kill of a rank that is born within 5 s of its host's power cut. | None. That excuse is too wide. |
+| `neighbours` 93 | No rank started. With an editable install `init` imports a module from a folder that the other user can't read. | None. P80 and P113 were not checked. |
+
+**Not checked:** 1ebe40f2, which came later and logs a lane's end; a release build; GPUs, RDMA and the plugin for NCCL; the families with over 16 ranks; `compiled`, `titans`, `quorums`, `leaks` and the soak;
+idle spells and the pause of 31 s; and promises that only a direct test covers.
+
+### While the last fixes landed
+
+| trial | before the fix | after it |
+|---|---|---|
+| `relaunches`, an absent holder (P60, P180) | All four stories went back, by 20 to 272 iterations. | None of 16 did. Two runs failed by the trial's own mistake: it gave its verifier the wrong `max_missing`. |
+| `relaunches`, a resume at the last count | It passed, so it does not reach that bug. | It passed. |
+| `late_sums` (P72) | An agent died in one of eight runs, with seed 6. | None died in ten. At that rate this is weak evidence. |
+| six Lightning scripts that steer by a figure (P200), not kept | One read a void figure through `items()`, and ended with other weights. | It raises, as documented. All survivors then fail, so the job needs a checkpoint. |
+| a path that is slow one way, the other, or both (P88), not kept | not run | Each was named, and nothing else, in one run. |
+| seed 1592 | It failed for a needless abort. The checker was wrong: a vote had timed out, which is a documented cause. | The same record passes. |
