@@ -211,3 +211,7 @@ Every failure of a fault test or a check on code that we believed right.
 | `test_a_change_of_members_is_logged_once`, at a load of 100 | after ad576f4 | The test was wrong. It read the log at once, and a thread of its own writes that. | It waits for the line, and then makes one more step. |
 
 On PyTorch 2.11, `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks` failed once, in a run that was [cut short before it said why](../bugs/fixed/no-checkpoint-on-the-oldest-pytorch.md).
+
+`test_a_dead_rail_and_a_killed_host_are_dropped_and_come_back[1h]` failed in a run of CI at 6bac46fc: the cut host's log never said that a lane was down, though it named the NIC.
+By reading, the protocol's stall timeout had hung the lanes up just before the queue pairs' own, and the agent logged no lane that it hung up itself. It now does (1ebe40f2).
+The cause is inferred: in nine runs after the change, TCP's timeout came first every time.
