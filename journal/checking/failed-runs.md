@@ -214,4 +214,4 @@ On PyTorch 2.11, `test_a_timeout_does_not_wait_for_the_flight_recorders_stacks` 
 
 `test_a_dead_rail_and_a_killed_host_are_dropped_and_come_back[1h]` failed in a run of CI at 6bac46fc: the cut host's log never said that a lane was down, though it named the NIC.
 By reading, the protocol's stall timeout had hung the lanes up just before the queue pairs' own, and the agent logged no lane that it hung up itself. It now does (1ebe40f2).
-The cause is inferred: in nine runs after the change, TCP's timeout came first every time.
+With two cores for the four guests, 6 of 27 cut lanes in nine runs ended that way, and the rest by TCP's timeout. With ample cores none did. No run had all three end so, as the failure needs.
