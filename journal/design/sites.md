@@ -64,7 +64,7 @@ And the lab's `sites-narrow` takes 593 to 621 ms, and not 578 to 590. Its floor 
 
 ## What is left
 
-- At ad576f47 the test above took 0.73 s with a load of 28 on 32 cores, and 1.37 s with a higher one, in one run each. It was not repeated on a quiet machine, so a regression is not ruled out.
+- At ad576f47 the test above took 0.73 s with a load of 28 on 32 cores, and 1.37 s with a higher one, in one run each. On a quiet machine, at 1ebe40f2 and with compression off, three runs took 0.56 to 0.60 s.
 - Behind a narrow link, the lanes' shares don't follow their backlogs, so some finish late. Unequal sites take 1.3 times what is possible.
 - `sites-3`, with three unequal sites and moving faults, takes 2.0 floors, or five round trips more than its floor.
 - Over 32 hosts of a group at one site make several rows, and each sends its own sum across.
