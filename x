@@ -147,14 +147,28 @@ task_python() {
 
 ## frameworks     TorchTitan, torchft, Accelerate and others, on Driftsum and on Gloo; ARGS go to pytest
 task_frameworks() {
-    task_tools
+    task_framework-tools
     task_install
+    step .venv/frameworks/bin/python -m pytest tests/frameworks/{recipes,titan_replicas,under_torchft}.py "$@"
+}
+
+## framework-tools  TorchTitan, torchft and others, in .venv/frameworks
+task_framework-tools() {
+    task_tools
     local own=$VIRTUAL_ENV/frameworks
+    cmp --silent packaging/requirements-frameworks.txt "$own/requirements-frameworks.txt" && return
     make_venv_on_top "$own"
-    PIP_CONSTRAINT='' step "$own/bin/pip" install --quiet --requirement packaging/requirements-frameworks.txt
+    PIP_CONSTRAINT=${FRAMEWORKS_CONSTRAINT-} step "$own/bin/pip" install --quiet --requirement packaging/requirements-frameworks.txt
     # TorchTitan's `datasets` brings an old one, which would hide the one that transformers needs.
     step "$own/bin/pip" uninstall --quiet --yes huggingface-hub
-    step "$own/bin/python" -m pytest tests/frameworks/{recipes,titan_replicas,under_torchft}.py "$@"
+    cp packaging/requirements-frameworks.txt "$own/"
+}
+
+## reproducers [ARGS]  each bug's reproducer, as root; those of open bugs are expected to fail; ARGS go to pytest
+task_reproducers() {
+    task_framework-tools
+    task_install
+    step python -m pytest --numprocesses $(($(nproc) / 3 + 1)) --dist worksteal tests/reproducers/reproduce.py "$@"
 }
 
 ## oldest-torch [ARGS]  the main tests of the PyTorch layer, on the oldest PyTorch that we claim; ARGS go to pytest
