@@ -296,3 +296,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A host whose NIC can't send a few frames within `patience` is evicted as silent](very-slow-nic-is-taken-for-silent.md)
 - [A block was made void though its loop would have gone on, and that rank lost a batch](void-block-costs-a-right-loop-a-batch.md)
 - [A wait after `close()` succeeded with another group's bytes](wait-after-close-gives-other-bytes.md)
+- [A save after Ctrl-C published half an update](S3-a-save-publishes-half-an-update.md)
+- [A save in a body held half an iteration](S10-a-save-in-a-body-holds-half-an-iteration.md)
+- [An abort did not undo a module's extra state](T7-an-abort-leaves-extra-state.md)

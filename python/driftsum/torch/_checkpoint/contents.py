@@ -46,10 +46,12 @@ from driftsum.torch._state.carried import (
     Buffers,
     SharedState,
     Stateful,
+    StateOf,
     groups_of,
     load_exactly,
     load_unsaved,
     local,
+    state_now,
     unsaved,
 )
 
@@ -76,6 +78,7 @@ class Contents:
         self._model, self._optimizer, self._others = model, optimizer, others
         self.loops = "[]"
         """What the caller knows of the script's loops. A save stores it, and a load replaces it."""
+        self.state_of: StateOf = state_now
         self._modules = dict(_unwrapped(model))
         hashes: dict[nn.Module, dict[str, bytes]]
         hashes = {it: {} for it in self._modules.values() if it not in _FIRST_HASHES}
@@ -123,12 +126,13 @@ class Contents:
         """What its name begins with if it differs between the ranks."""
         return f"shard{self._holders(entry)[0]}of{self._size}"
 
-    def load(self, folder: Folder) -> None:
-        """Each rank reads its own parts, with no collective."""
+    def load(self, folder: Folder, changing: contextlib.AbstractContextManager[None]) -> None:
+        """Each rank reads its own parts, with no collective. It writes only within `changing`."""
         reader = reader_of(folder)
         saved = reader.read_metadata().state_dict_metadata
         if "rest" in saved:
-            return self._load_without_tree(reader)
+            with changing:
+                return self._load_without_tree(reader)
         sizes = {int(it[1]) for name in saved if (it := re.match(r"shard\d+of(\d+)\.", name))}
         if sizes - {self._size}:
             raise driftsum.ConfigError(
@@ -156,8 +160,10 @@ class Contents:
                 return like if key[0] == "model" else torch.empty_like(like, dtype=empty.dtype)
             return self._allocate(empty, *layouts[key])
 
-        tensors = read({key: room(key, it) for key, it in _leaves(tree).items() if key in layouts})
-        self._set(tree_map_with_path(lambda path, it: tensors.get(_key(path), it), tree), now)
+        rooms = {key: room(key, it) for key, it in _leaves(tree).items() if key in layouts}
+        with changing:
+            tensors = read(rooms)
+            self._set(tree_map_with_path(lambda path, it: tensors.get(_key(path), it), tree), now)
 
     def _states(self) -> dict[str, Any]:
         # PyTorch's `get_optimizer_state_dict` would step an optimizer that has no state yet.
@@ -170,7 +176,7 @@ class Contents:
         return {
             "model": get_model_state_dict(self._model),
             "optimizer": moments,
-            "state": [other.state_dict() for other in self._others],
+            "state": [self.state_of(other) for other in self._others],
             "buffers": changed,
             "built": {at: it for at, it in buffers.items() if at not in changed},
             "attributes": {path: {"changed": it} for path, it in attributes.items()},

@@ -15,6 +15,8 @@ from driftsum.torch._backend.policy import Phase, Policy
 from driftsum.torch._replica import layout, pipelines
 from driftsum.torch._replica.fsdp import ShardedModules
 from driftsum.torch._replica.position import USE_STOP, WAIT, Loop, Position, followed_failure
+from driftsum.torch._state.carried import StateOf, state_now
+from driftsum.torch._state.undo import Undo
 
 _Result = TypeVar("_Result")
 _JOIN_SLOTS = 16
@@ -81,6 +83,8 @@ class Attempts:
         self.dropped: BaseException | None = None
         """An error of the script's that a fault may have caused, since the last `stay_in_step`."""
         self.on_open: Callable[[Loop], None] = lambda _: None
+        self.undo: Undo | None = None
+        """From a body's start until its attempt's outcome: what it must leave if it is aborted."""
         self._at_commit: list[Callable[[], object]] = []
         self._epoch = -1
         self._is_split = False
@@ -156,9 +160,22 @@ class Attempts:
             raise
         finally:
             self.policy.phase = Phase.BEHIND if self.position.job else Phase.BETWEEN
+            if self.undo:
+                with self.position.changing_state():
+                    undo, self.undo = self.undo, None
+                    undo.restore()
+
+    def as_committed(self) -> contextlib.AbstractContextManager[StateOf]:
+        """Round a save. It hides what an open body has changed, and raises if the state is torn."""
+        self.position.check_whole()
+        return self.undo.as_before() if self.undo else contextlib.nullcontext(state_now)
 
     def at_commit(self, action: Callable[[], object]) -> None:
         self._at_commit.append(action)
+
+    def keep_body(self) -> None:
+        """For `at_commit`, if the body has run to its end."""
+        self.undo = None
 
     def keep_agreement(self) -> None:
         """What the ranks have agreed on so far holds among fewer, so a loss needn't abort."""
@@ -194,6 +211,7 @@ class Attempts:
             position.check_reachable()
             if position.job or position.is_over(self.updates.value):
                 raise driftsum.Aborted("this rank was in a loop that the job has left")
+            position.check_whole()
             # A rank that no state was sent to has joined a job that has yet to commit.
             position.has_state = True
             position.world.all_reduce(values, op="max")

@@ -1,5 +1,6 @@
 """What a donor sends, and how a rank that was away takes it."""
 
+import copy
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -40,7 +41,11 @@ class Healing:
         commits = self._attempts.comm.committed
         place, framework = self._position.state_dict(), self.framework
         progress = framework.state_dict() if framework else None
-        return [place, commits, are_spread, self._shared.save(), earlier, progress]
+        with self._attempts.as_committed() as state_of:
+            state = self._shared.save(state_of)
+            # The body's own buffers are about to be put back in this memory.
+            state = copy.deepcopy(state) if self._attempts.undo else state
+        return [place, commits, are_spread, state, earlier, progress]
 
     def load(self, saved: list[Any]) -> None:
         """A process that is behind loads what it can, for its script to read. It has no state."""
@@ -59,7 +64,8 @@ class Healing:
         if (position.job or position.here).replica == self._attempts.number:
             if self.framework:
                 self.framework.load_state_dict(progress)
-            self._initial.heal(lambda: self._shared.load(state), are_spread)
+            with position.changing_state():
+                self._initial.heal(lambda: self._shared.load(state), are_spread)
         position.has_state = position.job is None
 
     def _of_all_models(self) -> Iterator[tuple[str, Tensor]]:

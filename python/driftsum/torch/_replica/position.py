@@ -5,11 +5,12 @@ arguments. The job records how each has ended. A process that is behind runs the
 which the loops on that record return at once, and takes part from the loop that the job is in.
 """
 
+import contextlib
 import json
 import sys
 import weakref
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -22,6 +23,7 @@ _NEXT_LOOP = (
     "Which loop comes next may depend only on replica.iteration, on `state`, and on the results of "
     "replica.record"
 )
+TORN = "this rank is in the middle of an update or a load, so its state is that of no iteration"
 _BEFORE_TRAINING = -1
 
 
@@ -76,6 +78,8 @@ class Position:
         self.models: list[WeakModel] = []
         """Of each `Replica` so far."""
         self.has_state = not comm._joined_late
+        self.is_torn = False
+        """Whether a change of the state is under way, or was cut short. Nothing may save that."""
         self._is_resuming = comm._native.has_resumed()
         self.ended_with: int | None = None
         """The commits of the checkpoint that this process had as it first ended a loop."""
@@ -101,6 +105,17 @@ class Position:
         self._skipped: Loop | None = None
         # What may be tried again, if an exception has ended `here`: a body, or None for any.
         self._retry: tuple[object] | None = None
+
+    @contextlib.contextmanager
+    def changing_state(self) -> Iterator[None]:
+        """Round an update, an undo or a load. After an exception, only a load mends the state."""
+        self.is_torn = True
+        yield
+        self.is_torn = False
+
+    def check_whole(self) -> None:
+        if self.is_torn:
+            raise driftsum.StateLost(f"{TORN}. Load a checkpoint, or start this rank again")
 
     def open(
         self, replica: int, kind: str, name: str, count: int, iteration: int, body: object

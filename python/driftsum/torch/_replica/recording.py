@@ -69,24 +69,22 @@ class Recording:
         return unpickle(rest.encode("latin-1")) if result else None
 
     def _attempt(self) -> None:
-        attempts, undo = self._attempts, None
-        try:
-            with attempts.enter() as attempt:
-                is_late = time.monotonic() > (self._deadline or math.inf)
-                bounds = attempts.join(needs_all=self._deadline is not None, is_late=is_late)
-                if bounds["needs_all"][1] and attempt.missing:
-                    self._need_all()
-                    if bounds["is_late"][1]:
-                        self._keep(_INCOMPLETE + json.dumps(attempt.missing))
-                    time.sleep(IDLE_S)
-                    return
-                undo = self._begin()
-                self._seeding.seed(RECORDS, attempts.updates.value)
-                self._keep(_first_of_all(attempts.position.world, _as_text(self._call())))
-                attempts.at_commit(self._seeding.keep_broadcast_seed)
-        finally:
-            if undo and not attempts.has_committed:
-                undo.restore()
+        attempts = self._attempts
+        with attempts.enter() as attempt:
+            is_late = time.monotonic() > (self._deadline or math.inf)
+            bounds = attempts.join(needs_all=self._deadline is not None, is_late=is_late)
+            if bounds["needs_all"][1] and attempt.missing:
+                self._need_all()
+                if bounds["is_late"][1]:
+                    self._keep(_INCOMPLETE + json.dumps(attempt.missing))
+                time.sleep(IDLE_S)
+                return
+            attempts.undo = self._begin()
+            self._seeding.seed(RECORDS, attempts.updates.value)
+            result = _first_of_all(attempts.position.world, _as_text(self._call()))
+            attempts.at_commit(attempts.keep_body)
+            self._keep(result)
+            attempts.at_commit(self._seeding.keep_broadcast_seed)
 
     def _call(self) -> Any:
         attempts, policy = self._attempts, self._attempts.policy

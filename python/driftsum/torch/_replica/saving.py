@@ -1,5 +1,6 @@
 """Ties checkpoints to a `Replica`'s loops."""
 
+import warnings
 from collections import Counter
 
 from driftsum.torch._backend.policy import Phase
@@ -9,7 +10,9 @@ from driftsum.torch._checkpoint.save import Call, NotTogether
 from driftsum.torch._checkpoint.turns import Turns
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.initial_weights import InitialWeights
+from driftsum.torch._replica.position import TORN
 from driftsum.torch._replica.resuming import Resuming
+from driftsum.torch._state.carried import state_now
 
 _LOADED = -1
 
@@ -34,6 +37,10 @@ class Saving:
         )
         if not attempts.position.has_state or self._resuming.is_replaying:
             return False
+        if attempts.position.is_torn:
+            # An error would hide the one that the script is handling.
+            warnings.warn(f"{folder} keeps the checkpoint that it had: {TORN}", stacklevel=3)
+            return False
         self._contents.loops = attempts.position.past(attempts.number, iteration)
         policy, uses, name = attempts.policy, self._uses(), absolute(folder)
         attempt = attempts.epoch + 1 if policy.phase is Phase.BODY else 0
@@ -47,18 +54,19 @@ class Saving:
         try:
             if phase is not Phase.BODY:
                 attempts.sharded.reshard()
-            return call.run()
+            with attempts.as_committed() as self._contents.state_of:
+                return call.run()
         except NotTogether:
             # The other ranks have not counted it.
             uses[name, attempt] -= 1
             raise
         finally:
-            policy.phase = phase
+            policy.phase, self._contents.state_of = phase, state_now
 
     def load(self, folder: Folder) -> None:
         if self._attempts.position.has_state:
             self._attempts.sharded.reshard()
-            self._contents.load(folder)
+            self._contents.load(folder, self._attempts.position.changing_state())
             self._uses()[absolute(folder), _LOADED] += 1
             past = self._attempts.position.resume(self._attempts.number, self._contents.loops)
             self._resuming.begin(past)

@@ -101,6 +101,7 @@ class Training:
                 is_last = attempts.updates.value == count - 1
                 if (is_watched := self._agree_on_a_body(is_last, updates, exits)) is not None:
                     undo, wanted_stop = self.begin(), position.history.wants_stop
+                    attempts.undo = undo
                     self.seeding.seed(BODIES, attempts.updates.value)
                     exits.note_body()
                     try:
@@ -114,10 +115,10 @@ class Training:
                     else:
                         self.checks.habits.check_optimized()
                         attempts.at_commit(self._apply)
+                        attempts.at_commit(attempts.keep_body)
                         is_whole = True
         finally:
             if undo and not (is_whole and attempts.has_committed):
-                undo.restore()
                 position.history.wants_stop = wanted_stop
         if raised:
             raise raised
@@ -177,11 +178,15 @@ class Training:
         return is_due or fewest < _WATCHED
 
     def _apply(self) -> None:
-        self.attempts.sharded.reshard()
-        with self.checks.round_update():
-            self.update()
-        self.attempts.updates.value += 1
-        self.saving.note_modes()
+        attempts = self.attempts
+        attempts.sharded.reshard()
+        with attempts.position.changing_state():
+            # No undo could take half an update back.
+            attempts.keep_body()
+            with self.checks.round_update():
+                self.update()
+            attempts.updates.value += 1
+            self.saving.note_modes()
 
     def _call_on_commit(self) -> None:
         if not self.on_commit:

@@ -1,9 +1,10 @@
 """The state of a model, its optimizer and the like, as Driftsum carries it to a newcomer."""
 
+import copy
 import io
 import warnings
 import weakref
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -40,6 +41,14 @@ class Stateful(Protocol):
 
     def state_dict(self) -> Any: ...
     def load_state_dict(self, state: Any, /) -> Any: ...
+
+
+StateOf = Callable[[Stateful], Any]
+"""Gives a part's `state_dict`, as it is now or as it was before the open body."""
+
+
+def state_now(part: Stateful) -> Any:
+    return part.state_dict()
 
 
 def local(tensor: Tensor) -> Tensor:
@@ -91,8 +100,8 @@ class _WholeModel:
         self._model = model
         note_built(model)
 
-    def state_dict(self) -> list[Any]:
-        saved, modules = self._model.state_dict(), dict(self._model.named_modules())
+    def state_dict(self, state_of: StateOf = state_now) -> list[Any]:
+        saved, modules = state_of(self._model), dict(self._model.named_modules())
         versions = getattr(saved, "_metadata", None)
         return [saved, versions, *unsaved(modules), Modes(self._model).flags]
 
@@ -122,7 +131,7 @@ class SharedState:
         self._placements: list[Placement] = [Replicate(), *map(Shard, range(_MAX_DIMENSIONS))]
         self._placements += dict.fromkeys(it for tensor in sharded for it in tensor.placements)
 
-    def save(self) -> list[Any]:
+    def save(self, state_of: StateOf = state_now) -> list[Any]:
         """The tree with every tensor emptied, and each tensor's device, layout and bytes."""
         places, arrays = [], []
         self._finish_kernels()
@@ -135,7 +144,10 @@ class SharedState:
             arrays.append(as_bytes(local(tensor).cpu().contiguous()))
             return torch.empty_like(local(tensor), device="meta")
 
-        states = [part.state_dict() for part in self._parts]
+        states = [
+            it.state_dict(state_of) if isinstance(it, _WholeModel) else state_of(it)
+            for it in self._parts
+        ]
         torch.save(tree_map_only(Tensor, take_out, states), tree := io.BytesIO())
         return [tree.getvalue(), places, arrays]
 
@@ -267,6 +279,14 @@ class Modes:
 
     def __init__(self, model: nn.Module) -> None:
         self._modules, self._parameters = list(model.modules()), list(model.parameters())
+        self._note()
+
+    def as_now(self) -> "Modes":
+        """Of the same parameters, even if FSDP2 has swapped them for gathered ones since."""
+        (now := copy.copy(self))._note()
+        return now
+
+    def _note(self) -> None:
         self.flags = [
             [it.training for it in self._modules],
             [it.requires_grad for it in self._parameters],

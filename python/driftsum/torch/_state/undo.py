@@ -1,5 +1,6 @@
 """Puts back what an aborted body has changed."""
 
+import contextlib
 import copy
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -10,44 +11,83 @@ from torch.distributed.tensor import _random as dtensor_random
 from torch.optim import Optimizer
 from torch.overrides import TorchFunctionMode
 
-from driftsum.torch._state.carried import Modes, Stateful, groups_of, load_exactly, local, write
+from driftsum.torch._state.carried import (
+    Modes,
+    Stateful,
+    StateOf,
+    groups_of,
+    load_exactly,
+    local,
+    write,
+)
 
 
 class Undo:
     """What a body may change besides gradients, so that an aborted one leaves no trace.
 
-    That is the model's buffers and modes, the optimizer's settings, and
-    `parts`, which are the user's state. One that most bodies leave alone may be changed by any.
+    That is the model's buffers, extra state and modes, the optimizer's settings, and `parts`, which
+    are the user's state. One that most bodies leave alone may be changed by any.
     """
 
     def __init__(self, model: nn.Module, optimizer: Optimizer, parts: Sequence[Stateful]) -> None:
         models = [model, *(it for it in parts if isinstance(it, nn.Module))]
         self._modules = [module for it in models for module in it.modules()]
-        self.keep_buffers()
+        self._optimizer, self._with_extras = optimizer, list(filter(_has_extra, model.modules()))
         self._modes = [Modes(it) for it in models]
-        self._settings = [(group, dict(group)) for group in groups_of(optimizer)]
-        rates = (it for group in groups_of(optimizer) for it in group.values())
-        self._rates = [(it, local(it).clone()) for it in rates if isinstance(it, Tensor)]
+        self._note_all_but_parts()
         self._parts = [(part, _copy_of(part.state_dict())) for part in parts]
-        # Making it broadcasts a seed, which all ranks must do again if some may not have.
-        self._dtensor_tracker = dtensor_random._rng_tracker
 
     def keep_buffers(self) -> None:
         """`restore` puts them back to what they are now."""
         self._buffers = [_Snapshot(module) for module in self._modules]
 
     def restore(self) -> None:
+        self._restore_all_but_parts()
+        for part, state in self._parts:
+            load_exactly(part, state)
+
+    @contextlib.contextmanager
+    def as_before(self) -> Iterator[StateOf]:
+        """Undoes the body for the length of a save, after which it can go on.
+
+        The parts are not loaded, since autograd would take that for a change of their tensors.
+        """
+        before, now = {id(part): state for part, state in self._parts}, copy.copy(self)
+        now._note_all_but_parts()
+        now._modes = [it.as_now() for it in self._modes]
+        try:
+            self._restore_all_but_parts()
+            yield lambda part: before[id(part)] if id(part) in before else part.state_dict()
+        finally:
+            now._restore_all_but_parts()
+
+    def _note_all_but_parts(self) -> None:
+        self.keep_buffers()
+        self._extras = [(it, _copy_of(it.get_extra_state())) for it in self._with_extras]
+        self._settings = [(group, dict(group)) for group in groups_of(self._optimizer)]
+        rates = (it for group in groups_of(self._optimizer) for it in group.values())
+        self._rates = [(it, local(it).clone()) for it in rates if isinstance(it, Tensor)]
+        # Making it broadcasts a seed, which all ranks must do again if some may not have.
+        self._dtensor_tracker = dtensor_random._rng_tracker
+
+    def _restore_all_but_parts(self) -> None:
         for snapshot in self._buffers:
             snapshot.restore()
+        for module, extra in self._extras:
+            module.set_extra_state(_copy_of(extra))
         for modes in self._modes:
             modes.restore()
         for group, settings in self._settings:
             group.update(settings)
         for rate, before in self._rates:
             local(rate).copy_(before)
-        for part, state in self._parts:
-            load_exactly(part, state)
         dtensor_random._rng_tracker = self._dtensor_tracker
+
+
+def _has_extra(module: nn.Module) -> bool:
+    """A scripted module's class raises `AttributeError` for these."""
+    defaults = nn.Module.get_extra_state, nn.Module.set_extra_state
+    return all(getattr(type(module), it.__name__, it) is not it for it in defaults)
 
 
 def _copy_of(state: Any) -> Any:
@@ -81,7 +121,7 @@ class _Snapshot:
         # Most are empty, and a copy of each would cost a large model much time in every attempt.
         self._entries = {name: dict(table) for name, table in self._tables() if table}
         self._parameters = [it for it in module._parameters.values() if it is not None]
-        self._hooks = {id(it): set(keys) for it in self._parameters if (keys := it._backward_hooks)}
+        self._hooks = {id(it): dict(own) for it in self._parameters if (own := it._backward_hooks)}
 
     def _tables(self) -> Iterator[tuple[str, dict[Any, Any]]]:
         for name, it in self._attributes.items():
@@ -108,9 +148,9 @@ class _Snapshot:
         # `del` also makes a module forget that the buffer isn't persistent.
         self._module._non_persistent_buffers_set.update(self._unsaved)
         for parameter in self._parameters:
-            hooks = parameter._backward_hooks or {}
-            for key in hooks.keys() - self._hooks.get(id(parameter), set()):
-                del hooks[key]
+            if (hooks := parameter._backward_hooks) is not None:
+                hooks.clear()
+                hooks.update(self._hooks.get(id(parameter), {}))
 
 
 def _are_identical(first: dict[Any, Any], second: dict[Any, Any]) -> bool:
