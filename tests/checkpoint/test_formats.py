@@ -20,6 +20,7 @@ LACKING = {
     "f7d8a68": {"unsaved buffers", "attributes", "trained"},
     "b257ad5": {"attributes"},
     "2e0c33d": set(),
+    "d2df974": set(),
 }
 
 
