@@ -85,6 +85,16 @@ impl<D: Driver> Client<D> {
         self.saves.saves_only_on_entry = true;
     }
 
+    /// Whether this rank's host is about to be ended, in a job that can then resume from its own checkpoint.
+    pub fn expects_resume(&self) -> bool {
+        self.saves.host_leaves && self.settings.checkpoints.is_some()
+    }
+
+    /// In the program's `save`: whether the state goes to a file, and not to a live rank.
+    pub fn saves_to_file(&self) -> bool {
+        self.saves.is_copying
+    }
+
     /// The driver has ended a [`Need::Save`](super::Need::Save).
     pub fn handle_saved(&mut self, state: StateName, is_on_disk: bool) {
         let at = self.saves.writing.iter().position(|it| it.0 == state);
