@@ -27,9 +27,17 @@ const OTHER_VARIABLES: &[&str] = &[
     driftsum_ipc::RUN_VARIABLE,
 ];
 
+/// Without these settings a job runs unsaved or unprotected. So if one is missing, any name with its stem was meant for it.
+const VITAL: [(&str, &str); 4] = [
+    ("CHECKPOINT", "checkpoints"),
+    ("CKPT", "checkpoints"),
+    ("ENCRYPT", "encrypt"),
+    ("TOKEN", "token"),
+];
+
 /// Refuses a `DRIFTSUM_*` variable that is nearly one of ours. Any other that is unknown may be the user's own, so it
 /// only gets a warning.
-pub(crate) fn check_environment() -> Result<()> {
+pub(crate) fn check_environment(is_argument: impl Fn(&str) -> bool) -> Result<()> {
     static WARNED: Once = Once::new();
     let settings = NAMES.iter().map(|name| variable_for(name));
     for name in settings.chain([KEY_VARIABLE.to_owned()]) {
@@ -39,7 +47,10 @@ pub(crate) fn check_environment() -> Result<()> {
         }
     }
     let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
-    let unknown = unknown_variables(names.filter(|name| variables::given(name).is_some()))?;
+    let is_given =
+        |name: &str| is_argument(name) || variables::given(&variable_for(name)).is_some();
+    let unknown =
+        unknown_variables(names.filter(|name| variables::given(name).is_some()), is_given)?;
     if !unknown.is_empty() {
         let names = unknown.join(", ");
         WARNED.call_once(|| {
@@ -64,7 +75,10 @@ pub(crate) fn warn_of_useless(settings: &Settings) {
     useless(settings).inspect(|text| warn(text));
 }
 
-fn unknown_variables(set: impl Iterator<Item = String>) -> Result<Vec<String>> {
+fn unknown_variables(
+    set: impl Iterator<Item = String>,
+    is_given: impl Fn(&str) -> bool,
+) -> Result<Vec<String>> {
     let settings = NAMES.iter().map(|name| variable_for(name));
     let known = Vec::from_iter(settings.chain(OTHER_VARIABLES.iter().map(|&name| name.into())));
     let unknown = Vec::from_iter(set.filter(|it| it.starts_with(PREFIX) && !known.contains(it)));
@@ -72,7 +86,9 @@ fn unknown_variables(set: impl Iterator<Item = String>) -> Result<Vec<String>> {
         let slips = |other: &&String| strsim::damerau_levenshtein(&name.to_uppercase(), other);
         // One slip is allowed for every four letters.
         let is_close = |other: &&String| slips(other) <= ((other.len() - PREFIX.len()) / 4).max(1);
-        if let Some(meant) = known.iter().filter(is_close).min_by_key(slips) {
+        let stem = VITAL.iter().find(|it| name[PREFIX.len()..].to_uppercase().starts_with(it.0));
+        let vital = stem.filter(|it| !is_given(it.1)).map(|it| variable_for(it.1));
+        if let Some(meant) = known.iter().filter(is_close).min_by_key(slips).or(vital.as_ref()) {
             return Err(Error::config(format!(
                 "there is no setting {name}. Did you mean {meant}? If not, unset it"
             )));
@@ -112,7 +128,16 @@ mod tests {
     use super::*;
 
     fn check(name: &str) -> Result<Vec<String>> {
-        unknown_variables([format!("{PREFIX}{name}"), "HOME".to_owned()].into_iter())
+        unknown_variables([format!("{PREFIX}{name}"), "HOME".to_owned()].into_iter(), |_| false)
+    }
+
+    #[test]
+    fn another_name_for_a_vital_setting_is_refused_unless_that_is_given_too() {
+        for name in ["ENCRYPTION", "ENCRYPTED", "CHECKPOINTS_DIR", "CHECKPOINT_PATH", "TOKEN_FILE"]
+        {
+            assert!(check(name).is_err(), "{name}");
+            assert!(unknown_variables([format!("{PREFIX}{name}")].into_iter(), |_| true).is_ok());
+        }
     }
 
     #[test]

@@ -5,9 +5,16 @@ use std::time::Duration;
 /// Longer waits are cut to this, so that adding one to the clock cannot overflow.
 pub const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
-/// A variable's value. An empty one counts as unset, and so does one that Kubernetes has made.
+/// A variable's value: see [`meant`].
 pub fn given(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty() && !is_service_link(name, value))
+    meant(name, &std::env::var(name).ok()?)
+}
+
+/// A value without the blanks around it, such as a file with CRLF leaves. An empty one counts as unset, and so does one that
+/// Kubernetes has made.
+pub fn meant(name: &str, value: &str) -> Option<String> {
+    let value = value.trim();
+    (!value.is_empty() && !is_service_link(name, value)).then(|| value.to_owned())
 }
 
 /// Kubernetes describes each Service to every pod. One named `driftsum-metrics` gives `DRIFTSUM_METRICS_PORT=tcp://10.0.0.1:80`,

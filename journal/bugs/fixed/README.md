@@ -299,3 +299,10 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A save after Ctrl-C published half an update](S3-a-save-publishes-half-an-update.md)
 - [A save in a body held half an iteration](S10-a-save-in-a-body-holds-half-an-iteration.md)
 - [An abort did not undo a module's extra state](T7-an-abort-leaves-extra-state.md)
+- [A lost mount restarted a job from 0, and its checkpoints were then deleted](S1-a-lost-mount-restarts-the-job.md)
+- [A launch whose folder was not mounted started from 0](H2-a-launch-without-its-mount.md)
+- [A slow backup of a live folder restored to iteration 0](S14-a-slow-backup-restores-to-0.md)
+- [The folder's lock failed open, and a job resumed a colleague's state](O1-the-folders-lock-fails-open.md)
+- [A launch that was typed twice made two jobs in one folder](L3-a-launch-typed-twice.md)
+- [`~` or a URL in `DRIFTSUM_CHECKPOINTS` saved into the working directory](O2-a-url-as-the-folder.md)
+- [Settings from a file with CRLF, or under a similar name, were misread](O10-saved-settings-are-misread.md)

@@ -1,68 +1,93 @@
-//! What a rank makes sure of before its job may use a folder. A mistake here would otherwise show only on the day that the
-//! job has to resume.
+//! What a rank makes sure of before its job may use a folder, and around each listing and write. A mistake here would
+//! otherwise show only on the day that the job has to resume.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsRawFd;
+use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
-use std::{mem, thread};
+use std::{fs, thread};
 
-use driftsum_protocol::digest;
+use driftsum_protocol::{Generation, Listing, StateName, digest};
 use parking_lot::Mutex;
 use rustix::fs::Access;
 
-use super::folder::sync_folder;
-use super::format::{Flaw, VERSION};
-use super::{Folder, programs};
-
-/// Holds the format's version and a random number. Ranks that read different ones don't share the folder.
-const MARK: &str = ".driftsum";
-/// Each live job locks the byte of this empty file that its name chooses.
-const LOCK: &str = ".driftsum-lock";
-/// How long the rank that has created the mark may take to fill it.
-const MARK_WITHIN: Duration = Duration::from_secs(10);
-const RETRY_EVERY: Duration = Duration::from_millis(50);
+use super::lease::{self, Lease, Rivals};
+use super::lock::{LOCK, Lock};
+use super::mark::{self, Mark};
+use super::mount::Mount;
+use super::note::Note;
+use super::{Folder, RETRY_EVERY, Snapshot, programs};
 
 /// The folders of the jobs that this process has trained and closed.
-static FINISHED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+static FINISHED: Mutex<BTreeSet<Vec<u8>>> = Mutex::new(BTreeSet::new());
+
+/// The rank that wants a folder.
+#[derive(Clone)]
+pub(crate) struct Claimant {
+    pub rank: u32,
+    pub world_size: u32,
+    /// Stands for the job's name and token.
+    pub launch: u32,
+    /// Its launcher has started this rank, or the whole job, before.
+    pub is_restarted: bool,
+    pub program: String,
+    /// How long another job that is using the folder gets to end.
+    pub patience: Duration,
+}
 
 /// A folder that is this job's to use.
 pub(crate) struct Claim {
     pub folder: Folder,
     program: String,
-    mark: Vec<u8>,
-    lock: Mutex<Option<File>>,
+    is_keeper: bool,
+    mark: Mark,
+    mount: Option<Mount>,
+    rivals: Mutex<Rivals>,
+    guards: Mutex<(Option<Lock>, Option<Lease>)>,
 }
 
 impl Claim {
-    /// Makes the folder if there is none. Another job that is using it gets `patience` to end.
-    pub fn new(folder: Folder, program: String, patience: Duration) -> io::Result<Claim> {
-        fs::create_dir_all(&folder.path)?;
-        rustix::fs::access(&folder.path, Access::WRITE_OK)?;
-        let random = u64::from_le_bytes(driftsum_ipc::random());
-        let mark = mark(&folder, format!("format {VERSION}\n{random:016x}\n").as_bytes())?;
-        let text = String::from_utf8_lossy(&mark);
-        let version = text.lines().next().and_then(|it| it.strip_prefix("format ")?.parse().ok());
-        if let Some(later) = version.filter(|&it| it > VERSION) {
-            return Err(io::Error::other(Flaw::LaterFormat(later)));
+    /// Makes the folder if there is none, unless it [is away](is_away).
+    pub fn new(folder: Folder, who: Claimant) -> io::Result<Claim> {
+        heed_note(&folder, &who)?;
+        let path = &folder.path;
+        fs::create_dir_all(path)?;
+        rustix::fs::access(path, Access::WRITE_OK)?;
+        mark::check_format(path)?;
+        let (lock, mut rivals) = (Lock::open(&folder), Rivals::new(path, who.launch));
+        let is_locked = || lock.as_ref().is_some_and(Lock::has_rival);
+        let deadline = Instant::now() + who.patience;
+        while is_locked() || rivals.is_any_alive()? {
+            (Instant::now() < deadline).then_some(()).ok_or_else(|| in_use(is_locked()))?;
+            thread::sleep(RETRY_EVERY);
         }
-        if FINISHED.lock().contains(&digest(&mark)) {
+        if folder.list()?.whole(folder.shards).next().is_some() {
+            programs::check(&folder, &who.program)?;
+        }
+        let mark = Mark::read_or_draw(path, who.launch)?;
+        if FINISHED.lock().contains(&mark.text) {
             return Err(io::Error::other(
                 "this process has finished a job there, whose state this one would resume. Give \
                  each job its own folder, with init(checkpoints=...)",
             ));
         }
-        let lock = lock(&folder, Instant::now() + patience)?;
-        if folder.list()?.whole(folder.shards).next().is_some() {
-            programs::check(&folder, &program)?;
+        // One rank of each replica is enough, and spares the file server.
+        lock.iter().filter(|_| folder.shard == 0).for_each(Lock::take);
+        let is_keeper = lease::is_keeper(who.rank, who.world_size);
+        let lease = is_keeper.then(|| Lease::take(path, &mark, who.rank)).transpose()?;
+        if is_locked() || is_keeper && rivals.has_any_come()? {
+            return Err(in_use(is_locked()));
         }
-        Ok(Claim { folder, program, mark, lock: Mutex::new(lock) })
+        let (mount, rivals, guards) = (Mount::of(path), rivals.into(), (lock, lease).into());
+        Ok(Claim { folder, program: who.program, is_keeper, mark, mount, rivals, guards })
     }
 
-    /// Makes the checkpoints of this run, which the rank is in, its program's. `is_afresh`: the run begins from nothing.
-    pub fn note_program(&self, run: u64, is_afresh: bool) -> io::Result<()> {
-        programs::note(&self.folder, &self.program, run, is_afresh)
+    /// Makes the checkpoints of this run, which has admitted the rank, its program's. `is_afresh`: it begins from nothing.
+    pub fn enter(&self, run: u64, is_afresh: bool) {
+        if let Ok(listing) = self.read() {
+            // Each write tries again, and reports a failure.
+            let _ = programs::note(&self.folder, &self.program, run, is_afresh);
+            self.note(&listing);
+        }
     }
 
     /// The same on all ranks that share the folder, whatever its path is on each.
@@ -70,82 +95,131 @@ impl Claim {
         digest(&self.mark)
     }
 
-    /// Comes before each write. The folder may have been deleted since, or another may have taken its place.
-    pub fn renew(&self) -> io::Result<()> {
-        fs::create_dir_all(&self.folder.path)?;
-        let is_same = mark(&self.folder, &self.mark)? == self.mark;
-        let text = "it is no longer the folder that the job began with";
-        is_same.then_some(()).ok_or_else(|| io::Error::other(text))
+    /// For a formation. Whatever stands in for the folder gives an error, and never an empty listing.
+    pub fn list(&self) -> io::Result<Listing> {
+        self.renew()?;
+        // A formation counts every file that any rank has seen.
+        if self.is_keeper {
+            self.folder.refresh();
+        }
+        self.read()
+    }
+
+    /// Succeeds only if a job that resumes would find the file. `generation` gives that of the rank's present run.
+    pub fn write(
+        &self,
+        state: StateName,
+        copy: &Snapshot,
+        generation: impl FnOnce() -> Generation,
+    ) -> io::Result<()> {
+        self.renew()?;
+        self.check_is_alone()?;
+        programs::note(&self.folder, &self.program, state.run, false)?;
+        let written = self.folder.write(state, copy);
+        self.check_is_alone()?;
+        self.folder.tidy_up();
+        let listing = self.read()?;
+        written?;
+        self.note(&listing);
+        let newest = listing.whole(self.folder.shards).next();
+        let Some(newest) = newest.filter(|it| it.age() >= state.age()) else { return Ok(()) };
+        let is_twin = newest.generation == state.generation && newest.run != state.run;
+        if is_twin || newest.generation > generation().max(state.generation) {
+            return Err(io::Error::other(format!(
+                "another run has saved {}, from which the job would resume. If that run was a \
+                 mistake, delete its checkpoints",
+                self.folder.subfolder(newest).display()
+            )));
+        }
+        Ok(())
     }
 
     /// The program has closed a job that has trained, so its next `init` begins another.
     pub fn finish(&self) {
-        FINISHED.lock().insert(self.id());
+        FINISHED.lock().insert(self.mark.text.clone());
     }
 
     /// Lets other jobs use the folder.
     pub fn release(&self) {
-        self.lock.lock().take();
+        let (_lock, lease) = std::mem::take(&mut *self.guards.lock());
+        lease.into_iter().for_each(Lease::end);
+    }
+
+    fn read(&self) -> io::Result<Listing> {
+        let listing = self.folder.list()?;
+        self.mark.is_on(&self.folder.path).then_some(listing).ok_or_else(replaced)
+    }
+
+    /// A folder that has been deleted under the job is made again, or its state could never be saved. But only on its own mount.
+    fn renew(&self) -> io::Result<()> {
+        let path = &self.folder.path;
+        if self.mark.is_on(path) {
+            return Ok(());
+        }
+        if Mount::of(path) != self.mount {
+            return Err(io::Error::other("its file system is no longer mounted there"));
+        }
+        let has_saved = Note::read(path).is_none_or(|(note, _)| note.saved > 0);
+        restore(&self.folder, &self.mark, has_saved)?;
+        self.mark.insist(path)
+    }
+
+    fn check_is_alone(&self) -> io::Result<()> {
+        let text = "another job has taken the folder over, while this one was paused or cut off";
+        if self.rivals.lock().has_any_come()? { Err(io::Error::other(text)) } else { Ok(()) }
+    }
+
+    fn note(&self, listing: &Listing) {
+        let saved = listing.whole(self.folder.shards).next().map_or(0, |it| it.count);
+        Note { mark: self.mark.clone(), mount: self.mount.clone(), saved }.write(&self.folder.path);
     }
 }
 
-/// The folder's mark, which becomes `ours` if it has none. Not every file system has links, so it is written in place.
-fn mark(folder: &Folder, ours: &[u8]) -> io::Result<Vec<u8>> {
-    let (path, deadline) = (folder.path.join(MARK), Instant::now() + MARK_WITHIN);
-    match File::create_new(&path) {
-        Ok(mut file) => {
-            let written = file.write_all(ours).and_then(|()| file.sync_all());
-            written.inspect_err(|_| _ = fs::remove_file(&path))?;
-            // The folder may be new too. Its parents need not be ours to open.
-            folder.path.ancestors().for_each(|it| _ = sync_folder(it));
+/// Keeps a job from taking the path for that of a new folder, unless the old one has been deleted before its launch.
+fn heed_note(folder: &Folder, who: &Claimant) -> io::Result<()> {
+    let Some((Note { mark, mount, saved }, file)) = Note::read(&folder.path) else { return Ok(()) };
+    let (is_own, found) = (mark.launch == who.launch, folder.newest().map_or(0, |it| it.count));
+    let Some(Mount { point, kind }) = mount.clone().filter(Mount::is_missing) else {
+        match Mark::is_gone_from(&folder.path) {
+            true if is_own && who.is_restarted => restore(folder, &mark, saved > 0)?,
+            // Other hosts may mount it in another way, and then can't tell that it has been deleted.
+            true => _ = fs::remove_file(file),
+            false => {}
         }
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-        Err(error) => return Err(error),
+        return Ok(());
+    };
+    let has_moved = mark.was_on(&folder.path) && found >= saved;
+    if has_moved || saved == 0 && !is_own {
+        return Ok(());
     }
-    loop {
-        match fs::read(&path)? {
-            found if found.is_empty() && !ours.is_empty() && Instant::now() < deadline => {
-                thread::sleep(RETRY_EVERY)
-            }
-            found => return Ok(found),
-        }
-    }
+    let text = format!(
+        "it was on the {kind} file system at {point}, which is not mounted, and had {saved} \
+         iterations. Mount that. To do without it, delete {}",
+        file.display()
+    );
+    Err(io::Error::new(ErrorKind::NotConnected, text))
 }
 
-/// Fails if a live job of another name has the folder. It does nothing on a file system without locks.
-///
-/// These are POSIX locks, which end with their process, and which a forked worker doesn't inherit.
-fn lock(folder: &Folder, deadline: Instant) -> io::Result<Option<File>> {
-    let path = folder.path.join(LOCK);
-    let opened = File::options().read(true).write(true).create(true).truncate(false).open(path);
-    let Ok(file) = opened else { return Ok(None) };
-    let control = |command, kind: i32, start: libc::off_t, len: libc::off_t| {
-        // SAFETY: zeros are a valid `flock`, which is what both commands take.
-        unsafe {
-            let mut range =
-                libc::flock { l_type: kind as _, l_start: start, l_len: len, ..mem::zeroed() };
-            (libc::fcntl(file.as_raw_fd(), command, &raw mut range) == 0).then_some(range.l_type)
-        }
-    };
-    let is_held = |start, len| {
-        let found = control(libc::F_GETLK, libc::F_WRLCK, start, len);
-        found.is_some_and(|kind| i32::from(kind) != libc::F_UNLCK)
-    };
-    let own = (digest(&folder.job) % (1 << 30)) as libc::off_t + 1;
-    // A length of 0 reaches to the end.
-    let is_in_use = || is_held(0, own) || is_held(own + 1, 0);
-    while is_in_use() && Instant::now() < deadline {
-        thread::sleep(RETRY_EVERY);
+/// Gives a live job's folder its mark back. A job that has had a checkpoint must not begin from nothing there.
+fn restore(folder: &Folder, mark: &Mark, has_saved: bool) -> io::Result<()> {
+    if has_saved && !Mark::is_in(&folder.path) {
+        fs::create_dir_all(&folder.path)?;
+        folder.sign()?;
     }
-    // One rank of each replica is enough, and spares the file server.
-    if folder.shard == 0 {
-        control(libc::F_SETLK, libc::F_RDLCK, own, 1);
-    }
-    if is_in_use() {
-        return Err(io::Error::other(format!(
-            "another job is using it. Give each job its own folder. If that job is dead for sure, \
-             delete {LOCK} there"
-        )));
-    }
-    Ok(Some(file))
+    (mark.offer(&folder.path)?.text == mark.text).then_some(()).ok_or_else(replaced)
+}
+
+/// Whether the folder is out of reach, and may come back.
+pub(super) fn is_away(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotConnected | ErrorKind::StaleNetworkFileHandle)
+}
+
+fn replaced() -> io::Error {
+    io::Error::other("it is no longer the folder that the job began with")
+}
+
+fn in_use(is_locked: bool) -> io::Error {
+    let unlock = format!(". If that job is dead for sure, delete {LOCK} there");
+    let remedy = if is_locked { &unlock } else { "" };
+    io::Error::other(format!("another job is using it. Give each job its own folder{remedy}"))
 }

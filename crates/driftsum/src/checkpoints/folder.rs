@@ -1,6 +1,7 @@
 //! The folder has a subfolder for each state, with a file for each shard:
 //!
 //! ```text
+//! has-saved
 //! iteration-000001200-g1-e4-5f0c93aa7be01d22/shard-0-of-2
 //!                                            shard-1-of-2
 //!                                            whole
@@ -8,6 +9,7 @@
 //!
 //! A file gets its name only once it is on the disk, and no file is ever written again. So a writer that dies, or finds
 //! the disk full, harms nothing. `whole` only tells a checkpoint that has lost a file from one that was never finished.
+//! `has-saved` does that for a folder which has lost them all, as a slow backup may. It has no dot, so `rm *` takes it too.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -19,11 +21,13 @@ use super::Snapshot;
 use super::format::{self, Flaw, Header, Label};
 
 const WHOLE: &str = "whole";
+const SIGN: &str = "has-saved";
 const DAMAGED: &str = "damaged";
 /// A host that leaves may save while the job's last regular save is still being written.
 const UNFINISHED_KEPT: usize = 2;
 
 /// The job's folder, as one rank uses it.
+#[derive(Clone)]
 pub(crate) struct Folder {
     pub path: PathBuf,
     pub shard: u32,
@@ -43,8 +47,8 @@ pub(crate) struct Unread {
 impl Folder {
     /// Fails if the folder can't be read, or has the files of a job with another number of shards.
     pub fn list(&self) -> io::Result<Listing> {
-        let mut entries = Vec::new();
-        for state in names_in(&self.path)?.iter().filter_map(|name| parse_state(name)) {
+        let (mut entries, top) = (Vec::new(), names_in(&self.path)?);
+        for state in top.iter().filter_map(|name| parse_state(name)) {
             let mut stored = Stored { state, shards: Bits::default(), was_whole: false };
             let names = match names_in(&self.subfolder(state)) {
                 Err(error) if is_gone(&error) => continue,
@@ -68,14 +72,35 @@ impl Folder {
             }
             entries.push(stored);
         }
+        let shows_a_save = entries.iter().any(|it| it.was_whole || it.shards.len() == self.shards);
+        if !shows_a_save && top.iter().any(|name| name == SIGN) {
+            // Even its name is lost, so it counts as the oldest that there can be.
+            let state = StateName { count: 1, ..StateName::default() };
+            entries.push(Stored { state, shards: Bits::default(), was_whole: true });
+        }
         Ok(entries.into_iter().collect())
+    }
+
+    /// Makes the next listing show what other hosts have written.
+    pub fn refresh(&self) {
+        refresh(&self.path);
+        let listing = self.list().unwrap_or_default();
+        let unfinished = listing.entries().iter().take_while(|it| it.shards.len() < self.shards);
+        unfinished.for_each(|it| refresh(&self.subfolder(it.state)));
+    }
+
+    /// Notes for good that the folder has had a whole checkpoint.
+    pub(super) fn sign(&self) -> io::Result<()> {
+        match File::create_new(self.path.join(SIGN)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            made => made.and_then(|_| sync_folder(&self.path)),
+        }
     }
 
     /// Returns once this rank's shard of `state` is on the disk, whichever rank has written it.
     pub fn write(&self, state: StateName, copy: &Snapshot) -> io::Result<()> {
-        let is_full = |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         match self.write_once(state, copy) {
-            Err(error) if is_full(error.kind()) && self.tidy(1) => self.write_once(state, copy),
+            Err(error) if is_full(&error) && self.tidy(1) => self.write_once(state, copy),
             outcome => outcome,
         }
     }
@@ -125,17 +150,13 @@ impl Folder {
 
     fn write_once(&self, state: StateName, copy: &Snapshot) -> io::Result<()> {
         let (subfolder, path) = (self.subfolder(state), self.file(state));
-        fs::create_dir_all(&subfolder)?;
+        match fs::create_dir(&subfolder) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            made => made?,
+        }
         if !path.exists() {
-            let unique = u64::from_le_bytes(driftsum_ipc::random());
-            let draft = path.with_extension(format!("{unique:016x}.part"));
-            let written = File::create_new(&draft).and_then(|mut file| {
-                let label = Label::new(state, self.shard, self.shards);
-                format::write(&mut file, label, &self.job, copy)?;
-                file.sync_all()
-            });
-            let renamed = written.and_then(|()| fs::rename(&draft, &path));
-            renamed.inspect_err(|_| _ = fs::remove_file(&draft))?;
+            let label = Label::new(state, self.shard, self.shards);
+            publish(&path, |file| format::write(file, label, &self.job, copy))?;
         }
         sync_folder(&subfolder)?;
         sync_folder(&self.path)
@@ -150,6 +171,7 @@ impl Folder {
             if sync_folder(&newest).is_err() {
                 return false;
             }
+            let _ = self.sign();
         }
         let obsolete = listing.obsolete(self.shards, unfinished);
         obsolete.iter().for_each(|&state| _ = fs::remove_dir_all(self.subfolder(state)));
@@ -183,7 +205,33 @@ pub(super) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
 }
 
-fn is_gone(error: &io::Error) -> bool {
+/// Writes a file that gets its name only once it is on the disk.
+pub(super) fn publish(
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let draft = path.with_extension(format!("{}.part", unique()));
+    let written = File::create_new(&draft)
+        .and_then(|mut file| fill(&mut file).and_then(|()| file.sync_all()));
+    let renamed = written.and_then(|()| fs::rename(&draft, path));
+    renamed.inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+/// NFS remembers for a minute which names a folder has, unless this host changes it too.
+pub(super) fn refresh(folder: &Path) {
+    let path = folder.join(format!(".look-{}", unique()));
+    let _ = File::create_new(&path).map(drop).and_then(|()| fs::remove_file(path));
+}
+
+fn unique() -> String {
+    format!("{:016x}", u64::from_le_bytes(driftsum_ipc::random()))
+}
+
+pub(super) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+pub(super) fn is_gone(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
 }
 

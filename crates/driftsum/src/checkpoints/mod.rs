@@ -5,13 +5,24 @@
 //! | `claim` | that all ranks have one folder, and that no other job uses it |
 //! | `folder` | the files' names, and the order of writes, syncs and renames |
 //! | `format` | the bytes of one file |
+//! | `lease`, `lock` | two ways to see that another job is alive |
+//! | `mark`, `mount`, `note` | how a job tells its folder from whatever else is at that path |
+//! | `opening` | `init`'s wait for the folder |
+//! | `path` | which folder a setting names |
 //! | `programs` | which programs may resume from it |
 //! | `snapshot` | the quick copy of the state, from which the file is written |
 
 mod claim;
 mod folder;
 mod format;
-pub(crate) mod programs;
+mod lease;
+mod lock;
+mod mark;
+mod mount;
+mod note;
+mod opening;
+mod path;
+mod programs;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -20,3 +31,5 @@ pub(crate) use self::claim::Claim;
 pub(crate) use self::folder::{Folder, Unread};
 pub(crate) use self::format::Header;
 pub(crate) use self::snapshot::Snapshot;
+
+const RETRY_EVERY: std::time::Duration = std::time::Duration::from_millis(50);

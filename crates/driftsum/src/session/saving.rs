@@ -1,6 +1,6 @@
 //! Does the work on the folder of checkpoints that the client asks for. Only copying and reading hold the program up.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
@@ -34,12 +34,9 @@ impl Saver {
     }
 
     fn write(&self, state: StateName, mut copy: Snapshot) {
-        let outcome = self.claim.renew().and_then(|()| {
-            self.claim.note_program(state.run, false)?;
-            let written = self.claim.folder.write(state, &copy);
-            self.claim.folder.tidy_up();
-            written
-        });
+        let generation = |client: &mut Client| client.participant().holding().known.generation;
+        let generation = || self.session.upgrade().map_or(0, |it| it.with_client(generation));
+        let outcome = self.claim.write(state, &copy, generation);
         copy.release();
         *self.spare.lock() = copy;
         self.report(state, outcome);
@@ -63,7 +60,7 @@ impl Saver {
     }
 
     fn list(&self) {
-        let listing = self.claim.renew().and_then(|()| self.claim.folder.list());
+        let listing = self.claim.list();
         let Some(session) = self.session.upgrade() else { return };
         let had_failed = self.has_failed_to_list.swap(listing.is_err(), Ordering::Relaxed);
         if let (Err(error), false) = (&listing, had_failed) {
@@ -156,8 +153,7 @@ impl Session {
         let Some((saver, run)) = self.saver.get().zip(self.with_client(|it| it.run())) else {
             return;
         };
-        // Each write tries again, and reports a failure.
-        let _ = saver.claim.note_program(run, !self.joined_late());
+        saver.claim.enter(run, !self.joined_late());
         if self.options.rank == 0 && !self.joined_late() {
             let path = saver.claim.folder.path.display();
             self.say(&format!("finds no whole checkpoint in {path}, so the job starts afresh"));
@@ -190,10 +186,8 @@ impl Session {
         Ok(())
     }
 
-    /// One write, since ranks may share a file. There is nowhere to report its failure.
     pub fn say(&self, text: &str) {
-        let line = format!("driftsum: rank {} {text}\n", self.options.rank);
-        let _ = io::stderr().write_all(line.as_bytes());
+        self.options.say(text);
     }
 }
 

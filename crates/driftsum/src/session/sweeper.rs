@@ -98,13 +98,13 @@ impl Session {
 
 /// After `pthread_exit` in `main`, a process ends with its last thread, so this one must not stay. Linux then has no
 /// link to the program any more. Without `/proc` there is no telling, so the answer is yes from the start.
-fn main_thread_has_ended() -> bool {
+pub(crate) fn main_thread_has_ended() -> bool {
     fs::read_link("/proc/self/exe").is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 /// A thread that starts meanwhile never takes a signal, so one that the program blocks in order to wait for it stays
 /// pending.
-pub(super) fn with_signals_blocked<T>(f: impl FnOnce() -> T) -> T {
+pub(crate) fn with_signals_blocked<T>(f: impl FnOnce() -> T) -> T {
     let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
     // SAFETY: both sets are filled before they are read.
     unsafe {

@@ -93,17 +93,19 @@ impl Listing {
         self.0.first().map_or(0, |it| it.state.generation)
     }
 
-    /// The states whose files may be deleted. The two newest whole checkpoints stay. So do up to `unfinished` of the very
-    /// newest, which may yet become whole, or may complete a state whose other shards are in memory.
+    /// The states whose files may be deleted. A whole checkpoint stays until two newer ones have as many iterations, so a run
+    /// that has gone back destroys no work before it has done that again. So do up to `unfinished` of the very newest, which
+    /// may yet become whole, or may complete a state whose other shards are in memory.
     pub fn obsolete(&self, shards: u32, unfinished: usize) -> Vec<StateName> {
-        let mut newer_whole = 0;
+        let mut newer_whole = Vec::new();
         let is_obsolete = |&(at, stored): &(usize, &Stored)| {
             if stored.shards.len() == shards {
-                newer_whole += 1;
-                return newer_whole > WHOLE_KEPT;
+                newer_whole.push(stored.state.count);
+                return newer_whole.iter().filter(|&&it| it >= stored.state.count).count()
+                    > WHOLE_KEPT;
             }
             let is_recent = at < unfinished && stored.state.generation == self.generation();
-            newer_whole > 0 || !is_recent && !stored.was_whole
+            !newer_whole.is_empty() || !is_recent && !stored.was_whole
         };
         self.0.iter().enumerate().filter(is_obsolete).map(|(_, it)| it.state).collect()
     }
@@ -170,6 +172,13 @@ mod tests {
         assert_eq!(counts(listing(&all).obsolete(2, 2)), [5, 3, 1]);
         assert_eq!(counts(listing(&all).obsolete(2, 1)), [6, 5, 3, 1]);
         assert_eq!(counts(listing(&[(1, 4, 2), (1, 5, 1), (2, 5, 0)]).obsolete(2, 2)), [5]);
+    }
+
+    #[test]
+    fn a_run_that_has_gone_back_deletes_only_what_it_has_caught_up_with() {
+        let all = [(1, 500, 2), (1, 520, 2), (2, 40, 2), (2, 80, 2), (2, 510, 2), (2, 530, 2)];
+        assert_eq!(counts(listing(&all[..5]).obsolete(2, 2)), [40, 500]);
+        assert_eq!(counts(listing(&all).obsolete(2, 2)), [80, 40, 500]);
     }
 
     #[test]

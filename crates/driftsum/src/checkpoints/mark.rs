@@ -1,0 +1,117 @@
+//! What a job knows its folder by. A path is not enough: without its mount, it leads to the host's own disk.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::RETRY_EVERY;
+use super::folder::{names_in, sync_folder};
+use super::format::{Flaw, VERSION};
+
+/// Holds the format's version and a random number.
+const MARK: &str = ".driftsum";
+/// Copies of a folder have its mark, so each launch adds a file of a random length. A full disk takes that too.
+const LAUNCH: &str = ".launch-";
+/// An earlier launch may only be paused, so its file stays for a while.
+const LAUNCHES_KEPT: usize = 8;
+/// How long the rank that has created one of these files may take to fill it.
+const FILLED_WITHIN: Duration = Duration::from_secs(10);
+
+/// Ranks that read different ones don't share the folder.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Mark {
+    pub text: Vec<u8>,
+    /// Stands for the job's name and token.
+    pub launch: u32,
+    length: u64,
+}
+
+impl Mark {
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(MARK).is_file()
+    }
+
+    /// An error of the disk proves nothing.
+    pub fn is_gone_from(folder: &Path) -> bool {
+        folder.join(MARK).try_exists().is_ok_and(|exists| !exists)
+    }
+
+    /// Makes whatever is missing of the folder and its mark.
+    pub fn read_or_draw(folder: &Path, launch: u32) -> io::Result<Mark> {
+        forget_old_launches(folder, launch);
+        let random = u64::from_le_bytes(driftsum_ipc::random());
+        let text = format!("format {VERSION}\n{random:016x}\n").into_bytes();
+        Mark { text, launch, length: 1 + random % (1 << 16) }.offer(folder)
+    }
+
+    /// Puts each part of this mark where the folder has none. Gives the mark that it then has.
+    pub fn offer(&self, folder: &Path) -> io::Result<Mark> {
+        fs::create_dir_all(folder)?;
+        let text = fill_once(&folder.join(MARK), |mut file| file.write_all(&self.text))?;
+        let zeros = fill_once(&self.launch_file(folder), |file| file.set_len(self.length))?;
+        Ok(Mark { text, launch: self.launch, length: zeros.len() as u64 })
+    }
+
+    /// Whether this folder has the mark, or is a copy of one that had it in any launch.
+    pub fn was_on(&self, folder: &Path) -> bool {
+        fs::read(folder.join(MARK)).is_ok_and(|text| text == self.text)
+    }
+
+    pub fn is_on(&self, folder: &Path) -> bool {
+        let launch = File::open(self.launch_file(folder)).and_then(|file| file.metadata());
+        launch.is_ok_and(|it| it.len() == self.length) && self.was_on(folder)
+    }
+
+    /// For a rank that is in the job. One that is not may have drawn a length while the file was missing.
+    pub fn insist(&self, folder: &Path) -> io::Result<()> {
+        File::options().write(true).open(self.launch_file(folder))?.set_len(self.length)
+    }
+
+    fn launch_file(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("{LAUNCH}{:08x}", self.launch))
+    }
+}
+
+/// Other ranks do the same, so errors mean little.
+fn forget_old_launches(folder: &Path, launch: u32) {
+    let is_other =
+        |it: &String| it.strip_prefix(LAUNCH).is_some_and(|it| it != format!("{launch:08x}"));
+    let mut names = Vec::from_iter(names_in(folder).into_iter().flatten().filter(is_other));
+    if names.len() > LAUNCHES_KEPT {
+        names.sort_by_cached_key(|it| folder.join(it).metadata().and_then(|it| it.modified()).ok());
+        names.iter().rev().skip(LAUNCHES_KEPT).for_each(|it| _ = fs::remove_file(folder.join(it)));
+    }
+}
+
+/// Fails if a later release has made the folder.
+pub(super) fn check_format(folder: &Path) -> io::Result<()> {
+    let text = fs::read_to_string(folder.join(MARK)).unwrap_or_default();
+    let version = text.lines().next().and_then(|it| it.strip_prefix("format ")?.parse().ok());
+    let later = version.filter(|&it| it > VERSION);
+    later.map_or(Ok(()), |it| Err(io::Error::other(Flaw::LaterFormat(it))))
+}
+
+/// The bytes of a file that the first rank to come fills. Not every file system has links, so it is written in place.
+fn fill_once(path: &Path, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<Vec<u8>> {
+    match File::create_new(path) {
+        Ok(file) => {
+            let written = fill(&file).and_then(|()| file.sync_all());
+            written.inspect_err(|_| _ = fs::remove_file(path))?;
+            // The folder may be new too. Its parents need not be ours to open.
+            path.ancestors().skip(1).for_each(|it| _ = sync_folder(it));
+        }
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        Err(error) => return Err(error),
+    }
+    let deadline = Instant::now() + FILLED_WITHIN;
+    loop {
+        match fs::read(path)? {
+            found if found.is_empty() && Instant::now() < deadline => thread::sleep(RETRY_EVERY),
+            found => return Ok(found),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! How `init` gets from a setting to a claim.
+
+use std::io;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use driftsum_protocol::{Checkpoints, digest};
+
+use super::claim::{Claimant, is_away};
+use super::{Claim, Folder, path, programs};
+use crate::options::Resolved;
+use crate::{Error, Result};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+impl Resolved {
+    /// Opens the folder of checkpoints, whose identity then becomes one of the job's settings.
+    pub fn claim_folder(&mut self, script: Option<&Path>) -> Result<()> {
+        let Some((given, every)) = self.checkpoints.clone() else { return Ok(()) };
+        let (settings, token) = (&self.agent.settings, &self.agent.token);
+        let shards = settings.replica_size.ok_or_else(|| {
+            Error::config(
+                "DRIFTSUM_CHECKPOINTS is set, but a plain job has no state to save. Unset it, or \
+                 set replica_size and train with Replica or share_state()",
+            )
+        })?;
+        let refuse = |error: io::Error| {
+            Error::config(format!(
+                "the folder DRIFTSUM_CHECKPOINTS={} can't be used: {error}",
+                given.trim()
+            ))
+        };
+        let path = path::resolve(&given).map_err(refuse)?;
+        let folder = Folder { path, shard: self.rank % shards, shards, job: token.job().into() };
+        let who = Claimant {
+            rank: self.rank,
+            world_size: settings.world_size,
+            launch: digest(&(token.key("driftsum 2027-01 folders"), token.job())) as u32,
+            is_restarted: self.has_unknown_past || self.job_restarts > 0,
+            program: programs::name(script),
+            patience: settings.patience,
+        };
+        let (deadline, mut has_told) = (Instant::now() + self.start_timeout, false);
+        // To fail at once would use up the rank's restarts within an outage of seconds.
+        let claim = loop {
+            match Claim::new(folder.clone(), who.clone()) {
+                Err(away) if is_away(&away) && Instant::now() < deadline => {
+                    if !std::mem::replace(&mut has_told, true) {
+                        self.say(&format!(
+                            "waits for the folder {}: {away}",
+                            folder.path.display()
+                        ));
+                    }
+                    self.interrupt
+                        .iter()
+                        .try_for_each(|check| check())
+                        .map_err(Error::interrupted)?;
+                    thread::sleep(LOOK_EVERY);
+                }
+                outcome => break outcome.map_err(refuse)?,
+            }
+        };
+        self.agent.settings.checkpoints = Some(Checkpoints { folder: claim.id(), every });
+        self.claim = Some(claim.into());
+        Ok(())
+    }
+}
