@@ -310,8 +310,12 @@ def test_a_host_whose_copy_of_the_folder_lacks_a_file_says_so(start, saved, tmp_
     (copy := tmp_path / "copy").mkdir()
     shutil.copy(tmp_path / ".driftsum", copy)
     job = start([[0], [1]], init=False)
-    job[1].settings["checkpoints"] = copy
-    job.init()
+    earlier = set(tmp_path.glob(".launch-*"))
+    job[0].start_init()
+    until(lambda: list(tmp_path.glob(".live-*")))
+    shutil.copy(*set(tmp_path.glob(".launch-*")) - earlier, copy)
+    job[1].start_init(checkpoints=copy)
+    job.results()
     job.start(train)
     job[1].error(driftsum.ConfigError, "only other hosts see it")
 

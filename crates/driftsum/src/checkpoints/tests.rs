@@ -93,6 +93,7 @@ fn only_whole_checkpoints_replace_earlier_ones_and_other_files_stay() {
         }
     }
     assert_eq!(whole(&first), [4, 3]);
+    fs::remove_file(root.path().join("has-saved")).unwrap();
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 5);
 }
 
