@@ -285,6 +285,20 @@ def test_a_job_outlives_its_starter_and_the_printed_line_repairs_it(cluster, has
     assert sums(starter, repair) == {"2"}
 
 
+@pytest.mark.parametrize("has_record", [True, False], ids=["where it was typed", "on a host"])
+def test_a_repaired_host_gets_the_variables_of_the_launch(cluster, has_record):
+    starter = cluster.start_all(VALUE="100")
+    starter.until("rank 1 got 200.")
+    os.kill(remote_launchers(starter)[1], 9)
+    if not has_record:
+        next(cluster.folder.glob(".driftsum/*")).unlink()
+    (line,) = re.findall(r"^  (DRIFTSUM_JOB=.*)", starter.log(), re.MULTILINE)
+    repair = cluster.type(line.replace("INDEX", "1"), DRIFTSUM_TOKEN="")
+    repair.until("rank 1 got")
+    cluster.finish([repair])
+    assert sums(starter, repair) == {"200"}
+
+
 def test_a_host_that_was_down_at_the_launch_is_named_and_can_be_added(cluster):
     (down := cluster.folder / "127.0.0.3 is down").touch()
     starter = cluster.start_all()

@@ -50,10 +50,10 @@ pub fn find() -> Vec<KnownJob> {
     jobs.filter(|job| !job.is_excluded()).collect()
 }
 
-/// The token that was made up for the job of this name.
-pub fn token_of(name: &str) -> Option<String> {
+/// What a line of its record says of the job of this name.
+pub fn recorded(name: &str, line: &str) -> Option<String> {
     let is_meant = |job: &KnownJob| job.0.get("DRIFTSUM_JOB").is_some_and(|it| it == name);
-    find().into_iter().filter(is_meant).find_map(|mut job| job.0.remove("DRIFTSUM_TOKEN"))
+    find().into_iter().filter(is_meant).find_map(|mut job| job.0.remove(line))
 }
 
 /// A file in `~/.driftsum` that only this user can read. It outlives its writer, as the job may.

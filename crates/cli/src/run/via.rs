@@ -6,12 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
-use std::io::{self, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, Read};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitCode, Stdio};
-use std::sync::mpsc::{self, Receiver};
+use std::process::ExitCode;
 use std::{env, thread};
 
 use anyhow::{Context, ensure};
@@ -22,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::Signals;
 
+use super::connections::{self, Connection, NO_CONNECTION};
 use super::hostfile::Host;
 use super::{name, say};
 use crate::known_jobs::{self, Record};
@@ -29,8 +28,8 @@ use crate::known_jobs::{self, Record};
 /// SIGHUP is not among them, so closing the terminal ends only the starter.
 const PASSED_ON: [i32; 5] = [SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2];
 
-/// ssh's exit code if it has no connection, or has lost it. The launcher may still be running then.
-const NO_CONNECTION: u8 = 255;
+/// The line of a job's record that has its [`Surroundings`], as JSON.
+const SURROUNDINGS: &str = "SURROUNDINGS";
 
 /// Variables that describe a machine or a login, so each host keeps its own. A name that ends in `_` is a prefix.
 const NOT_SENT: [&str; 14] = [
@@ -59,6 +58,21 @@ pub struct Handover {
     pub drawn_token: Option<String>,
     /// The name or the token is new, so no host can have been in this launch before.
     pub is_new: bool,
+    surroundings: Surroundings,
+}
+
+impl Handover {
+    /// What a job's record needs for a repair, besides its name and token.
+    pub fn for_repairs(&self) -> (&'static str, String) {
+        let mut kept = self.surroundings.clone();
+        kept.variables.retain(|(name, _)| name != "DRIFTSUM_TOKEN");
+        (SURROUNDINGS, serde_json::to_string(&kept).expect("plain data always encodes"))
+    }
+}
+
+/// Where a launch was typed. A repaired host must get the same, or its ranks would compute something else.
+#[derive(Clone, Serialize, Deserialize)]
+struct Surroundings {
     directory: OsString,
     variables: Vec<(OsString, OsString)>,
 }
@@ -72,54 +86,50 @@ pub fn start(
 ) -> anyhow::Result<ExitCode> {
     let shell = shlex::split(shell).filter(|words| !words.is_empty());
     let shell = shell.context("--via must be a command, such as `ssh` or `ssh -p 2222`")?;
-    let (job, token) = match only {
-        None => (given("DRIFTSUM_JOB").unwrap_or_else(name::draw), name::unique()),
+    let (job, token, launch) = match only {
+        None => (given("DRIFTSUM_JOB").unwrap_or_else(name::draw), name::unique(), None),
         Some(_) => job_to_repair()?,
     };
     let drawn_token = given("DRIFTSUM_TOKEN").is_none().then_some(token);
     let mut variables = BTreeMap::from_iter(env::vars_os().filter(|(name, _)| is_sent(name)));
+    let mut directory = env::current_dir().context("there is no working directory")?.into();
+    if let Some(launch) = launch {
+        variables.retain(|name, _| name.as_bytes().starts_with(b"DRIFTSUM_"));
+        variables.extend(launch.variables);
+        directory = launch.directory;
+    }
     variables.insert("DRIFTSUM_JOB".into(), job.clone().into());
     variables.extend(drawn_token.iter().map(|token| ("DRIFTSUM_TOKEN".into(), token.into())));
     let handover = Handover {
         hosts,
         is_new: only.is_none() && (has_new_name || drawn_token.is_some()),
         drawn_token,
-        directory: env::current_dir().context("there is no working directory")?.into(),
-        variables: variables.into_iter().collect(),
+        surroundings: Surroundings { directory, variables: variables.into_iter().collect() },
     };
     let record = only.is_none().then(|| announce(&job, &handover)).flatten();
 
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-    let mut signals = Signals::new(PASSED_ON)?;
+    let signals = Signals::new(PASSED_ON)?;
     let message = postcard::to_stdvec(&(version(), &handover))?;
-    let codes = thread::scope(|scope| {
-        let (mut senders, mut followers) = (Vec::new(), Vec::new());
-        for index in only.map_or(0..handover.hosts.len(), |index| index..index + 1) {
-            let (host, message) = (&handover.hosts[index], &message);
-            let (sender, receiver) = mpsc::channel();
-            let mut child = log_in(&shell, host, index)
-                .with_context(|| format!("cannot run {} for {}", shell[0], host.address))?;
-            let input = child.stdin.take().expect("it is a pipe");
-            // A host that doesn't answer must not hold up the others, so each has threads of its own.
-            scope.spawn(move || feed(input, message, &receiver));
-            followers.push(scope.spawn(move || follow(child, host, index)));
-            senders.push(sender);
-        }
-        let handle = signals.handle();
-        scope.spawn(move || {
-            for signal in &mut signals {
-                senders.iter().for_each(|sender| _ = sender.send(signal as u8));
-            }
-        });
-        let codes = Vec::from_iter(followers.into_iter().map(|it| it.join().expect("no panic")));
-        handle.close();
-        anyhow::Ok(codes)
-    })?;
-    if let Some(record) = record.filter(|_| !codes.contains(&NO_CONNECTION)) {
+    let program = env::current_exe()?.into_os_string();
+    let open = |index: usize| {
+        let words =
+            ["exec".into(), program.clone(), "run".into(), format!("--started-as={index}").into()];
+        let (host, line) =
+            (&handover.hosts[index], quote(words.into_iter().chain(own_arguments())));
+        Connection::open(&shell, host, index, &line, &message).with_context(|| {
+            format!("cannot run {} for {}, so no host is started. Each takes one of `ulimit -u`'s processes", shell[0], host.address)
+        })
+    };
+    let indices = only.map_or(0..handover.hosts.len(), |index| index..index + 1);
+    let codes = Result::from_iter(indices.map(open)).map(|all| connections::follow(all, signals));
+    if let Some(record) =
+        record.filter(|_| !codes.as_ref().is_ok_and(|it| it.contains(&NO_CONNECTION)))
+    {
         record.remove();
     }
-    Ok(verdict(&codes).into())
+    Ok(verdict(&codes?).into())
 }
 
 /// In a launcher that a starter has run: takes on the starter's directory and variables, and from then on its signals.
@@ -134,10 +144,10 @@ pub fn take_over() -> anyhow::Result<Handover> {
     ensure!(theirs == version(), "this host runs Driftsum {}, and not {theirs}", version());
     let (handover, _): (Handover, _) =
         postcard::from_io((io::stdin(), &mut scratch[..])).context(unreadable)?;
-    let directory = PathBuf::from(&handover.directory);
+    let directory = PathBuf::from(&handover.surroundings.directory);
     env::set_current_dir(&directory)
         .with_context(|| format!("every host needs the directory {}", directory.display()))?;
-    for (name, value) in &handover.variables {
+    for (name, value) in &handover.surroundings.variables {
         // SAFETY: the process has no other thread yet.
         unsafe { env::set_var(name, value) };
     }
@@ -150,20 +160,27 @@ pub fn take_over() -> anyhow::Result<Handover> {
     Ok(handover)
 }
 
-/// The name and the token of the running job that the user has named.
-fn job_to_repair() -> anyhow::Result<(String, String)> {
+/// The name, the token and the surroundings of the running job that the user has named.
+fn job_to_repair() -> anyhow::Result<(String, String, Option<Surroundings>)> {
     let job = given("DRIFTSUM_JOB").context(
         "--via with --host-index repairs one host of a running job. Set DRIFTSUM_JOB to the name \
          that its launch has printed",
     )?;
-    let token = given("DRIFTSUM_TOKEN").or_else(|| known_jobs::token_of(&job));
+    let token = given("DRIFTSUM_TOKEN").or_else(|| known_jobs::recorded(&job, "DRIFTSUM_TOKEN"));
     let token = token.with_context(|| {
         format!(
             "the token of {job} is not known here. Type this where the job was started or on one \
              of its hosts, or set DRIFTSUM_TOKEN"
         )
     })?;
-    Ok((job, token))
+    let launch =
+        known_jobs::recorded(&job, SURROUNDINGS).and_then(|it| serde_json::from_str(&it).ok());
+    if launch.is_none() {
+        say(&format!(
+            "the launch of {job} is not known here, so the host gets this shell's variables"
+        ));
+    }
+    Ok((job, token, launch))
 }
 
 /// Prints the line for a repair, and records what that and `driftsum status` need.
@@ -178,38 +195,9 @@ fn announce(job: &str, handover: &Handover) -> Option<Record> {
     let mut variables = vec![("DRIFTSUM_JOB", job.to_owned()), ("DRIFTSUM_SEEDS", seeds)];
     variables.extend(given("DRIFTSUM_PORT").map(|port| ("DRIFTSUM_PORT", port)));
     variables.extend(handover.drawn_token.clone().map(|token| ("DRIFTSUM_TOKEN", token)));
+    variables.push(handover.for_repairs());
     let explain = |error| say(&format!("only the job's hosts will know its token: {error}"));
     Record::write(&name::unique(), &variables).map_err(explain).ok()
-}
-
-fn log_in(shell: &[String], host: &Host, index: usize) -> io::Result<Child> {
-    let program = env::current_exe()?.into();
-    let words = ["exec".into(), program, "run".into(), format!("--started-as={index}").into()];
-    let mut command = Command::new(&shell[0]);
-    command.args(&shell[1..]).arg(host.name()).arg(quote(words.into_iter().chain(own_arguments())));
-    // In a session of its own, ssh isn't ended by Ctrl-C or with the terminal, and fails where it would ask for a password.
-    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
-    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
-    command.stdin(Stdio::piped()).spawn()
-}
-
-/// Ends when the starter does, or when the host no longer reads.
-fn feed(mut input: impl Write, message: &[u8], signals: &Receiver<u8>) -> io::Result<()> {
-    input.write_all(message)?;
-    signals.iter().try_for_each(|signal| input.write_all(&[signal]))
-}
-
-/// Waits for a host's launcher, and gives its exit code as a shell would.
-fn follow(mut child: Child, host: &Host, index: usize) -> u8 {
-    let status = child.wait().ok();
-    let code = status.and_then(|it| it.code().or(it.signal().map(|signal| 128 + signal)));
-    let (code, host) = (code.map_or(NO_CONNECTION, |code| code as u8), &host.address);
-    match code {
-        0 => {}
-        NO_CONNECTION => say(&format!("there is no connection to {host} (index {index})")),
-        _ => say(&format!("the launcher of {host} (index {index}) has exited with {code}")),
-    }
-    code
 }
 
 /// The first launcher's code that is not 0. A lost connection counts only if no launcher has said more.
