@@ -15,6 +15,7 @@ The save's wall time was compared with the time at which this rank had joined. W
 
 A process's first look at a folder has nothing to compare with. To refuse then would break every shorter rerun that saves only at its end. So that one look uses the clock, for the time since the rank's last vote only.
 What is left needs three things at once: a host paused before its first save there, a job that has formed again without it, and a clock that is off, as a frozen VM's may be. The live job's next save mends the folder.
+That was [shown, and the first look now uses the files' own times](../bugs/fixed/K11-a-paused-host-replaces-a-later-save.md).
 
 ## Which program may resume from `DRIFTSUM_CHECKPOINTS`?
 
@@ -29,3 +30,5 @@ What is left needs three things at once: a host paused before its first save the
 | **The file name of the script or executable** | Built. The error comes in `init`, before the rank joins, and changes nothing |
 
 The names are empty files beside the checkpoints. So the format is the same, a job's ranks may run several programs, and `rm` hands a folder over. Two experiments with one `train.py` still need two folders.
+
+Refusing other arguments (K21) was weighed again, and not built. A count, a learning rate and a scheduler's job id look alike on a command line. The manual promises that the first may change, and a requeue that nobody watches changes the last.

@@ -306,3 +306,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A launch that was typed twice made two jobs in one folder](L3-a-launch-typed-twice.md)
 - [`~` or a URL in `DRIFTSUM_CHECKPOINTS` saved into the working directory](O2-a-url-as-the-folder.md)
 - [Settings from a file with CRLF, or under a similar name, were misread](O10-saved-settings-are-misread.md)
+- [A paused host with a wrong clock replaced a later save](K11-a-paused-host-replaces-a-later-save.md)
+- [A repaired host lacked the launch's variables](L11-the-repair-line-lacks-the-settings.md)
+- [`--via` outwaited its job, and ignored Ctrl-C](O8-via-outwaits-its-job.md)
+- [`--via` hung with 341 of 512 hosts started](O9-via-hangs-half-started.md)

@@ -169,15 +169,25 @@ class Call:
 
     def _has_later(self, saves: list[Found]) -> bool:
         """Whether the job may have made one of them after this one, as if this rank was paused."""
-        earlier = order.earlier_than(self._comm._hooks.voted_at, self._name, saves)
-        return any(self._is_later(it, it.name in earlier) for it in saves)
+        known = order.of(self._name, saves)
+        return any(self._is_later(it, known) for it in saves)
 
-    def _is_later(self, other: Found, precedes_our_commit: bool) -> bool:
+    def _is_later(self, other: Found, known: order.Order) -> bool:
         ours, theirs = self._occasion, other.occasion
         if theirs and theirs.run == ours.run:
             return theirs.commits > ours.commits
         is_out = self._is_alone or self._comm.replica not in self._present
-        return other.iteration > ours.iteration and (is_out or not precedes_our_commit)
+        return other.iteration > ours.iteration and (
+            is_out or not known.precedes(other.name, self._comm._hooks.voted_at)
+        )
+
+    def _in_doubt(self, saves: list[Found]) -> set[str]:
+        """Other runs' saves of more iterations, which only a clock shows to be earlier."""
+        ours, known = self._occasion, order.of(self._name, saves)
+        ended = [it for it in saves if not (it.has_ticket or it.has_failed)]
+        others = [it for it in ended if not it.occasion or it.occasion.run != ours.run]
+        longer = {it.name for it in others if it.iteration > ours.iteration}
+        return {it for it in longer if not known.surely_precedes(it, self._comm._hooks.voted_at)}
 
     def _wait_for(self, save: Found) -> None:
         if self._writing != save:
@@ -222,7 +232,7 @@ class Call:
             if self._has_later(found) or not save.may_begin(is_confirmed=True):
                 return
             rivals = {it.name for it in found if it.occasion == self._occasion}
-            save.spare(rivals - lost)
+            save.spare(rivals - lost | self._in_doubt(found))
             self._post(save.name, "here-0", None)
             part = parts.Part(contents, 0, self._size)
             if self._size > 1:
