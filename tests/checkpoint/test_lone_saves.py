@@ -274,7 +274,26 @@ def test_an_earlier_runs_later_iteration_is_replaced_whatever_its_clock(launch, 
     assert saved_weights(tmp_path) == [1]
 
 
-@pytest.mark.parametrize(("has_saved", "ahead_s"), [(False, 0), (True, 86400), (True, -86400)])
+def test_a_save_that_only_a_clock_shows_to_be_earlier_is_not_deleted(launch, tmp_path):
+    def save_at(count):
+        replica, train = MEMORY.counter = getattr(MEMORY, "counter", None) or counter()
+        train(count)
+        assert replica.save_checkpoint(tmp_path) and replica.save_checkpoint(tmp_path)
+
+    def load(_):
+        (replica := counter()[0]).load_checkpoint(theirs)
+        return replica.iteration, replica._model.weight.unique().tolist()
+
+    save_by_another_run(launch, tmp_path, 0)
+    (theirs,) = tmp_path.glob("save-9-*")
+    (job := started(launch, [[0]])).run(lambda _: save_at(1))
+    assert started(launch, [[0]]).run(load) == [(9, [9])]
+    job.run(lambda _: save_at(2))
+    assert not theirs.exists()
+
+
+@pytest.mark.parametrize("ahead_s", [0, 86400, -86400])
+@pytest.mark.parametrize("has_saved", [False, True])
 def test_another_runs_save_stays_until_this_job_commits_again(launch, tmp_path, has_saved, ahead_s):
     """It may be the same job's, which has formed again without this writer."""
 
