@@ -11,6 +11,7 @@
 | [wrongful-evictions](wrongful-evictions.md) | Would a check notice a healthy host being dropped? |
 | [independent-check](independent-check.md) | What did checks written without reading the code find? |
 | [ordinary-scripts](ordinary-scripts.md) | Do training scripts that were written from the manual alone survive faults, and a resume? |
+| [generated-scripts](generated-scripts.md) | Do scripts that a seed draws give the same state, files and values on Gloo, and with a fault at any line? |
 | [checking-whole-jobs](checking-whole-jobs.md) | Does a job on real processes keep its state whenever a copy of each shard lives? |
 | [checks-that-gave-way](checks-that-gave-way.md) | What were four weakened checks hiding? |
 | [bounds-on-time](bounds-on-time.md) | How can a check fail a run for slowness, and not for a busy machine? |
