@@ -31,6 +31,8 @@ _AFTER_ERROR_S = 30.0
 _MASTER_PORT = 29500
 # How long the exit waits for Gloo to let go of our tensors.
 _AT_EXIT_S = 5.0
+# Gloo counts some waits in milliseconds, in 32 bits.
+_LONGEST_S = 2e6
 
 _lent: list[weakref.ref[npt.NDArray[np.int64]]] = []
 """The arrays behind the tensors that the other library may still hold."""
@@ -114,6 +116,20 @@ def uses_another_library() -> bool:
 def _other_groups() -> list[dist.ProcessGroup]:
     # TorchTitan gives its meshes' unused dimensions the backend "fake", which never communicates.
     return [it for it, (name, _) in _world.pg_map.items() if name != "fake" and None in ours(it)]
+
+
+def outwait(comm: driftsum.Communicator) -> None:
+    """Makes the other library's timeouts outlast Driftsum's.
+
+    A rank that has its result from across replicas goes on, and waits in that library for one that
+    still waits in Driftsum. If it gave up first, one paused rank would end every replica.
+    """
+    least = timedelta(seconds=min(2 * comm._native.timeout_s(), _LONGEST_S))
+    for group in _other_groups():
+        backends: Iterator[Any] = map(group._get_backend, group._device_types)
+        for it in backends:
+            if it.name() in ("gloo", "nccl") and it.options._timeout < least:
+                (getattr(it, "set_timeout", None) or it._set_default_timeout)(least)
 
 
 def minimum(group: dist.ProcessGroup, array: npt.NDArray[np.int64]) -> None:

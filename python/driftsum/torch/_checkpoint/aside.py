@@ -30,15 +30,20 @@ def write_aside(
     save = None if dist.get_rank(group) else Save(folder, iteration)
     name: list[Any] = [None]
     if save:
-        save.announce()
         try:
-            may_begin = save.may_begin(is_confirmed=False)
-        except FileNotFoundError:
-            # The folder was deleted as soon as it was made.
-            (save := Save(folder, iteration)).announce()
-            may_begin = save.may_begin(is_confirmed=False)
-        name = [save.name if may_begin else None]
+            save.announce()
+            try:
+                may_begin = save.may_begin(is_confirmed=False)
+            except FileNotFoundError:
+                # The folder was deleted as soon as it was made.
+                (save := Save(folder, iteration)).announce()
+                may_begin = save.may_begin(is_confirmed=False)
+            name = [save.name if may_begin else None]
+        except OSError as error:
+            name = [error]
     dist.broadcast_object_list(name, group=group, group_src=0)
+    if isinstance(name[0], OSError):
+        raise name[0]
     if not name[0]:
         raise driftsum.ConfigError(f"{folder} holds a checkpoint of a later step than {iteration}")
     subfolder = os.path.join(absolute(folder), name[0])

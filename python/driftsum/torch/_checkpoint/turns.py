@@ -58,29 +58,28 @@ class Turns:
         """Says whether a writer is known to have succeeded. All ranks of `present` call it.
 
         The writer runs `announce`, and then `write`, which is told whether this replica was still
-        in the job between the two.
+        in the job between the two. If it fails in either, or is lost, the next one writes.
         """
-        self._replicas = list(present)
-        for _ in range(_MOST_WRITERS):
-            if not self._replicas:
-                break
+        self._replicas, lost = list(present), 0
+        while self._comm.replica in self._replicas and lost < _MOST_WRITERS:
             writer = self._replicas[0]
             is_own = writer == self._comm.replica
             self._deadline = time.monotonic() + self._comm._native.timeout_s()
             is_done = self._wait_for(announce if is_own else None)
-            if writer not in self._replicas:
-                if is_own:
-                    return write(False)
-                continue
-            if is_done:
+            if is_own and writer not in self._replicas:
+                return write(False)
+            if is_done and writer in self._replicas:
                 is_done = self._wait_for((lambda: write(True)) if is_own else None)
-            if writer in self._replicas:
-                return is_done
+            if writer not in self._replicas:
+                lost += 1
+            elif is_done:
+                return True
+            elif writer == max(self._replicas):
+                break
+            else:
+                # It waits with the others, or it would begin a step that they are late for.
+                self._replicas.append(self._replicas.pop(0))
         return False
-
-    def has_kept(self, replica: int) -> bool:
-        """Whether both it and this replica were there until the end of the last `take`."""
-        return replica in self._replicas and self._comm.replica in self._replicas
 
     def _wait_for(self, task: Task | None) -> bool:
         is_done = (self._run(task) if task else self._until_idle(_Status.DONE)) is _Status.DONE
@@ -140,7 +139,7 @@ class Turns:
         return _Status.FAILED
 
     def _group(self) -> driftsum.Group:
-        if (ranks := ranks_of(self._replicas, self._size)) not in self._groups:
+        if (ranks := ranks_of(sorted(self._replicas), self._size)) not in self._groups:
             self._groups[ranks] = self._comm.group(ranks, name=self._name)
         return self._groups[ranks]
 

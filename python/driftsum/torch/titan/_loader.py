@@ -1,13 +1,16 @@
 """A TorchTitan loader whose place outlives its process."""
 
+import contextlib
 import io
 import itertools
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, replace
+from types import SimpleNamespace
 from typing import Any
 
 import torch
 from torchtitan.components.data.loader import BaseDataLoader
+from torchtitan.components.validator import Validator
 
 from driftsum import ConfigError
 from driftsum.torch._state.carried import unpickle
@@ -47,6 +50,8 @@ class ReplicaLoader(BaseDataLoader):
         self._places: list[bytes | None] = [None] * config.replicas
         self.absences = 0
         """How many steps the replicas have missed, all together."""
+        self.completed_steps: Callable[[], int] | None = None
+        """The job's. It is set if the data may begin again for another number of replicas."""
         # How many steps' batches lie behind `_inner`, and the last of those, for another attempt.
         self._steps_read = 0
         self._batches: list[Any] = []
@@ -83,11 +88,42 @@ class ReplicaLoader(BaseDataLoader):
         return {self._key: (tuple(self._steps), tuple(self._places), self.absences)}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        steps, places, self.absences = state[self._key]
-        self._steps, self._places = list(steps), list(places)
+        if self._key in state:
+            steps, places, self.absences = state[self._key]
+            self._steps, self._places = list(steps), list(places)
+            return
+        ((key, (steps, _, absences)),) = state.items()
+        if not self.completed_steps:
+            raise ConfigError(
+                f"the checkpoint has the place in the data of {key}, and this is {self._key}. To "
+                'begin the data again, put "dataloader" in checkpointer.exclude_from_loading'
+            )
+        count = len(self._steps)
+        self._steps, self._places = [0] * count, [None] * count
+        # So the job's count of tokens goes on from where it was.
+        self.absences = absences + self.completed_steps() * (count - len(steps))
 
     def close(self) -> None:
         self._inner.close()
+
+
+def validate_on_all_streams(validator: Any, replicas: int) -> None:
+    """Has each replica read the batches that all would have under HSDP, so none needs another."""
+    if not isinstance(validator, Validator):
+        return
+    inner, steps = validator.dl_config, validator.config.steps
+    is_piped = validator.parallelism_context.pp_enabled
+    batches = steps * (validator.parallelism.num_pp_microbatches if is_piped else 1)
+
+    def build(*, dp_world_size: int, dp_rank: int, **rest: Any) -> Iterator[Any]:
+        readers = replicas * dp_world_size
+        for reader in range(dp_rank, readers, dp_world_size):
+            loader = inner.build(dp_world_size=readers, dp_rank=reader, **rest)
+            with contextlib.closing(loader):
+                yield from itertools.islice(loader, batches)
+
+    validator.config = replace(validator.config, steps=steps * replicas)
+    validator.dl_config = SimpleNamespace(build=build, max_num_documents=inner.max_num_documents)
 
 
 def _check_readable(place: bytes) -> None:

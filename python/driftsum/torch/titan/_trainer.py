@@ -9,6 +9,8 @@ import dataclasses
 import logging
 import os
 import time
+import zlib
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from datetime import timedelta
 from types import SimpleNamespace
@@ -18,6 +20,7 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+from torch.distributed.checkpoint.api import CheckpointException
 from torchtitan.distributed.utils import set_pg_timeouts
 from torchtitan.observability import structured_logger
 from torchtitan.tools import filesystem
@@ -25,14 +28,14 @@ from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
 import driftsum
-from driftsum.torch._backend.inside import ReplicaStore
+from driftsum.torch._backend.inside import ReplicaStore, outwait
 from driftsum.torch._checkpoint.aside import write_aside
 from driftsum.torch._checkpoint.folder import cancel_saves, reader_of, version_of
-from driftsum.torch._replica.replica import Replica
 from driftsum.torch._replica.training import Commit
 from driftsum.torch._state.carried import unpickle
 from driftsum.torch.titan import _refusals
-from driftsum.torch.titan._loader import ReplicaLoader, pickle
+from driftsum.torch.titan._loader import ReplicaLoader, pickle, validate_on_all_streams
+from driftsum.torch.titan._resuming import Origin, TitanReplica
 
 _log = logging.getLogger(__name__)
 _POLL_S = 1
@@ -100,7 +103,18 @@ class _Engine(TrainingEngine):
 
     def join(self, comm: driftsum.Communicator, loader: ReplicaLoader, on_commit: Any) -> None:
         _refusals.check_hooks(self.optim.optimizers)
-        self.replica = Replica(
+        self.origin: Origin | None = None
+        self.shard = comm.shard
+        if hasattr(self, "checkpointer"):
+            self._take_checkpointer_over()
+            self.origin = Origin(self)
+            if "dataloader" in self.checkpointer.exclude_from_loading:
+                loader.completed_steps = lambda: self.num_completed_steps
+            if not comm.joined_late:
+                self.load_checkpoint()
+                self.origin.note_load()
+        self.loaded_step = self.num_completed_steps
+        self.replica = TitanReplica(
             nn.ModuleList(self.model_parts),
             self.optim.optimizers,
             update=self.update,
@@ -110,33 +124,59 @@ class _Engine(TrainingEngine):
             comm=comm,
         )
         self.replica._attempts.updates.value = self.num_completed_steps
+        self.replica._training.engine, self.replica._healing.framework = self, self.origin
         # Every replica has built or loaded the same.
         self.replica._initial.are_spread = True
         # There are none, and the check's hook would be compiled into every layer.
         self.replica._checks.teachers = None
         self.peers, self._loader = _Peers(comm, self.config.replica_size), loader
-        if hasattr(self, "checkpointer"):
-            self._write, self.checkpointer.dcp_save = self.checkpointer.dcp_save, self._write_aside
-            storage = self.checkpointer._storage
-            self._list_all, storage.listdir = storage.listdir, self._list_settled
-            if purges := getattr(self.checkpointer, "purge_queue", None):
-                self._purge, purges.put = purges.put, self._cancel_and_purge
         # `Optim.step` clips, checks that all is finite, and updates. This copy updates nothing.
         self._clipper = copy.copy(self.optim)
         self._clipper.optimizers = self._clipper.lr_schedulers = SimpleNamespace(step=lambda: None)
         self._clipper._run_update = self._clipper._update
 
-    def load_checkpoint(self) -> Any:
+    def save_in_turn(self, replicas: list[int]) -> None:
+        """An error of the disk ends no process, or a full disk would end one after the other."""
+        step = self.num_completed_steps
+
+        def succeeds(action: Callable[[], object]) -> bool:
+            try:
+                action()
+            except (CheckpointException, OSError):
+                _log.exception("replica %d has failed to write a checkpoint", self.replica.index)
+                return False
+            return True
+
+        # A replica whose last save has failed in the background leaves this one to the next.
+        if not self.replica._saving.turns.take(
+            replicas,
+            lambda: succeeds(self.checkpointer.maybe_wait_for_saving),
+            lambda _: succeeds(self.save_checkpoint),
+        ):
+            _log.error("no replica is known to have written the checkpoint of step %d", step)
+
+    def _take_checkpointer_over(self) -> None:
+        checkpointer, storage = self.checkpointer, self.checkpointer._storage
+        self._load, checkpointer._load_checkpoint = checkpointer._load_checkpoint, self._load_known
+        self._write, checkpointer.dcp_save = checkpointer.dcp_save, self._write_aside
+        self.list_all, storage.listdir = storage.listdir, self._list_settled
+        self._purge_all = checkpointer._purge_stale_checkpoints
+        checkpointer._purge_stale_checkpoints = self._try_to_purge
+        if purges := getattr(checkpointer, "purge_queue", None):
+            self._purge, purges.put = purges.put, self._cancel_and_purge
+
+    def _load_known(self, states: Any, checkpoint_id: str, **options: Any) -> None:
         """Refuses one that a later version of Driftsum has written."""
+        if not options["from_hf"]:
+            reader_of(checkpoint_id)
+        self._load(states, checkpoint_id, **options)
 
-        def checked(states: Any, checkpoint_id: str, **options: Any) -> None:
-            if not options["from_hf"]:
-                reader_of(checkpoint_id)
-            load(states, checkpoint_id, **options)
-
-        if hasattr(self, "checkpointer"):
-            load, self.checkpointer._load_checkpoint = self.checkpointer._load_checkpoint, checked
-        return super().load_checkpoint()
+    def _try_to_purge(self, **options: Any) -> None:
+        """Only the first rank purges, and the others go on to wait for it in the save."""
+        try:
+            self._purge_all(**options)
+        except OSError:
+            _log.exception("replica %d has failed to delete old checkpoints", self.replica.index)
 
     def _write_aside(self, state: dict[str, Any], checkpoint_id: str, **options: Any) -> Any:
         """Two replicas may write the last step's folder, and a resumed job one that exists."""
@@ -149,7 +189,7 @@ class _Engine(TrainingEngine):
             return any(
                 (checkpointer._parse_step(name) or 0) > step
                 and checkpointer._is_valid_checkpoint(f"{checkpointer.folder}/{name}")
-                for name in self._list_all(checkpointer.folder)
+                for name in self.list_all(checkpointer.folder)
             )
 
         step = self.num_completed_steps
@@ -168,7 +208,7 @@ class _Engine(TrainingEngine):
         replica may be writing that, in the background or because this one was paused.
         """
         checkpointer = self.checkpointer
-        steps = {name: checkpointer._parse_step(name) or 0 for name in self._list_all(folder)}
+        steps = {name: checkpointer._parse_step(name) or 0 for name in self.list_all(folder)}
         whole = {it for it in steps if checkpointer._is_valid_checkpoint(f"{folder}/{it}")}
         # Later ones may be an earlier run's, if this one has resumed from before them.
         so_far = (steps[it] for it in whole if steps[it] <= self.num_completed_steps)
@@ -225,14 +265,13 @@ class ReplicaTrainer(Trainer):
             TORCHELASTIC_USE_AGENT_STORE="True",
         )
         super().__init__(_for_one_replica(config, comm))
+        if config.validator and config.validator.steps > 0:
+            validate_on_all_streams(self.validator, comm.world_size // size)
         self._report: tuple[float, float, float, dict[str, Any]] | None = None
         self._has_committed = False
 
     def train(self) -> None:
         engine, config, metrics = self.engine, self.config, self.metrics_processor
-        if not self._comm.joined_late:
-            engine.load_checkpoint()
-        has_steps_left = engine.num_completed_steps < config.training.steps
         engine.join(self._comm, self.dataloader, self._on_commit)
         replica, per_step = engine.replica, self.gradient_accumulation_steps
         # A step's figures are final only once it has committed.
@@ -250,6 +289,7 @@ class ReplicaTrainer(Trainer):
         finally:
             metrics.log = self._log_step
             engine.close_profiler()
+        has_steps_left = engine.loaded_step < config.training.steps
         saves = has_steps_left and config.checkpointer and not config.checkpointer.load_only
         # A job that has resumed from an earlier step finds another run's last checkpoint there.
         old_version = version_of(self._last_folder()) if saves and self._comm.shard == 0 else None
@@ -294,6 +334,8 @@ class ReplicaTrainer(Trainer):
 
     def _on_commit(self, commit: Commit) -> None:
         engine, config, step = self.engine, self.config, commit.iteration + 1
+        if engine.origin:
+            engine.origin.note_commit()
         if self._report:
             *figures, extra = self._report
             # TorchTitan has counted one replica's tokens, as if that had been in every step.
@@ -303,9 +345,7 @@ class ReplicaTrainer(Trainer):
             self._log_step(step, *figures, extra_metrics=extra)
         is_due = config.checkpointer and engine.checkpointer._should_save(step)
         if is_due and step < config.training.steps:
-            engine.replica._saving.turns.take(
-                commit.replicas, lambda: True, lambda _: engine.save_checkpoint()
-            )
+            engine.save_in_turn(commit.replicas)
         if config.validator and self.validator.should_validate(step):
             self.validator.validate(engine.model_parts, step)
         engine.step_profiler()
@@ -313,6 +353,7 @@ class ReplicaTrainer(Trainer):
             self._has_committed = True
             timeout = timedelta(seconds=config.comm.train_timeout_seconds)
             set_pg_timeouts(timeout, engine.parallelism_context)
+            outwait(self._comm)
 
 
 def _for_one_replica(config: Any, comm: driftsum.Communicator) -> Any:
@@ -336,8 +377,8 @@ def _for_one_replica(config: Any, comm: driftsum.Communicator) -> Any:
         folder = folder if filesystem.is_remote(folder) else os.path.abspath(folder)
         config.checkpointer = replace(config.checkpointer, folder=folder)
     config.dump_folder = filesystem.join(config.dump_folder, f"replica_{comm.replica}")
-    # Replicas start from the same weights. A replacement's are overwritten anyway.
-    if config.debug.seed is None and not comm.joined_late:
-        comm.broadcast(seed := np.random.default_rng().integers(1 << 31, size=1), 0)
-        config.debug = replace(config.debug, seed=int(seed[0]))
+    # Replicas must start from the same weights, and any host may be missing at the start.
+    if config.debug.seed is None:
+        seed = zlib.crc32(os.environb.get(b"DRIFTSUM_JOB", b"")) >> 1
+        config.debug = replace(config.debug, seed=seed)
     return config
