@@ -38,7 +38,13 @@ _COUNTERS = (
     "_initial_num_input_tokens_seen",
     "current_flos",
 )
-_OF_THE_PROCESS = ("is_local_process_zero", "is_world_process_zero")
+# A job that resumes may have other arguments, or another number of ranks.
+_OF_THE_PROCESS = (
+    "is_local_process_zero",
+    "is_world_process_zero",
+    "max_steps",
+    "num_train_epochs",
+)
 
 
 class Trainer(transformers.Trainer):
@@ -49,6 +55,8 @@ class Trainer(transformers.Trainer):
 
     _run: "_Run | None" = None
     _has_skipped_checkpoint = False
+    # A training step, and how many evaluations have followed it.
+    _evaluations = (0, 0)
 
     def create_accelerator_and_postprocess(self) -> None:
         with patched(trainer_module, Accelerator=TeamAccelerator):
@@ -63,6 +71,11 @@ class Trainer(transformers.Trainer):
         self._has_skipped_checkpoint = bool(resume_from_checkpoint) and self._team.is_aside
         checkpoint = None if self._has_skipped_checkpoint else resume_from_checkpoint
         self._run = None
+        if isinstance(checkpoint, str | os.PathLike):
+            files.finish_moves(checkpoint)
+        elif checkpoint:
+            for folder in Path(self.args.output_dir).glob(f"{PREFIX_CHECKPOINT_DIR}-*"):
+                files.finish_moves(folder)
         with patched(self.callback_handler, call_event=self._call_event):
             return super().train(checkpoint, trial, *rest, **options)
 
@@ -77,10 +90,14 @@ class Trainer(transformers.Trainer):
             # `Seq2SeqTrainer` would keep the padding, whose size depends on who is present.
             gather = self.accelerator.gather_for_metrics
 
+        step = self.state.global_step
+        self._evaluations = step, 1 + (self._evaluations[1] if self._evaluations[0] == step else 0)
+
         def evaluate() -> Any:
             # The Trainer replaces this at the loop's end, where a second try needs the same.
             with (
                 patched(self, gather_function=gather),
+                patched(dataloader, forward_seed=hash((self.args.seed, *self._evaluations))),
                 # Or a batch's weight would depend on which others are read at the same time.
                 patched(self.args, average_tokens_across_devices=False),
             ):
@@ -93,8 +110,14 @@ class Trainer(transformers.Trainer):
         if self._run:
             self._run.driver.log(self.state.log_history[-1])
 
-    def save_model(self, *arguments: Any, **options: Any) -> None:
-        self.accelerator.by_first(super().save_model, *arguments, **options)
+    def save_model(self, output_dir: Any = None, _internal_call: bool = False) -> None:
+        save = functools.partial(super().save_model, _internal_call=True)
+        self.accelerator.publish(output_dir or self.args.output_dir, save)
+        if self.args.push_to_hub and not _internal_call:
+            push = functools.partial(
+                self.push_to_hub, "Model save", revision=self.args.hub_revision
+            )
+            self._team.by_first(self.accelerator.as_only_process()(push))
 
     def store_flos(self) -> None:
         """Each training step has added them up already, since a rank's count is lost with it."""
@@ -214,7 +237,7 @@ class _Run(Progress):
         trainer, loop = self._trainer, self._loop
         first, skipped = place.epoch, place.batch
         if place.stage is Stage.START:
-            first, skipped = loop["epochs_trained"], loop["steps_trained_in_current_epoch"]
+            _, first, skipped = self._place_by_step()
             if trainer.args.eval_on_start:
                 trainer._evaluate(None, loop["ignore_keys_for_eval"], skip_scheduler=True)
         for epoch in range(first, trainer.state.num_train_epochs):
@@ -269,6 +292,19 @@ class _Run(Progress):
 
         return undo
 
+    def resize(self, place: Place, batch: int) -> Place:
+        """The schedule counts training steps, so the Trainer's own resume does the same."""
+        return self._place_by_step()
+
+    def _place_by_step(self) -> Place:
+        """A replacement has read no checkpoint, so the Trainer's own figures would say 0."""
+        trainer, per_epoch = self._trainer, self._loop["num_update_steps_per_epoch"]
+        epoch, steps = divmod(trainer.state.global_step, per_epoch)
+        batch = (
+            0 if trainer.args.ignore_data_skip else steps * trainer.args.gradient_accumulation_steps
+        )
+        return Place(Stage.STEP, epoch, batch)
+
     def log_late(self, record: Any) -> None:
         trainer, logs = self._trainer, dict(record)
         with patched(trainer.state, global_step=logs.pop("step"), epoch=logs.get("epoch")):
@@ -277,7 +313,10 @@ class _Run(Progress):
     def _restore(self, saved: Any) -> None:
         trainer, (*fields, attributes) = self._trainer, saved
         for owner, values in zip((trainer.state, trainer.control, trainer), fields, strict=True):
-            owner.__dict__.update(values)
+            # Earlier releases have stored some of these.
+            owner.__dict__.update(
+                {name: it for name, it in values.items() if name not in _OF_THE_PROCESS}
+            )
         for key, callback in self._stateful():
             for name, value in attributes.get(key, {}).items():
                 setattr(callback, name, value)

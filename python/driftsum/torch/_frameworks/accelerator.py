@@ -15,6 +15,8 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils.data import DataLoader, IterableDataset
 
 from driftsum import ConfigError
+from driftsum.torch._frameworks import files
+from driftsum.torch._frameworks.dealt import Dealt
 from driftsum.torch._frameworks.epochs import Epochs
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team, join
@@ -56,12 +58,23 @@ class TeamAccelerator(accelerate.Accelerator):
                 "each rank must be able to find any of its batches by itself, so turn "
                 "dispatch_batches and use_stateful_dataloader off. Driftsum keeps the place"
             )
+        collate = data_loader.collate_fn
+        if hasattr(collate, "create_rng") and collate.seed is not None:
+            data_loader = copy.copy(data_loader)
+            data_loader.collate_fn = functools.partial(_collate_by_place, collate)
         with patched(self.dataloader_config, dispatch_batches=False):
             shard = super().prepare_data_loader(data_loader, *arguments, **options)
         loader: Any = object.__new__(Loader)
         self._dataloaders[-1] = loader
-        loader.__dict__.update(vars(shard), whole=data_loader, read=self._read)
-        loader._is_accelerate_prepared = True
+        loader.__dict__.update(
+            vars(shard), whole=data_loader, read=self._read, readers=self._readers
+        )
+        loader._is_accelerate_prepared, loader.config = True, copy.copy(self.dataloader_config)
+        is_stream = isinstance(data_loader.dataset, IterableDataset)
+        if is_stream and self.dispatch_batches is None and self.team.world_size > 1:
+            loader.dealt = Dealt(
+                data_loader, self.team.rank, self.team.world_size, self.split_batches
+            )
         return loader
 
     def gather(self, tensor: Any) -> Any:
@@ -86,11 +99,12 @@ class TeamAccelerator(accelerate.Accelerator):
         """As in Accelerate, `scale` is only for XLA, and the reduction "none" is a sum."""
         op = "sum" if reduction == "none" else reduction
         return self.team.for_script(
-            operations.recursively_apply(self.team.reduce, tensor, error_on_other_type=True, op=op)
+            operations.recursively_apply(self.team.reduce, tensor, error_on_other_type=True, op=op),
+            op=op,
         )
 
     def wait_for_everyone(self) -> None:
-        self.team.exchange("wait_for_everyone()")
+        self.team.barrier("wait_for_everyone()")
 
     @contextlib.contextmanager
     def as_only_process(self) -> Iterator[None]:
@@ -103,14 +117,19 @@ class TeamAccelerator(accelerate.Accelerator):
         ):
             yield
 
-    def by_first(self, action: Callable[..., object], *arguments: Any, **options: Any) -> None:
-        self.team.by_first(self.as_only_process()(lambda: action(*arguments, **options)))
+    def publish(self, folder: Any, write: Callable[[str], object]) -> None:
+        files.publish(self.team, folder, self.as_only_process()(lambda draft: write(str(draft))))
 
     def _gather_objects(self, items: Iterable[_Result]) -> list[_Result]:
         return self.team.for_script([it for own in self.team.gather_objects(items) for it in own])
 
     def _read(self, loader: "Loader") -> Iterator[Any]:
         return loader.share(self.team.ranks, self.team)
+
+    def _readers(self, loader: "Loader") -> tuple[int, int]:
+        """Among how many ranks `_read` shares it out, and how many the job has."""
+        world = self.team.world_size
+        return len(self.team.ranks) if self.team.is_repeating else world, world
 
 
 class Loader(DataLoaderShard):
@@ -119,12 +138,30 @@ class Loader(DataLoaderShard):
     whole: DataLoader[Any]
     """As the script has made it."""
     read: Callable[["Loader"], Iterator[Any]]
+    readers: Callable[["Loader"], tuple[int, int]]
+    config: accelerate.DataLoaderConfiguration
+    dealt: Dealt | None = None
+    """This rank's part of a stream that Accelerate would have rank 0 read for all."""
+    forward_seed: int | None = None
+    """If set, what the model draws for a batch of `share` depends only on this and the batch."""
+
+    def __len__(self) -> int:
+        count, world = self.readers(self)
+        if count == world:
+            return len(self.base_dataloader if self.dealt is None else self.dealt)
+        return -(-(len(self.whole) if self._is_stream else len(self._plan(world))) // count)
 
     def __iter__(self) -> Iterator[Any]:
         return self.read(self)
 
     @property
+    def _is_stream(self) -> bool:
+        return isinstance(self.whole.dataset, IterableDataset) or not self.whole.batch_sampler
+
+    @property
     def seed(self) -> int:
+        if self.dealt is not None:
+            return torch.initial_seed()
         generator = self.synchronized_generator
         return 0 if generator is None else int(generator.initial_seed())
 
@@ -132,7 +169,7 @@ class Loader(DataLoaderShard):
         """All ranks must shuffle alike. Accelerate would broadcast a generator in each epoch."""
         if self.synchronized_generator is not None:
             self.synchronized_generator.manual_seed(seed)
-        return Epochs(self.base_dataloader)
+        return Epochs(self.base_dataloader) if self.dealt is None else Epochs(self.dealt, seed=seed)
 
     def on_device(self, batch: Any) -> Any:
         if self.device is None:
@@ -144,32 +181,56 @@ class Loader(DataLoaderShard):
 
         The batches are the same for any number of ranks, and gathers give them in the same order.
         """
-        is_stream = isinstance(self.whole.dataset, IterableDataset) or not self.whole.batch_sampler
-        deal = self._deal_stream if is_stream else self._deal_indices
+        deal = self._deal_stream if self._is_stream else self._deal_indices
+        own, count = ranks.index(team.rank), len(ranks)
         self.begin()
         try:
-            for batch, remainder in deal(ranks.index(team.rank), len(ranks), team.world_size):
+            for turn, (batch, remainder) in enumerate(deal(own, count, team.world_size)):
                 self.end_of_dataloader = remainder is not None or team.is_spoilt
                 self.remainder = remainder or -1
-                yield self.on_device(batch)
+                with self._seeded(own + turn * count):
+                    yield self.on_device(batch)
                 if self.end_of_dataloader:
                     return
         finally:
             self.end()
 
-    def _deal_indices(self, own: int, count: int, world: int) -> Iterator[tuple[Any, int | None]]:
-        """With the last batch comes the number of that round's rows which are no padding."""
+    @contextlib.contextmanager
+    def _seeded(self, number: int) -> Iterator[None]:
+        if (seed := self.forward_seed) is None:
+            yield
+            return
+        gpus = [self.device] if self.device is not None and self.device.type == "cuda" else []
+        with torch.random.fork_rng(gpus), Stream(Seeds(seed, seed, seed), number).drawing():
+            if gpus:
+                torch.cuda.manual_seed(torch.initial_seed())
+            yield
+
+    def _plan(self, world: int) -> list[list[Any]]:
+        """The rows of all ranks' batches."""
         with Stream(_SEEDS, -1).drawing():
             batches = [list(it) for it in self.whole.batch_sampler or ()]
+        if self.config.split_batches and (size := self._size(world)):
+            batches = [it[at : at + size] for it in batches for at in range(0, len(it), size)]
         if self.whole.drop_last:
             del batches[len(batches) - len(batches) % world :]
-        if not batches:
+        return batches
+
+    def _size(self, world: int) -> int:
+        return (self.whole.batch_size or 0) // (world if self.config.split_batches else 1)
+
+    def _deal_indices(self, own: int, count: int, world: int) -> Iterator[tuple[Any, int | None]]:
+        """With the last batch comes the number of that round's rows which are no padding."""
+        if not (batches := self._plan(world)):
             return
-        remainder = sum(map(len, batches[(len(batches) - 1) // count * count :]))
-        if world > 1 and (size := self.whole.batch_size):
+        last_round = (len(batches) - 1) // count * count
+        remainder = sum(map(len, batches[last_round:]))
+        if self.config.even_batches and world > 1 and (size := self._size(world)):
             # Accelerate fills the last batch up from the first, which shows in its mean loss.
             batches[-1] = (batches[-1] + batches[0] * size)[:size]
-        numbers = range(own, len(batches) + -len(batches) % count, count)
+        # If all ranks together have even shares, the script may gather after each batch.
+        is_even = self.config.even_batches or len(batches) % world == 0
+        numbers = range(own, last_round + count if is_even else len(batches), count)
         loader = copy.copy(self.whole)
         share = [_Indices(batches[it % len(batches)], it) for it in numbers]
         vars(loader).update(batch_sampler=share, _iterator=None, in_order=True)
@@ -178,7 +239,7 @@ class Loader(DataLoaderShard):
         for number in numbers:
             with Stream(_SEEDS, number).drawing():
                 batch = next(source)
-            yield batch, remainder if number == numbers[-1] else None
+            yield batch, remainder * (number >= last_round) if number == numbers[-1] else None
 
     def _deal_stream(self, own: int, count: int, world: int) -> Iterator[tuple[Any, int | None]]:
         with (stream := Stream(_SEEDS, -1)).drawing():
@@ -189,6 +250,13 @@ class Loader(DataLoaderShard):
             rows = None if following else sum(map(operations.find_batch_size, batches))
             yield batches[own % len(batches)], rows
             batches = following
+
+
+def _collate_by_place(collator: Any, rows: Any) -> Any:
+    """A seeded collator of transformers' has a generator, which a replacement would begin again."""
+    collator = copy.copy(collator)
+    collator.seed, collator.generator = collator.seed + int(torch.randint(1 << 31, ())), None
+    return collator(rows)
 
 
 class _Indices(list[Any]):

@@ -24,16 +24,17 @@ from torch.optim import Optimizer
 import driftsum
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._frameworks import files
+from driftsum.torch._frameworks.notice import Notice
 from driftsum.torch._frameworks.steered import ABORTED, COMMITTED, Standing, Steered
 from driftsum.torch._frameworks.team import Team, join
 from driftsum.torch._replica.attempts import Raised
 from driftsum.torch._replica.replica import Replica
 from driftsum.torch._replica.seeding import BODIES, RECORDS
 from driftsum.torch._replica.training import is_fault
-from driftsum.torch._state.carried import Stateful, gpus_of, unpickle
+from driftsum.torch._state.carried import Stateful, gpus_of, unpickle, write
 from driftsum.torch._state.digest import number_of
 
-# How long the end of training waits for a rank that is being restarted.
+# How long the end of training waits for a rank that is being restarted, other than rank 0.
 _LAST_WAIT_S = 60
 
 
@@ -79,6 +80,13 @@ class Progress(abc.ABC):
     def log_late(self, record: Any) -> None:
         """Rank 0 was out when the others gave this to `Driver.log`."""
 
+    @abc.abstractmethod
+    def resize(self, place: Place, batch: int) -> Place:
+        """After `load`, if the job had another number of ranks. Gives the place to go on from.
+
+        By `batch`, the present ranks would have read as many rows of the epoch.
+        """
+
     def meet(self, team: Team, purpose: str) -> None:
         """The last exchange before an attempt, and so before a heal copies one rank's progress."""
         team.exchange(purpose)
@@ -108,7 +116,10 @@ class Driver(Replica):
         self.is_in_body = self.is_over = False
         self._progress, self._policy = progress, self._attempts.policy
         self._undo: Callable[[], object] = lambda: None
-        self._is_open = self._was_healed = self._validates_with_all = False
+        self._is_open = self._was_healed = self._was_resized = self._validates_with_all = False
+        # A training step that has needed a rank that is out.
+        self._step_for_all: Place | None = None
+        self.notice = Notice()
         # The records that rank 0 may lack, and how many there have been in the job and here.
         self._unlogged: list[Any] = []
         self._records = self._own_records = 0
@@ -117,12 +128,17 @@ class Driver(Replica):
         self._initial.are_spread = steps > 0 or self.count == 1 or self._attempts.number > 1
         self._checks.habits.framework_steps = True
         self._healing.framework = self
+        self._position.history.finals |= self._position.final
         self.team.on_rank_0 = lambda: self._unlogged.clear()
         if self._position.has_state:
             self._check_progress()
         else:
             self._training.standing = Standing.UNRESUMED if has_skipped_checkpoint else Standing.NEW
         self._loop = self._start(sys.maxsize, "framework", None)
+
+    @property
+    def has_state(self) -> bool:
+        return self._position.has_state and self._training.standing >= Standing.CUT_OFF
 
     def drive(self, go_on: Callable[[Place], object]) -> None:
         """`go_on` runs the framework's loop from a place to its end."""
@@ -154,10 +170,16 @@ class Driver(Replica):
             if self.team.is_cut_off:
                 self._training.standing = min(self._training.standing, Standing.CUT_OFF)
             self._go_to(place)
-            self._advance()
+            with self.notice.safe():
+                self._advance()
         if self._was_healed or self.is_over:
             self._was_healed = False
             raise Rewind
+        if self._was_resized and place != self.place:
+            # With today's ranks the epoch, or the training, has ended before that place.
+            self.begin(self.place)
+            self.commit()
+            return self.begin(place)
         if place != self.place:
             raise driftsum.ConfigError(
                 f"this rank has come to {place}, and the job to {self.place}"
@@ -165,7 +187,7 @@ class Driver(Replica):
         files.cancel_earlier_drafts()
         self.is_in_body, self._policy.phase = True, Phase.BODY
         self._undo = self._progress.note(place)
-        self._seeding.seed(BODIES if self._training.trains else RECORDS, self.iteration)
+        self.seed_body()
         self.team.regroup(lambda: self._attempts.present)
 
     def commit(self) -> None:
@@ -177,6 +199,14 @@ class Driver(Replica):
             )
         if self._advance() != COMMITTED:
             raise Rewind
+        self._was_resized = False
+
+    def seed_body(self) -> None:
+        self._seeding.seed(BODIES if self._training.trains else RECORDS, self.iteration)
+
+    def seed_epoch(self, epoch: int) -> None:
+        """What a script draws between two epochs must not depend on where its process began."""
+        self._seeding.seed(RECORDS + self._attempts.number, epoch)
 
     def finish(self) -> None:
         self.begin(Place(Stage.END))
@@ -239,14 +269,16 @@ class Driver(Replica):
             warnings.warn(f"a lost rank has cut a hook short: {error!r}", stacklevel=1)
 
     def state_dict(self) -> bytes:
-        own = [int(self.place.stage), *self.place[1:]], self.seed, self._records, self._unlogged
+        place = [int(self.place.stage), *self.place[1:], self.team.world_size]
+        own = place, self.seed, self._records, self._unlogged
         torch.save([*own, self._progress.save()], file := io.BytesIO())
         return file.getvalue()
 
     def load_state_dict(self, data: bytes) -> None:
         loaded = unpickle(data, next(iter(gpus_of(self._model)), None))
-        (stage, *rest), self.seed, self._records, self._unlogged, saved = loaded
-        self._go_to(Place(Stage(stage), *rest))
+        # Earlier releases have not stored the number of ranks.
+        (stage, epoch, batch, *ranks), self.seed, self._records, self._unlogged, saved = loaded
+        self._go_to(Place(Stage(stage), epoch, batch))
         self._was_healed, self._training.standing = True, Standing.SOUND
         phase, self._policy.phase = self._policy.phase, Phase.BEHIND
         try:
@@ -256,6 +288,11 @@ class Driver(Replica):
                     self._progress.log_late(record)
             self._own_records = self._records
             self._progress.load(saved, self.place)
+            if ranks and ranks[0] != self.team.world_size:
+                self._was_resized = True
+                if self.place.stage in (Stage.STEP, Stage.VALIDATION):
+                    batch = batch * ranks[0] // self.team.world_size
+                    self._go_to(self._progress.resize(self.place, batch))
         finally:
             self._policy.phase = phase
 
@@ -271,7 +308,8 @@ class Driver(Replica):
     def _go_to(self, place: Place) -> None:
         self.place, training = place, self._training
         training.place, training.trains = number_of(place), place.stage is Stage.STEP
-        training.needs_all = self._validates_with_all and place.stage is Stage.VALIDATION
+        validates = place.stage is Stage.VALIDATION
+        training.needs_all = self._validates_with_all if validates else place == self._step_for_all
 
     def _advance(self, error: Exception | None = None) -> int | None:
         """Runs `Replica`'s loop up to its next pause, and says which that is."""
@@ -281,7 +319,8 @@ class Driver(Replica):
         self._policy.hooks_follow_commits = pause == COMMITTED
         if pause is None:
             self.is_over = True
-            self.wait_for_all(_LAST_WAIT_S if self._attempts.comm._native.is_restarted() else 0)
+            self._await_the_rest()
+            self._keep_or_take_final()
         elif pause == COMMITTED:
             self._policy.phase, self._policy.disturbed = Phase.ON_COMMIT, False
         else:
@@ -294,6 +333,35 @@ class Driver(Replica):
         self._undo = lambda: None
         return pause
 
+    def _await_the_rest(self) -> None:
+        """Scripts leave their last save to rank 0, and a launcher forgives a rank that is out."""
+        native, position = self._attempts.comm._native, self._position
+        seconds = _LAST_WAIT_S if 0 in self._attempts.present else native.timeout_s()
+        absent = self.wait_for_all(seconds if native.is_restarted() else 0)
+        position.shortfall = None
+        if 0 in absent and native.is_restarted() and position.has_state:
+            position.shortfall = driftsum.Incomplete(
+                "rank 0 has not come back by the end of training, so whatever only it saves is "
+                "missing. `timeout` must cover its start",
+                ranks=[0],
+            )
+
+    def _keep_or_take_final(self) -> None:
+        """A process that is behind runs the lines after a finished loop again, which may save."""
+        position, number = self._position, self._attempts.number
+        tensors = dict([*self._model.named_parameters(), *self._model.named_buffers()])
+        if position.has_state:
+            weights = {name: it.detach().cpu() for name, it in tensors.items()}
+            torch.save([weights, self.state_dict()], file := io.BytesIO())
+            position.final = {number: file.getvalue()}
+        elif data := position.history.finals.get(number):
+            weights, progress = unpickle(data)
+            saved = unpickle(progress, next(iter(gpus_of(self._model)), None))[-1]
+            self._progress.load(saved, Place(Stage.END))
+            for name, tensor in tensors.items():
+                if name in weights and weights[name].shape == tensor.shape:
+                    write(tensor, weights[name])
+
     def _drops(self, error: BaseException) -> bool:
         """Whether a fault may have caused the error of a body, which is then run again."""
         if not (self.is_in_body and isinstance(error, Exception)):
@@ -301,6 +369,8 @@ class Driver(Replica):
         lacks_ranks = isinstance(error, driftsum.Incomplete) and is_fault(error)
         if lacks_ranks and self.place.stage is Stage.VALIDATION and self._policy.absent:
             self._validates_with_all = True
+        elif lacks_ranks and self._policy.absent:
+            self._step_for_all = self.place
         elif not self._attempts.is_aborted:
             return False
         self._advance(driftsum.Aborted(repr(error)))
@@ -312,3 +382,5 @@ class Driver(Replica):
         self.team.cut_off()
         with contextlib.suppress(Raised):
             self._loop.throw(Raised(error))
+        if self.has_state:
+            self.team.leave()

@@ -7,7 +7,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from driftsum.torch._replica.batch_seeds import Stream
+from driftsum.torch._replica.batch_seeds import Seeds, Stream
 from driftsum.torch._replica.batches import Batches, _copy, _is_indexed
 
 
@@ -17,9 +17,13 @@ class Epochs(Batches):
     A loader that isn't indexed is read from the epoch's start, and one batch ahead to see its end.
     """
 
-    def __init__(self, loader: Iterable[Any], limit: float = math.inf) -> None:
-        """`limit` cuts each epoch short."""
+    def __init__(
+        self, loader: Iterable[Any], limit: float = math.inf, seed: int | None = None
+    ) -> None:
+        """`limit` cuts each epoch short. `seed` takes the place of the script's seeds."""
         super().__init__(loader)
+        if seed is not None:
+            self._seeds = Seeds(seed, seed, seed)
         self._length = len(loader) if _is_indexed(loader) else None  # type: ignore[arg-type]
         self._limit = limit
         self._reader: Iterator[Any] = iter(())
@@ -57,9 +61,11 @@ class Epochs(Batches):
                     batch = self._read()
                 yield batch
             return
-        if isinstance(self._loader, DataLoader):
-            # Persistent workers would go on drawing from where the last epoch has left them.
-            self._loader._iterator = None
+        # Lightning's `CombinedLoader` has several.
+        for loader in getattr(self._loader, "flattened", [self._loader]):
+            if isinstance(loader, DataLoader):
+                # Persistent workers would go on drawing from where the last epoch has left them.
+                loader._iterator = None
         with (stream := Stream(self._seeds, -1 - epoch)).drawing():
             self._open(epoch)
         assert self._source is not None

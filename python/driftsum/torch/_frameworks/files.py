@@ -2,11 +2,18 @@
 
 A writer may be paused at any line, and wake after another has taken over. So each writes into a
 draft folder with a ticket in it, and a later writer first deletes the earlier ones' tickets.
+
+A folder that exists can't be replaced in one step. Its draft is marked as whole before any file
+moves, so whoever next writes or loads there can finish the moves. Until then the folder may lack
+files, but never has old ones beside new ones.
 """
 
 import contextlib
+import errno
+import filecmp
 import logging
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Callable, Iterable
@@ -14,14 +21,32 @@ from pathlib import Path
 
 from driftsum.torch._frameworks.team import Team
 
-_DRAFT, _TICKET = ".unfinished-", ".ticket"
+_DRAFT, _TICKET, _WHOLE, _OLD = ".unfinished-", ".ticket", ".whole", ".old"
+# A model in one form must not stay beside its successor in another, which a loader might pass over.
+_WEIGHTS = re.compile(
+    r"((?:pytorch_)?model)(?:-\d{5}-of-\d{5})?\.(safetensors|bin)(?:\.index\.json)?"
+)
+# Some file systems keep times in whole seconds.
+_SLACK_S = 1
 # Others' drafts that this rank has seen while it was cut off, with the name that it was writing.
 _doubtful: list[tuple[Path, str]] = []
+# The times of the files that this rank has published while it was cut off.
+_own_times: set[float] = set()
 
 
 def publish(team: Team, path: str | os.PathLike[str], write: Callable[[Path], object]) -> None:
     """All ranks call it. `write` makes a file or a folder, whose name is that of `path`."""
     team.by_first(lambda: _publish(team, Path(os.path.abspath(path)), write), may_be_doubled=True)
+
+
+def finish_moves(folder: str | os.PathLike[str]) -> None:
+    """Before a load: completes a save whose writer was lost as it put the files in place."""
+    for mark in list(Path(folder).glob(f"{_DRAFT}*/{_WHOLE}")):
+        # From here on that writer can set nothing aside, if it was only paused.
+        shutil.rmtree(mark.with_name(_OLD), ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError):
+            _move(mark.with_name(mark.read_text()), Path(folder))
+        shutil.rmtree(mark.parent, ignore_errors=True)
 
 
 def remove(team: Team, choose: Callable[[], Iterable[str | Path]]) -> None:
@@ -58,17 +83,88 @@ def _publish(team: Team, path: Path, write: Callable[[Path], object]) -> None:
         _doubtful.extend((it, path.name) for it in others if it != draft)
         if is_current := team.confirm():
             cancel_earlier_drafts()
-        elif path.exists():
-            logging.getLogger("driftsum").warning(
-                "rank %d is cut off, and leaves %s as it is", team.rank, path
-            )
-            return
-        write(draft / path.name)
+        elif path.exists() and not team.may_replace:
+            return _leave(team, path)
+        write(source := draft / path.name)
+        _sync(source, *source.rglob("*"))
+        finish_moves(path)
+        if not is_current and (
+            _is_outdated(team, source, path) or (path.exists() and not team.may_replace)
+        ):
+            return _leave(team, path)
         (draft / _TICKET).stat()
-        if is_current or not path.exists():
-            _move(draft / path.name, path)
+        if draft.parent == path and source.is_dir():
+            _merge(source, path)
+        else:
+            _move(source, path)
+        _sync(draft.parent)
     finally:
-        shutil.rmtree(draft, ignore_errors=True)
+        if not (draft / _WHOLE).exists():
+            shutil.rmtree(draft, ignore_errors=True)
+
+
+def _leave(team: Team, path: Path) -> None:
+    logging.getLogger("driftsum").warning(
+        "rank %d is cut off, and leaves %s to the rank that may have saved there since",
+        team.rank,
+        path,
+    )
+
+
+def _is_outdated(team: Team, source: Path, target: Path) -> bool:
+    """Whether another rank has written there since this one was last known to be in the job.
+
+    It compares only the file system's own times.
+    """
+    os.utime(ticket := source.with_name(_TICKET))
+    since = ticket.stat().st_mtime - team.seconds_apart + _SLACK_S
+    pairs = _pairs(source, target)
+    times = {old.lstat().st_mtime for _, old in pairs if os.path.lexists(old)} - _own_times
+    _own_times.update(new.lstat().st_mtime for new, _ in pairs)
+    return any(it > since for it in times)
+
+
+def _pairs(source: Path, target: Path) -> list[tuple[Path, Path]]:
+    found = (it for it in (source, *source.rglob("*")) if not it.is_dir())
+    return [(it, target / it.relative_to(source)) for it in found]
+
+
+def _merge(source: Path, target: Path) -> None:
+    """Each step is a rename into or out of the draft, which fails once another has finished it."""
+    pairs = _pairs(source, target)
+    changed = [it for it in pairs if it[1].is_file() and not filecmp.cmp(*it, shallow=False)]
+    # The largest is replaced in one step, so a folder in which only it changes is always whole.
+    changed.sort(key=lambda it: -it[0].stat().st_size)
+    forms = {it.groups() for new in source.iterdir() if (it := _WEIGHTS.fullmatch(new.name))}
+    stale = [
+        old
+        for old in target.iterdir()
+        if (it := _WEIGHTS.fullmatch(old.name))
+        and it.groups() in forms
+        and not (source / old.name).exists()
+    ]
+    source.with_name(_OLD).mkdir()
+    os.rename(source.with_name(_TICKET), source.with_name(_WHOLE))
+    with contextlib.suppress(FileNotFoundError):
+        _sync(source.parent, target)
+        for number, old in enumerate(stale + [old for _, old in changed[1:]]):
+            os.rename(old, source.with_name(_OLD) / str(number))
+        if changed:
+            os.replace(*changed[0])
+    finish_moves(target)
+
+
+def _sync(*paths: Path) -> None:
+    for path in paths:
+        if not path.is_symlink():
+            descriptor = os.open(path, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            except OSError as error:
+                if error.errno not in (errno.EINVAL, errno.ENOTSUP):
+                    raise
+            finally:
+                os.close(descriptor)
 
 
 def _cancel(draft: Path, name: str) -> None:
@@ -89,4 +185,6 @@ def _move(source: Path, target: Path) -> None:
         if not target.is_dir():
             raise
     for it in list(source.iterdir()):
-        _move(it, target / it.name)
+        # Several ranks may be finishing the same moves.
+        with contextlib.suppress(FileNotFoundError):
+            _move(it, target / it.name)

@@ -91,7 +91,7 @@ class Steered(Training):
         if not absent:
             self._deadline = math.inf
             return False
-        text = f"this evaluation gathers from all ranks, and so waits for ranks {absent}"
+        text = f"this step or evaluation needs all ranks, and so waits for ranks {absent}"
         if waits > 1:
             raise driftsum.Incomplete(f"{text}. They have stayed out for `timeout`", ranks=absent)
         if self._deadline == math.inf:

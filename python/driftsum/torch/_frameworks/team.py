@@ -16,7 +16,7 @@ import time
 import weakref
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 import numpy as np
@@ -59,7 +59,8 @@ class Team:
         self._mode = _Mode.ASIDE if comm._joined_late else _Mode.TOGETHER
         self._members: Callable[[], list[int]] = lambda: list(range(self.world_size))
         self._groups: dict[tuple[int, ...], driftsum.Group] = {}
-        self._is_alone = self._is_excused = False
+        self._is_alone = self._is_excused = self._has_left = False
+        self._met_at = _now()
         # In `repeating`: the ranks that the function has been shared out to.
         self._counted_on: list[int] | None = None
         self._lock = threading.Lock()
@@ -72,6 +73,16 @@ class Team:
     @property
     def is_aside(self) -> bool:
         return self._mode is _Mode.ASIDE
+
+    @property
+    def may_replace(self) -> bool:
+        """Whether a rank that is cut off can't leave a file that exists to another writer."""
+        return self._has_left or self._members()[0] == self.rank
+
+    @property
+    def seconds_apart(self) -> float:
+        """Since this rank was last known to be where the job is."""
+        return _now() - max(self._met_at, self._comm._hooks.voted_at)
 
     @property
     def ranks(self) -> list[int]:
@@ -98,7 +109,7 @@ class Team:
         return self.is_repeating and self._counted_on != self.ranks
 
     def regroup(self, members: Callable[[], list[int]]) -> None:
-        self._mode, self._members = _Mode.TOGETHER, members
+        self._mode, self._members, self._has_left = _Mode.TOGETHER, members, False
 
     def stand_aside(self) -> None:
         self._mode = _Mode.ASIDE
@@ -106,6 +117,17 @@ class Team:
     def cut_off(self) -> None:
         if self._mode is _Mode.TOGETHER:
             self._mode = _Mode.CUT_OFF
+
+    def leave(self) -> None:
+        """This rank's loop has raised. It has the state, and may be the only one to save that."""
+        self._mode, self._members, self._has_left = _Mode.CUT_OFF, [self.rank].copy, True
+
+    @contextlib.contextmanager
+    def leaving(self) -> Iterator[None]:
+        """As `leave`, for a while."""
+        with patched(self, _mode=self._mode, _members=self._members, _has_left=self._has_left):
+            self.leave()
+            yield
 
     @contextlib.contextmanager
     def alone(self) -> Iterator[None]:
@@ -138,6 +160,32 @@ class Team:
                     "replacement lacks the script's other variables"
                 )
 
+    def barrier(self, purpose: str, writers: Iterable[int] | None = None) -> None:
+        """The script's. Before training it raises if one of `writers` may not have done its work.
+
+        Those are all ranks by default. But a job with `max_missing` may start without some, and
+        then only `leaders` count. Once there is a state to lose, it opens for those that are left.
+        """
+        with self._in_set_up():
+            self.exchange(purpose)
+            if self._policy.phase is not Phase.SET_UP or self._is_alone or self.is_aside:
+                return
+            if self._policy.may_lose_replicas:
+                # A rank is dropped for being the last to come.
+                writers = () if self.is_cut_off else self.leaders if writers is None else writers
+            needed = set(range(self.world_size) if writers is None else writers)
+            if lost := sorted(needed.difference(self.ranks)):
+                raise driftsum.Incomplete(
+                    f"ranks {lost} were lost before {purpose}, or later than `patience`, so their "
+                    "work may be half done. Start the job again",
+                    ranks=lost,
+                )
+
+    @property
+    def leaders(self) -> set[int]:
+        """The ranks that by custom write what this one reads: the job's first, and its host's."""
+        return {0, *(it[0] for it in self._comm.layout if self.rank in it)}
+
     def gather_objects(self, item: _Result) -> list[_Result]:
         return [pickle.loads(it) for it in self.exchange("a gather of objects", pickle.dumps(item))]
 
@@ -167,19 +215,34 @@ class Team:
             raise driftsum.InvalidArgument(f'the reduction "{op}" is none of mean, {[*folds]}')
         return torch.as_tensor(folds[op](rows, 0), dtype=tensor.dtype)
 
-    def for_script(self, result: _Result, source: int | None = None) -> _Result:
-        """Passes a call's result on, unless it lacks a rank and weights might depend on it.
+    def for_script(self, result: _Result, source: int | None = None, op: str = "sum") -> _Result:
+        """Passes a call's result on, or raises if it lacks a rank that it needs.
 
         Every call that a script can reach goes through here. A broadcast needs only its `source`.
+        With `max_missing`, any `op` but a sum means the same among fewer ranks.
         """
-        if self._is_excused or self._is_alone:
+        if self._is_excused or self._is_alone or self._has_left:
             return result
         if source is None and not self.is_repeating:
             # Before training, a replacement would get only its own part. `Replica` refuses that.
             self._comm._note_call("the framework's gather or reduce")
-        lost = self.lost if self._policy.hook_needs_all else set()
-        if lost and (source is None or source in lost):
-            raise lost_in_a_hook(lost)
+        policy, needed = self._policy, range(self.world_size) if source is None else [source]
+        if self.is_aside or not (absent := sorted(set(needed).difference(self.ranks))):
+            return result
+        if policy.hook_needs_all:
+            raise lost_in_a_hook(absent)
+        if source is not None:
+            # In a loop, a heal undoes whatever a rank that is cut off makes of its own answer.
+            is_wrong = not (self.is_cut_off and policy.is_in_loop)
+        else:
+            needs_all = op == "sum" or self.is_cut_off or not policy.may_lose_replicas
+            is_wrong = policy.phase is Phase.BETWEEN and needs_all and not self.is_repeating
+        if is_wrong:
+            raise driftsum.Incomplete(
+                f"this call needs ranks {absent}, which are out or have gone on without this rank. "
+                "Catch driftsum.Incomplete to go on without its result",
+                ranks=absent,
+            )
         return result
 
     def repeating(self, function: Callable[[], _Result]) -> _Result:
@@ -222,17 +285,25 @@ class Team:
                 return self._do(action) if may_be_doubled else None
 
     @contextlib.contextmanager
-    def taking_time(self) -> Iterator[None]:
-        """All ranks leave it together, and none is dropped as late."""
-        with self._beating():
-            yield
-        self.exchange("the end of a long wait")
+    def taking_time(self, purpose: str) -> Iterator[None]:
+        """Round the work of `leaders`. All ranks leave it together, and none is dropped as late."""
+        with self._in_set_up():
+            with self._beating():
+                yield
+            self.barrier(purpose, self.leaders)
 
     def confirm(self) -> bool:
         """In `by_first`: whether the others still count this rank in."""
         while not self._round(_BUSY):
             pass
         return self._mode is _Mode.TOGETHER
+
+    def _in_set_up(self) -> contextlib.AbstractContextManager[None]:
+        """The ranks of a job that resumes by itself are all new, and so can meet."""
+        is_resuming = self._policy.phase is Phase.SET_UP and self._comm._native.has_resumed()
+        if self.is_aside and is_resuming:
+            return patched(self, _mode=_Mode.TOGETHER)
+        return contextlib.nullcontext()
 
     @contextlib.contextmanager
     def _beating(self) -> Iterator[None]:
@@ -280,7 +351,11 @@ class Team:
     def _round(self, code: int, data: bytes = b"") -> dict[int, tuple[int, bytes]]:
         """Each rank's code, with its data if all codes are equal. Empty if a rank was lost."""
         with self._lock:
-            if self._mode is not _Mode.TOGETHER or len(ranks := self._members()) == 1:
+            if self._mode is not _Mode.TOGETHER:
+                return {self.rank: (code, data)}
+            began = _now()
+            if len(ranks := self._members()) == 1:
+                self._met_at = began
                 return {self.rank: (code, data)}
             try:
                 answers = _all_gather(self._group_of(ranks), code, data)
@@ -291,6 +366,7 @@ class Team:
                 else:
                     self.cut_off()
                 return {}
+            self._met_at = began
             if ranks[0] == 0 and answers[0][0] in (code, _BUSY):
                 self.on_rank_0()
             return dict(zip(ranks, answers, strict=True))
@@ -299,6 +375,10 @@ class Team:
         if (key := tuple(ranks)) not in self._groups:
             self._groups[key] = self._comm.group(ranks, name="framework")
         return self._groups[key]
+
+
+def _now() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def _all_gather(group: driftsum.Group, code: int, data: bytes) -> list[tuple[int, bytes]]:

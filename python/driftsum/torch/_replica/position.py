@@ -53,6 +53,8 @@ class History:
     """What each `record` has given: see `recording`."""
     starts: dict[int, int] = field(default_factory=dict)
     """For each `Replica`, the iteration at which the job first used it."""
+    finals: dict[int, bytes] = field(default_factory=dict)
+    """For each framework's `Replica` that another has followed, its last weights and progress."""
     wants_stop: bool = False
     abandoned: int = 0
     """How many loops this rank has gone on from, with no commit that ended them."""
@@ -93,6 +95,10 @@ class Position:
         """The job's loop, while this process is behind that."""
         self.refusal: Exception | None = None
         """Why this process's place can't be trusted. It never takes part again."""
+        self.shortfall: Exception | None = None
+        """Why this process must not exit with 0. Its script goes on, and may save what it has."""
+        self.final: dict[int, bytes] = {}
+        """An entry for `History.finals`, if another `Replica` follows."""
         self.end_open_loop: Callable[[], None] = lambda: None
         """After a `break`, Python leaves an iterator open if the script has it in a variable."""
         self.has_left_early = False
@@ -199,7 +205,7 @@ class Position:
                 "it early, and gone on to another. This script has none. Give the loop a new name="
             )
         if self.refusal or not self.job:
-            return self.refusal
+            return self.refusal or self.shortfall
         return driftsum.ConfigError(
             f"this rank's script has ended, but the job is in {self.job}, so its state is not the "
             f"job's. {_NEXT_LOOP}"

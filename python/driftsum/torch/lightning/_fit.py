@@ -8,6 +8,8 @@ from typing import Any
 from lightning.pytorch import callbacks
 from lightning.pytorch.plugins.io import AsyncCheckpointIO
 from lightning.pytorch.trainer import call
+from lightning.pytorch.utilities.exceptions import SIGTERMException
+from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signature
 from torch.utils._pytree import tree_unflatten
 
@@ -22,6 +24,7 @@ from driftsum.torch.lightning._progress import FitProgress
 
 # Each replaces parameters, schedulers or loaders in the course of training.
 _REBUILDERS = (
+    callbacks.BaseFinetuning,
     callbacks.BatchSizeFinder,
     callbacks.LearningRateFinder,
     callbacks.ModelPruning,
@@ -72,10 +75,19 @@ class Fit:
             for owner, name, wrapper in self._wrappers():
                 wrapped = functools.partial(wrapper, getattr(owner, name))
                 patches.enter_context(patched(owner, **{name: wrapped}))
+            if any(map(_saves_on_exception, trainer.callbacks)):
+                patches.enter_context(self._driver.notice.heeded(self._save_at_sigterm))
             self._driver.drive(self._go_on)
             self._driver.log_the_rest()
             loop._restarting = False
             loop.on_run_end()
+
+    def _save_at_sigterm(self) -> None:
+        """It raises nothing: `SIGTERMException` exits with 0, which says that the work is done."""
+        driver = self._driver
+        if driver.has_state and driver.present[0] == self._team.rank:
+            with self._team.leaving():
+                call._call_callback_hooks(self._trainer, "on_exception", SIGTERMException())
 
     def _wrappers(self) -> Iterator[tuple[Any, str, Callable[..., Any]]]:
         """Each gets the function that it wraps as its first argument."""
@@ -214,6 +226,13 @@ class Fit:
         for refusal, applies in refusals.items():
             if applies:
                 raise ConfigError(f"driftsum.torch.lightning.Strategy can't train with {refusal}")
+
+
+def _saves_on_exception(callback: Any) -> bool:
+    if isinstance(callback, callbacks.ModelCheckpoint):
+        return bool(callback.save_on_exception)
+    is_bar = isinstance(callback, callbacks.ProgressBar)
+    return not is_bar and bool(is_overridden("on_exception", callback, callbacks.Callback))
 
 
 class _Fetcher:

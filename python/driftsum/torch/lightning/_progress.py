@@ -72,6 +72,12 @@ class FitProgress(Progress):
 
         return undo
 
+    def resize(self, place: Place, batch: int) -> Place:
+        batch -= batch % self._trainer.accumulate_grad_batches
+        counts = self._trainer.fit_loop.epoch_loop.batch_progress.current
+        counts.load_state_dict(dict.fromkeys(counts.state_dict(), batch))
+        return place._replace(batch=batch)
+
     def meet(self, team: Team, purpose: str) -> None:
         if not team.is_aside:
             self._figures.pool(purpose=purpose)

@@ -2,17 +2,21 @@
 
 import contextlib
 import os
+import shutil
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import torch
 from fsspec.core import strip_protocol
 from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, Timer
+from lightning.pytorch.cli import SaveConfigCallback
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from lightning.pytorch.strategies import DDPStrategy, ddp
 from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.trainer.states import TrainerFn
+from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 
 from driftsum.torch._backend.collectives import kind_of
@@ -25,6 +29,15 @@ from driftsum.torch._state.digest import digest, number_of
 from driftsum.torch.lightning import _loggers
 from driftsum.torch.lightning._evaluation import Evaluation
 from driftsum.torch.lightning._fit import Fit
+
+_PREPARED = "the end of prepare_data()"
+# Lightning's own barriers. Nobody writes before them, or another rank takes over from who does.
+_OWN_BARRIERS = (
+    "pre_setup",
+    "run-stage",
+    "Trainer.save_checkpoint",
+    "_CheckpointConnector.resume_end",
+)
 
 
 class _Environment(TorchElasticEnvironment):
@@ -66,17 +79,17 @@ class Strategy(DDPStrategy):
     def setup_environment(self) -> None:
         super().setup_environment()
         self._patches.close()
-        trainer, team, link = self.lightning_module.trainer, self._team, _link_as_rank_0()
+        trainer, team = self.lightning_module.trainer, self._team
         _loggers.keep_one_version(trainer, is_replacement=team.is_aside)
         for patch in (
             # It would make a Gloo group, to wait for `prepare_data`.
-            patched(data_connector, _InfiniteBarrier=team.taking_time),
+            patched(data_connector, _InfiniteBarrier=lambda: team.taking_time(_PREPARED)),
             # Its handlers make collectives. The launcher sees to SIGTERM.
             patched(trainer._signal_connector, register_signal_handlers=lambda: None),
             patched(
                 ModelCheckpoint,
                 file_exists=lambda it, path, _: team.broadcast(it._fs.exists(path)),
-                _link_checkpoint=lambda _, *names: team.by_first(lambda: link(*names)),
+                _link_checkpoint=lambda _, __, *paths: _link(team, *paths),
             ),
             *_excuses(trainer, team),
         ):
@@ -94,8 +107,10 @@ class Strategy(DDPStrategy):
         self._evaluation = None
         super().teardown()
 
-    def barrier(self, *_: Any, **__: Any) -> None:
-        self._team.exchange("a barrier")
+    def barrier(self, name: str | None = None, *_: Any, **__: Any) -> None:
+        writers = self._team.leaders if name == "post_setup" and self._has_setup_hook() else None
+        is_own = name in _OWN_BARRIERS or (name == "post_setup" and not writers)
+        self._team.barrier("a barrier", () if is_own else writers)
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
         return self._team.for_script(self._team.broadcast(obj, src), src)
@@ -106,11 +121,12 @@ class Strategy(DDPStrategy):
         if self._evaluation and self._evaluation.is_in_batch:
             self._evaluation.need_all()
         op = (reduce_op if isinstance(reduce_op, str) else kind_of(op_of(reduce_op))).lower()
-        return self._team.for_script(self._team.reduce(tensor, "mean" if op == "avg" else op))
+        op = "mean" if op == "avg" else op
+        return self._team.for_script(self._team.reduce(tensor, op), op=op)
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
         joint = self._team.reduce(torch.tensor(int(decision)), "min" if all else "max")
-        return bool(self._team.for_script(joint))
+        return bool(self._team.for_script(joint, op="min"))
 
     def all_gather(self, tensor: Tensor, group: Any = None, sync_grads: bool = False) -> Any:
         team, evaluation = self._team, self._evaluation
@@ -135,6 +151,10 @@ class Strategy(DDPStrategy):
         team = self._team
         team.by_first(lambda: team.confirm() and self.checkpoint_io.remove_checkpoint(filepath))
 
+    def _has_setup_hook(self) -> bool:
+        module = self.lightning_module
+        return any(is_overridden("setup", it) for it in (module, module.trainer.datamodule))
+
     def _take_first_weights(self, model: torch.nn.Module) -> None:
         """Before a test or the like. After training, or from a checkpoint, all have them."""
         tensors = [*model.parameters(), *model.buffers()]
@@ -150,6 +170,8 @@ def _excuses(trainer: Any, team: Team) -> Iterator[contextlib.AbstractContextMan
         (EarlyStopping, "_run_early_stopping_check"),
         (ModelCheckpoint, "check_monitor_top_k"),
         (ModelCheckpoint, "on_train_batch_end"),
+        (ModelCheckpoint, "setup"),
+        (SaveConfigCallback, "setup"),
         (Timer, "_check_time_remaining"),
     ):
         yield patched(owner, **{name: team.excused()(getattr(owner, name))})
@@ -163,11 +185,12 @@ def _is_world(group: Any) -> bool:
     return group is None or group is torch.distributed.group.WORLD
 
 
-def _link_as_rank_0() -> Any:
-    link = ModelCheckpoint._link_checkpoint
+def _link(team: Team, file: str, link: str) -> None:
+    def make(draft: Path) -> None:
+        try:
+            draft.symlink_to(os.path.relpath(file, os.path.dirname(link)))
+        except OSError:
+            shutil.copy(file, draft)
 
-    def act(trainer: Any, *paths: str) -> None:
-        with patched(trainer.strategy.cluster_environment, global_rank=lambda: 0):
-            link(trainer, *paths)
-
-    return act
+    if os.path.abspath(file) != os.path.abspath(link):
+        files.publish(team, link, make)

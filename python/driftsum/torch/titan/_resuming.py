@@ -84,8 +84,8 @@ class _Training(Training):
         engine.checkpointer.load(step=step)
         if engine.num_completed_steps != step:
             raise driftsum.ConfigError(
-                f"TorchTitan loads only a part of its checkpoint of step {step}, and the rest would "
-                "be the automatic checkpoint's. Give DRIFTSUM_CHECKPOINTS an empty folder"
+                f"TorchTitan loads only a part of its checkpoint of step {step}, and the rest "
+                "would be the automatic checkpoint's. Give DRIFTSUM_CHECKPOINTS an empty folder"
             )
         origin.note_load()
         attempts.updates.value = engine.loaded_step = step
