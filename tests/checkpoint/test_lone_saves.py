@@ -555,3 +555,15 @@ def test_a_frameworks_own_save_is_taken_over_from_a_lost_writer(launch):
     job = started(launch, max_missing=1)
     job.start(script)
     assert job.results([1, 2]) == [(True, [1]), (True, [])]
+
+
+@pytest.mark.parametrize("healthy", [2, None])
+def test_a_frameworks_own_save_is_taken_over_from_writers_that_fail(launch, healthy):
+    def script(_):
+        (replica, train), writers = counter(), []
+        train(1)
+        write = lambda _: writers.append(replica.index) or replica.index == healthy  # noqa: E731
+        return replica._saving.turns.take(replica.present, lambda: True, write), writers
+
+    job = started(launch, max_missing=1)
+    assert job.run(script) == [(healthy is not None, [it]) for it in range(3)]

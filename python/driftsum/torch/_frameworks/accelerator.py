@@ -59,9 +59,11 @@ class TeamAccelerator(accelerate.Accelerator):
                 "dispatch_batches and use_stateful_dataloader off. Driftsum keeps the place"
             )
         collate = data_loader.collate_fn
-        if hasattr(collate, "create_rng") and collate.seed is not None:
+        # The Trainer may have wrapped it, to leave columns out.
+        inner = getattr(collate, "data_collator", collate)
+        if hasattr(inner, "create_rng") and inner.seed is not None:
             data_loader = copy.copy(data_loader)
-            data_loader.collate_fn = functools.partial(_collate_by_place, collate)
+            data_loader.collate_fn = functools.partial(_collate_by_place, collate, inner)
         with patched(self.dataloader_config, dispatch_batches=False):
             shard = super().prepare_data_loader(data_loader, *arguments, **options)
         loader: Any = object.__new__(Loader)
@@ -252,11 +254,10 @@ class Loader(DataLoaderShard):
             batches = following
 
 
-def _collate_by_place(collator: Any, rows: Any) -> Any:
+def _collate_by_place(collate: Any, inner: Any, rows: Any) -> Any:
     """A seeded collator of transformers' has a generator, which a replacement would begin again."""
-    collator = copy.copy(collator)
-    collator.seed, collator.generator = collator.seed + int(torch.randint(1 << 31, ())), None
-    return collator(rows)
+    with patched(inner, seed=inner.seed + int(torch.randint(1 << 31, ())), generator=None):
+        return collate(rows)
 
 
 class _Indices(list[Any]):

@@ -30,13 +30,17 @@ _WEIGHTS = re.compile(
 _SLACK_S = 1
 # Others' drafts that this rank has seen while it was cut off, with the name that it was writing.
 _doubtful: list[tuple[Path, str]] = []
-# The times of the files that this rank has published while it was cut off.
+# The times of the files that this rank has published.
 _own_times: set[float] = set()
 
 
 def publish(team: Team, path: str | os.PathLike[str], write: Callable[[Path], object]) -> None:
     """All ranks call it. `write` makes a file or a folder, whose name is that of `path`."""
-    team.by_first(lambda: _publish(team, Path(os.path.abspath(path)), write), may_be_doubled=True)
+    path = Path(os.path.abspath(path))
+    if team.is_writing and any(it.startswith(_DRAFT) for it in path.parts):
+        write(path)
+    else:
+        team.by_first(lambda: _publish(team, path, write), may_be_doubled=True)
 
 
 def finish_moves(folder: str | os.PathLike[str]) -> None:
@@ -81,7 +85,7 @@ def _publish(team: Team, path: Path, write: Callable[[Path], object]) -> None:
         (draft / _TICKET).write_text(path.name)
         others = [it for folder in (path, path.parent) for it in folder.glob(f"{_DRAFT}*")]
         _doubtful.extend((it, path.name) for it in others if it != draft)
-        if is_current := team.confirm():
+        if is_current := team.confirm_soon():
             cancel_earlier_drafts()
         elif path.exists() and not team.may_replace:
             return _leave(team, path)
@@ -92,6 +96,7 @@ def _publish(team: Team, path: Path, write: Callable[[Path], object]) -> None:
             _is_outdated(team, source, path) or (path.exists() and not team.may_replace)
         ):
             return _leave(team, path)
+        _own_times.update(new.lstat().st_mtime for new, _ in _pairs(source, path))
         (draft / _TICKET).stat()
         if draft.parent == path and source.is_dir():
             _merge(source, path)
@@ -120,7 +125,6 @@ def _is_outdated(team: Team, source: Path, target: Path) -> bool:
     since = ticket.stat().st_mtime - team.seconds_apart + _SLACK_S
     pairs = _pairs(source, target)
     times = {old.lstat().st_mtime for _, old in pairs if os.path.lexists(old)} - _own_times
-    _own_times.update(new.lstat().st_mtime for new, _ in pairs)
     return any(it > since for it in times)
 
 

@@ -76,7 +76,7 @@ class Team:
 
     @property
     def may_replace(self) -> bool:
-        """Whether a rank that is cut off can't leave a file that exists to another writer."""
+        """Whether no other rank can be counted on to write, if this one can't `confirm`."""
         return self._has_left or self._members()[0] == self.rank
 
     @property
@@ -297,6 +297,18 @@ class Team:
         while not self._round(_BUSY):
             pass
         return self._mode is _Mode.TOGETHER
+
+    def confirm_soon(self) -> bool:
+        """As `confirm`, but False if the others are elsewhere, as in `dist.barrier()`."""
+        answers: list[bool] = []
+
+        def ask() -> None:
+            with contextlib.suppress(driftsum.Error):
+                answers.append(self.confirm())
+
+        (thread := threading.Thread(target=ask, name="driftsum-confirm", daemon=True)).start()
+        thread.join(_LAST_BEAT_S)
+        return any(answers)
 
     def _in_set_up(self) -> contextlib.AbstractContextManager[None]:
         """The ranks of a job that resumes by itself are all new, and so can meet."""

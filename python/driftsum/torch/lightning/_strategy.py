@@ -80,7 +80,8 @@ class Strategy(DDPStrategy):
         super().setup_environment()
         self._patches.close()
         trainer, team = self.lightning_module.trainer, self._team
-        _loggers.keep_one_version(trainer, is_replacement=team.is_aside)
+        with team.excused():
+            _loggers.keep_one_version(trainer, is_replacement=team.is_aside)
         for patch in (
             # It would make a Gloo group, to wait for `prepare_data`.
             patched(data_connector, _InfiniteBarrier=lambda: team.taking_time(_PREPARED)),

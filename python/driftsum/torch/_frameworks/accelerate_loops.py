@@ -1,0 +1,270 @@
+"""The two loops of a plain Accelerate script, over its epochs and over its loader."""
+
+import contextlib
+import dataclasses
+import functools
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from driftsum import ConfigError
+from driftsum.torch._frameworks.accelerator import Loader, TeamAccelerator
+from driftsum.torch._frameworks.driver import Driver, Place, Progress, Rewind, Stage
+from driftsum.torch._frameworks.epochs import Epochs
+from driftsum.torch._frameworks.patching import patched
+
+
+@dataclasses.dataclass
+class Counts:
+    steps: int = 0
+    epoch: int = 0
+    batch: int = 0
+    """The next one that the loader gives."""
+    loops: tuple[int, ...] = ()
+    """The counts of the calls of `epochs` before the one that the place is in."""
+
+
+class Run(Progress):
+    """One call of `epochs`.
+
+    No exception can unwind the script's own loops. So after a `Rewind` the script runs on *in vain*
+    until it asks for the right batch, and what it has done to the state meanwhile is undone.
+    """
+
+    def __init__(self, accelerator: Any, loader: Any, number: int) -> None:
+        self._accelerator, self._counts, self.loader = accelerator, accelerator._counts, loader
+        self._number = number
+        self._refuse_what_cannot_be_healed()
+        models = list(accelerator._wrapped_models)
+        state = [*accelerator._schedulers, *accelerator._custom_objects, accelerator.scaler]
+        self.driver = Driver(
+            models[0] if len(models) == 1 else nn.ModuleList(models),
+            accelerator._optimizers[0].optimizer,
+            [it for it in state if it is not None],
+            self,
+            steps=self._counts.steps,
+            seed=loader.seed,
+            has_skipped_checkpoint=accelerator._has_skipped_checkpoint,
+        )
+        self._undo_vain: Callable[[], object] | None = None
+        # The epoch that the script is in, and whether it has read that to its end.
+        self._epoch: int | None = None
+        self._has_read_epoch = self._is_reading = self.has_left = False
+        # The number of the last pass over the loader, and whether that has tried a training step.
+        self._pass, self._has_stepped = 0, False
+
+    def epochs(self, count: int) -> Iterator[int]:
+        driver, counts = self.driver, self._counts
+        while driver.place.stage is Stage.START and not (driver.is_over or self._try(driver.start)):
+            pass
+        try:
+            while not driver.is_over:
+                is_past = len(counts.loops) > self._number
+                if is_past or counts.epoch >= count or driver.place.stage is Stage.END:
+                    self._try(driver.finish)
+                    continue
+                self._epoch, self._has_read_epoch = counts.epoch, False
+                driver.seed_epoch(counts.epoch)
+                self._has_stepped = False
+                yield counts.epoch
+                self._is_reading = False
+                self.settle()
+                if not self._undo_vain:
+                    counts.epoch, counts.batch = counts.epoch + 1, 0
+                self._has_read_epoch = False
+            if len(counts.loops) > self._number:
+                driver._position.shortfall = ConfigError(
+                    "nothing was trained, since the checkpoint is of a later call of epochs(). "
+                    "Make the same calls as the run that wrote it: the earlier ones return at once"
+                )
+        finally:
+            self.has_left = True
+            if driver.is_over:
+                self._end_vain()
+
+    def may_train(self) -> bool:
+        """Whether a new pass over the loader is neither after the epoch's training, nor amid it."""
+        is_amid = self._is_reading and self._has_stepped
+        return not (self.has_left or self.driver.is_over or self._has_read_epoch or is_amid)
+
+    def batches(self) -> Iterator[Any]:
+        """A pass that computes no gradient, as for a preview, doesn't move the place."""
+        driver, counts, loader = self.driver, self._counts, self.loader
+        if not self._take_back_unused():
+            self.settle()
+        self._pass = own = self._pass + 1
+        follows_steps, self._has_stepped = self._has_stepped, False
+        loader.begin()
+        self._is_reading = True
+        try:
+            while self._is_in_epoch() and self._data.has(counts.epoch, counts.batch):
+                if begins_step := not driver.is_in_body:
+                    place = Place(Stage.STEP, counts.epoch, counts.batch)
+                    if not self._try(functools.partial(driver.begin, place)):
+                        continue
+                    self._accelerator.step = 0
+                    # A fault has turned it off, and only `accumulate` would turn it on again.
+                    self._accelerator.sync_gradients = True
+                batch = self._data.get(counts.epoch, counts.batch, begins_step)
+                counts.batch += 1
+                loader.end_of_dataloader = not self._data.has(counts.epoch, counts.batch)
+                yield loader.on_device(batch)
+            self._has_read_epoch = self._has_stepped or not self._take_back_unused()
+            if follows_steps and not self._has_read_epoch:
+                raise ConfigError(
+                    "after a `break`, the training loader gives only the rest of its epoch. To "
+                    "read all of it, do so in a function for accelerator.evaluate()"
+                )
+        finally:
+            self._is_reading &= own != self._pass
+            loader.end()
+
+    def _take_back_unused(self) -> bool:
+        driver = self.driver
+        if not driver.is_in_body or any(it.grad is not None for it in driver._model.parameters()):
+            return False
+        self._counts.batch, self._accelerator.step = driver.place.batch, 0
+        driver.seed_body()
+        return True
+
+    def commit(self) -> bool:
+        if not self.driver.is_in_body and self._has_read_epoch:
+            raise ConfigError("an epoch trains from one pass over the loader. Ask for more epochs")
+        self._has_stepped = True
+        has_committed = self._try(self.driver.commit)
+        self._counts.steps += has_committed
+        return has_committed
+
+    def settle(self) -> None:
+        """Ends what a `break` has left open. To a generator, that looks like an exception."""
+        if self.driver.is_in_body and not self._is_reading:
+            if not self._has_read_epoch:
+                self._take_back_unused()
+            self._try(self.driver.commit)
+        while self.has_left and not self.driver.is_over:
+            self._try(self.driver.finish)
+
+    def counts_to_resume(self) -> Counts:
+        """In a body, as from a signal's handler, its batches have yet to be trained on."""
+        counts, driver = self._counts, self.driver
+        if self._has_read_epoch:
+            return dataclasses.replace(counts, epoch=counts.epoch + 1, batch=0)
+        return (
+            dataclasses.replace(counts, batch=driver.place.batch) if driver.is_in_body else counts
+        )
+
+    def save(self) -> Any:
+        return *self._counters(), self._save_by_hooks()
+
+    def load(self, saved: Any, place: Place) -> None:
+        self._restore(saved[:2])
+        # Earlier releases have stored no files.
+        if saved[2:] and saved[2]:
+            self._load_by_hooks(saved[2])
+        # If only rank 0 saves, the donor has not counted the checkpoints.
+        project = self._accelerator.project_configuration
+        if project.automatic_checkpoint_naming:
+            taken = (
+                number_of_checkpoint(it) + 1 for it in self._accelerator._numbered(sys.maxsize)
+            )
+            project.iteration = max([project.iteration, *taken])
+
+    def note(self, place: Place) -> Callable[[], object]:
+        return functools.partial(self._restore, self._counters())
+
+    def resize(self, place: Place, batch: int) -> Place:
+        self._counts.batch = batch
+        return place._replace(batch=batch)
+
+    def log_late(self, record: Any) -> None:
+        TeamAccelerator.log(self._accelerator, *record)
+
+    def _counters(self) -> tuple[Any, int]:
+        return dataclasses.asdict(self._counts), self._accelerator.project_configuration.iteration
+
+    def _save_by_hooks(self) -> dict[str, Tensor]:
+        """The files that the script's hooks add to a checkpoint, if it has any to read them."""
+        accelerator = self._accelerator
+        if not accelerator._load_model_state_pre_hook:
+            return {}
+        with self._for_hooks() as folder:
+            models = list(accelerator._models)
+            weights = [accelerator.get_state_dict(it, unwrap=False) for it in models]
+            for hook in accelerator._save_model_state_pre_hook.values():
+                hook(models, weights, folder)
+            found = (it for it in Path(folder).rglob("*") if it.is_file())
+            return {
+                str(it.relative_to(folder)): torch.from_numpy(np.fromfile(it, np.uint8))
+                for it in found
+            }
+
+    def _load_by_hooks(self, saved: dict[str, Tensor]) -> None:
+        with self._for_hooks() as folder:
+            for name, data in saved.items():
+                Path(folder, name).parent.mkdir(parents=True, exist_ok=True)
+                data.numpy().tofile(Path(folder, name))
+            models = list(self._accelerator._models)
+            for hook in self._accelerator._load_model_state_pre_hook.values():
+                hook(models, folder)
+
+    @contextlib.contextmanager
+    def _for_hooks(self) -> Iterator[str]:
+        accelerator = self._accelerator
+        with (
+            tempfile.TemporaryDirectory(prefix="driftsum-") as folder,
+            accelerator.as_only_process(),
+            accelerator.team.alone(),
+            patched(accelerator, _run=None),
+        ):
+            yield folder
+
+    def _restore(self, saved: Any) -> None:
+        counts, self._accelerator.project_configuration.iteration = saved
+        vars(self._counts).update(counts)
+
+    @functools.cached_property
+    def _data(self) -> Epochs:
+        data: Epochs = self.loader.for_training(self.driver.seed)
+        return data
+
+    def _is_in_epoch(self) -> bool:
+        has_ended = self.driver.is_over or self.driver.place.stage is Stage.END
+        return self._epoch == self._counts.epoch and not has_ended
+
+    def _end_vain(self) -> None:
+        if self._undo_vain:
+            self._undo_vain()
+        self._undo_vain = None
+
+    def _try(self, action: Callable[[], None]) -> bool:
+        self._end_vain()
+        try:
+            action()
+        except Rewind:
+            self._undo_vain = self.driver.run_in_vain()
+        return not self._undo_vain
+
+    def _refuse_what_cannot_be_healed(self) -> None:
+        accelerator, optimizers = self._accelerator, self._accelerator._optimizers
+        if type(self.loader) is not Loader or len(optimizers) != 1 or not accelerator._models:
+            raise ConfigError(
+                "epochs() needs a loader, a model and exactly one optimizer that have been "
+                "prepared. For several optimizers, use driftsum.torch.Replica"
+            )
+        if not accelerator.gradient_state.sync_with_dataloader:
+            raise ConfigError("a training step can't span epochs, so leave sync_with_dataloader on")
+        if accelerator.project_configuration.save_on_each_node:
+            raise ConfigError("any host may have to write, so turn save_on_each_node off")
+        is_scheduled = hasattr(optimizers[0].step, "_wrapped_by_lr_sched")
+        if is_scheduled and not (accelerator._schedulers or accelerator._custom_objects):
+            raise ConfigError("a replacement would start the scheduler again. Pass it to prepare()")
+
+
+def number_of_checkpoint(checkpoint: Path) -> int:
+    return int(checkpoint.name.rpartition("_")[2])
