@@ -38,8 +38,8 @@ class Run(Progress):
     """
 
     def __init__(self, accelerator: Any, loader: Any, number: int) -> None:
-        self._accelerator, self._counts, self.loader = accelerator, accelerator._counts, loader
-        self._number = number
+        self._accelerator, self.loader, self._number = accelerator, loader, number
+        self._counts: Counts = accelerator._counts
         self._refuse_what_cannot_be_healed()
         models = list(accelerator._wrapped_models)
         state = [*accelerator._schedulers, *accelerator._custom_objects, accelerator.scaler]

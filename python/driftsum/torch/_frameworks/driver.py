@@ -127,6 +127,9 @@ class Driver(Replica):
         # DDP has been told not to, so that no rank is needed for the set-up.
         self._initial.are_spread = steps > 0 or self.count == 1 or self._attempts.number > 1
         self._checks.habits.framework_steps = True
+        if self.count == 1:
+            # Accelerate wraps no DDP round it, so nothing says which `backward()` is the last.
+            self._body.gradients.eager = False
         self._healing.framework = self
         self._position.history.finals |= self._position.final
         self.team.on_rank_0 = lambda: self._unlogged.clear()
@@ -138,7 +141,8 @@ class Driver(Replica):
 
     @property
     def has_state(self) -> bool:
-        return self._position.has_state and self._training.standing >= Standing.CUT_OFF
+        is_whole = self._position.has_state and not self._position.is_torn
+        return is_whole and self._training.standing >= Standing.CUT_OFF
 
     def drive(self, go_on: Callable[[Place], object]) -> None:
         """`go_on` runs the framework's loop from a place to its end."""
