@@ -142,3 +142,4 @@
 | [libraries](libraries.md) | Which hand-written parts gave way to libraries? |
 | [restructuring-the-protocol](restructuring-the-protocol.md) | How did `Node` become wiring, and how do we know that nothing changed? |
 | [packaging](packaging.md) | How are the wheel and the site built? |
+| [what-an-adapter-keeps](what-an-adapter-keeps.md) | What must an adapter keep of its framework? |

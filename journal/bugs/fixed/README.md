@@ -310,3 +310,34 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A repaired host lacked the launch's variables](L11-the-repair-line-lacks-the-settings.md)
 - [`--via` outwaited its job, and ignored Ctrl-C](O8-via-outwaits-its-job.md)
 - [`--via` hung with 341 of 512 hosts started](O9-via-hangs-half-started.md)
+- [Under TorchTitan, one paused rank killed the healthy replicas](N1-one-paused-rank-kills-the-healthy-replicas.md)
+- [An old automatic checkpoint beat TorchTitan's newer ones](N2-an-old-automatic-checkpoint-beats-torchtitans.md)
+- [After a writer's disk error, nobody wrote TorchTitan's checkpoint](N3-a-failed-writer-leaves-the-checkpoint-out.md)
+- [TorchTitan validated on one replica's share](N5-torchtitan-validates-on-one-share.md)
+- [A pre-empted TorchTitan job could not resume on more replicas](N6-torchtitan-cannot-resume-on-more-replicas.md)
+- [TorchTitan could not start without a host](N7-torchtitan-cannot-start-without-a-host.md)
+- [A replacement overwrote a finished stage's files with untrained weights](F1-a-replacement-overwrites-a-finished-model.md)
+- [A job exited with 0 and no final model](F3-exit-0-with-no-final-model.md)
+- [A paused writer replaced the final model](F4-a-paused-writer-replaces-the-final-model.md)
+- [A torn `save_state` loaded](F5-a-torn-save-state-loads.md)
+- [`total / len(loader)` was too large by the number of ranks](F6-the-mean-loss-grows-with-the-ranks.md)
+- [A second pass over the training loader was empty](F7-a-second-pass-is-empty.md)
+- [After `load_state`, a second phase trained nothing](F8-a-second-phase-trains-nothing.md)
+- [A stream lost rows, or never ended](F9-a-stream-loses-rows.md)
+- [`even_batches=False` was ignored](F11-even-batches-is-ignored.md)
+- [After training, gathers and sums lacked ranks](F12-gathers-after-training-lack-ranks.md)
+- [A repeated evaluation drew other numbers](F13-an-evaluation-draws-other-numbers.md)
+- [Two loaders with persistent workers differed after a kill](F15-two-loaders-differ-after-a-kill.md)
+- [A seeded collator started again in a replacement](F16-a-seeded-collator-starts-again.md)
+- [A resumed Trainer that lost rank 0 as it began ended with other weights](F18-a-resumed-trainer-goes-back-to-batch-0.md)
+- [A framework's broadcast gave another rank's value](K18-a-broadcast-gives-another-ranks-value.md)
+- [A barrier opened without its writer](R1-ranks-train-on-half-a-file.md)
+- [What Accelerate's hooks save was not healed](R2-accelerates-hooks-are-not-healed.md)
+- [Lightning's second emergency save was skipped](R3-a-second-emergency-save-is-skipped.md)
+- [Lightning's save on SIGTERM was turned off](R4-lightning-saves-nothing-at-sigterm.md)
+- [A resumed Trainer kept its old number of steps and epochs (R5, R10)](R5-a-resumed-trainer-ends-early.md)
+- [A resume on more ranks never ended](R6-a-resume-on-more-ranks-never-ends.md)
+- [`BackboneFinetuning` ended the job when it unfroze](R7-finetuning-fails-when-it-unfreezes.md)
+- [Accelerate drew other numbers at an epoch's start after a resume](R8-other-draws-at-an-epochs-start.md)
+- [Accelerate's save in a signal's handler skipped a batch](R9-a-save-amid-a-step-skips-a-batch.md)
+- [A fresh start overwrote numbered checkpoints](R11-a-fresh-start-overwrites-numbered-checkpoints.md)

@@ -1,0 +1,8 @@
+# A replacement overwrote a finished stage's files with untrained weights
+
+- **Found by** an independent check of the frameworks.
+- **Seen.** After a kill in a later `fit`, the first stage's export and figures were an untrained model's.
+- **Cause.** A heal loads nothing into a finished loop's `Replica`.
+- **Fix.** `Driver._keep_or_take_final` keeps each loop's last weights and progress. They join the job's history if another loop follows, and a replay returns with them.
+- **Test.** Its reproducer.
+- **Cost, and what is left.** Each rank copies the weights to host memory at a loop's end. Heals and automatic checkpoints carry one copy for each earlier loop. A replay still lacks the optimizer's state, and the results of its gathers.
