@@ -125,7 +125,6 @@ class Replica:
         agree = None
         if self.group and size > 1 and None in ours(self.group):
             agree = functools.partial(inside.minimum, self.group)
-            inside.outwait(comm)
         notice_modules()
         if policy.may_lose_replicas and not is_apart:
             sharded.average_over_present(policy)

@@ -137,7 +137,7 @@ class _Engine(TrainingEngine):
 
     def save_in_turn(self, replicas: list[int]) -> None:
         """An error of the disk ends no process, or a full disk would end one after the other."""
-        step = self.num_completed_steps
+        step, checkpointer = self.num_completed_steps, self.checkpointer
 
         def succeeds(action: Callable[[], object]) -> bool:
             try:
@@ -150,7 +150,7 @@ class _Engine(TrainingEngine):
         # A replica whose last save has failed in the background leaves this one to the next.
         if not self.replica._saving.turns.take(
             replicas,
-            lambda: succeeds(self.checkpointer.maybe_wait_for_saving),
+            lambda: not checkpointer.save_future or succeeds(checkpointer.maybe_wait_for_saving),
             lambda _: succeeds(self.save_checkpoint),
         ):
             _log.error("no replica is known to have written the checkpoint of step %d", step)
@@ -273,6 +273,7 @@ class ReplicaTrainer(Trainer):
     def train(self) -> None:
         engine, config, metrics = self.engine, self.config, self.metrics_processor
         engine.join(self._comm, self.dataloader, self._on_commit)
+        outwait(self._comm)
         replica, per_step = engine.replica, self.gradient_accumulation_steps
         # A step's figures are final only once it has committed.
         self._log_step, metrics.log = metrics.log, self._prepare_report
