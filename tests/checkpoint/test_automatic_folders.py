@@ -5,7 +5,8 @@ import shutil
 import subprocess
 
 import pytest
-from harness import captured_stderr, until
+from harness import MEMORY, captured_stderr, until
+from needs import needs_torch
 from test_automatic_saves import count_of, train, whole
 
 import driftsum
@@ -101,6 +102,25 @@ def test_a_launch_waits_for_the_mount_that_has_its_checkpoints(mounts, folder, h
     assert not folder.exists()
     mounts.mount(job).results()
     assert job.run(train) == [[count]]
+
+
+@needs_torch
+def test_save_checkpoint_confirms_nothing_below_a_bare_mount_point(mounts, folder):
+    def save_own(_):
+        if not hasattr(MEMORY, "replica"):
+            from saving import counter
+
+            MEMORY.comm = driftsum.torch.init_process_group(replica_size=1)
+            MEMORY.replica, train_to = counter()
+            train_to(1)
+        return MEMORY.replica.save_checkpoint(folder)
+
+    job = mounts.mount(mounts.start())
+    assert job.run(save_own) == [True]
+    mounts.unmount(job)
+    with pytest.raises(OSError, match="no longer mounted"):
+        job.run(save_own)
+    assert not folder.exists() and mounts.mount(job).run(save_own) == [True]
 
 
 def test_a_folder_may_move_to_another_mount(mounts, start, folder):

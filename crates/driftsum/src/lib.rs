@@ -49,6 +49,7 @@ mod shared;
 mod staging;
 
 pub use borrowed::Borrowed;
+pub use checkpoints::mount::check_mount;
 pub use communicator::Communicator;
 pub use driftsum_protocol::client::ErrorKind;
 pub use driftsum_protocol::{Collective, DataType, Op, Origin, Rank, Splits, Step};

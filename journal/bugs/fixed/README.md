@@ -341,3 +341,5 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [Accelerate drew other numbers at an epoch's start after a resume](R8-other-draws-at-an-epochs-start.md)
 - [Accelerate's save in a signal's handler skipped a batch](R9-a-save-amid-a-step-skips-a-batch.md)
 - [A fresh start overwrote numbered checkpoints](R11-a-fresh-start-overwrites-numbered-checkpoints.md)
+- [A corrupt replica's automatic checkpoint replaced the healthy majority](S12-a-corrupt-replica-is-saved.md)
+- [NFS could hide the newest checkpoint from a job that goes back](K20-nfs-hides-the-newest-checkpoint.md)

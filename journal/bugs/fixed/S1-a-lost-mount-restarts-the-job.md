@@ -6,7 +6,7 @@
 
 **Cause.** Before each listing and write, a rank made a missing folder again, with the job's own mark. A copy has that mark too.
 
-**Fix.** The folder is made again only on the mount that it began on, and the mark is checked after each listing and write too. A starting rank waits for the mount that its note names. Each launch adds a random number to the mark. A checkpoint stays until two newer ones have as many iterations. See [the design](../../design/knowing-the-folder.md).
+**Fix.** The folder is made again only on the mount that it began on, and the mark is checked after each listing and write too. A starting rank waits for the mount that its note names. Each launch adds a random number to the mark. A checkpoint stays until two newer ones have as many iterations. `save_checkpoint` raises if its folder's file system has been unmounted since `init`. See [the design](../../design/knowing-the-folder.md).
 
 **Test.** The four reproducers, tests/checkpoint/test_automatic_folders.py, and `a_run_that_has_gone_back_deletes_only_what_it_has_caught_up_with`.
 

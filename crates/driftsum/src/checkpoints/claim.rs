@@ -161,7 +161,11 @@ impl Claim {
         }
         let has_saved = Note::read(path).is_none_or(|(note, _)| note.saved > 0);
         restore(&self.folder, &self.mark, has_saved)?;
-        self.mark.insist(path)
+        self.mark.insist(path)?;
+        let (lock, lease) = &mut *self.guards.lock();
+        lease.iter().for_each(Lease::renew_now);
+        *lock = lock.take().map(drop).and_then(|()| Lock::open(&self.folder)).inspect(Lock::take);
+        Ok(())
     }
 
     fn check_is_alone(&self) -> io::Result<()> {

@@ -19,6 +19,7 @@ use driftsum_protocol::{Bits, Listing, StateName, Stored};
 
 use super::Snapshot;
 use super::format::{self, Flaw, Header, Label};
+use super::votes::Votes;
 
 const WHOLE: &str = "whole";
 const SIGN: &str = "has-saved";
@@ -120,6 +121,10 @@ impl Folder {
         let (path, label) = (self.file(state), Label::new(state, self.shard, self.shards));
         let (shown, aside) = (path.display(), path.with_extension(DAMAGED));
         let outcome = File::open(&path).map_err(Flaw::Io).and_then(|it| format::read(it, label));
+        let outcome = outcome.and_then(|read| match self.votes(state).uphold(read.0.crc) {
+            Some(false) => Err(Flaw::Damage("most replicas had another state than its writer")),
+            _ => Ok(read),
+        });
         outcome.map_err(|flaw| match flaw {
             Flaw::Damage(how) => Unread {
                 text: format!("the checkpoint's file {shown} is damaged: {how}"),
@@ -132,6 +137,13 @@ impl Folder {
                 ),
                 is_set_aside: aside.exists()
                     || self.newest().is_some_and(|it| it.age() > state.age()),
+            },
+            Flaw::Io(error) => Unread {
+                text: format!(
+                    "the checkpoint's file {shown} can't be read: {error}. To resume from the older \
+                     checkpoint, move that file away"
+                ),
+                is_set_aside: false,
             },
             flaw => Unread {
                 text: format!("the checkpoint's file {shown} can't be read: {flaw}"),
@@ -148,15 +160,50 @@ impl Folder {
         self.subfolder(state).join(format!("shard-{}-of-{}", self.shard, self.shards))
     }
 
+    /// Sets this shard's file aside, if it is the copy with this CRC.
+    pub fn withdraw(&self, state: StateName, crc: u32) -> bool {
+        let path = self.file(state);
+        self.crc_of(state) == Some(crc)
+            && fs::rename(&path, path.with_extension(DAMAGED)).is_ok()
+            && sync_folder(&self.subfolder(state)).is_ok()
+    }
+
+    fn crc_of(&self, state: StateName) -> Option<u32> {
+        let label = Label::new(state, self.shard, self.shards);
+        Some(format::read_header(&File::open(self.file(state)).ok()?, label).ok()?.crc)
+    }
+
+    fn votes(&self, state: StateName) -> Votes {
+        Votes::read(&self.subfolder(state), self.shard)
+    }
+
     fn write_once(&self, state: StateName, copy: &Snapshot) -> io::Result<()> {
         let (subfolder, path) = (self.subfolder(state), self.file(state));
         match fs::create_dir(&subfolder) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => made?,
         }
+        if let Some((rank, digest)) = copy.vote {
+            Votes::cast(&subfolder, self.shard, rank, copy.crc, digest);
+        }
+        let label = Label::new(state, self.shard, self.shards);
+        let write = || {
+            publish(&path, |file| {
+                format::write(file, label, &self.job, copy)?;
+                file.sync_all()?;
+                let text = "most replicas have another state. Check this host's memory";
+                let is_outvoted = self.votes(state).uphold(copy.crc) == Some(false);
+                if is_outvoted { Err(io::Error::other(text)) } else { Ok(()) }
+            })
+        };
         if !path.exists() {
-            let label = Label::new(state, self.shard, self.shards);
-            publish(&path, |file| format::write(file, label, &self.job, copy))?;
+            write()?;
+        }
+        let votes = self.votes(state);
+        if votes.uphold(copy.crc) == Some(true)
+            && self.crc_of(state).and_then(|it| votes.uphold(it)) == Some(false)
+        {
+            write()?;
         }
         sync_folder(&subfolder)?;
         sync_folder(&self.path)

@@ -52,7 +52,7 @@ pub(crate) struct Header {
     pub job: String,
     pub written_at: String,
     lengths: Vec<u64>,
-    crc: u32,
+    pub(super) crc: u32,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -78,8 +78,11 @@ pub(super) fn write(file: &mut File, label: Label, job: &str, copy: &Snapshot) -
     file.write_all(copy.bytes())
 }
 
-pub(super) fn read(mut file: File, label: Label) -> Result<(Header, Vec<Vec<u8>>), Flaw> {
-    let ensure = |condition: bool, damage| condition.then_some(()).ok_or(Flaw::Damage(damage));
+fn ensure(condition: bool, damage: &'static str) -> Result<(), Flaw> {
+    condition.then_some(()).ok_or(Flaw::Damage(damage))
+}
+
+pub(super) fn read_header(mut file: &File, label: Label) -> Result<Header, Flaw> {
     let short = || Flaw::Damage("it is cut short");
     let left = file.metadata()?.len().checked_sub(PREAMBLE_BYTES as u64).ok_or_else(short)?;
     let mut preamble = [0; PREAMBLE_BYTES];
@@ -94,13 +97,17 @@ pub(super) fn read(mut file: File, label: Label) -> Result<(Header, Vec<Vec<u8>>
 
     let left = left.checked_sub(length.into()).ok_or_else(short)?;
     let (mut crc, wrong_header) = (0, "its header has a wrong CRC");
-    let header = read_part(&file, length.into(), &mut crc)?;
-    ensure(std::mem::take(&mut crc) == header_crc, wrong_header)?;
+    let header = read_part(file, length.into(), &mut crc)?;
+    ensure(crc == header_crc, wrong_header)?;
     let header: Header = postcard::from_bytes(&header).or(Err(Flaw::Damage(wrong_header)))?;
     ensure(header.label == label, "it holds another state or shard than its name says")?;
     let total = header.lengths.iter().try_fold(0, |sum: u64, &it| sum.checked_add(it));
     ensure(total.filter(|&it| it <= left).ok_or_else(short)? == left, "it is too long")?;
+    Ok(header)
+}
 
+pub(super) fn read(file: File, label: Label) -> Result<(Header, Vec<Vec<u8>>), Flaw> {
+    let (header, mut crc) = (read_header(&file, label)?, 0);
     let parts = header.lengths.iter().map(|&length| read_part(&file, length, &mut crc));
     let parts = parts.collect::<io::Result<_>>()?;
     ensure(crc == header.crc, "its data has a wrong CRC")?;

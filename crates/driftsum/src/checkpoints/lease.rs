@@ -54,7 +54,7 @@ impl Lease {
         let ((keep_going, stop), (running, ended)) = (mpsc::channel(), mpsc::channel());
         let (folder, mark, has_proc) = (folder.to_owned(), mark.clone(), !main_thread_has_ended());
         let keep = move || {
-            while stop.recv_timeout(RENEW_EVERY) == Err(RecvTimeoutError::Timeout)
+            while stop.recv_timeout(RENEW_EVERY) != Err(RecvTimeoutError::Disconnected)
                 && !(has_proc && main_thread_has_ended())
             {
                 let _ = renew(&folder, &path, &mark);
@@ -64,6 +64,10 @@ impl Lease {
         };
         with_signals_blocked(|| thread::Builder::new().name("driftsum-lease".into()).spawn(keep))?;
         Ok(Lease { keep_going, ended })
+    }
+
+    pub fn renew_now(&self) {
+        let _ = self.keep_going.send(());
     }
 
     /// Spares the next launch its wait.

@@ -11,6 +11,7 @@
 //! | `path` | which folder a setting names |
 //! | `programs` | which programs may resume from it |
 //! | `snapshot` | the quick copy of the state, from which the file is written |
+//! | `votes` | whether most replicas have the state that a file has |
 
 mod claim;
 mod folder;
@@ -18,7 +19,7 @@ mod format;
 mod lease;
 mod lock;
 mod mark;
-mod mount;
+pub(crate) mod mount;
 mod note;
 mod opening;
 mod path;
@@ -26,6 +27,7 @@ mod programs;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod votes;
 
 pub(crate) use self::claim::Claim;
 pub(crate) use self::folder::{Folder, Unread};

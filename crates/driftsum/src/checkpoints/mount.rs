@@ -1,9 +1,12 @@
 //! The mount that a folder is on. It tells a folder that has been deleted from one that is only out of reach.
 
-use std::fs;
 use std::path::Path;
+use std::sync::OnceLock;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+
+static AT_START: OnceLock<Vec<Mount>> = OnceLock::new();
 
 /// Devices and servers' addresses differ among hosts and boots, so they are no part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,9 +19,13 @@ pub(super) struct Mount {
 impl Mount {
     /// Nothing for the root's file system, which can't go away, or without `/proc`.
     pub fn of(folder: &Path) -> Option<Mount> {
+        Mount::among(&all()?, folder)
+    }
+
+    fn among(mounts: &[Mount], folder: &Path) -> Option<Mount> {
         let folder = folder.ancestors().find_map(|it| it.canonicalize().ok())?;
-        let above = all()?.into_iter().filter(|it| folder.starts_with(&it.point));
-        above.max_by_key(|it| it.point.len()).filter(|it| it.point != "/")
+        let above = mounts.iter().filter(|it| folder.starts_with(&it.point));
+        above.max_by_key(|it| it.point.len()).filter(|it| it.point != "/").cloned()
     }
 
     pub fn is_missing(&self) -> bool {
@@ -26,6 +33,23 @@ impl Mount {
         let _ = fs::read_dir(&self.point);
         all().is_some() && Mount::of(Path::new(&self.point)).as_ref() != Some(self)
     }
+}
+
+/// Comes in `init`.
+pub(crate) fn note_mounts() {
+    AT_START.get_or_init(|| all().unwrap_or_default());
+}
+
+/// For a library's own checkpoints: fails if the folder's file system has been unmounted since the first `init`.
+#[doc(hidden)]
+pub fn check_mount(folder: &Path) -> io::Result<()> {
+    let mount = AT_START.get().and_then(|mounts| Mount::among(mounts, folder));
+    let lost = mount.filter(|it| it.kind != "autofs" && it.is_missing());
+    lost.map_or(Ok(()), |Mount { point, .. }| {
+        Err(io::Error::other(format!(
+            "{point} is no longer mounted, so {folder:?} is on this host's own disk"
+        )))
+    })
 }
 
 fn all() -> Option<Vec<Mount>> {

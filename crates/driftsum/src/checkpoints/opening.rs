@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use driftsum_protocol::{Checkpoints, digest};
 
 use super::claim::{Claimant, is_away};
-use super::{Claim, Folder, path, programs};
+use super::{Claim, Folder, mount, path, programs};
 use crate::options::Resolved;
 use crate::{Error, Result};
 
@@ -17,6 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 impl Resolved {
     /// Opens the folder of checkpoints, whose identity then becomes one of the job's settings.
     pub fn claim_folder(&mut self, script: Option<&Path>) -> Result<()> {
+        mount::note_mounts();
         let Some((given, every)) = self.checkpoints.clone() else { return Ok(()) };
         let (settings, token) = (&self.agent.settings, &self.agent.token);
         let shards = settings.replica_size.ok_or_else(|| {

@@ -18,6 +18,8 @@ pub(crate) struct Snapshot {
     pub lengths: Vec<u64>,
     /// The CRC of all bytes, as they were read from the program's own memory.
     pub crc: u32,
+    /// The rank, and its program's digest of what all replicas must have alike: see [`super::votes`].
+    pub vote: Option<(u32, u64)>,
 }
 
 impl Snapshot {

@@ -107,3 +107,18 @@ fn a_lost_file_is_told_from_a_save_that_never_ended() {
     fs::remove_file(second.file(state(1))).unwrap();
     assert!(first.list().unwrap().is_ruined(2));
 }
+
+#[test]
+fn the_majoritys_copy_is_saved_in_whatever_order_the_replicas_come() {
+    for faulty in 0..3 {
+        let root = TempDir::new().unwrap();
+        let folder = folder(&root, 0, 1);
+        for rank in 0..3 {
+            let (mut copy, is_faulty) = (Snapshot::default(), rank == faulty);
+            copy.take(&[&[is_faulty.into()], &[rank]]).unwrap();
+            copy.vote = Some((rank.into(), is_faulty.into()));
+            folder.write(state(5), &copy).unwrap();
+        }
+        assert_eq!(folder.read(state(5)).unwrap().1[0], [0]);
+    }
+}

@@ -23,14 +23,37 @@ pub(super) struct Saver {
     /// The thread of the latest write. Each waits for the one before.
     writer: Mutex<Option<JoinHandle<()>>>,
     has_failed_to_list: AtomicBool,
+    /// What the program's `save` has just vouched for.
+    digest: Mutex<Option<u64>>,
+    /// The state, the CRC and the digest of the latest copy.
+    vouched: Mutex<Option<(StateName, u32, u64)>>,
     /// The checkpoint that this rank's replica has agreed on, until the rank reads one as it enters.
     pub agreed: Mutex<Option<StateName>>,
 }
 
 impl Saver {
     pub fn new(claim: Arc<Claim>, session: Weak<Session>) -> Arc<Saver> {
-        let (spare, writer, has_failed_to_list, agreed) = Default::default();
-        Arc::new(Saver { claim, session, spare, writer, has_failed_to_list, agreed })
+        let (spare, writer, has_failed_to_list, digest, vouched, agreed) = Default::default();
+        Arc::new(Saver {
+            claim,
+            session,
+            spare,
+            writer,
+            has_failed_to_list,
+            digest,
+            vouched,
+            agreed,
+        })
+    }
+
+    fn queue(self: &Arc<Self>, work: impl FnOnce(&Saver) + Send + 'static) -> io::Result<()> {
+        let (own, last) = (self.clone(), self.writer.lock().take());
+        let thread = in_background(move || {
+            let _ = last.map(JoinHandle::join);
+            work(&own);
+        })?;
+        *self.writer.lock() = Some(thread);
+        Ok(())
     }
 
     fn write(&self, state: StateName, mut copy: Snapshot) {
@@ -85,18 +108,33 @@ impl Session {
                 return Err(Error::interrupted(error));
             }
         };
-        let started = copied.and_then(|()| {
-            let (own, last) = (saver.clone(), saver.writer.lock().take());
-            in_background(move || {
-                let _ = last.map(JoinHandle::join);
-                own.write(state, copy);
-            })
-        });
-        match started {
-            Ok(thread) => *saver.writer.lock() = Some(thread),
-            Err(error) => saver.report(state, Err(error)),
+        let digest = saver.digest.lock().take();
+        copy.vote = digest.map(|it| (self.options.rank, it));
+        *saver.vouched.lock() = digest.map(|it| (state, copy.crc, it));
+        if let Err(error) = copied.and_then(|()| saver.queue(move |own| own.write(state, copy))) {
+            saver.report(state, Err(error));
         }
         Ok(())
+    }
+
+    /// See [`crate::Communicator::vouch`].
+    pub fn vouch(&self, digest: u64) {
+        self.saver.get().into_iter().for_each(|it| *it.digest.lock() = Some(digest));
+    }
+
+    /// See [`crate::Communicator::withdraw`].
+    pub fn withdraw(&self, digest: u64) {
+        if let Some(saver) = self.saver.get()
+            && let Some((state, crc, _)) = saver.vouched.lock().take_if(|it| it.2 == digest)
+        {
+            let _ = saver.queue(move |own| {
+                if own.claim.folder.withdraw(state, crc)
+                    && let Some(session) = own.session.upgrade()
+                {
+                    session.say(&format!("withdraws its checkpoint of {} iterations", state.count));
+                }
+            });
+        }
     }
 
     /// See [`Client::poll_last_save`].

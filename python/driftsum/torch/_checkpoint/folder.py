@@ -25,6 +25,7 @@ from torch.distributed.checkpoint._storage_utils import _storage_setup
 from torch.distributed.checkpoint.metadata import Metadata
 
 import driftsum
+from driftsum import _native
 
 Folder = str | os.PathLike[str]
 
@@ -71,6 +72,13 @@ def absolute(folder: Folder) -> str:
     """A name that PyTorch reads as fsspec does. Only fsspec expands `~`."""
     files, path = opened(folder)
     return path if isinstance(files, LocalFileSystem) else os.fspath(folder)
+
+
+def make(files: AbstractFileSystem, folder: str) -> None:
+    """Below a bare mount point, a save would be confirmed that no other host can load."""
+    if isinstance(files, LocalFileSystem):
+        _native.check_mount(folder)
+    files.makedirs(folder, exist_ok=True)
 
 
 def probe(files: AbstractFileSystem, folder: str) -> None:
@@ -170,7 +178,7 @@ class Save:
     def announce(self) -> list[Found]:
         """Gives the other saves. An error is left to `may_begin`."""
         try:
-            self._files.makedirs(self._folder, exist_ok=True)
+            make(self._files, self._folder)
             self._files.pipe_file(self._ticket(self.name), b"")
             others = [it for it in saves_in(self._files, self._folder) if it.name != self.name]
         except OSError as error:

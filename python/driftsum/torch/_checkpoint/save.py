@@ -26,6 +26,7 @@ from driftsum.torch._checkpoint.folder import (
     Occasion,
     Save,
     absolute,
+    make,
     names_in,
     opened,
     probe,
@@ -216,7 +217,7 @@ class Call:
             raise _GivenUp("only the first replica has the job's initial weights")
         if not self._contents or idle_s < _TURN_S * math.log2(1 + earlier):
             return
-        self._files.makedirs(self._folder, exist_ok=True)
+        make(self._files, self._folder)
         if comm.shard:
             # If the first rank can't write here, it can't tell the others so.
             probe(self._files, self._folder)

@@ -31,6 +31,17 @@ class Comparison:
         self._epoch, self._changed_at = -1, 0
         self._confirmed_heals = 0
         self._divergence: str | None = None
+        self.has_saved = False
+        """Whether this rank has written a state for the job that has yet to be compared."""
+
+    def vouch(self) -> None:
+        """The state is going to a file, which other replicas may then outvote."""
+        attempts = self._attempts
+        has_vote = attempts.position.heals == self._confirmed_heals
+        has_peers = self._peers.world_size > 2
+        if has_vote and has_peers and attempts.updates.value and not attempts.undo:
+            attempts.comm._native.vouch(number_of(self._guard.facts(is_start=False)))
+            self.has_saved = True
 
     def is_due(self) -> bool:
         """Besides every so often: if the job has just begun, or a rank may just have been healed.
@@ -52,6 +63,9 @@ class Comparison:
         attempts = self._attempts
         facts = self._guard.facts(is_start=attempts.updates.value == 0)
         text, is_final, outvoted = attempts.together(lambda: self._compare(facts))
+        self.has_saved = False
+        if self._world.rank in outvoted:
+            attempts.comm._native.withdraw(number_of(facts))
         if not text:
             self._confirmed_heals = attempts.position.heals
         elif is_final:

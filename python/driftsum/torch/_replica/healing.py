@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._replica.attempts import Attempts
+from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write
 
@@ -20,10 +21,11 @@ class Healing:
         shared: SharedState,
         initial: InitialWeights,
         parts: Sequence[Stateful],
+        comparison: Comparison,
     ) -> None:
         """`parts` are the model and the script's `state`."""
         self._attempts, self._position = attempts, attempts.position
-        self._shared, self._initial = shared, initial
+        self._shared, self._initial, self._comparison = shared, initial, comparison
         self._modules = [it for it in parts if isinstance(it, nn.Module)]
         self.framework: Stateful | None = None
         """The place of a framework's loop. It is loaded first, and may disturb all other state."""
@@ -45,6 +47,8 @@ class Healing:
             state = self._shared.save(state_of)
             # The body's own buffers are about to be put back in this memory.
             state = copy.deepcopy(state) if self._attempts.undo else state
+        if self._attempts.comm._native.saves_to_file():
+            self._comparison.vouch()
         return [place, commits, are_spread, state, earlier, progress]
 
     def load(self, saved: list[Any]) -> None:

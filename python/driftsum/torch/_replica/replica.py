@@ -148,7 +148,7 @@ class Replica:
             attempts, model, optimizer, state, update, guard, shared, peers, check_loader
         )
         self._seeding = Seeding(model, position, policy.seed_broadcast)
-        self._healing = Healing(attempts, shared, initial, [model, *state])
+        self._healing = Healing(attempts, shared, initial, [model, *state], self._comparison)
         self._training = self._training_class(
             attempts=attempts,
             model=model,

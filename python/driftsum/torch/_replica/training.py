@@ -153,6 +153,7 @@ class Training:
         bounds = self._join(
             stops=attempts.position.history.wants_stop,
             updates=updates,
+            saves=self.comparison.has_saved,
             **exits.votes(),
             **self.seeding.votes(),
         )
@@ -166,7 +167,7 @@ class Training:
         stops, (fewest, most) = bounds["stops"][1], bounds["updates"]
         # A loop's last iteration is compared, unless the loop has no other.
         is_due = self.comparison.is_due() or bool(stops or (is_last and most))
-        if is_due and self.comparison.differs():
+        if (is_due or bounds["saves"][1]) and self.comparison.differs():
             return None
         if stops:
             attempts.at_commit(attempts.end_loop)

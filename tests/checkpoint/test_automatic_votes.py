@@ -1,0 +1,52 @@
+"""A replica whose memory is faulty does not become the job's checkpoint."""
+
+import pytest
+from harness import MEMORY, captured_stderr, until
+
+pytest.importorskip("torch")
+
+from saving import counter
+from torch_jobs import started
+
+
+class Fault:
+    """Spoils the weights of the rank that writes the job's first checkpoint after `AFTER`."""
+
+    AFTER = 5
+
+    def __init__(self, comm, sign):
+        self._comm, self._sign, self.replica = comm, sign, None
+
+    def state_dict(self):
+        is_due = self._comm._native.saves_to_file() and self.replica.iteration > self.AFTER
+        if is_due and not self._sign.exists():
+            self._sign.write_text(f"{self._comm.committed:09}")
+            self.replica._model.weight.data.neg_()
+        return {}
+
+    def load_state_dict(self, _):
+        pass
+
+
+@pytest.mark.usefixtures("capfd")
+def test_a_saved_state_is_compared_at_once_and_withdrawn_if_it_is_outvoted(launch, tmp_path):
+    def script(_):
+        comm = MEMORY.comm
+
+        def on_commit(_):
+            # A loop's last iteration is compared anyway.
+            if sign.exists() and comm.committed > int(sign.read_text() or 10**9) + 3:
+                weights.append(replica._model.weight.unique().tolist() == [replica.iteration])
+                replica.stop()
+
+        fault, weights = Fault(comm, sign), []
+        replica, train = counter(state=[fault], on_commit=on_commit, compare_every=10**9)
+        fault.replica = replica
+        train(10**9)
+        comm.close()
+        return weights
+
+    sign = tmp_path / "spoilt"
+    job = started(launch, [[0, 1, 2]], checkpoints=tmp_path / "job", checkpoint_every="300ms")
+    assert job.run(script) == [[True]] * 3
+    until(lambda: f"withdraws its checkpoint of {int(sign.read_text())} " in captured_stderr())
