@@ -76,7 +76,10 @@ class Job:
             return True
         if self.must_not_start_again:
             return False
-        too_few_to_change_a_view = absent < (self.places // 2 + 1) // 2 + 1
+        # If half of the places or fewer can commit, a run may have formed with only those.
+        fewest = self.hosts_to_commit()
+        places = fewest if self.replica_size and 2 * fewest <= self.places else self.places
+        too_few_to_change_a_view = absent < (places // 2 + 1) // 2 + 1
         return too_few_to_change_a_view and absent < self.hosts_to_commit()
 
 
