@@ -87,6 +87,7 @@
 | [which-job-a-rank-joins](which-job-a-rank-joins.md) | How are jobs on the same hosts kept apart? |
 | [a-rank-that-will-not-return](a-rank-that-will-not-return.md) | When should a step stop waiting for a replacement? |
 | [formations](formations.md) | How does a job outlive its run? |
+| [electors-and-lineages](electors-and-lineages.md) | Who counts when a run forms, and which of two runs is the newer? |
 | [what-a-rank-keeps](what-a-rank-keeps.md) | What does a rank keep when its agent or its run ends? |
 | [a-vote-is-not-the-callers](a-vote-is-not-the-callers.md) | What ends the wait for a vote's outcome? |
 | [only-an-exit-code-finishes](only-an-exit-code-finishes.md) | When do peers hear that a rank has closed? |

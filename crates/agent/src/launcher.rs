@@ -11,7 +11,9 @@ use driftsum_ipc::auth::Hello;
 use driftsum_ipc::launcher::{self, Briefing, FromLauncher, Report, ToLauncher};
 use driftsum_ipc::{Options, Receiver, Sender};
 use driftsum_protocol::local::{Notice, Request};
-use driftsum_protocol::{Duty, Fate, Fault, Launch, Node, Rank, Step, Time, Verdict, iteration};
+use driftsum_protocol::{
+    Duty, Fate, Fault, Launch, Node, Oath, Rank, Step, Time, Verdict, iteration,
+};
 
 use crate::memory::{Buffer, HostMemory, Input};
 use crate::poller::{Interest, Poller, Source};
@@ -71,6 +73,7 @@ pub struct Launcher {
     /// A rank has joined or left. Should this agent die, the next must know that the job had come so far.
     is_urgent: bool,
     next_report: Time,
+    oath: Oath,
     wake_at: Option<Time>,
 }
 
@@ -114,6 +117,7 @@ impl Launcher {
             has_left: false,
             must_give_way: false,
             is_urgent: false,
+            oath: Oath::default(),
             next_report: Time::ZERO,
             wake_at: Some(Time::ZERO),
         })))
@@ -267,8 +271,15 @@ impl Launcher {
 
     /// Tells the launcher what has changed. It never waits for a launcher that doesn't read.
     pub fn report(&mut self, now: Time, node: &Node<HostMemory>, is_last: bool) {
+        let oath = node.oath();
+        let has_sworn = std::mem::replace(&mut self.oath, oath) != oath;
         let is_urgent = std::mem::take(&mut self.is_urgent) || is_last;
         if !is_urgent && (now < self.next_report || !self.flush()) {
+            if has_sworn {
+                self.sent.orders.record = node.orders().record;
+                self.sender.push(&ToLauncher::Report(self.sent.clone().into()));
+                self.flush();
+            }
             self.wake_at = Some(now + REPORT_GAP);
             return;
         }

@@ -343,3 +343,12 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A fresh start overwrote numbered checkpoints](R11-a-fresh-start-overwrites-numbered-checkpoints.md)
 - [A corrupt replica's automatic checkpoint replaced the healthy majority](S12-a-corrupt-replica-is-saved.md)
 - [NFS could hide the newest checkpoint from a job that goes back](K20-nfs-hides-the-newest-checkpoint.md)
+- [A host that once left was believed dead for ever](L1-a-host-that-left-is-dead-for-ever.md)
+- [A host that was given up took the job back](L2-a-host-that-was-given-up-takes-the-job-back.md)
+- [`--give-up-after` ignored the program's `timeout`](L5-give-up-after-ignores-the-programs-timeout.md)
+- [A silent last copy was given up by default, with no checkpoint to go back to](K16-a-last-copy-is-given-up-by-default.md)
+- [Spares with a longer hostfile were let in, and split the job](L6-another-hostfile-splits-the-job.md)
+- [New machines on the lines of cut-off hosts made a second job](H1-new-machines-on-the-lines-of-cut-off-hosts.md)
+- [A view of half the places was smaller than the count assumed](H3-a-view-of-half-the-places-is-passed-over.md)
+- [A new agent forgot who had left](L9-a-new-agent-forgets-who-has-left.md)
+- [A replaced host stalled the next recovery](K24-a-replaced-host-stalls-the-next-recovery.md)

@@ -119,11 +119,10 @@ pub struct Plan {
     pub command: Vec<OsString>,
     /// What the environment says.
     pub guess: Options,
-    /// But for `record`, `survivors` and `give_up_after`.
+    /// But for `record` and `survivors`.
     pub launch: Launch,
     pub seeds: Vec<String>,
     pub hang_timeout: Option<Duration>,
-    pub give_up_after: Option<Duration>,
     /// No launcher of this launch can have run on this host before.
     pub is_first: bool,
 }
@@ -304,11 +303,10 @@ impl Agents {
         if self.agents.iter().any(shares_port) {
             return None;
         }
-        let Plan { launch, seeds, hang_timeout, give_up_after, .. } = &self.plan;
+        let Plan { launch, seeds, hang_timeout, .. } = &self.plan;
         let launch = Launch {
             record: self.records.get(job).unwrap_or(&self.next_record).clone(),
             survivors: ranks.map(|it| it.members_of(job)).unwrap_or_default(),
-            give_up_after: give_up_after.unwrap_or(new.timeout / 2),
             ..launch.clone()
         };
         let serve =

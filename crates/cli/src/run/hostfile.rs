@@ -57,6 +57,12 @@ pub fn local_index(hosts: &[Host]) -> anyhow::Result<usize> {
     }
 }
 
+/// Stands for a line's address, when launchers compare their hostfiles.
+pub fn digest(address: &str) -> u64 {
+    let hash = blake3::hash(address.to_ascii_lowercase().as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}
+
 fn parse(text: &str, default_ranks: u32) -> anyhow::Result<Vec<Host>> {
     // Each host, and whether a line of it has `slots=`.
     let mut hosts = Vec::<(Host, bool)>::new();

@@ -28,6 +28,11 @@ impl Membership {
         if !self.local.ranks.incarnations.contains_key(&rank) {
             return;
         }
+        // A rank of a discarded past may call again before its launcher has killed it.
+        let has_discarded = self.local.post.as_ref().is_some_and(|post| post.discards > 0);
+        if has_discarded && holding.known.generation > self.pledges.floor() {
+            return;
+        }
         self.local.known = self.local.known.newer(holding.known);
         if let Some((post, state)) = self.local.post.as_mut().zip(holding.vote.or(holding.state)) {
             post.reached.insert(rank, state.count);

@@ -1,13 +1,17 @@
 //! Which seats are known to be dead: their launcher has left, or the operator has said so.
 //!
-//! Silence never gets a seat in here. A seat that is here doesn't count as absent from a formation, and a spare may take
-//! its place at once. The set spreads by gossip and in offers, since it matters most when no view can follow.
+//! Silence never gets a seat in here. A spare may take such a seat's place at once. The set spreads by gossip and in offers,
+//! since it matters most when no view can follow.
+//!
+//! Any seat may be launched again without this agent's hearing of it. So a formation's count believes only two kinds of word:
+//! an elector's own, in the term in which it left, and the operator's, until the job has gone on.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AgentId, MAX_HOSTS, Seat};
+use crate::types::{MAX_SEATS, Term};
+use crate::{AgentId, Seat};
 
 /// The latest word on each seat that has ever died.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +24,18 @@ struct Word {
     count: u32,
     /// The agent that died, if that is known. Its late messages don't bring the seat back.
     agent: Option<AgentId>,
+    proof: Proof,
+}
+
+/// What a formation may conclude from a death.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Proof {
+    /// The operator says that the seat has no launcher.
+    Evicted,
+    /// Its launcher was an elector of this term, and agreed to nothing later.
+    LeftIn(Term),
+    #[default]
+    Nothing,
 }
 
 impl Deaths {
@@ -31,13 +47,18 @@ impl Deaths {
         self.0.get(&seat).is_some_and(|word| word.count % 2 == 1)
     }
 
-    pub fn seats(&self) -> impl Iterator<Item = Seat> {
-        self.0.keys().copied().filter(|&seat| self.contains(seat))
+    pub fn is_evicted(&self, seat: Seat) -> bool {
+        self.contains(seat) && self.0[&seat].proof == Proof::Evicted
     }
 
-    /// The seats that were dead then, and have not come back in between.
-    pub fn unchanged_since(&self, then: &Deaths) -> impl Iterator<Item = Seat> {
-        self.seats().filter(|seat| self.0.get(seat) == then.0.get(seat))
+    pub fn has_left_in(&self, seat: Seat, term: Term) -> bool {
+        self.0.get(&seat).is_some_and(|word| word.proof == Proof::LeftIn(term))
+    }
+
+    /// The job has gone on, so evicted hosts may be launched again. Says whether there were any.
+    pub fn end_evictions(&mut self) -> bool {
+        let evicted = self.0.values_mut().filter(|word| word.proof == Proof::Evicted);
+        evicted.fold(false, |_, word| (word.proof = Proof::Nothing, true).1)
     }
 
     /// Whether this very agent, on this seat, is dead. A later one there is not.
@@ -50,9 +71,9 @@ impl Deaths {
         self.0.values().any(|word| word.count % 2 == 1 && word.agent == Some(agent))
     }
 
-    pub fn declare(&mut self, seat: Seat, agent: Option<AgentId>) {
+    pub fn declare(&mut self, seat: Seat, agent: Option<AgentId>, proof: Proof) {
         let word = self.0.entry(seat).or_default();
-        *word = Word { count: word.count.saturating_add(1) | 1, agent };
+        *word = Word { count: word.count.saturating_add(1) | 1, agent, proof };
     }
 
     /// An agent has shown itself on this seat. Says whether that brings the seat back.
@@ -69,7 +90,7 @@ impl Deaths {
     /// Adds what another agent knows, and says whether any of it is new.
     pub fn merge(&mut self, other: &Deaths) -> bool {
         let mut is_news = false;
-        for (&seat, &word) in other.0.range(..2 * MAX_HOSTS) {
+        for (&seat, &word) in other.0.range(..MAX_SEATS) {
             if self.0.get(&seat) < Some(&word) {
                 self.0.insert(seat, word);
                 is_news = true;
@@ -86,13 +107,21 @@ mod tests {
     #[test]
     fn only_another_agent_brings_a_seat_back() {
         let mut deaths = Deaths::default();
-        deaths.declare(3, Some(AgentId(1)));
+        deaths.declare(3, Some(AgentId(1)), Proof::Nothing);
         let stale = deaths.clone();
         assert!(!deaths.handle_alive(3, AgentId(1)) && deaths.contains(3));
         assert!(deaths.handle_alive(3, AgentId(2)) && !deaths.contains(3));
         assert!(!deaths.merge(&stale) && !deaths.contains(3));
-        deaths.declare(3, Some(AgentId(2)));
-        assert_eq!(Vec::from_iter(deaths.seats()), [3]);
-        assert_eq!(deaths.unchanged_since(&stale).count(), 0);
+        deaths.declare(3, Some(AgentId(2)), Proof::Nothing);
+        assert!(deaths.contains(3));
+    }
+
+    #[test]
+    fn gossip_does_not_renew_an_eviction() {
+        let mut deaths = Deaths::default();
+        deaths.declare(3, None, Proof::Evicted);
+        let mut stale = deaths.clone();
+        assert!(deaths.end_evictions() && !deaths.merge(&stale) && !deaths.is_evicted(3));
+        assert!(stale.merge(&deaths) && !stale.is_evicted(3) && stale.contains(3));
     }
 }

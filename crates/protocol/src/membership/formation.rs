@@ -7,11 +7,14 @@ use super::local::Local;
 use super::message::Body;
 use super::run::{Condition, Run};
 use super::start::{
-    self, Aim, Context, Entry, Hello, Offer, Offered, Outcome, Plan, Standing, Start,
+    self, Aim, Context, Entry, Hello, Hostfile, Offer, Offered, Outcome, Plan, Standing, Start,
 };
 use super::{Action, Membership, watch};
+use crate::types::Term;
 use crate::view::View;
-use crate::{Assignment, Fault, Head, Listing, PeerAddress, Seating, Settings, Time};
+use crate::{
+    Assignment, Fault, Head, Listing, PeerAddress, Ranks, Seating, Settings, Time, Verdict,
+};
 
 /// How long a failed start is reported for, from when any agent first found it. Ranks that are restarted out of step would
 /// otherwise keep some agent alive for ever, and that would pass the failure on to each new one.
@@ -109,6 +112,7 @@ impl Membership {
     pub(super) fn poll_formation(&mut self, now: Time) {
         self.renew_listing(now);
         self.update_offer(now);
+        let timeout = self.timeout;
         let Membership { start: Some(start), run, local, seeds, pledges, out, .. } = self else {
             return;
         };
@@ -119,6 +123,7 @@ impl Membership {
             view: run.as_ref().map(|run| &**run.view()),
             seating: assignment.map(|it| &it.seating),
             guess: &local.settings,
+            timeout,
         };
         let outcome = start.poll(now, seeds, cx, pledges, out);
         self.conclude(now, outcome);
@@ -128,6 +133,10 @@ impl Membership {
     pub(super) fn update_offer(&mut self, now: Time) {
         // If the other agents of its plan have died, nobody can free this one, and its run must not be left to recover.
         let may_return = self.bound_since.is_none_or(|since| now < since + start::SILENCE);
+        if self.start.is_none() {
+            return;
+        }
+        let (electorate, timeout) = (self.offered_electorate(), self.timeout);
         let Membership { start: Some(start), run, local, pledges, .. } = self else { return };
         let (post, view) = (local.post.as_ref(), run.as_ref().map(|run| run.view()));
         let offered = |(&rank, &incarnation)| {
@@ -165,7 +174,9 @@ impl Membership {
                 .collect(),
             departed_at: run.as_ref().map_or(unheard_of, |run| run.departed_at),
             deaths: local.deaths.clone(),
-            long_dead: local.long_dead(),
+            electorate,
+            is_in_doubt: pledges.is_in_doubt(),
+            timeout: (!local.ranks.incarnations.is_empty()).then_some(timeout),
             files: self.files.clone(),
         };
         if offer != self.entry.offer {
@@ -181,7 +192,9 @@ impl Membership {
         from: &PeerAddress,
         message: start::Message,
     ) {
-        use start::Message::{Fail, Go, Hello, Register, Running, Unbound};
+        use start::Message::{
+            Canvass, Fail, Go, Hello, OtherHostfile, Register, Running, Unbound, Witness,
+        };
         if let Some((fault, until)) = &self.failure {
             if now < *until && matches!(message, Hello(_) | Register(_)) {
                 let age_ms = FAILURE_LASTS.saturating_sub(*until - now).as_millis() as u32;
@@ -204,12 +217,20 @@ impl Membership {
                     self.tell_of_run(from)
                 };
             }
-            Running { view, settings, is_stalled } => {
+            Running { view, settings, timeout, is_stalled } => {
+                self.hear_of_timeout(*timeout);
                 return self.handle_running(now, from, (view, settings), *is_stalled);
             }
             Unbound(word) => {
                 self.pledges.handle_unbound(from.id, *word);
                 false
+            }
+            Canvass(asker) => return self.handle_canvass(from, *asker),
+            &Witness { asker, lineage, seat } => {
+                return self.handle_witness(from, (asker, lineage), seat);
+            }
+            &OtherHostfile { theirs, has_run } => {
+                return self.handle_other_hostfile(now, from, theirs, has_run);
             }
             Fail { .. } => self.run.is_none(),
             _ => true,
@@ -250,6 +271,17 @@ impl Membership {
             self.fail_start(now, &fault);
             return false;
         }
+        let own = self.local.post.as_ref().map(|post| post.hostfile);
+        if let Some((own, other)) = own.zip(hello.hostfile).filter(|(a, b)| a.digest != b.digest) {
+            let has_run = ours.generation > 0;
+            self.out.send_start(from, start::Message::OtherHostfile { theirs: own, has_run });
+            self.handle_other_hostfile(now, from, other, theirs.generation > 0);
+            return false;
+        }
+        if theirs.lineage.is_foreign_to(ours.lineage) {
+            self.handle_foreigner(now, from, theirs);
+            return true;
+        }
         if theirs.run.is_some() && theirs.generation > ours.generation {
             self.ask_for_run(now, from);
         }
@@ -262,26 +294,44 @@ impl Membership {
             self.review_at = now;
         } else if theirs.run.is_none() || theirs.generation < ours.generation {
             self.tell_of_run(from);
-        } else if run.view().origin.is_short && !std::mem::replace(&mut self.has_met_a_rival, true)
-        {
-            tracing::warn!(
-                "{} is still in an earlier run of this job, and may hold a newer state. To go on \
-                 from that, end all other launchers and start them again. To give it up, restart \
-                 the launcher there",
-                from.rails[0]
-            );
         }
         true
     }
 
+    /// Each launcher counts the absent by its own hostfile, so two that differ never share a formation or a run.
+    fn handle_other_hostfile(
+        &mut self,
+        now: Time,
+        from: &PeerAddress,
+        theirs: Hostfile,
+        has_run: bool,
+    ) {
+        let Some(post) = &mut self.local.post else { return };
+        let text = format!(
+            "the launchers at {} and {} disagree on the job's hosts. Give every `driftsum run` the \
+             same hostfile, -n and --spares. To change those, end all launchers first",
+            from.rails[0], self.local.me.rails[0]
+        );
+        let is_new = self.out.standing.generation == 0;
+        if is_new && !has_run {
+            self.fail_start(now, &Fault::SettingsDiffer(text));
+        } else if is_new && post.launch.names.contains(&theirs.own_line) {
+            // Any other host may be left over from an earlier launch, which must not end this one.
+            post.verdict.get_or_insert(Verdict::NoJob(text));
+        } else if !std::mem::replace(&mut self.has_met_a_stranger, true) {
+            tracing::warn!("{text}");
+        }
+    }
+
     /// Tells an agent that has missed this agent's run of it.
-    fn tell_of_run(&mut self, to: &PeerAddress) {
+    pub(super) fn tell_of_run(&mut self, to: &PeerAddress) {
         let Some(run) = &self.run else { return };
         // An agent that was never let in may have met the remains of an earlier job.
         let answer = match run.admitted || self.local.post.is_some() {
             true => Some(start::Message::Running {
                 view: run.view().clone(),
                 settings: self.local.settings.clone(),
+                timeout: self.timeout,
                 is_stalled: self.start.is_some(),
             }),
             false => run.contact.clone().map(start::Message::Ask),
@@ -295,7 +345,9 @@ impl Membership {
             self.ask_at = now + ASK_GAP;
             let settings = self.local.knows_settings.then(|| self.local.settings.clone());
             let (root, standing) = (self.local.me.id, self.out.standing);
-            let hello = Hello { settings, root, answer: false, is_broken: false, standing };
+            let hostfile = self.local.post.as_ref().map(|post| post.hostfile);
+            let hello =
+                Hello { settings, hostfile, root, answer: false, is_broken: false, standing };
             self.out.send_start(agent, start::Message::Hello(hello));
         }
     }
@@ -330,7 +382,14 @@ impl Membership {
         (view, settings): (&Arc<View>, &Settings),
         is_stalled: bool,
     ) {
-        if !self.may_join(view) || !view.suits(settings) {
+        if !view.suits(settings) {
+            return;
+        }
+        if view.origin.lineage.is_foreign_to(self.lineage()) {
+            self.canvass(now, view, settings);
+            self.conclude(now, None);
+        }
+        if !self.may_join(view, settings) {
             return;
         }
         let outcome =
@@ -351,12 +410,17 @@ impl Membership {
         }
     }
 
-    fn may_join(&self, view: &View) -> bool {
+    fn may_join(&self, view: &View, settings: &Settings) -> bool {
         let generation = view.origin.generation;
         let fits_hostfile = |post: &super::post::Post| post.launch.layout() == view.layout.hosts();
-        self.pledges.allow(generation)
-            && self.run.as_ref().is_none_or(|run| run.view().origin.generation < generation)
-            && self.local.post.as_ref().is_none_or(fits_hostfile)
+        let is_newer = if view.origin.lineage.is_foreign_to(self.lineage()) {
+            self.yields_to(view, settings)
+                && self.pledges.open().all(|it| it.generation <= generation)
+        } else {
+            self.pledges.allow(generation)
+                && self.run.as_ref().is_none_or(|run| run.view().origin.generation < generation)
+        };
+        is_newer && self.local.post.as_ref().is_none_or(fits_hostfile)
     }
 
     /// Acts on how a formation has ended, if it has, and on any change in what binds this agent.
@@ -373,7 +437,12 @@ impl Membership {
         let (run, is_bound) = (self.run.as_ref().map(|run| run.view()), self.pledges.is_bound());
         self.bound_since = is_bound.then(|| self.bound_since.unwrap_or(now));
         let generation = run.map_or(self.pledges.floor(), |view| view.origin.generation);
-        let standing = Standing { generation, run: run.map(|view| view.run), is_bound };
+        let standing = Standing {
+            lineage: self.lineage(),
+            generation,
+            run: run.map(|view| view.run),
+            is_bound,
+        };
         let before = std::mem::replace(&mut self.out.standing, standing);
         if let Some(run) = self.run.as_mut().filter(|_| before.run == standing.run)
             && before.is_bound
@@ -385,10 +454,18 @@ impl Membership {
         }
     }
 
+    /// A spare has no rank to tell it how long the program waits, and must not give up sooner.
+    fn hear_of_timeout(&mut self, timeout: Duration) {
+        if self.local.post.as_ref().is_some_and(|post| post.place().is_none()) {
+            self.timeout = self.timeout.max(timeout);
+        }
+    }
+
     fn carry_out(&mut self, now: Time, plan: &Plan) {
+        self.hear_of_timeout(plan.timeout);
         let has_consented = self.pledges.is_bound_by(plan);
         match &plan.aim {
-            Aim::Run(view) if self.may_join(view) => {
+            Aim::Run(view) if self.may_join(view, &plan.settings) => {
                 tracing::debug!(?view.origin, "a run has formed");
                 match view
                     .origin
@@ -408,39 +485,55 @@ impl Membership {
                     }
                     None => {}
                 }
+                let may_have_lost = view.origin.went_back || view.origin.has_founders;
+                if may_have_lost && view.replicas.is_some() && !plan.retired.is_empty() {
+                    let hosts =
+                        Ranks::from_iter(plan.retired.iter()).to_string().replace("rank", "host");
+                    tracing::warn!("the job gives up any newer state that is on {hosts}");
+                }
                 self.local.remembers |= has_consented;
                 self.join(now, view.clone(), &plan.settings);
                 self.start = None;
             }
             Aim::Seat(seating) if has_consented => {
                 tracing::debug!(seating.restarts, "the places are given out anew");
+                if plan.lineage.is_foreign_to(self.lineage()) && self.local.known.state.is_some() {
+                    self.discard_past();
+                }
                 self.pledges.handle_formed(plan.generation);
                 self.leave_runs(plan.generation);
                 self.local.adopt(now, &plan.settings, &mut self.out);
-                self.take_seat(now, seating);
+                self.take_seat(now, plan, seating);
             }
             Aim::SeatFirst(seating) if has_consented => {
                 self.pledges.handle_formed(plan.generation);
                 self.out.push(Action::Reset);
-                self.take_seat(now, seating);
+                self.take_seat(now, plan, seating);
             }
             Aim::Run(_) | Aim::Seat(_) | Aim::SeatFirst(_) => {}
         }
     }
 
-    fn take_seat(&mut self, now: Time, seating: &Seating) {
+    fn take_seat(&mut self, now: Time, plan: &Plan, seating: &Seating) {
+        let term = Term { lineage: plan.lineage, generation: plan.generation, since: 0 };
+        self.local.electorate.follow(term, &plan.retired, true);
         let place = self.local.post.as_ref().and_then(|post| post.place_in(seating));
-        self.local.assign(now, Assignment { place, seating: seating.clone() }, &mut self.out);
+        self.local.assign(now, Assignment::new(place, seating.clone()), &mut self.out);
     }
 
     /// The job has gone back to its start, so nothing of its earlier runs counts.
-    fn leave_runs(&mut self, generation: u32) {
+    pub(super) fn leave_runs(&mut self, generation: u32) {
         (self.run, self.local.known) = (None, Head { generation, state: None });
         self.out.push(Action::Reset);
     }
 
     fn join(&mut self, now: Time, view: Arc<View>, settings: &Settings) {
         let generation = view.origin.generation;
+        let (lineage, reached) =
+            (view.origin.lineage, self.pledges.floor().max(self.local.known.generation));
+        if lineage.is_foreign_to(self.lineage()) && reached >= lineage.born {
+            self.discard_past();
+        }
         if self.local.post.as_ref().is_some_and(|post| post.restarts() != view.seating.restarts) {
             tracing::debug!("finds that the job has gone back");
             self.leave_runs(generation);

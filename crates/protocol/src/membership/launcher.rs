@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::deaths::Proof;
 use super::message::Kind;
 use super::post::FIRST_LOOK;
 use super::run::{Condition, Run};
@@ -43,6 +44,8 @@ impl Membership {
             settings: Some(self.local.settings.clone()).filter(|_| known.generation > 0),
             finished: post.finished.iter().copied().collect(),
             may_have_forgotten: self.local.may_have_forgotten(),
+            electorate: self.lasting_electorate(),
+            promised: self.pledges.promised(),
         };
         let (assignment, verdict) = (post.assignment.clone(), post.verdict.clone());
         let has_spare = !self.spares().is_empty();
@@ -137,13 +140,16 @@ impl Membership {
                 self.handle_rank_departed(now, rank);
             }
         }
+        let electorate = self.lasting_electorate();
+        let proof =
+            if electorate.is_listed { Proof::LeftIn(electorate.term) } else { Proof::Nothing };
         let Some(post) = &mut self.local.post else { return };
         let is_through = post.is_done()
             || matches!(post.verdict, Some(Verdict::Finished { .. } | Verdict::Lost(_)));
         post.has_left = true;
         if !is_through {
             tracing::debug!("gives its seat up");
-            self.local.deaths.declare(post.launch.seat, Some(self.local.me.id));
+            self.local.deaths.declare(post.launch.seat, Some(self.local.me.id), proof);
         }
         // Otherwise its vote may be needed, and others may have yet to hear of the end.
         if !is_through || post.place().is_none() {
@@ -186,7 +192,7 @@ impl Membership {
             };
         }
         tracing::warn!("the operator has declared host {seat} dead");
-        self.local.deaths.declare(seat, agent.map(|addr| addr.id));
+        self.local.deaths.declare(seat, agent.map(|addr| addr.id), Proof::Evicted);
         (self.local.has_news_of_deaths, self.review_at) = (true, now);
         Ok(())
     }

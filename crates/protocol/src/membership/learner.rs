@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
+use super::local::Local;
 use super::message::{Actions, Body};
 use crate::view::View;
-use crate::{AgentId, Host, Seat, Time};
+use crate::{AgentId, Host, Time};
 
 /// How often a claim is repeated.
 const CLAIM_GAP: Duration = Duration::from_millis(150);
@@ -65,14 +66,14 @@ impl Learner {
         now: Time,
         view: &View,
         place: Option<Host>,
-        seat: Option<Seat>,
+        local: &Local,
         out: &mut Actions,
     ) {
         if now < self.claim_at {
             return;
         }
         self.claim_at = now + CLAIM_GAP;
-        let hosts = view.agents.len() as u32;
+        let (hosts, seat) = (view.agents.len() as u32, local.seat());
         let at = |turn| (place.or(seat).unwrap_or(0) % hosts + turn) % hosts;
         if self.sponsor_until <= now || self.answered_at + 3 * CLAIM_GAP <= now {
             let mut turns = (1..=hosts).map(|step| (self.turn + step) % hosts);
@@ -86,7 +87,7 @@ impl Learner {
             out.send_to(view, [host, at(self.turn)], Body::Claim(host, seat));
         }
         if let Some(seat) = seat.filter(|_| place.is_none()) {
-            out.send_to(view, [at(self.turn)], Body::Spare(seat));
+            out.send_to(view, [at(self.turn)], Body::Spare(seat, local.is_elector()));
         }
     }
 

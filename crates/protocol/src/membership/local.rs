@@ -7,6 +7,8 @@ use super::locals::Locals;
 use super::message::Actions;
 use super::milestone::Milestone;
 use super::post::Post;
+use crate::types::Electorate;
+use crate::view::View;
 use crate::{Assignment, Config, Fault, Head, PeerAddress, Rank, Seat, Settings, Time};
 
 pub(super) struct Local {
@@ -27,9 +29,7 @@ pub(super) struct Local {
     /// Until then, whether it has heard as a spare that the job has gone on since it started.
     pub since_start: Milestone,
     pub deaths: Deaths,
-    /// The deaths that the job has gone on since, and those for which that is being watched.
-    outlived: Deaths,
-    outliving: (Deaths, Milestone),
+    pub electorate: Electorate,
     /// Its peers have yet to be told of the deaths.
     pub has_news_of_deaths: bool,
 }
@@ -51,8 +51,7 @@ impl Local {
             remembers: record.is_some_and(|record| record.remembers),
             since_start: Milestone::default(),
             deaths: Deaths::default(),
-            outlived: Deaths::default(),
-            outliving: Default::default(),
+            electorate: record.map(|record| record.electorate.clone()).unwrap_or_default(),
             has_news_of_deaths: false,
         };
         local.count_ranks(now);
@@ -106,17 +105,23 @@ impl Local {
     /// This agent has released a commit.
     pub fn handle_commit(&mut self, head: Head) {
         self.known = self.known.newer(head);
-        if self.outliving.0 != self.deaths {
-            self.outliving = (self.deaths.clone(), Milestone::default());
-        }
-        if self.outlived != self.deaths && self.outliving.1.is_passed_by(head) {
-            self.outlived = self.deaths.clone();
-        }
+        self.has_news_of_deaths |= self.deaths.end_evictions();
     }
 
-    /// The dead seats that can have voted for no commit after the newest that this agent knows of.
-    pub fn long_dead(&self) -> Vec<Seat> {
-        self.deaths.unchanged_since(&self.outlived).collect()
+    /// Takes in what a view says of the electors.
+    pub fn follow(&mut self, view: &View) {
+        let is_named = view.host_of(self.me.id).is_some()
+            || self.seat().is_some_and(|seat| view.electors.spares.get(&seat) == Some(&self.me.id));
+        if is_named && view.term() != self.electorate.term {
+            self.has_news_of_deaths |= self.deaths.end_evictions();
+        }
+        self.electorate.follow(view.term(), &view.electors.retired, is_named);
+    }
+
+    /// Whether its launcher is among the newest electors that it knows of.
+    pub fn is_elector(&self) -> bool {
+        let Electorate { is_listed, retired, .. } = &self.electorate;
+        *is_listed && self.seat().is_some_and(|seat| !retired.contains(seat))
     }
 
     /// Tells `linger` whether this host has ranks.

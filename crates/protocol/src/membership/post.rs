@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::start::Launched;
+use super::start::{Hostfile, Launched};
 use crate::view::View;
 use crate::{Assignment, Host, Launch, Rank, Seating, Step, Time, Verdict, digest};
 
@@ -12,7 +12,9 @@ pub(super) const FIRST_LOOK: Duration = Duration::from_millis(500);
 
 pub(super) struct Post {
     pub launch: Launch,
-    hostfile: u64,
+    pub hostfile: Hostfile,
+    /// See [`Assignment::discards`].
+    pub discards: u32,
     /// Nothing until the agent has found the job, or has looked for long enough.
     pub assignment: Option<Assignment>,
     pub began: Time,
@@ -39,7 +41,11 @@ pub(super) struct Post {
 impl Post {
     pub fn new(now: Time, launch: Launch) -> Post {
         Post {
-            hostfile: digest(&(&launch.slots, launch.places)),
+            hostfile: Hostfile {
+                digest: digest(&(&launch.names, &launch.slots, launch.places)),
+                own_line: launch.names.get(launch.seat as usize).copied().unwrap_or_default(),
+            },
+            discards: launch.record.assignment.as_ref().map_or(0, |it| it.discards),
             assignment: launch.record.assignment.clone(),
             began: now,
             unsettled: launch.survivors.0.iter().map(|&rank| (rank, Time::MAX)).collect(),
@@ -60,7 +66,7 @@ impl Post {
     pub fn first_assignment(&self) -> Assignment {
         let Launch { seat, places, .. } = self.launch;
         let seating = Seating { restarts: 0, seats: (0..places).collect() };
-        Assignment { place: (seat < places).then_some(seat), seating }
+        Assignment::new((seat < places).then_some(seat), seating)
     }
 
     /// The place that the launcher runs, or would run if it had to decide now.
@@ -104,9 +110,8 @@ impl Post {
         if seats.len() != self.launch.places as usize || !seats.iter().all(is_seat) {
             *seats = (0..self.launch.places).collect();
         }
-        let differs = |old: Assignment| {
-            (old.place, old.seating.restarts) != (new.place, new.seating.restarts)
-        };
+        new.discards = self.discards;
+        let differs = |old: Assignment| old.duty() != new.duty();
         let is_change = self.assignment.replace(new.clone()).is_some_and(differs);
         if is_change {
             tracing::debug!(?new.place, new.seating.restarts, "the launcher gets other ranks to run");

@@ -29,6 +29,11 @@ impl<M: Memory> Node<M> {
         }
     }
 
+    /// Whenever this changes, the launcher must be sent the [`Node::orders`] before any other host is sent a packet.
+    pub fn oath(&self) -> crate::Oath {
+        self.membership.oath()
+    }
+
     /// A rank's process has exited, whether it had connected or not. Until this call, the job gives up nothing that
     /// depends on whether the rank has finished.
     pub fn handle_rank_exited(&mut self, now: Time, rank: Rank, succeeded: bool) -> Fate {

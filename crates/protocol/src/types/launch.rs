@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Head, Host, Rank, Ranks, Settings, Step, Time};
+use super::{Electorate, Term};
+use crate::{Fault, Generation, Head, Host, Rank, Ranks, Settings, Step, Time};
 
 /// A line of the hostfile, counted from 0. A seat is a machine, and a *place* ([`Host`]) is the ranks that it runs.
 /// In a job without launchers each place is its own seat.
@@ -20,12 +21,15 @@ pub struct Launch {
     pub seat: Seat,
     /// How many ranks each line can run.
     pub slots: Vec<u32>,
+    /// A digest of each line's address.
+    pub names: Vec<u64>,
     /// How many places the job has. Place p has `slots[p]` consecutive ranks, and begins on seat p.
     pub places: u32,
     /// `--host-timeout`: how long a place is empty before a spare gets it.
     pub host_timeout: Duration,
-    /// `--give-up-after`: how long a stalled job waits for absent hosts that may hold its state.
-    pub give_up_after: Duration,
+    /// `--give-up-after`: how long a stalled job waits for absent hosts that may hold its state. By default that is half
+    /// of its ranks' `timeout`, but a transactional job with no whole checkpoint waits for ever.
+    pub give_up_after: Option<Duration>,
     /// `--restart-job`: a job that can't go on starts again. So does any plain job whose ranks can't be replaced singly.
     pub restarts_job: bool,
     /// The last [`Orders::record`] that an earlier agent gave this launcher, or else [`Record::new`].
@@ -71,17 +75,34 @@ pub struct Record {
     pub(crate) finished: Ranks,
     /// An earlier launcher on this host may have been in the job, and this one has heard of no run.
     pub(crate) may_have_forgotten: bool,
+    pub(crate) electorate: Electorate,
+    /// The newest plan that an agent here has consented to.
+    pub(crate) promised: Generation,
+}
+
+/// The part of a [`Record`] that other hosts rely on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Oath {
+    pub(crate) is_listed: bool,
+    pub(crate) term: Term,
+    pub(crate) promised: Generation,
 }
 
 impl Record {
     /// The record for a launcher's first agent. `is_first`: it is certain that no launcher of this job has run on its host.
     pub fn new(is_first: bool) -> Record {
-        Record { may_have_forgotten: !is_first, ..Record::default() }
+        // Until a job's first plan, its electors are the first launchers of its hosts.
+        let electorate = Electorate { is_listed: is_first, ..Electorate::default() };
+        Record { may_have_forgotten: !is_first, electorate, ..Record::default() }
     }
 
     /// The record for the first agent of the next job, where a program runs several in turn.
     pub fn for_next_job(&self) -> Record {
-        Record { assignment: self.assignment.clone(), ..Record::new(!self.may_have_forgotten) }
+        Record {
+            assignment: self.assignment.clone(),
+            electorate: self.electorate.for_next_job(),
+            ..Record::new(!self.may_have_forgotten)
+        }
     }
 }
 
@@ -92,15 +113,22 @@ pub struct Assignment {
     pub place: Option<Host>,
     /// Where the other places are, and `DRIFTSUM_RUN`.
     pub seating: Seating,
+    /// How often this host's ranks have turned out to be of a run that the job had given up.
+    pub discards: u32,
 }
 
-/// A place, and `DRIFTSUM_RUN`. The same processes may run for as long as it stays the same.
-pub type Duty = (Option<Host>, u32);
+/// A place, `DRIFTSUM_RUN` and [`Assignment::discards`]. The same processes may run for as long as it stays the same.
+pub type Duty = (Option<Host>, u32, u32);
 
 impl Assignment {
+    /// The assignment of a host that has discarded nothing.
+    pub fn new(place: Option<Host>, seating: Seating) -> Assignment {
+        Assignment { place, seating, discards: 0 }
+    }
+
     /// See [`Duty`].
     pub fn duty(&self) -> Duty {
-        (self.place, self.seating.restarts)
+        (self.place, self.seating.restarts, self.discards)
     }
 }
 
@@ -109,7 +137,7 @@ impl Assignment {
 pub struct Orders {
     /// Nothing for up to half a second at first, while the agent looks for a job that runs already.
     ///
-    /// Whenever `place` or `seating.restarts` changes, the launcher kills all of its ranks, and starts those of the
+    /// Whenever its [`Duty`] changes, the launcher kills all of its ranks, and starts those of the
     /// place, if there is one. It doesn't report those exits. A place is taken away only once its ranks hold nothing that
     /// the job may need.
     pub assignment: Option<Assignment>,
@@ -215,6 +243,8 @@ pub enum Need {
     Quorum,
     /// No host here knows of a state, but they may have booted since a run whose state an absent host still holds.
     History,
+    /// Hosts hold states of runs that knew nothing of each other, and too few are left to show which is the newer.
+    Choice,
 }
 
 impl fmt::Display for Stall {
@@ -247,6 +277,11 @@ impl fmt::Display for Stall {
                      start without that, type `driftsum evict {seats}` on any other of its hosts"
                 )
             }
+            Need::Choice => write!(
+                f,
+                "the job's hosts hold the states of two runs, and can't tell which is the newer. Start \
+                 the launchers again on the hosts whose state is to be given up"
+            ),
             Need::Nothing => write!(f, "the ranks of some host have exited before the job began"),
             Need::Quorum => write!(
                 f,

@@ -3,6 +3,7 @@
 mod bits;
 mod checkpoints;
 mod coding;
+mod electorate;
 mod fault;
 pub mod grid;
 mod holding;
@@ -17,6 +18,8 @@ mod signature;
 pub use self::bits::Bits;
 pub use self::checkpoints::{Checkpoints, Listing, SaveMark, Stored};
 pub use self::coding::{Coder, Coding, PayloadKind};
+pub(crate) use self::electorate::{Electorate, MAX_SEATS, Term};
+pub use self::electorate::{Electors, Lineage};
 pub use self::fault::{Fault, Ranks};
 pub use self::holding::{Generation, Head, Holding, Past, StateName};
 pub use self::ids::*;

@@ -173,9 +173,10 @@ impl<M: Simulated> World<M> {
         Some(Launch {
             seat: host,
             slots,
+            names: (0..self.cluster.host_count().into()).collect(),
             places: self.cluster.hosts.len() as u32,
             host_timeout: options.host_timeout,
-            give_up_after: options.give_up_after,
+            give_up_after: Some(options.give_up_after),
             restarts_job: options.restarts_job,
             record: machine.launcher.as_ref()?.orders.record.clone(),
             survivors: Ranks::from_iter(survivors.map(|(&rank, _)| rank)),
@@ -275,11 +276,11 @@ impl<M: Simulated> World<M> {
             self.observations.push_back(Observation::Verdict(host, verdict));
         }
         let task = |it: &Orders| it.assignment.as_ref().map(Assignment::duty);
-        let Some((place, restarts)) = task(&orders).filter(|&it| Some(it) != task(&old)) else {
+        let Some((place, restarts, _)) = task(&orders).filter(|&it| Some(it) != task(&old)) else {
             return;
         };
         tracing::debug!(?place, restarts, "is assigned");
-        let has_gone_back = task(&old).is_some_and(|(_, before)| before != restarts);
+        let has_gone_back = task(&old).is_some_and(|(_, before, _)| before != restarts);
         for site in self.sites_on(host) {
             self.dismiss(site, if has_gone_back { Dismissal::WentBack } else { Dismissal::Moved });
             self.slot_mut(site).has_left = false;

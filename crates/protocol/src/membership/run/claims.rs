@@ -52,7 +52,7 @@ impl Run {
         &mut self,
         now: Time,
         from: &PeerAddress,
-        seat: Seat,
+        (seat, is_elector): (Seat, bool),
         local: &mut Local,
         out: &mut Actions,
     ) {
@@ -63,6 +63,9 @@ impl Run {
             let (view, neighbours) = (&self.voters.view, &voter.neighbours);
             out.send_to(view, neighbours.row.iter().copied(), Body::SpareSeen(seat, false));
             out.send_to(view, neighbours.across.iter().copied(), Body::SpareSeen(seat, true));
+        }
+        if !is_elector && is_seat(seat, local) && !local.deaths.contains(seat) {
+            self.enrol(now, seat, from.id, local);
         }
         // No step waits for a host that has no members, so its silence would go unnoticed.
         let is_idle = !self.voters.all.minus(&self.voters.working).is_empty();
@@ -148,11 +151,7 @@ impl Run {
             if local.is_passed_by(head) {
                 tracing::debug!(host, "gives up a place that another host has taken");
                 self.host = post.place_in(&view.seating);
-                local.assign(
-                    now,
-                    Assignment { place: self.host, seating: view.seating.clone() },
-                    out,
-                );
+                local.assign(now, Assignment::new(self.host, view.seating.clone()), out);
             }
             return;
         }

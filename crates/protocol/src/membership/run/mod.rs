@@ -1,6 +1,7 @@
 //! An agent that knows a view: it keeps up with newer ones, and is a voter or a learner in each.
 
 mod claims;
+mod electors;
 mod stall;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,7 @@ use super::watch::Watch;
 use super::{Action, Bits, Change, ChangeRequests, Voters, Waiting};
 use crate::view::View;
 use crate::{
-    AgentId, Assignment, Fault, Host, Incarnation, MAX_STEPS, PeerAddress, Rank, Step, Time,
+    AgentId, Assignment, Fault, Host, Incarnation, MAX_STEPS, PeerAddress, Rank, Seat, Step, Time,
 };
 
 /// The least time between two requests for a newer view, which can be large.
@@ -78,6 +79,8 @@ pub(super) struct Run {
     /// Members elsewhere that have closed, and have yet to exit.
     closed: BTreeMap<Rank, Incarnation>,
     watch: Watch,
+    /// Since when each spare among the electors has not been heard of.
+    unheard_spares: BTreeMap<Seat, Time>,
     /// As of the last review.
     pub condition: Condition,
     /// It has installed a view since then.
@@ -117,6 +120,7 @@ impl Run {
             heard_commits: 0,
             closed: BTreeMap::new(),
             watch: Watch::default(),
+            unheard_spares: BTreeMap::new(),
             condition: Condition::Well,
             has_new_view: true,
         };
@@ -374,7 +378,7 @@ impl Run {
             Body::Ping => out.send(from, Body::Pong),
             Body::Claim(host, seat) => self.handle_claim(now, from, (host, seat), local, out),
             Body::Taken(head) => self.handle_taken(now, (from, head), local, out),
-            Body::Spare(seat) => self.handle_spare(now, from, seat, local, out),
+            Body::Spare(seat, elects) => self.handle_spare(now, from, (seat, elects), local, out),
             Body::SpareSeen(seat, tells_row) => {
                 self.handle_spare_seen(now, (seat, tells_row), local, out)
             }
@@ -422,7 +426,7 @@ impl Run {
                 }
             }
             Role::Learner(learner) if wants_a_place(local) => {
-                learner.poll(now, &view, self.host, local.seat(), out);
+                learner.poll(now, &view, self.host, local, out);
             }
             Role::Learner(_) => {}
         }
@@ -598,7 +602,7 @@ impl Run {
         self.dirty = true;
         if let Some(post) = &local.post {
             self.host = view.host_of(local.me.id).or_else(|| post.place_outside(&view));
-            local.assign(now, Assignment { place: self.host, seating: view.seating.clone() }, out);
+            local.assign(now, Assignment::new(self.host, view.seating.clone()), out);
         }
         local.ranks.installed(&view);
         if let Some(host) = view.host_of(local.me.id) {
@@ -616,6 +620,7 @@ impl Run {
         // Any other agent may have met the remains of an earlier job.
         if self.admitted || local.post.is_some() {
             local.known = local.known.newer(view.head());
+            local.follow(&view);
         }
         if self.admitted {
             out.push(Action::Install(view));

@@ -70,6 +70,7 @@ impl Run {
             _ if is_stalled => Condition::Stalled,
             _ => Condition::Well,
         };
+        self.retire_lost_spares(now, local);
     }
 
     /// Whether a plain job's ranks have to start again.

@@ -8,6 +8,8 @@ use crate::view::Layout;
 pub struct Count {
     pub to_commit: usize,
     to_change_a_view: usize,
+    /// The same, if the other voters have died before a witness: half of a plain job's are then enough.
+    to_outlive_the_rest: usize,
 }
 
 impl Count {
@@ -20,9 +22,20 @@ impl Count {
         };
         let unit = settings.replica_size.unwrap_or(1);
         let needed = settings.world_size.saturating_sub(settings.max_missing / unit * unit);
-        // The smallest view is home to most ranks, and a majority of it chooses the next.
-        let smallest_view = fewest_with(settings.world_size / 2 + 1);
-        Count { to_commit: fewest_with(needed.max(unit)), to_change_a_view: smallest_view / 2 + 1 }
+        // The smallest view is home to most ranks, and a majority of it chooses the next. A run that forms with half of
+        // the ranks or fewer counts only those.
+        let may_close = settings.replica_size.is_some() && 2 * needed <= settings.world_size;
+        let open = if may_close { needed.max(unit) } else { settings.world_size };
+        let smallest_view = fewest_with(open / 2 + 1);
+        let to_change_a_view = smallest_view / 2 + 1;
+        let to_outlive_the_rest =
+            settings.replica_size.map_or(smallest_view.div_ceil(2), |_| to_change_a_view);
+        Count { to_commit: fewest_with(needed.max(unit)), to_change_a_view, to_outlive_the_rest }
+    }
+
+    /// Whether the electors of a term that are `here` show that no later one has begun, and leave the others powerless.
+    pub fn is_electorate(&self, here: usize, elsewhere: usize) -> bool {
+        !self.outnumbers(here) && self.outnumbers(elsewhere) && elsewhere < self.to_outlive_the_rest
     }
 
     pub fn are_too_few_to_change_a_view(&self, hosts: usize) -> bool {
@@ -53,7 +66,7 @@ mod tests {
             replica_size,
             checkpoints: None,
         };
-        let Count { to_commit, to_change_a_view } = Count::new(&layout, &settings);
+        let Count { to_commit, to_change_a_view, .. } = Count::new(&layout, &settings);
         (to_commit, to_change_a_view)
     }
 
@@ -61,8 +74,9 @@ mod tests {
     fn the_absent_are_taken_to_have_the_largest_places() {
         assert_eq!(count(&[1], 0, None), (1, 1));
         assert_eq!(count(&[1, 1], 0, Some(1)), (2, 2));
-        assert_eq!(count(&[1, 1], 5, Some(1)), (1, 2));
-        assert_eq!(count(&[1; 6], 5, Some(3)), (3, 3));
+        assert_eq!(count(&[1, 1], 5, Some(1)), (1, 1));
+        assert_eq!(count(&[1; 6], 5, Some(3)), (3, 2));
+        assert_eq!(count(&[1; 6], 2, Some(1)), (4, 3));
         assert_eq!(count(&[8; 512], 64, Some(64)), (504, 129));
         assert_eq!(count(&[1, 1, 8, 1], 3, None), (1, 1));
     }

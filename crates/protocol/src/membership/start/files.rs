@@ -48,13 +48,13 @@ impl Planner<'_> {
     ) -> Result<Option<Aim>, Need> {
         let Some(files) = &self.files else {
             let has_ranks = self.entries.iter().any(|it| !self.ranks_of(it).is_empty());
-            let Some(launch) = self.cx.launch else { return Err(Need::Listing) };
+            require(self.cx.launch.is_some(), Need::Listing)?;
             // Only ranks see the folder, and a spare starts none until it has a place.
             let are_all_spares = self.entries.iter().all(|it| it.offer.place.is_none());
             if !has_ranks && (may_go_back || are_all_spares) {
                 return self.go_back().map(Some);
             }
-            require(may_go_back && self.has_been_calm_for(launch.give_up_after), Need::Listing)?;
+            require(may_go_back && self.has_been_calm_for(self.give_up_after()), Need::Listing)?;
             return Ok(None);
         };
         // A host may have saved as it left, after the others had listed the folder.

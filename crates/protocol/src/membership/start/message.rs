@@ -1,14 +1,15 @@
 //! What the agents of a formation say to each other.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Plan;
 use super::pledges::Unbound;
-use super::roster::Roster;
+use super::roster::{Hostfile, Roster};
 use crate::view::View;
-use crate::{AgentId, Bits, Fault, Generation, PeerAddress, Settings, Stall};
+use crate::{AgentId, Bits, Fault, Generation, Lineage, PeerAddress, Seat, Settings, Stall};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -27,9 +28,15 @@ pub enum Message {
     /// Everyone has consented to the plan of this id.
     Go(u64),
     /// The job has a newer run than the receiver knows of. `is_stalled`: the sender takes part in a formation even so.
-    Running { view: Arc<View>, settings: Settings, is_stalled: bool },
+    Running { view: Arc<View>, settings: Settings, timeout: Duration, is_stalled: bool },
     /// Answers a `Hello` from an agent that is bound.
     Unbound(Unbound),
+    /// The sender is of this lineage, and asks which the receiver is of.
+    Canvass(u64),
+    /// Answers that, from a launcher that a view or plan of `lineage` has listed.
+    Witness { asker: u64, lineage: u64, seat: Seat },
+    /// Answers a `Hello` with another hostfile. `has_run`: the sender's job has begun.
+    OtherHostfile { theirs: Hostfile, has_run: bool },
     /// This agent said that the job runs already.
     Ask(PeerAddress),
     /// The job cannot start as it was launched, which was found out so long ago.
@@ -49,6 +56,7 @@ impl Message {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub settings: Option<Settings>,
+    pub hostfile: Option<Hostfile>,
     pub root: AgentId,
     /// The receiver is asked to introduce itself in return.
     pub answer: bool,
@@ -60,6 +68,7 @@ pub struct Hello {
 /// How far an agent has followed the job.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
+    pub lineage: Lineage,
     /// The newest plan that it knows to have been carried out, and the run that it is in.
     pub generation: Generation,
     pub run: Option<u64>,

@@ -2,29 +2,46 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::census::{self, Census};
+use super::count::Count;
 use super::planner::Planner;
 use super::roster::{Entry, Offer, Roster};
 use crate::membership::deaths::Deaths;
+use crate::types::MAX_SEATS;
 use crate::view::{Layout, View};
 use crate::{
-    AgentId, Generation, Head, Launch, Listing, MAX_HOSTS, Need, PeerAddress, Seat, Seating,
-    Settings, Stall, Time, digest,
+    AgentId, Bits, Electors, Generation, Head, Launch, Lineage, Listing, MAX_HOSTS, Need,
+    PeerAddress, Seat, Seating, Settings, Stall, Time, digest,
 };
+
+/// A host that is passed over may yet save its state, and checkpoints are ordered by their generations alone. So a run that
+/// can't know that host's generation skips more than its job could have used since the last save.
+const LEAP: Generation = 10_000;
 
 /// What all agents of a roster are asked to consent to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// A digest of all the rest. It names the run, if there is one.
     pub id: u64,
+    pub lineage: Lineage,
     pub generation: Generation,
+    /// The seats that take no part. All others are its electors.
+    pub retired: Bits,
+    /// It relies on the word of the last term's electors that no later one has begun.
+    pub counts_on_electors: bool,
+    /// Some of its electors were none of that term.
+    pub adds_electors: bool,
     /// The root that made it, which alone gives the word to start.
     pub author: PeerAddress,
     /// The agents, ascending, each with the version of the offer that the plan relies on.
     pub offers: Vec<(AgentId, u64)>,
     pub settings: Settings,
+    /// The longest `timeout` of any rank.
+    pub timeout: Duration,
     pub aim: Aim,
 }
 
@@ -45,18 +62,38 @@ impl Plan {
         Some((at as u32, self.offers[at].1))
     }
 
+    /// Gives the plan its id, and its run that name and its electors.
+    fn seal(&mut self, entries: &[Arc<Entry>]) {
+        self.id = digest(self);
+        let Aim::Run(view) = &mut self.aim else { return };
+        let (view, retired) = (Arc::make_mut(view), self.retired.clone());
+        let voters = view.voting_seats();
+        let agents = entries.iter().filter_map(|it| Some((it.offer.seat()?, it.addr.id)));
+        let spares = agents.filter(|&(seat, _)| !voters.contains(seat)).collect();
+        view.electors = Electors { since: 0, retired: retired.minus(&voters), spares };
+        view.origin.lineage = self.lineage;
+        view.name(self.id);
+    }
+
     /// Whether a plan from outside is sound.
     pub fn fits(&self) -> bool {
         let aim_fits = match &self.aim {
             Aim::Run(view) => {
                 let is_first = view.epoch == view.origin.epoch && view.run == self.id;
-                is_first && view.origin.generation == self.generation && view.suits(&self.settings)
+                is_first
+                    && (view.origin.lineage, view.origin.generation)
+                        == (self.lineage, self.generation)
+                    && view.suits(&self.settings)
             }
             Aim::Seat(seating) | Aim::SeatFirst(seating) => {
                 seating.seats.len() <= MAX_HOSTS as usize
             }
         };
-        aim_fits && self.settings.fit() && self.author.fits() && self.generation < Generation::MAX
+        aim_fits
+            && self.retired.fits(MAX_SEATS)
+            && self.settings.fit()
+            && self.author.fits()
+            && self.generation < Generation::MAX
     }
 }
 
@@ -78,6 +115,8 @@ pub struct Context<'a> {
     pub seating: Option<&'a Seating>,
     /// Its own settings, which come from the environment until a rank or the job has told others.
     pub guess: &'a Settings,
+    /// Its own `timeout`, which is only the environment's if it has no ranks.
+    pub timeout: Duration,
 }
 
 /// The plan for these offers, or else what has to happen first. `promised` is the author's newest consent.
@@ -90,9 +129,12 @@ pub fn decide(
 ) -> Result<Plan, Stall> {
     let entries = roster.entries();
     let offers = || entries.iter().map(|entry| &entry.offer);
-    let restarts = offers().filter_map(|offer| Some(offer.launch?.restarts)).max().unwrap_or(0);
-    let since_then = offers().filter(|offer| offer.launch.is_none_or(|it| it.restarts == restarts));
-    let head = since_then.fold(Head::default(), |head, offer| head.newer(offer.known));
+    let count_of = |layout: &Layout| Some(Count::new(layout, roster.settings()?));
+    let by_hostfile = cx.launch.and_then(|it| count_of(&Layout::new(it.layout())?));
+    let Some(lineage) = census::newest_lineage(entries, by_hostfile.as_ref()) else {
+        return Err(Stall { need: Need::Choice, absent: Vec::new() });
+    };
+    let (restarts, head) = find_head(entries, lineage);
     let mut deaths = Deaths::default();
     offers().for_each(|offer| _ = deaths.merge(&offer.deaths));
     // Spares can't wait for a rank to tell the settings if the hosts that would have started one are dead.
@@ -102,7 +144,19 @@ pub fn decide(
         && !deaths.is_empty();
     let settings = roster.settings().or(is_guess.then_some(cx.guess));
     let layout = settings.and_then(|settings| find_layout(roster, settings, cx, head));
-    let absent = find_absent(entries, cx, head, layout.as_deref(), &deaths);
+    let (seats, present) = find_present(entries, cx, head, layout.as_deref());
+    let census = Census::new(seats, &present, lineage, &deaths);
+    let count = settings.zip(layout.as_deref()).map(|(settings, it)| Count::new(it, settings));
+    let by_electors = count
+        .as_ref()
+        .is_some_and(|it| it.is_electorate(census.here.len() as usize, census.elsewhere));
+    let away = Bits::below(seats).minus(&present.iter().map(|it| it.0).collect());
+    // A seat that died may have been let in again since, unless the electors show that nobody has. If the job has yet to run,
+    // and the seats that are away are too few to begin it, there was nothing to let it into.
+    let mut absent = Vec::from_iter(away.iter().filter(|&seat| !deaths.is_evicted(seat)));
+    let are_few = count.as_ref().is_none_or(|it| it.outnumbers(absent.len()));
+    let stay_dead = by_electors || are_few && head.generation == 0;
+    absent.retain(|&seat| !(stay_dead && deaths.contains(seat)));
     let unsettled = offers().filter(|offer| offer.is_unsettled).filter_map(|offer| offer.seat());
     clocks.update(now, entries, absent.iter().copied().chain(unsettled).collect());
 
@@ -123,7 +177,12 @@ pub fn decide(
     let newest = offers().map(|offer| offer.promised.max(offer.known.generation)).max();
     let files = roster.files(settings);
     let newest = newest.max(files.as_ref().map(Listing::generation));
-    let generation = newest.unwrap_or(0).max(promised).saturating_add(1);
+    let mut generation = newest.unwrap_or(0).max(promised).saturating_add(1);
+    if let Some(files) = files.as_ref().filter(|_| !away.is_empty())
+        && !(by_electors && head.state.is_some())
+    {
+        generation = generation.max(files.generation().max(head.generation).saturating_add(LEAP));
+    }
     let planner = Planner {
         now,
         cx,
@@ -134,7 +193,9 @@ pub fn decide(
         generation,
         head,
         restarts,
-        deaths,
+        lineage,
+        retired: by_electors.then_some(census.retired),
+        away: away.clone(),
         absent,
         files,
     };
@@ -144,14 +205,37 @@ pub fn decide(
         aim => aim,
     };
     let offers = roster.versions();
-    let mut plan =
-        Plan { id: 0, generation, author: author.clone(), offers, settings: settings.clone(), aim };
-    plan.id = digest(&plan);
-    if let Aim::Run(view) = &mut plan.aim {
-        Arc::make_mut(view).name(plan.id);
-    }
+    // Otherwise a host that is away may know of greater numbers.
+    let is_in_order = lineage.id != 0 && (by_electors || away.is_empty()) || cx.launch.is_none();
+    let id = digest(&(&offers, generation)) | 1;
+    let family = if lineage.id == 0 { id } else { lineage.family };
+    let born = Lineage { id, parent: lineage.id, family, born: generation };
+    let mut plan = Plan {
+        id: 0,
+        lineage: if is_in_order { lineage } else { born },
+        generation,
+        retired: away,
+        counts_on_electors: by_electors
+            || entries.iter().any(|it| it.offer.lineage().is_foreign_to(lineage)),
+        adds_electors: !is_in_order || !by_electors || census.here.len() as usize != entries.len(),
+        author: author.clone(),
+        offers,
+        settings: settings.clone(),
+        timeout: planner.timeout(),
+        aim,
+    };
+    plan.seal(entries);
     // The offers are the word of other processes, and the author must not carry out what the rest would refuse.
     if plan.fits() { Ok(plan) } else { Err(Stall { need: Need::Ranks, absent: planner.absent }) }
+}
+
+/// How often the newest lineage has gone back, and the newest state that is known since.
+fn find_head(entries: &[Arc<Entry>], lineage: Lineage) -> (u32, Head) {
+    let offers = || entries.iter().map(|entry| &entry.offer).filter(|it| !it.is_astray(lineage));
+    let kin = offers().filter(|offer| !offer.lineage().is_foreign_to(lineage));
+    let restarts = kin.filter_map(|offer| Some(offer.launch?.restarts)).max().unwrap_or(0);
+    let since_then = offers().filter(|offer| offer.launch.is_none_or(|it| it.restarts == restarts));
+    (restarts, since_then.fold(Head::default(), |head, offer| head.newer(offer.known)))
 }
 
 /// Which ranks share a host: as the hostfile says, or the job's last view, or else the ranks themselves if all have come.
@@ -175,19 +259,19 @@ fn find_layout(
     (layout.hosts().iter().map(Vec::len).sum::<usize>() == world_size).then_some(layout)
 }
 
-/// The seats that may have a live agent which takes no part.
-fn find_absent(
-    entries: &[Arc<Entry>],
+/// How many seats the job has, and the offers that account for one.
+fn find_present<'a>(
+    entries: &'a [Arc<Entry>],
     cx: Context,
     head: Head,
     layout: Option<&Layout>,
-    deaths: &Deaths,
-) -> Vec<Seat> {
-    let (seats, present): (usize, BTreeSet<Seat>) = match (cx.launch, layout) {
+) -> (u32, Vec<(Seat, &'a Offer)>) {
+    match (cx.launch, layout) {
         (Some(launch), _) => {
-            (launch.slots.len(), entries.iter().filter_map(|entry| entry.offer.seat()).collect())
+            let seated = entries.iter().filter_map(|it| Some((it.offer.seat()?, &it.offer)));
+            (launch.slots.len() as u32, seated.collect())
         }
-        (None, None) => return Vec::new(),
+        (None, None) => (0, Vec::new()),
         // Anybody may start a place's ranks anywhere. That the place's last agent is dead is known only to a new one which
         // listens where that did, or to which its ranks have come.
         (None, Some(layout)) => {
@@ -200,12 +284,11 @@ fn find_absent(
             let present = entries.iter().filter_map(|entry| {
                 let place = entry.place_in(layout)?;
                 let last = cx.view.filter(|_| head.state.is_some()).and_then(|it| it.agent(place));
-                last.is_none_or(|last| succeeds(entry, last)).then_some(place)
+                last.is_none_or(|last| succeeds(entry, last)).then_some((place, &entry.offer))
             });
-            (layout.hosts().len(), present.collect())
+            (layout.hosts().len() as u32, present.collect())
         }
-    };
-    (0..seats as Seat).filter(|seat| !present.contains(seat) && !deaths.contains(*seat)).collect()
+    }
 }
 
 impl Clocks {

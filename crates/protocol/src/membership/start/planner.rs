@@ -2,7 +2,7 @@
 //!
 //! | the offers show | the plan |
 //! |---|---|
-//! | too many absent hosts: see [`Count`] | none |
+//! | too many absent hosts, and too few electors: see [`Count`] | none |
 //! | no state, in a job that is new or has gone back | a run from nothing, once every rank has come that has a host |
 //! | no state, while a host is absent and the job may not be new | none; with `--restart-job`, only until `--give-up-after` |
 //! | every shard of the newest state, and that nothing newer can exist | a run from that state |
@@ -18,11 +18,10 @@ use std::time::Duration;
 use super::count::Count;
 use super::plan::{Aim, Clocks, Context};
 use super::roster::{Entry, Offer, Offered};
-use crate::membership::deaths::Deaths;
 use crate::view::{Ending, Layout, Origin, Replicas, View};
 use crate::{
-    Bits, Generation, Head, Host, Listing, Need, Rank, Ranks, Seat, Seating, Settings, StateName,
-    Time,
+    Bits, Generation, Head, Host, Lineage, Listing, Need, Rank, Ranks, Seat, Seating, Settings,
+    StateName, Time,
 };
 
 /// Hosts notice a stall at different times. A plan that would do without some waits until none has come for this long.
@@ -43,7 +42,12 @@ pub struct Planner<'a> {
     pub generation: Generation,
     pub head: Head,
     pub restarts: u32,
-    pub deaths: Deaths,
+    /// The newest among the offers.
+    pub lineage: Lineage,
+    /// The seats that are no electors, if enough of those have come to show that.
+    pub retired: Option<Bits>,
+    /// The seats that take no part, and those of them that are not known to be dead.
+    pub away: Bits,
     pub absent: Vec<Seat>,
     /// The job's checkpoints: see [`super::files`].
     pub files: Option<Listing>,
@@ -69,7 +73,7 @@ pub(super) fn require(condition: bool, need: Need) -> Result<(), Need> {
 impl<'a> Planner<'a> {
     pub fn aim(&self) -> Result<Aim, Need> {
         let count = Count::new(&self.layout, self.settings);
-        require(count.outnumbers(self.absent.len()), Need::AbsentHosts)?;
+        require(self.retired.is_some() || count.outnumbers(self.absent.len()), Need::AbsentHosts)?;
         match (self.head.state, self.settings.replica_size) {
             (None, _) => self.begin(),
             (Some(_), None) => self.end_plain_run(&count),
@@ -133,8 +137,8 @@ impl<'a> Planner<'a> {
             let is_past_help = count.are_too_few_to_change_a_view(may_vote)
                 || self.cx.view.is_none_or(is_outvoted);
             // Offers find their way round a broken path that may hold a view change up.
-            let has_given_up = self.have_lacked_all_for(launch.give_up_after)
-                && (!self.absent.is_empty() || self.has_been_calm_for(launch.give_up_after));
+            let has_given_up = self.have_lacked_all_for(self.give_up_after())
+                && (!self.absent.is_empty() || self.has_been_calm_for(self.give_up_after()));
             require(is_past_help || has_given_up, Need::State)?;
             let could_recover = self.seat_holders(None).iter().all(votes);
             require(!could_recover, Need::Time)?;
@@ -199,11 +203,25 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Whether the job may do without whatever state the absent hosts hold.
+    /// Whether the job may do without whatever state the absent hosts hold. What came after a checkpoint can be computed
+    /// again. To give up all there is takes the operator's word.
     fn has_given_up(&self) -> bool {
-        self.cx
-            .launch
-            .is_some_and(|it| it.restarts_job && self.have_lacked_all_for(it.give_up_after))
+        let Some(launch) = self.cx.launch.filter(|it| it.restarts_job) else { return false };
+        let shards = self.settings.replica_size.unwrap_or(1);
+        let has_checkpoint =
+            self.files.as_ref().is_some_and(|it| it.whole(shards).next().is_some());
+        (launch.give_up_after.is_some() || has_checkpoint)
+            && self.have_lacked_all_for(self.give_up_after())
+    }
+
+    /// The root may be a spare, which doesn't know what the program has passed to `init`.
+    pub(super) fn timeout(&self) -> Duration {
+        let of_ranks = self.entries.iter().filter_map(|entry| entry.offer.timeout);
+        of_ranks.max().unwrap_or(self.cx.timeout)
+    }
+
+    pub(super) fn give_up_after(&self) -> Duration {
+        self.cx.launch.and_then(|it| it.give_up_after).unwrap_or(self.timeout() / 2)
     }
 
     /// The best whole state that some rank holds.
@@ -227,12 +245,15 @@ impl<'a> Planner<'a> {
     /// How many hosts may have voted for a commit of which no offer knows. If they were too few to commit, every commit had
     /// a vote from some host that is here and remembers, so at most the last is unknown here.
     fn without_memory(&self) -> usize {
-        let booted = self.entries.iter().filter(|entry| !self.remembers(entry));
-        let seat_of = |entry: &Entry| entry.offer.seat().or_else(|| entry.place_in(&self.layout));
-        let is_here = |seat| self.entries.iter().any(|it| seat_of(it) == Some(seat));
-        let is_long_dead = |seat| self.entries.iter().any(|it| it.offer.long_dead.contains(&seat));
-        let dead = self.deaths.seats().filter(|&it| !is_here(it) && !is_long_dead(it));
-        self.absent.len() + booted.count() + dead.count()
+        let booted = self
+            .entries
+            .iter()
+            .filter(|it| !self.remembers(it) || it.offer.is_astray(self.lineage));
+        booted.count() + self.away.iter().filter(|&seat| !self.is_retired(seat)).count()
+    }
+
+    fn is_retired(&self, seat: Seat) -> bool {
+        self.retired.as_ref().is_some_and(|retired| retired.contains(seat))
     }
 
     /// Whether the agents that are here show that the newest view is the last, and that they know of its commits.
@@ -302,7 +323,10 @@ impl<'a> Planner<'a> {
         let replicas: Bits = hostless.iter().map(|rank| rank / shards).collect();
         let missing: Bits = (0..world_size).filter(|it| replicas.contains(it / shards)).collect();
         // The view has to be able to change, so it must be home to most of the ranks that may be alive.
-        let dead = vacant.iter().filter(|&it| self.deaths.contains(self.seat_of(it)));
+        let is_gone = |seat| {
+            self.away.contains(seat) && (self.is_retired(seat) || !self.absent.contains(&seat))
+        };
+        let dead = vacant.iter().filter(|&it| is_gone(self.seat_of(it)));
         let housed = world_size - hostless.len();
         let closed: Bits = dead.filter(|_| 2 * housed <= world_size).flat_map(ranks_of).collect();
         let can_commit = missing.len() <= max_missing && missing.len() < world_size;
@@ -439,6 +463,7 @@ impl<'a> Planner<'a> {
         let last = self.entries.iter().filter_map(|entry| entry.offer.epoch).max();
         let epoch = last.map_or(0, |last| last.saturating_add(2));
         Origin {
+            lineage: self.lineage,
             generation: self.generation,
             epoch,
             state,
@@ -467,6 +492,7 @@ impl<'a> Planner<'a> {
     /// Whether an agent has followed the job each time that it went back, and has the job's settings if it has any.
     fn is_up_to_date(&self, entry: &Entry) -> bool {
         entry.offer.launch.is_none_or(|launch| launch.restarts == self.restarts)
+            && !entry.offer.is_astray(self.lineage)
             && entry.offer.settings.as_ref().is_none_or(|settings| settings == self.settings)
     }
 

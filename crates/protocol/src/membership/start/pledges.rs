@@ -21,6 +21,8 @@ pub struct Pledges {
     floor: Generation,
     /// The plans that it has consented to since, and that may yet start.
     open: Vec<Arc<Plan>>,
+    /// It has refused a plan that counted on its term, since one of those may have ended that.
+    has_doubted: bool,
 }
 
 /// The word of an agent that no plan binds.
@@ -33,6 +35,26 @@ pub struct Unbound {
 }
 
 impl Pledges {
+    /// For an agent whose predecessor had consented to a plan of this generation.
+    pub fn after(promised: Generation) -> Pledges {
+        Pledges { promised, announced: promised, ..Pledges::default() }
+    }
+
+    /// The plans that it has consented to, and that may yet start.
+    pub fn open(&self) -> impl Iterator<Item = &Plan> {
+        self.open.iter().map(|plan| &**plan)
+    }
+
+    /// Forgets the plans that fail this test.
+    pub fn keep_only(&mut self, may_matter: impl Fn(&Plan) -> bool) {
+        self.open.retain(|plan| may_matter(plan));
+    }
+
+    /// Whether its offer has to say that it can't vouch for its term.
+    pub fn is_in_doubt(&self) -> bool {
+        self.has_doubted && self.is_bound()
+    }
+
     /// The job may have been another, whose generations say nothing of this one's.
     pub fn forget_floor(&mut self) {
         self.floor = 0;
@@ -67,7 +89,16 @@ impl Pledges {
 
     /// Consents to a plan that was made from this agent's present offer, unless it has consented to a newer one.
     pub fn consent(&mut self, plan: &Arc<Plan>) -> bool {
-        if plan.generation > self.promised {
+        // An author that takes part in this plan has withdrawn its own, or else offers what came of it.
+        let may_have_started = |it: &Plan| it.adds_electors && plan.find(it.author.id).is_none();
+        self.has_doubted &= self.is_bound();
+        if plan.counts_on_electors
+            && !self.has_doubted
+            && self.open().any(|it| it.id != plan.id && may_have_started(it))
+        {
+            tracing::debug!("an earlier plan may have added electors");
+            self.has_doubted = true;
+        } else if plan.generation > self.promised {
             tracing::debug!(plan.generation, "consents to a plan");
             self.promised = plan.generation;
             self.open.push(plan.clone());
@@ -135,7 +166,19 @@ mod tests {
             checkpoints: None,
         };
         let (offers, aim) = (vec![(AgentId(1), 1), (OTHER, 5)], Aim::Seat(Seating::default()));
-        Arc::new(Plan { id: generation.into(), generation, author, offers, settings, aim })
+        Arc::new(Plan {
+            id: generation.into(),
+            lineage: Default::default(),
+            generation,
+            retired: Default::default(),
+            counts_on_electors: true,
+            adds_electors: false,
+            author,
+            offers,
+            settings,
+            timeout: Default::default(),
+            aim,
+        })
     }
 
     #[test]
@@ -145,6 +188,16 @@ mod tests {
         assert_eq!(pledges.announced(), 0, "the offer must stay as the plan has it");
         assert!(!pledges.consent(&plan(2)) && pledges.announced() == 3);
         assert!(!pledges.allow(2) && pledges.allow(3));
+    }
+
+    #[test]
+    fn an_elector_that_may_have_added_others_says_so_before_it_is_counted_again() {
+        let mut pledges = Pledges::default();
+        assert!(pledges.consent(&Arc::new(Plan { adds_electors: true, ..(*plan(3)).clone() })));
+        assert!(pledges.consent(&plan(4)) && !pledges.is_in_doubt(), "its author takes part");
+        let without = |it| Arc::new(Plan { offers: vec![(OTHER, 5)], ..(*plan(it)).clone() });
+        assert!(!pledges.consent(&without(5)) && pledges.is_in_doubt());
+        assert!(pledges.consent(&without(6)) && pledges.is_in_doubt());
     }
 
     #[test]

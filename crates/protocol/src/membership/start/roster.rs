@@ -1,15 +1,16 @@
 //! Rosters: what the agents that take part in a formation offer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::membership::deaths::Deaths;
-use crate::types::Bits;
+use crate::types::{Bits, Electorate, MAX_SEATS};
 use crate::view::Layout;
 use crate::{
-    AgentId, Epoch, Fault, Generation, Head, Holding, Host, Incarnation, Listing, MAX_HOSTS,
-    PeerAddress, Rank, Ranks, Seat, Settings, Step,
+    AgentId, Epoch, Fault, Generation, Head, Holding, Host, Incarnation, Lineage, Listing,
+    MAX_HOSTS, PeerAddress, Rank, Ranks, Seat, Settings, Step,
 };
 
 /// What one agent says of itself.
@@ -59,8 +60,11 @@ pub struct Offer {
     /// Its own ranks that closed after a commit, and then failed.
     pub failed_after_closing: Ranks,
     pub deaths: Deaths,
-    /// The dead seats that have voted for nothing after `known`.
-    pub long_dead: Vec<Seat>,
+    pub electorate: Electorate,
+    /// A plan that it has consented to may have ended that term.
+    pub is_in_doubt: bool,
+    /// The `timeout` of its ranks, if it has any.
+    pub timeout: Option<Duration>,
     /// The job's checkpoints, once a rank here has listed them.
     pub files: Option<Listing>,
 }
@@ -87,11 +91,32 @@ pub struct Launched {
     pub seat: Seat,
     /// The `DRIFTSUM_RUN` of its ranks.
     pub restarts: u32,
-    /// A digest of the slots and places, on which all launchers must agree.
-    pub hostfile: u64,
+    pub hostfile: Hostfile,
+}
+
+/// What a launcher says of the job's hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hostfile {
+    /// Of the names, slots and places, on which all launchers must agree.
+    pub digest: u64,
+    /// Its own among [`crate::Launch::names`].
+    pub own_line: u64,
 }
 
 impl Offer {
+    pub fn lineage(&self) -> Lineage {
+        self.electorate.term.lineage
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.electorate.is_listed && !self.is_in_doubt
+    }
+
+    /// Whether it is of an older lineage than `newest`, though its numbers don't show that.
+    pub fn is_astray(&self, newest: Lineage) -> bool {
+        self.lineage().is_foreign_to(newest) && self.known.generation >= newest.born
+    }
+
     pub fn seat(&self) -> Option<Seat> {
         Some(self.launch?.seat)
     }
@@ -108,6 +133,8 @@ impl Entry {
         let world_size = settings.as_ref().map_or(0, |settings| settings.world_size);
         self.addr.fits()
             && settings.iter().all(Settings::fit)
+            && self.offer.seat().is_none_or(|seat| seat < MAX_SEATS)
+            && self.offer.electorate.retired.fits(MAX_SEATS)
             && ranks.is_sorted_by(|a, b| a.rank < b.rank)
             && ranks.last().is_none_or(|last| last.rank < world_size)
     }
@@ -208,18 +235,8 @@ impl Roster {
     pub fn discord(&self) -> Option<Fault> {
         let known = self.0.iter().filter_map(|it| Some((&it.addr, it.offer.settings.as_ref()?)));
         let first = known.clone().next()?;
-        let hostfiles = self.0.iter().filter_map(|it| Some((&it.addr, it.offer.launch?.hostfile)));
-        let other_hostfile = || {
-            let (one, ours) = hostfiles.clone().next()?;
-            let (other, _) = hostfiles.clone().find(|&(_, theirs)| theirs != ours)?;
-            Some(Fault::SettingsDiffer(format!(
-                "the launchers at {} and {} disagree on the job's hosts. Give every `driftsum run` \
-                 the same hostfile, -n and --spares",
-                one.rails[0], other.rails[0]
-            )))
-        };
         let other = known.clone().find(|other| other.1 != first.1);
-        other.and_then(|other| settings_differ(first, other)).or_else(other_hostfile)
+        other.and_then(|other| settings_differ(first, other))
     }
 
     /// The error for a job with more hosts than the data path can name, if this is one.

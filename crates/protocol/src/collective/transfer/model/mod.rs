@@ -90,6 +90,7 @@ impl Model {
         let view = View {
             origin: Default::default(),
             state: Default::default(),
+            electors: Default::default(),
             seating: Default::default(),
             run: 0,
             epoch: 0,
