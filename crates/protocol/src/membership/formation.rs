@@ -309,7 +309,8 @@ impl Membership {
         let Some(post) = &mut self.local.post else { return };
         let text = format!(
             "the launchers at {} and {} disagree on the job's hosts. Give every `driftsum run` the \
-             same hostfile, -n and --spares. To change those, end all launchers first",
+             same hostfile, -n and --spares. To change those, end all launchers first. A job that \
+             will grow must be launched at its largest size",
             from.rails[0], self.local.me.rails[0]
         );
         let is_new = self.out.standing.generation == 0;
@@ -317,7 +318,8 @@ impl Membership {
             self.fail_start(now, &Fault::SettingsDiffer(text));
         } else if is_new && post.launch.names.contains(&theirs.own_line) {
             // Any other host may be left over from an earlier launch, which must not end this one.
-            post.verdict.get_or_insert(Verdict::NoJob(text));
+            post.verdict.get_or_insert(Verdict::NoJob(text.clone()));
+            self.fail_start(now, &Fault::SettingsDiffer(text));
         } else if !std::mem::replace(&mut self.has_met_a_stranger, true) {
             tracing::warn!("{text}");
         }
