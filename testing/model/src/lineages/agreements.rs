@@ -57,7 +57,7 @@ impl Job {
                     continue;
                 }
                 self.change(world, at, (hosts, voters, joiner), false, out);
-                if old.voters - size(quorum) >= self.to_commit() {
+                if old.voters - size(quorum) >= self.committers() {
                     self.change(world, at, (hosts, voters, joiner), true, out);
                 }
             }

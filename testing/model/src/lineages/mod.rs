@@ -58,21 +58,22 @@ impl Job {
         self.mutant.is_some_and(|it| it.0 == mutant)
     }
 
-    fn to_commit(&self) -> u8 {
+    fn committers(&self) -> u8 {
         self.places - self.max_missing
     }
 
     /// So many hosts might commit, or change a view.
     fn enough(&self) -> u8 {
         let may_close =
-            2 * self.to_commit() <= self.places && !self.has(Mutant::CountIgnoresClosed);
-        let fewest_open = if may_close { self.to_commit() } else { self.places };
-        self.to_commit().min((fewest_open / 2 + 1) / 2 + 1)
+            2 * self.committers() <= self.places && !self.has(Mutant::CountIgnoresClosed);
+        let fewest_open = if may_close { self.committers() } else { self.places };
+        let smallest_view = fewest_open / 2 + 1;
+        self.committers().min(smallest_view / 2 + 1)
     }
 
     fn can_commit(&self, world: &World, at: usize) -> bool {
         let View { is_wedged, is_stranded, .. } = world.views[at];
-        !is_wedged && !is_stranded && size(world.voters(at)) >= self.to_commit()
+        !is_wedged && !is_stranded && size(world.voters(at)) >= self.committers()
     }
 
     /// Only gossip tells one seat from another.
@@ -122,7 +123,7 @@ impl Job {
         (0..self.hosts).for_each(|it| self.host_turns(world, it, out));
         (0..world.views.len()).for_each(|it| self.changes(world, it, out));
         for hosts in self.subsets(world, world.those(|it| it.is_up)) {
-            if size(hosts) >= self.to_commit() && self.may_meet(world, hosts) {
+            if size(hosts) >= self.committers() && self.may_meet(world, hosts) {
                 self.form(world, hosts, out);
             }
         }
