@@ -352,3 +352,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A view of half the places was smaller than the count assumed](H3-a-view-of-half-the-places-is-passed-over.md)
 - [A new agent forgot who had left](L9-a-new-agent-forgets-who-has-left.md)
 - [A replaced host stalled the next recovery](K24-a-replaced-host-stalls-the-next-recovery.md)
+- [`save_checkpoint` confirmed the state of a replica that was later outvoted](K13-a-corrupt-replicas-save-is-confirmed.md)

@@ -8,6 +8,6 @@
 
 **Fix.** At a pre-emption or a stall no collective can run, but every holder saves. So each leaves its digest in the folder, a holder of the majority replaces an outvoted file, and a reader sets one aside. After a regular save, the next attempt compares that very state, and an outvoted writer withdraws its file. To wait for peers before writing was rejected, since there may be none.
 
-**Test.** The reproducer, tests/checkpoint/test_automatic_votes.py, and `the_majoritys_copy_is_saved_in_whatever_order_the_replicas_come`.
+**Test.** The reproducer, tests/checkpoint/test_outvoted_saves.py, and `the_majoritys_copy_is_saved_in_whatever_order_the_replicas_come`.
 
 **Cost.** With three or more replicas, each save costs its writer one digest, and the job one comparison. Two replicas, and programs without `Replica`, are not covered.

@@ -13,11 +13,11 @@ import pickle
 import threading
 import time
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import driftsum
-from driftsum.torch._checkpoint import order, parts
+from driftsum.torch._checkpoint import order, parts, votes
 from driftsum.torch._checkpoint.contents import Contents
 from driftsum.torch._checkpoint.folder import (
     PUBLISHED,
@@ -35,6 +35,8 @@ from driftsum.torch._checkpoint.folder import (
 
 # How long the second replica waits for the first to begin. Any time gives a right checkpoint.
 _TURN_S = 3.0
+# A save that is quicker than this waits for other replicas' digests, which may never come.
+_VOTES_S = 2.0
 # If writing is what kills a replica, it must not kill one after the other.
 _MOST_WRITERS = 2
 # The share of `timeout` for which a rank waits for the rest of its replica to come. They may be
@@ -72,6 +74,9 @@ class _Withdrawn(Exception):
 
 
 class Call:
+    _expects_votes = True
+    """False while this process's last save has waited for other replicas' digests in vain."""
+
     def __init__(
         self,
         comm: driftsum.Communicator,
@@ -97,6 +102,9 @@ class Call:
         # When each shard's rank has said that it waits for this one.
         self._seekers: dict[int, list[float]] = {}
         comm._native.seek([])
+        self._is_outvoted = False
+        self.digest: Callable[[], int | None] = lambda: None
+        """Of what this rank must have alike with all replicas."""
         self.keeps_the_old = False
         """Whether other ranks may still be loading the checkpoint that this one replaces."""
 
@@ -155,6 +163,8 @@ class Call:
         if ours and ours[0].name not in self._tried:
             self._help(ours[0].name)
         elif under_way := [it for it in begun if not self._lacking("here", saves[it])]:
+            if self._writing != under_way[0] and not ours:
+                self._vote(under_way[0].name)
             self._wait_for(under_way[0])
         elif ours:
             self._await_arrival(self._lacking("here", saves[ours[0]]))
@@ -213,6 +223,10 @@ class Call:
             raise _GivenUp("this replica has lost a rank, or was dropped")
         if not self._is_alone and len(self._tried) >= _MOST_WRITERS:
             raise _GivenUp("its writers were lost")
+        if self._is_outvoted:
+            if idle_s > min(self._timeout * _ARRIVAL_SHARE, _ARRIVAL_ALONE_S):
+                raise _GivenUp("most replicas have another state, and none of them has written it")
+            return
         if not self._contents and (not earlier or idle_s > self._timeout * _ARRIVAL_SHARE):
             raise _GivenUp("only the first replica has the job's initial weights")
         if not self._contents or idle_s < _TURN_S * math.log2(1 + earlier):
@@ -238,12 +252,14 @@ class Call:
             part = parts.Part(contents, 0, self._size)
             if self._size > 1:
                 self._post(save.name, "offer", part.offer())
+            self._vote(save.name)
             written: list[Any] = [part.write(os.path.join(self._name, save.name), {})]
             while self._lacking("part", (names := self._look_into(save.name)) | {".part-0"}):
                 self._await_arrival(self._lacking("here", names))
             written += [self._read(save.name, f"part-{it}") for it in range(1, self._size)]
             if errors := [it for it in written if isinstance(it, OSError)]:
                 raise errors[0]
+            self._await_votes(save.name)
             metadata = parts.join(os.path.join(self._name, save.name), written)
             # If another replica has been quicker, ranks may be loading its files already.
             self._survey()
@@ -266,6 +282,7 @@ class Call:
             part = parts.Part(self._contents, self._comm.shard, self._size)
             while ".offer" not in self._look_into(name):
                 pass
+            self._vote(name)
             written = part.write(os.path.join(self._name, name), self._read(name, "offer"))
             self._post(name, f"part-{self._comm.shard}", written)
         except (_Published, _GivenUp, _Withdrawn):
@@ -279,6 +296,32 @@ class Call:
                     # A rename needs no room on the disk.
                     self._files.mv(f"{self._folder}/{name}.ticket", f"{self._folder}/{name}.failed")
                 raise
+
+    def _vote(self, name: str) -> None:
+        comm = self._comm
+        if len(self._present) > 2 and comm.replica in self._present[: votes.MOST_VOTERS]:
+            vote = votes.name_of(comm.shard, comm.replica, self.digest())
+            with contextlib.suppress(OSError):
+                self._files.pipe_file(f"{self._folder}/{name}/{vote}", b"")
+
+    def _await_votes(self, name: str) -> None:
+        voters = min(len(self._present), votes.MOST_VOTERS) * self._size
+        while len(self._present) > 2:
+            names = names_in(self._files, f"{self._folder}/{name}")
+            verdict = votes.verdict(names, self._comm.replica, self._size)
+            if verdict is votes.Verdict.OUTVOTED:
+                self._is_outvoted = True
+                logging.getLogger("driftsum").warning(
+                    "replica %d leaves the checkpoint in %s to another, since most replicas have "
+                    "another state. Check its hosts' memory, and that the script changes all alike",
+                    *(self._comm.replica, self._name),
+                )
+                raise _Withdrawn
+            is_over = verdict is votes.Verdict.UPHELD or votes.count(names) >= voters
+            if is_over or not Call._expects_votes or time.monotonic() - self._began > _VOTES_S:
+                Call._expects_votes = is_over or votes.count(names) > self._size
+                return
+            self._pause(self._size)
 
     def _look_into(self, name: str) -> set[str]:
         """The names in this replica's subfolder, after a pause."""

@@ -4,6 +4,7 @@ Faulty memory changes the values of one rank's tensors, seldom. Such a rank is o
 its state up, and is healed. Any other difference is the script's doing, and raises `Diverged`.
 """
 
+import contextlib
 import json
 import logging
 from collections import Counter
@@ -34,13 +35,20 @@ class Comparison:
         self.has_saved = False
         """Whether this rank has written a state for the job that has yet to be compared."""
 
-    def vouch(self) -> None:
-        """The state is going to a file, which other replicas may then outvote."""
+    def vote(self) -> int | None:
+        """This rank's digest, by which other replicas may outvote a state that it saves."""
         attempts = self._attempts
-        has_vote = attempts.position.heals == self._confirmed_heals
-        has_peers = self._peers.world_size > 2
-        if has_vote and has_peers and attempts.updates.value and not attempts.undo:
-            attempts.comm._native.vouch(number_of(self._guard.facts(is_start=False)))
+        has_vote = attempts.position.heals == self._confirmed_heals and self._peers.world_size > 2
+        if has_vote and attempts.updates.value and not attempts.undo:
+            # A state that can't be compared, as after changes between loops, must still be saved.
+            with contextlib.suppress(Exception):
+                return number_of(self._guard.facts(is_start=False))
+        return None
+
+    def vouch(self) -> None:
+        """The state is going to the job's own checkpoint."""
+        if (digest := self.vote()) is not None:
+            self._attempts.comm._native.vouch(digest)
             self.has_saved = True
 
     def is_due(self) -> bool:

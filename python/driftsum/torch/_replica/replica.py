@@ -144,6 +144,7 @@ class Replica:
         settings = {"bucket_bytes": str(bucket_bytes), "compare_every": str(compare_every)}
         guard = Guard(model, optimizer, state, settings)
         self._comparison = Comparison(attempts, guard, peers, compare_every)
+        self._saving.digest = self._comparison.vote
         self._checks = Checks(
             attempts, model, optimizer, state, update, guard, shared, peers, check_loader
         )

@@ -2,6 +2,7 @@
 
 import warnings
 from collections import Counter
+from collections.abc import Callable
 
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._checkpoint.contents import Contents
@@ -28,6 +29,7 @@ class Saving:
         self._attempts, self._contents, self._initial = attempts, contents, initial
         self._resuming = resuming
         self.turns = Turns(attempts.comm, attempts.agree, attempts.number)
+        self.digest: Callable[[], int | None] = lambda: None
 
     def save(self, folder: Folder) -> bool:
         attempts, comm, iteration = (
@@ -48,6 +50,7 @@ class Saving:
         has_weights = self._initial.are_spread or iteration > 0 or comm.replica == 0
         present = None if attempts.is_cut_off else attempts.present
         call = Call(comm, self._contents if has_weights else None, folder, occasion, present)
+        call.digest = self.digest
         call.keeps_the_old = uses[name, _LOADED] > 0
         uses[name, attempt] += 1
         phase, policy.phase = policy.phase, Phase.BETWEEN

@@ -1,12 +1,14 @@
 """A replica whose memory is faulty does not become the job's checkpoint."""
 
 import pytest
-from harness import MEMORY, captured_stderr, until
+from harness import HANG_SECONDS, MEMORY, captured_stderr, until
 
 pytest.importorskip("torch")
 
-from saving import counter
+from saving import counter, saved_weights
 from torch_jobs import started
+
+from driftsum.torch._checkpoint import save
 
 
 class Fault:
@@ -50,3 +52,19 @@ def test_a_saved_state_is_compared_at_once_and_withdrawn_if_it_is_outvoted(launc
     job = started(launch, [[0, 1, 2]], checkpoints=tmp_path / "job", checkpoint_every="300ms")
     assert job.run(script) == [[True]] * 3
     until(lambda: f"withdraws its checkpoint of {int(sign.read_text())} " in captured_stderr())
+
+
+@pytest.mark.parametrize(("size", "faulty"), [(1, 0), (1, 1), (2, 1)])
+def test_save_checkpoint_publishes_the_majoritys_state(launch, tmp_path, size, faulty):
+    def script(_):
+        replica, train = counter()
+        train(3)
+        if MEMORY.comm.rank == faulty:
+            replica._model.weight.data.neg_()
+        MEMORY.comm.barrier()
+        return replica.save_checkpoint(tmp_path)
+
+    job = started(launch, [list(range(3 * size))], replica_size=size)
+    # A busy machine must not make the votes late.
+    job.run(lambda _: setattr(save, "_VOTES_S", HANG_SECONDS / 4))
+    assert job.run(script)[0] and saved_weights(tmp_path) == [3]

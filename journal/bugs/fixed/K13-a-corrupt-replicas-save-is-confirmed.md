@@ -1,0 +1,13 @@
+# `save_checkpoint` confirmed the state of a replica that was later outvoted
+
+**Found by** the project's own review, and shown by an independent check of the known issues.
+
+**How it showed.** A bit flipped in the first of three replicas, which then saved. A resume gave all replicas its weights.
+
+**Cause.** The first replica wrote, and nothing compared it with the others.
+
+**Fix.** A save makes no collective, so the replicas that wait leave their digests in the writer's subfolder. The writer publishes once one agrees on each shard, and withdraws if a majority doesn't. The next replica then writes.
+
+**Test.** The reproducer, and tests/checkpoint/test_outvoted_saves.py.
+
+**Cost.** With three or more replicas, up to five each take one digest for each save. A quick save waits up to 2 s for them, unless the last one got none. A save that fewer than three replicas call in time, or that is made in a body, is still not compared.
