@@ -74,6 +74,12 @@ def run(path):
         return code if verdict else None, f"{err.read()[-6000:]}\n{verdict[-6000:]}"
 
 
+@pytest.fixture
+def frameworks(monkeypatch):
+    """Runs the reproducer where `./x framework-tools` has installed its packages."""
+    monkeypatch.setenv("PATH", str(HERE.parents[1] / ".venv/frameworks/bin"), prepend=os.pathsep)
+
+
 def cases():
     for bug, status, path, *needs in ROWS:
         is_open = {"open": not IS_CONTROL, "fixed": False}[status]

@@ -118,8 +118,8 @@ if start("python -c 'import driftsum'", FIRST, "probe").wait():
         [
             "python",
             "-c",
-            "import driftsum, site; print(driftsum.__path__[0] + '/..', *site.getsitepackages(), "
-            "sep=':', end='')",
+            "import driftsum, sys; packages = [it for it in sys.path if it.endswith('-packages')]; "
+            "print(driftsum.__path__[0] + '/..', *packages, sep=':', end='')",
         ],
         text=True,
     )
