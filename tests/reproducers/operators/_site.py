@@ -4,6 +4,7 @@ root.
 
 import atexit
 import contextlib
+import importlib.util
 import os
 import shutil
 import signal
@@ -109,17 +110,21 @@ def could_not_run(*error):
 
 sys.excepthook = could_not_run
 
-# `python` may be installed in a private home. Ordinary users then get the system's, with the same
-# packages.
+
+def expose(folder):
+    """A path by which anybody can read the folder. It exists only in our mount namespace."""
+    public = tempfile.mkdtemp(dir="/mnt")
+    subprocess.run(["mount", "--bind", "--read-only", folder, public], check=True)
+    return public
+
+
+# Python and the project may lie in private folders. Ordinary users then get the system's Python,
+# with the same packages.
 PYTHON = "python"
 if start("python -c 'import driftsum'", FIRST, "probe").wait():
     PYTHON = shutil.which("python3", path=os.defpath)
-    ENV["PYTHONPATH"] = subprocess.check_output(
-        [
-            "python",
-            "-c",
-            "import driftsum, sys; packages = [it for it in sys.path if it.endswith('-packages')]; "
-            "print(driftsum.__path__[0] + '/..', *packages, sep=':', end='')",
-        ],
-        text=True,
-    )
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "none", "/mnt"], check=True)
+    package = Path(importlib.util.find_spec("driftsum").origin).parents[1]
+    packages = [package, *(it for it in sys.path if it.endswith("-packages"))]
+    ENV["PYTHONPATH"] = os.pathsep.join(map(expose, packages))
+    ENV["PATH"] += os.pathsep + expose(Path(shutil.which("driftsum")).parent)
