@@ -34,8 +34,8 @@ export settings=~/.driftsum/$SLURM_JOB_ID.env
 export ended=~/.driftsum/$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}.ended
 trap 'rm -rf "$settings" "$ended"' EXIT
 (
-    umask 077
-    mkdir -p "$ended"
+    # The modes are spelled out, since a default ACL overrides the umask.
+    install -d -m 700 ~/.driftsum "$ended" && install -m 600 /dev/null "$settings" || exit
     echo "DRIFTSUM_TOKEN=$DRIFTSUM_TOKEN
 DRIFTSUM_JOB=$DRIFTSUM_JOB
 DRIFTSUM_PORT=${DRIFTSUM_PORT:-}
@@ -121,5 +121,8 @@ tail --quiet --follow --lines=+1 --pid=$step "${logs[@]}" &
 outwait $! || true
 outwait $step && exit
 code=$?
-if $is_out_of_time; then scontrol requeue "$SLURM_JOB_ID"; fi
+# With a GraceTime, Slurm requeues only a job that is still running when that time ends.
+if $is_out_of_time || [[ $(scontrol show job "$SLURM_JOB_ID") =~ PreemptTime=[0-9] ]]; then
+    scontrol requeue "$SLURM_JOB_ID"
+fi
 exit $code
