@@ -119,6 +119,11 @@ class _Sum:
             }
             _, _, _, accumulated, *_ = _reduce(**call | stand_ins)
         self._device.current_stream().wait_event(accumulated)
+        # FSDP2 waits for its copies to the CPU in a callback of its own, which has run by now.
+        for parameter in call["fsdp_params"]:
+            if parameter.grad_offload_event is not None:
+                parameter.grad_offload_event.synchronize()
+                parameter.grad_offload_event = None
 
 
 class _Done:
