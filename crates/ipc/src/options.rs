@@ -42,6 +42,12 @@ impl Token {
         Token { job: name.into(), ..self }
     }
 
+    /// A word that only this job can make, and which tells nothing of its secret.
+    pub fn badge(&self) -> String {
+        let key = self.key("driftsum 2027-01 badge");
+        blake3::keyed_hash(&key, self.job.as_bytes()).to_hex()[..32].to_owned()
+    }
+
     /// The same token, with `DRIFTSUM_ENCRYPT` on or off.
     pub fn with_encryption(self, encrypts: bool) -> Token {
         Token { encrypts, ..self }

@@ -16,7 +16,7 @@ import numpy as np
 import numpy.typing as npt
 import torch
 import torch.distributed as dist
-from torch._C._distributed_c10d import AllreduceOptions, Store, TCPStore
+from torch._C._distributed_c10d import AllreduceOptions, PrefixStore, Store, TCPStore
 from torch.distributed.constants import default_pg_timeout
 from torch.distributed.distributed_c10d import _world
 
@@ -50,14 +50,14 @@ class ReplicaStore(Store):
         self._comm, self._address = comm, address or os.environ.get("DRIFTSUM_REPLICA_STORE")
 
     @property
-    def _store(self) -> TCPStore:
+    def _store(self) -> Store:
         # NCCL's own threads come here too. A process that connected twice would find its own shard
         # in the store, and wait for a new one.
         with self._lock:
             return self._connected
 
     @functools.cached_property
-    def _connected(self) -> TCPStore:
+    def _connected(self) -> Store:
         comm = self._comm
         if not comm.replica_size:
             raise driftsum.ConfigError(
@@ -69,9 +69,12 @@ class ReplicaStore(Store):
         deadline = time.monotonic() + default_pg_timeout.total_seconds()
         while time.monotonic() < deadline:
             try:
-                store = TCPStore(host, port, is_master=comm.shard == 0, wait_for_workers=False)
+                server = TCPStore(host, port, is_master=comm.shard == 0, wait_for_workers=False)
+                store = PrefixStore(comm._native.badge(), server)
+                # Another job may serve that port. Ours has our first shard under our badge.
+                is_ours = comm.shard == 0 or store.check(["driftsum/shard 0"])
                 # If the store already knows this shard, it belongs to old processes, still exiting.
-                if store.add(f"driftsum/shard {comm.shard}", 1) == 1:
+                if is_ours and store.add(f"driftsum/shard {comm.shard}", 1) == 1:
                     return store
             except dist.DistNetworkError:
                 if comm.shard == 0:
