@@ -44,7 +44,8 @@ class Handle:
     """A call that is bound to its step. It goes on, and keeps its arrays, if this is dropped.
 
     Leave the arrays alone until it is done. Once a wait has failed they are yours again, and
-    nothing is written to them until somebody waits once more.
+    nothing is written to them until somebody waits once more. Until then no later call of the
+    group succeeds.
     """
 
     def __init__(self, native: _native.Handle, rescue: Rescue | None = None) -> None:
@@ -65,7 +66,7 @@ class Handle:
             raise
 
     def done(self) -> bool:
-        """Whether `wait` would return or raise at once."""
+        """Whether `wait` would end at once. If it would return, the arrays now hold the result."""
         return self._native.done()
 
     def add_done_callback(self, callback: Callable[["Handle"], object]) -> None:

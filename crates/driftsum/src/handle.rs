@@ -14,7 +14,8 @@ use crate::{Element, Error, ErrorKind, Region, Report, Result};
 
 /// A call that is bound to its step. It goes on even if every handle is dropped.
 ///
-/// Once a wait has failed, nothing is written to the call's buffer until somebody waits again.
+/// Once a wait has failed, nothing is written to the call's buffer until somebody waits again. Until then no later
+/// call of the group succeeds, unless this one is [given up](Handle::give_up).
 #[derive(Clone)]
 pub struct Handle(Arc<Holder>);
 
@@ -82,9 +83,24 @@ impl Handle {
         self.wait_borrowing()
     }
 
-    /// Whether [`Handle::wait`] would return at once.
+    /// Whether [`Handle::wait`] would return at once. If it would succeed, the result is now in the call's buffer.
     pub fn is_done(&self) -> bool {
-        self.0.session.is_done(&self.0.call)
+        self.0.session.is_done(&self.0.call, self.check_output().is_ok())
+    }
+
+    /// Like [`Handle::is_done`], but after a failed wait it leaves the buffer alone.
+    pub fn is_ready(&self) -> bool {
+        self.0.session.is_done(&self.0.call, false)
+    }
+
+    /// Goes on without the result, unless that is there already. The call still counts in its step, and never touches its
+    /// buffers again.
+    pub fn give_up(&self) {
+        let Holder { session, call } = &*self.0;
+        if !session.is_forked() && call.outcome.get().is_none() {
+            session.with_client(|client| client.give_call_up(call.id()));
+            self.take_buffers_back();
+        }
     }
 
     /// Makes the call time out this long from now, unless it has ended or timed out already.
@@ -191,9 +207,10 @@ impl<B> Pending<B> {
         self.handle.wait()
     }
 
-    /// The buffer: with the result if the call has succeeded, and otherwise as it was given.
+    /// The buffer: with the result if the call has succeeded, and otherwise as it was given. An unfinished call is
+    /// [given up](Handle::give_up).
     pub fn into_inner(self) -> B {
-        self.handle.take_buffers_back();
+        self.handle.give_up();
         self.buffer.lock().take().expect("only this takes the buffer")
     }
 }

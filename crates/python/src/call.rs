@@ -175,6 +175,10 @@ impl Handle {
         is_done
     }
 
+    fn is_ready(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.0.is_ready())
+    }
+
     fn add_done_callback(&self, py: Python<'_>, callback: Py<PyAny>) {
         if !self.watch(py, callback.clone_ref(py)) {
             run_callback(py, &callback);

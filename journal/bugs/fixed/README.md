@@ -353,3 +353,11 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A new agent forgot who had left](L9-a-new-agent-forgets-who-has-left.md)
 - [A replaced host stalled the next recovery](K24-a-replaced-host-stalls-the-next-recovery.md)
 - [`save_checkpoint` confirmed the state of a replica that was later outvoted](K13-a-corrupt-replicas-save-is-confirmed.md)
+- [After a caught `Timeout`, later calls succeeded while an array lacked its sum](D1-a-done-call-lacks-its-sum.md)
+- [Calling again after a `Timeout` summed a gradient twice](D4-calling-again-sums-twice.md)
+- [A wait in a callback never got the result of a call that had timed out](D8-a-wait-in-a-callback-never-ends.md)
+- [Two users' jobs were summed together inside a replica](O3-two-jobs-meet-in-one-store.md)
+- [Under a default ACL, others could read the Slurm recipe's token](O4-the-recipes-token-is-readable.md)
+- [A job that Slurm pre-empted with a grace time was never requeued](O5-a-grace-time-prevents-the-requeue.md)
+- [With a read-only home, a timeout became a hang](O6-a-read-only-home-hides-a-timeout.md)
+- [Under HSDP with offloading, `backward()` returned before the gradients were on the CPU](G5-offloaded-gradients-are-unfinished.md)

@@ -6,13 +6,15 @@
 //!      +--the answer--> Ended <-+--the answer, unless the program has been told of the failure
 //! ```
 //!
-//! A program that knows of a failure may be using its buffers again. So the answer is then held until it waits once more.
+//! A program that knows of a failure may be using its buffers again. So the answer is then held until it waits once more,
+//! and so are the answers of the calls behind it: see [`super::unclaimed`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Driver, Failure};
+use super::unclaimed::{Line, Unclaimed, UnclaimedCall};
+use super::{Driver, Failure, Intent};
 use crate::iteration::Attempt;
 use crate::local::Completed;
 use crate::{GroupId, Step, Time};
@@ -87,8 +89,10 @@ pub(super) enum Status {
 struct Record<D: Driver> {
     call: D::Call,
     binding: Binding,
+    line: Line,
+    array: Option<usize>,
     status: Status,
-    /// The agent's answer, while the call is parked.
+    /// The agent's answer, while the call is parked or stands behind an unclaimed one.
     held: Option<Result<Completed<D::Output>, Failure>>,
     expects_answer: bool,
     /// How many of its chores have yet to be reported as done. Until all are, the program hears nothing new of it.
@@ -101,12 +105,16 @@ struct Record<D: Driver> {
     is_awaited: bool,
     /// The program has no way left to wait for it.
     is_forgotten: bool,
+    /// The program has said that it goes on without the result.
+    is_given_up: bool,
 }
 
 /// The calls that have yet to end, or to be answered.
 pub(super) struct Calls<D: Driver> {
     records: BTreeMap<CallId, Box<Record<D>>>,
     count: u64,
+    era: u64,
+    unclaimed: Unclaimed,
     /// How long a wait lasts, unless it has a limit of its own.
     timeout: Duration,
     chores: Vec<(CallId, Chore<D::Output>)>,
@@ -114,7 +122,8 @@ pub(super) struct Calls<D: Driver> {
 
 impl<D: Driver> Calls<D> {
     pub fn new(timeout: Duration) -> Self {
-        Calls { records: BTreeMap::new(), count: 0, timeout, chores: Vec::new() }
+        let (records, unclaimed, chores) = Default::default();
+        Calls { records, count: 0, era: 0, unclaimed, timeout, chores }
     }
 
     pub fn new_id(&mut self) -> CallId {
@@ -123,10 +132,12 @@ impl<D: Driver> Calls<D> {
     }
 
     /// Its first wait ends at `deadline`.
-    pub fn insert(&mut self, call: D::Call, binding: Binding, deadline: Time) {
+    pub fn insert(&mut self, call: D::Call, binding: Binding, intent: Intent, deadline: Time) {
         let record = Record {
             call,
             binding,
+            line: Line { era: self.era, group: binding.group },
+            array: intent.array,
             status: Status::Waiting { deadline },
             held: None,
             expects_answer: true,
@@ -135,6 +146,7 @@ impl<D: Driver> Calls<D> {
             is_promised: false,
             is_awaited: true,
             is_forgotten: false,
+            is_given_up: false,
         };
         self.records.insert(binding.id, Box::new(record));
     }
@@ -160,8 +172,53 @@ impl<D: Driver> Calls<D> {
         self.records.get(&id).is_some_and(|it| it.chores > 0)
     }
 
+    /// Whether the next wait would deliver an answer.
     pub fn holds_answer(&self, id: CallId) -> bool {
-        self.records.get(&id).is_some_and(|it| it.held.is_some())
+        self.records.get(&id).is_some_and(|it| it.held.is_some()) && self.held_behind(id).is_none()
+    }
+
+    /// The oldest unclaimed call that keeps this one's answer back, if that has come.
+    pub fn held_behind(&self, id: CallId) -> Option<&UnclaimedCall> {
+        let record = self.records.get(&id).filter(|it| it.held.is_some())?;
+        self.unclaimed.ahead_of(record.line, id).last()
+    }
+
+    /// An unclaimed call that forbids a new one, which could never succeed or would repeat it.
+    pub fn forbidding(&self, group: GroupId, intent: Intent) -> Option<&UnclaimedCall> {
+        let ahead = self.unclaimed.ahead_of(Line { era: self.era, group }, CallId(u64::MAX));
+        let is_repeated = |it: &UnclaimedCall| it.array.is_some() && it.array == intent.array;
+        ahead.filter(|it| intent.blocks || it.is_forgotten || is_repeated(it)).last()
+    }
+
+    /// The calls from now on stand behind none of those so far.
+    pub fn begin_era(&mut self) {
+        self.era += 1;
+        let oldest = self.records.values().next().map_or(self.era, |it| it.line.era);
+        self.unclaimed.forget_before(oldest);
+    }
+
+    /// The program goes on without the call's result, on purpose.
+    pub fn give_up(&mut self, id: CallId) {
+        self.records.entry(id).and_modify(|it| it.is_given_up = true);
+        self.review_claim(id);
+    }
+
+    /// Follows a change of the call's status. If it no longer stands in the way, the calls behind it get their answers.
+    fn review_claim(&mut self, id: CallId) {
+        let Some(record) = self.records.get(&id) else { return };
+        let Record { line, array, is_forgotten, binding: Binding { step, made_in, .. }, .. } =
+            **record;
+        let is_told = matches!(record.status, Status::Parked { told, .. } if told > Told::Nothing);
+        // An attempt that lacks a result aborts, so there no sum comes to count.
+        if is_told && made_in.is_none() && !record.is_given_up {
+            self.unclaimed.insert(line, id, UnclaimedCall { step, array, is_forgotten });
+        } else if self.unclaimed.remove(line, id) {
+            let behind = self.records.range_mut(id..).skip(1).filter(|(_, it)| it.line == line);
+            let held = behind.filter_map(|(&id, it)| Some((id, it.held.take()?)));
+            for (id, answer) in Vec::from_iter(held) {
+                self.handle_answer(id, answer);
+            }
+        }
     }
 
     pub fn is_awaited(&self, id: CallId) -> bool {
@@ -169,7 +226,8 @@ impl<D: Driver> Calls<D> {
     }
 
     pub fn any_is_waiting(&self) -> bool {
-        self.records.values().any(|it| matches!(it.status, Status::Waiting { .. }))
+        let mut unanswered = self.records.values().filter(|it| it.expects_answer);
+        unanswered.any(|it| matches!(it.status, Status::Waiting { .. }))
     }
 
     pub fn any_is_promised(&self) -> bool {
@@ -218,6 +276,7 @@ impl<D: Driver> Calls<D> {
             self.records.get_mut(&id).map(|it| &mut it.status)
         {
             *told = news.max(*told);
+            self.review_claim(id);
         }
     }
 
@@ -227,6 +286,7 @@ impl<D: Driver> Calls<D> {
             Some(status @ Status::Waiting { .. }) => {
                 *status = Status::Parked { failure, behind, told };
                 self.assign(id, Chore::Withdraw);
+                self.review_claim(id);
             }
             // Another thread may have parked it first.
             _ => self.tell(id, told),
@@ -236,12 +296,15 @@ impl<D: Driver> Calls<D> {
     /// A new wait begins, for `timeout` or else the call's own. So the call may write to its buffers again.
     pub fn resume(&mut self, now: Time, id: CallId, timeout: Option<Duration>) {
         let Some(record) = self.records.get_mut(&id) else { return };
-        if let Some(answer) = record.held.take() {
-            self.end(id, Chore::Deliver(answer));
-        } else if !matches!(record.status, Status::Ended) {
-            let deadline = now.saturating_add(timeout.unwrap_or(self.timeout));
-            record.status = Status::Waiting { deadline };
+        if matches!(record.status, Status::Ended) {
+            return;
         }
+        let deadline = now.saturating_add(timeout.unwrap_or(self.timeout));
+        record.status = Status::Waiting { deadline };
+        if let Some(answer) = record.held.take() {
+            self.handle_answer(id, answer);
+        }
+        self.review_claim(id);
     }
 
     pub fn handle_partial(
@@ -262,11 +325,15 @@ impl<D: Driver> Calls<D> {
     pub fn handle_answer(&mut self, id: CallId, answer: Result<Completed<D::Output>, Failure>) {
         let record = self.records.get_mut(&id).expect("a call is kept until its answer");
         record.expects_answer = false;
+        let is_behind = answer.is_ok() && self.unclaimed.ahead_of(record.line, id).next().is_some();
         match record.status {
             Status::Parked { told, .. } if told > Told::Nothing => match record.is_forgotten {
                 true => self.end(id, Chore::Release),
                 false => record.held = Some(answer),
             },
+            Status::Waiting { .. } | Status::Parked { .. } if is_behind => {
+                record.held = Some(answer)
+            }
             _ => self.end(id, Chore::Deliver(answer)),
         }
     }
@@ -275,8 +342,10 @@ impl<D: Driver> Calls<D> {
     pub fn forget(&mut self, id: CallId) {
         let Some(record) = self.records.get_mut(&id) else { return };
         record.is_forgotten = true;
-        if record.held.take().is_some() {
-            self.end(id, Chore::Release);
+        let held = record.held.take();
+        self.review_claim(id);
+        if let Some(answer) = held {
+            self.handle_answer(id, answer);
         }
     }
 
@@ -286,6 +355,7 @@ impl<D: Driver> Calls<D> {
         record.expects_answer = false;
         let failure = failure.at(record.binding.step);
         self.end(id, Chore::Abandon(failure));
+        self.review_claim(id);
     }
 
     /// Fails a call for good. Other ranks may still get its sum.

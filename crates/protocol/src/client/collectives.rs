@@ -12,6 +12,19 @@ use crate::iteration::Attempt;
 use crate::local::{MAX_CALLS_IN_FLIGHT, Request};
 use crate::{Group, GroupId, Step, Time};
 
+/// How long a call bears with an unclaimed one ahead of it, for which another thread may be about to wait again.
+const CLAIM_WITHIN: Duration = Duration::from_secs(2);
+const HELD_BACK: &str = "this call's result is held back";
+
+/// How the program makes a call. That tells one which goes on from an unclaimed call from one which repeats it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Intent {
+    /// Its thread does nothing else until the call has ended.
+    pub blocks: bool,
+    /// The address of its input, or of its output if it gives nothing.
+    pub array: Option<usize>,
+}
+
 /// A call that has no step yet.
 #[derive(Debug)]
 pub struct Submission {
@@ -20,6 +33,15 @@ pub struct Submission {
     /// The incarnation in which it first found room.
     incarnation: Option<crate::Incarnation>,
     wait: Wait,
+    intent: Intent,
+    forbidden_since: Option<Time>,
+}
+
+impl Submission {
+    /// The same, for a driver that knows how the program makes it.
+    pub fn with_intent(self, intent: Intent) -> Submission {
+        Submission { intent, ..self }
+    }
 }
 
 /// A wait for a call.
@@ -30,6 +52,7 @@ pub struct CallWait {
     only_asks: bool,
     /// `None` until the call is found to be waiting.
     wait: Option<Wait>,
+    held_back_since: Option<Time>,
 }
 
 impl CallWait {
@@ -40,7 +63,7 @@ impl CallWait {
 
     /// One that gives the outcome of the call's latest wait, and starts no other. A callback asks so.
     pub fn asking(id: CallId) -> CallWait {
-        CallWait { id, timeout: None, only_asks: true, wait: None }
+        CallWait { id, timeout: None, only_asks: true, wait: None, held_back_since: None }
     }
 }
 
@@ -102,13 +125,22 @@ impl<D: Driver> Client<D> {
     ) -> Result<Submission, Failure> {
         let made_in = if bound.is_some() { bound } else { self.attempt_for_call()? };
         let wait = Wait::new(now, now.saturating_add(self.timeout));
-        Ok(Submission { group, made_in, incarnation: None, wait })
+        let (incarnation, intent, forbidden_since) = Default::default();
+        Ok(Submission { group, made_in, incarnation, wait, intent, forbidden_since })
     }
 
     /// Waits until the group has room for another call, and gives the number of those in flight.
     pub fn poll_room(&mut self, now: Time, submission: &mut Submission) -> Poll<usize> {
         self.check_running()?;
         let group = sequence(submission.group, submission.made_in);
+        if let Some(unclaimed) = self.calls.forbidding(group, submission.intent) {
+            let since = *submission.forbidden_since.get_or_insert(now);
+            let until = submission.wait.deadline.min(since + CLAIM_WITHIN);
+            return match now < until && !unclaimed.is_forgotten {
+                true => Ok(Progress::Needs(Need::Sleep(until))),
+                false => Err(unclaimed.obstacle("this call was not made, and has used no step")),
+            };
+        }
         let (depth, incarnation) = (self.groups.depth(group), self.standing.incarnation());
         if depth < MAX_CALLS_IN_FLIGHT {
             return match *submission.incarnation.get_or_insert(incarnation) == incarnation {
@@ -131,7 +163,7 @@ impl<D: Driver> Client<D> {
         submission: Submission,
         make: impl FnOnce(Binding) -> D::Call,
     ) -> Result<D::Call, Failure> {
-        let Submission { group: base, made_in, incarnation, wait } = submission;
+        let Submission { group: base, made_in, incarnation, wait, intent, .. } = submission;
         assert_eq!(incarnation, Some(self.standing.incarnation()), "the call has just found room");
         let (group, iteration) = match self.is_transactional() {
             true => self.participant.call(base, made_in)?,
@@ -144,7 +176,7 @@ impl<D: Driver> Client<D> {
         let (step, host_rate) = self.groups.push(group, (made_in, iteration), id);
         let binding = Binding { id, group, step, iteration, made_in, host_rate };
         let call = make(binding);
-        self.calls.insert(call.clone(), binding, wait.deadline);
+        self.calls.insert(call.clone(), binding, intent, wait.deadline);
         self.blocks.handle_call(binding);
         self.standing.handle_call();
         Ok(call)
@@ -175,7 +207,7 @@ impl<D: Driver> Client<D> {
         if resumes {
             self.calls.resume(now, id, timeout);
         }
-        CallWait { id, timeout, only_asks: false, wait: None }
+        CallWait { id, timeout, only_asks: false, wait: None, held_back_since: None }
     }
 
     /// It is ready once the call has ended, and the driver has its outcome. After an error the call is parked.
@@ -193,6 +225,13 @@ impl<D: Driver> Client<D> {
                 return Ok(Progress::Needs(Need::Sleep(now + PROBE_EVERY)));
             }
             Status::Ended => return Ok(Progress::Ready(())),
+            Status::Waiting { deadline } if let Some(unclaimed) = self.calls.held_behind(id) => {
+                let until = deadline.min(*call.held_back_since.get_or_insert(now) + CLAIM_WITHIN);
+                if now < until {
+                    return Ok(Progress::Needs(Need::Sleep(until)));
+                }
+                self.park(id, unclaimed.obstacle(HELD_BACK), Told::Nothing);
+            }
             Status::Waiting { deadline } => {
                 let wait = call.wait.get_or_insert_with(|| Wait::new(now, deadline));
                 match self.wait_quietly(now, wait, group) {
@@ -224,6 +263,20 @@ impl<D: Driver> Client<D> {
     /// The program can no longer wait for this call. If the answer would be held for such a wait, it is dropped.
     pub fn forget_call(&mut self, id: CallId) {
         self.calls.forget(id);
+    }
+
+    /// The program goes on without this call's result, on purpose. So later calls don't stand behind it.
+    pub fn give_call_up(&mut self, id: CallId) {
+        self.calls.give_up(id);
+    }
+
+    /// Delivers the answer that is held for the call's next wait. Returns whether there was one.
+    pub fn claim_answer(&mut self, now: Time, id: CallId) -> bool {
+        let is_held = self.calls.holds_answer(id);
+        if is_held {
+            self.calls.resume(now, id, None);
+        }
+        is_held
     }
 
     /// Whether some chore of the call has yet to be reported as done.
@@ -274,6 +327,8 @@ impl<D: Driver> Client<D> {
         let (failure, oldest) = (failure.at(binding.public_step()), self.in_the_way(id));
         // In an attempt, the failure's step is the iteration.
         let named = failure.step.filter(|_| binding.made_in.is_none());
+        // An unclaimed step has been answered already, which must not make this failure stale.
+        let named = named.filter(|_| self.calls.held_behind(id).is_none());
         self.calls.park(id, failure, named.map_or(oldest, |step| step.min(oldest)), told);
     }
 
@@ -288,7 +343,7 @@ impl<D: Driver> Client<D> {
     /// The step that a call is waiting behind, or else its own.
     fn in_the_way(&self, id: CallId) -> Step {
         let Binding { group, step, .. } = self.calls.binding(id).expect("the call has not ended");
-        self.groups.oldest(group).unwrap_or(step)
+        self.groups.oldest(group).map_or(step, |oldest| oldest.min(step))
     }
 }
 
@@ -342,7 +397,12 @@ impl<D: Driver> Client<D> {
             self.say_waiting(now);
         }
         for (Binding { id, group, .. }, deadline) in Vec::from_iter(self.calls.deadlines()) {
-            match self.check_deadline(now, group, deadline) {
+            let checked = match self.calls.held_behind(id) {
+                Some(_) if now < deadline => Ok(deadline),
+                Some(unclaimed) => Err(unclaimed.obstacle(HELD_BACK)),
+                None => self.check_deadline(now, group, deadline),
+            };
+            match checked {
                 Ok(time) => next = next.min(time),
                 Err(failure) => self.park(id, failure, Told::Nothing),
             }

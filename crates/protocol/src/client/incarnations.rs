@@ -205,6 +205,7 @@ impl<D: Driver> Client<D> {
         for id in self.groups.end_incarnation() {
             self.calls.abandon(id, failure.clone());
         }
+        self.calls.begin_era();
     }
 }
 

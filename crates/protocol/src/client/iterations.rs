@@ -225,6 +225,7 @@ impl<D: Driver> Client<D> {
             self.forget_sequence(last);
         }
         self.blocks.latest.0 += 1;
+        self.calls.begin_era();
         self.saves.waiting_since = None;
         let (attempt, opened_in) = (entry.attempt, entry.to.epoch);
         self.blocks.open = Some(OpenBlock { attempt, opened_in, calls: BTreeMap::new() });

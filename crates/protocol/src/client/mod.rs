@@ -31,6 +31,7 @@ mod saves;
 mod standing;
 #[cfg(test)]
 mod tests;
+mod unclaimed;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -38,7 +39,7 @@ use std::time::Duration;
 pub use self::array_loan::{ArrayLoan, Found, LentArray};
 pub use self::calls::{Binding, CallId, Chore};
 use self::calls::{Calls, Told};
-pub use self::collectives::{CallWait, Submission};
+pub use self::collectives::{CallWait, Intent, Submission};
 pub use self::failure::{Cause, ErrorKind, Failure};
 use self::groups::Groups;
 pub use self::groups::{GroupToken, Reuse};

@@ -3,6 +3,7 @@
 mod calls;
 mod incarnations;
 mod iterations;
+mod unclaimed;
 
 use std::time::Duration;
 

@@ -10,6 +10,7 @@ wait runs out does not unwind. It *pauses* where it is, and the next wait lets i
 import dataclasses
 import enum
 import functools
+import logging
 import math
 import queue
 import threading
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
 Listener = Callable[[BaseException | None], object]
 """Gets an operation's error, or None for success."""
 
+_log = logging.getLogger("driftsum")
 _GIVEN_UP = (
     "the operation had timed out, and was given up by rejoin(), by the start or end of an "
     "iteration, or by closing"
@@ -220,7 +222,7 @@ class Task:
     def is_done(self) -> bool:
         """Whether a wait would end at once."""
         state, handles = self.state, self._handles
-        return state is ENDED or (state is PAUSED and all(it.done() for it in handles[-1:]))
+        return state is ENDED or (state is PAUSED and all(it.is_ready() for it in handles[-1:]))
 
     def give_up(self) -> None:
         """Ends the operation as soon as the library has let go of its outputs."""
@@ -432,9 +434,13 @@ class Task:
                 return
             self._observers, self._first_error = None, error
         if isinstance(error, driftsum.Timeout):
-            self.line.observer.note_timeout()
+            observers.insert(0, lambda _: self.line.observer.note_timeout())
         for observer in observers:
-            observer(error)
+            try:
+                observer(error)
+            except Exception as failure:
+                # The flight recorder's folder may be read-only, say. The waiters must still hear.
+                _log.warning("an observer of a collective has failed: %s", failure)
 
 
 class _Handle(driftsum.Handle):
@@ -459,7 +465,12 @@ class _Handle(driftsum.Handle):
         return task.report
 
     def done(self) -> bool:
-        return self._told is not None or self._task.is_done()
+        if self._told is not None:
+            return True
+        task = self._task
+        if (is_done := task.is_done()) and task.state is PAUSED and task.is_heard:
+            task.wait(limit_s=0)  # This puts the result in the outputs.
+        return is_done
 
     def add_done_callback(self, callback: Callable[[driftsum.Handle], object]) -> None:
         task, step, run = self._task, self._step, self._task.line.ledger.callbacks.run
