@@ -134,8 +134,9 @@ def test_a_caller_that_knows_of_the_timeout_has_its_array_until_it_waits(launch,
 
     job = time_out_unheard(launch)
     job[0].run(learn_and_scribble)
-    job[1].start(lambda comm: (step(comm, SIZE), step(comm)))
-    job[0].run(step)
+    job[1].start(lambda comm: (step(comm, SIZE), comm.barrier()))
+    job[0].start(lambda comm: comm.barrier_async().wait(HANG_SECONDS))
+    job[0].error(driftsum.ConfigError, "held back")
     assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
     job[0].run(lambda comm: check_sum(comm, MEMORY.array, MEMORY.handle.wait()))
     job[1].result()

@@ -34,6 +34,14 @@ def check_unchanged_and_scribble(comm):
     MEMORY.array[:] = np.nan
 
 
+def check_held_back(comm):
+    with pytest.raises(driftsum.ConfigError, match="held back"):
+        MEMORY.later.wait(HANG_SECONDS)
+    for again in (comm.all_reduce, comm.all_reduce_async):
+        with pytest.raises(driftsum.ConfigError, match="was not made"):
+            again(MEMORY.array)
+
+
 def wait_again(comm):
     check_sum(comm, MEMORY.array, MEMORY.error.handle.wait(HANG_SECONDS))
 
@@ -62,9 +70,13 @@ def test_a_call_that_timed_out_keeps_its_step_and_its_bytes(launch, shared):
     job[2].run(lambda comm: step(comm, SIZE))
     job[1].result()
     # Later calls queue behind it, and its result waits until it is asked for.
-    assert [report.step for report in job.run(step)] == [1] * 3
+    job[0].run(lambda comm: setattr(MEMORY, "later", comm.barrier_async()))
+    assert [report.step for report in job.run(lambda comm: comm.barrier(), [1, 2])] == [1, 1]
+    job[0].run(check_held_back)
     assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
     job[0].run(wait_again)
+    assert job[0].run(lambda _: MEMORY.later.wait().step) == 1
+    assert [report.step for report in job.run(step)] == [2] * 3
 
 
 @both_memories

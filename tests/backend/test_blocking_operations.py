@@ -4,7 +4,7 @@ from datetime import timedelta
 from unittest import mock
 
 import pytest
-from harness import HANG_SECONDS, MEMORY
+from harness import HANG_SECONDS, MEMORY, until
 
 torch = pytest.importorskip("torch")
 
@@ -46,9 +46,12 @@ def test_a_blocking_receive_that_has_timed_out_keeps_its_place_and_its_tensor(jo
         MEMORY.handle = caught.value.handle
 
     def go_on(_):
-        dist.recv(second := torch.zeros(12), 1)
+        until(MEMORY.handle._task.is_done)
+        with pytest.raises(driftsum.ConfigError, match="was not made"):
+            dist.recv(second := torch.zeros(12), 1)
         untouched = MEMORY.first.unique().item()
         MEMORY.handle.wait()
+        dist.recv(second, 1)
         return untouched, MEMORY.first.unique().item(), second.unique().item()
 
     job[0].run(time_out)

@@ -23,26 +23,26 @@ from driftsum.torch._backend.registration import group_or_default  # noqa: E402
 
 def test_every_collective_heeds_the_timeout_in_its_options(launch):
     def script(_):
-        one, two, world = torch.ones(1), torch.ones(2), dist.group.WORLD
+        one, two = torch.ones(1), torch.ones(2)
         calls = [
-            (world.allreduce, options.AllreduceOptions, [one]),
-            (world.allreduce_coalesced, options.AllreduceCoalescedOptions, [one]),
-            (world.reduce, options.ReduceOptions, [one]),
-            (world.broadcast, options.BroadcastOptions, [one]),
-            (world.allgather, options.AllgatherOptions, [list(two.split(1))], [one]),
-            (world.all_gather_single, options.AllgatherOptions, two, one),
-            (world.gather, options.GatherOptions, [list(two.split(1))], [one]),
-            (world.scatter, options.ScatterOptions, [one], [list(two.split(1))]),
-            (world.reduce_scatter, options.ReduceScatterOptions, [one], [list(two.split(1))]),
-            (world.reduce_scatter_single, options.ReduceScatterOptions, one, two),
-            (world.alltoall, options.AllToAllOptions, [one, one.clone()], list(two.split(1))),
-            (world.all_to_all_single, options.AllToAllOptions, two, two.clone(), [], []),
-            (world.barrier, options.BarrierOptions),
+            ("allreduce", options.AllreduceOptions, [one]),
+            ("allreduce_coalesced", options.AllreduceCoalescedOptions, [one]),
+            ("reduce", options.ReduceOptions, [one]),
+            ("broadcast", options.BroadcastOptions, [one]),
+            ("allgather", options.AllgatherOptions, [list(two.split(1))], [one]),
+            ("all_gather_single", options.AllgatherOptions, two, one),
+            ("gather", options.GatherOptions, [list(two.split(1))], [one]),
+            ("scatter", options.ScatterOptions, [one], [list(two.split(1))]),
+            ("reduce_scatter", options.ReduceScatterOptions, [one], [list(two.split(1))]),
+            ("reduce_scatter_single", options.ReduceScatterOptions, one, two),
+            ("alltoall", options.AllToAllOptions, [one, one.clone()], list(two.split(1))),
+            ("all_to_all_single", options.AllToAllOptions, two, two.clone(), [], []),
+            ("barrier", options.BarrierOptions),
         ]
         for call, kind, *arguments in calls:
             (own := kind()).timeout = timedelta(milliseconds=100)
             with pytest.raises(driftsum.Timeout):
-                call(*arguments, own).wait()
+                getattr(dist.new_group(), call)(*arguments, own).wait()
 
     started(launch, [[0], [1]], replica_size=None, timeout="1h", patience="1h")[0].run(script)
 

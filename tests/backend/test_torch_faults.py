@@ -67,13 +67,13 @@ def test_a_rank_is_killed_with_steps_in_flight(launch, device, with_agent):
     assert members == [4] * whole + [3] * (24 - whole) and 9 <= whole <= 16
 
 
-def test_an_error_leaves_the_tensor_unchanged(launch, device):
+@pytest.mark.parametrize("columns", [(), (2,)], ids=["contiguous", "strided"])
+def test_an_error_leaves_the_tensor_unchanged(launch, device, columns):
     def fails(kind, count):
-        for shape in [(count,), (count, 2)]:
-            whole = torch.full(shape, dist.get_rank() + 1.0, device=device)
-            with pytest.raises(kind):
-                dist.all_reduce(whole.view(count, -1)[:, 0])
-            assert (whole == dist.get_rank() + 1).all()
+        whole = torch.full((count, *columns), dist.get_rank() + 1.0, device=device)
+        with pytest.raises(kind):
+            dist.all_reduce(whole.view(count, -1)[:, 0])
+        assert (whole == dist.get_rank() + 1).all()
 
     def impatient(_):
         group_or_default(None)._channel.timeout_s = 0.2

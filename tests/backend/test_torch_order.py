@@ -163,9 +163,10 @@ def test_a_timed_out_operation_can_be_waited_for_again_and_later_ones_follow(job
         tensors[0].fill_(-1)
 
     def go_on(_):
-        until(MEMORY.handle.done)
+        until(MEMORY.handle._task.is_done)
         assert values(MEMORY.tensors[0]) == [[-1]]
         if through == "handle":
+            assert MEMORY.handle.done() and values(MEMORY.tensors[0]) == [[11]]
             assert MEMORY.handle.wait().step == MEMORY.handle.step == 0
             assert values(MEMORY.tensors[0]) == [[11]]
         assert all(work.wait() for work in MEMORY.works)
@@ -273,7 +274,8 @@ def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_w
             output.fill_(-1)
 
     def go_on(_):
-        dist.barrier()
+        with pytest.raises(driftsum.ConfigError, match="held back"):
+            MEMORY.comm.barrier_async().wait()
         assert values(*MEMORY.outputs) == [[-1]] * 3
         MEMORY.handle.wait()
         return values(*MEMORY.outputs)
@@ -281,7 +283,7 @@ def test_a_coalesced_operation_writes_nothing_between_its_timeout_and_the_next_w
     job[0].run(time_out)
     job[1].run(gather)
     job[0].run(time_out_half_done)
-    job[1].start(lambda _: [gather(_), gather(_), dist.barrier()])
+    job[1].start(lambda _: [gather(_), gather(_), MEMORY.comm.barrier()])
     assert job[0].run(go_on) == [[1, 10]] * 3
 
 

@@ -54,12 +54,14 @@ def splits():
 
         part = dist.split_group(three, [[0, 2], [1]], timeout=timedelta(milliseconds=200))
         if RANK == 3:
-            with pytest.raises(driftsum.Timeout, match="waiting for rank 2"):
+            with pytest.raises(driftsum.Timeout, match="waiting for rank 2") as caught:
                 dist.barrier(part)
         dist.barrier(three)
         part.set_timeout(timedelta(minutes=2))
         if RANK == 2:
             dist.barrier(part)
+        elif RANK == 3:
+            caught.value.handle.wait()
         assert gathered(part) == ([0] if RANK == 0 else [3, 2])
 
 

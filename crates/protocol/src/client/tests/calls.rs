@@ -102,7 +102,9 @@ fn a_call_whose_timeout_nobody_has_seen_still_completes() {
     assert!(rank.client.is_done(rank.now, seen.id) && rank.client.is_watching());
     rank.answer(seen);
     rank.answer(unseen);
-    assert_eq!(rank.chores, [(0, "withdraw"), (1, "withdraw"), (1, "deliver")]);
+    assert_eq!(rank.chores, [(0, "withdraw"), (1, "withdraw")]);
+    rank.wait(seen).unwrap();
+    assert_eq!(rank.chores[2..], [(0, "deliver"), (1, "deliver")]);
 }
 
 #[test]
