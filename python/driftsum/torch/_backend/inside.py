@@ -51,13 +51,18 @@ class ReplicaStore(Store):
 
     @property
     def _store(self) -> Store:
+        return PrefixStore(self._comm._native.badge(), self.server)
+
+    @property
+    def server(self) -> TCPStore:
+        """The store itself, once it has shown that it is this job's."""
         # NCCL's own threads come here too. A process that connected twice would find its own shard
         # in the store, and wait for a new one.
         with self._lock:
             return self._connected
 
     @functools.cached_property
-    def _connected(self) -> Store:
+    def _connected(self) -> TCPStore:
         comm = self._comm
         if not comm.replica_size:
             raise driftsum.ConfigError(
@@ -75,7 +80,7 @@ class ReplicaStore(Store):
                 is_ours = comm.shard == 0 or store.check(["driftsum/shard 0"])
                 # If the store already knows this shard, it belongs to old processes, still exiting.
                 if is_ours and store.add(f"driftsum/shard {comm.shard}", 1) == 1:
-                    return store
+                    return server
             except dist.DistNetworkError:
                 if comm.shard == 0:
                     raise

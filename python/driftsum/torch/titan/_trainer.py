@@ -256,7 +256,7 @@ class ReplicaTrainer(Trainer):
         size = config.replica_size
         self._comm = comm = driftsum.init(replica_size=size, max_missing=config.max_missing)
         # TorchTitan finds its world in torchrun's variables, so these describe the replica.
-        self._store = ReplicaStore(comm, None)._store
+        self._store = ReplicaStore(comm, None).server
         os.environ.update(
             RANK=str(comm.shard),
             WORLD_SIZE=str(size),
