@@ -55,3 +55,16 @@ It has one host, one fault in a run, and no sharded model.
 | Accelerate | a kill | A replacement repeats its epoch's first lines on the healed optimizer, and the job ends with `Diverged` |
 | Lightning | a kill | `LearningRateMonitor`'s records are lost with rank 0 |
 | `Replica` | a kill | A rank that is lost before it has wrapped its model in DDP ends the job |
+| Lightning | a kill | So does one that is lost before the sanity check, if the model has a buffer |
+| Lightning | a kill | An abort doesn't undo a callback's tensor that a hook changes in place |
+| Lightning | a kill | With persistent workers in its loader, a replacement's validation draws other random numbers |
+| Lightning | plain use | `should_stop` amid accumulation skips the last validation, and its checkpoint |
+| Accelerate | a kill | An abort forgets `set_trigger()`, so the job doesn't stop |
+| `Replica` | a kill | An abort doesn't undo a body's change to `optimizer.state` |
+| the Trainer | a dead agent | One checkpoint more than `save_total_limit` may be left |
+
+About half came from drawn seeds, and the others from a new fragment with a fault that was placed by `--fault`.
+
+Some pairs of fragments differ through no fault of Driftsum's, and so exclude each other. Plain Accelerate doesn't shuffle anew after a `break`.
+A resume in mid-epoch repeats the script's lines at the epoch's start. Lightning's checkpoint precedes `ReduceLROnPlateau`'s step, and lacks an average's buffers that aren't persistent.
+These causes come from reading, and were not tried on Gloo.

@@ -17,7 +17,7 @@ from .script import Script
 Leaves = dict[str, Any]
 # These describe the process that wrote them. Under the adapters each step seeds itself.
 _OF_THE_WRITER = re.compile(r"rng_state|random_states|training_args")
-_TIMES = re.compile(r"runtime|per_second|preparation_time|time_elapsed")
+_OF_THE_RUN = re.compile(r"runtime|per_second|preparation_time|time_elapsed|process_zero")
 
 
 @dataclass
@@ -112,5 +112,5 @@ def _comparable(value: Leaves, folder: Path) -> Leaves:
     return {
         path.replace(str(folder), "."): it.replace(str(folder), ".") if isinstance(it, str) else it
         for path, it in value.items()
-        if not _TIMES.search(path)
+        if not _OF_THE_RUN.search(path)
     }
