@@ -168,7 +168,7 @@ task_framework-tools() {
 task_reproducers() {
     task_framework-tools
     task_install
-    step python -m pytest --numprocesses $(($(nproc) / 3 + 1)) --dist worksteal tests/reproducers/reproduce.py "$@"
+    step python -m pytest --numprocesses $(($(nproc) / 2 + 1)) --dist worksteal tests/reproducers/reproduce.py "$@"
 }
 
 ## oldest-torch [ARGS]  the main tests of the PyTorch layer, on the oldest PyTorch that we claim; ARGS go to pytest
