@@ -54,10 +54,10 @@ def test_a_later_versions_checkpoint_is_refused_before_anything_is_loaded(launch
         replica.save_checkpoint(tmp_path)
         train(2)
         metadata = pickle.loads((tmp_path / ".metadata").read_bytes())
-        assert metadata.driftsum_format == 1
-        metadata.driftsum_format = 2
+        assert metadata.driftsum_format == 2
+        metadata.driftsum_format = 3
         (tmp_path / ".metadata").write_bytes(pickle.dumps(metadata))
-        with pytest.raises(driftsum.ConfigError, match=r"has format 2.*Upgrade"):
+        with pytest.raises(driftsum.ConfigError, match=r"has format 3.*Upgrade"):
             replica.load_checkpoint(tmp_path)
         return replica.iteration, replica._model.weight.unique().tolist()
 
