@@ -1,4 +1,4 @@
-"""A checkpoint holds the state of one iteration, wherever the script saves it."""
+"""A checkpoint holds the state of one iteration, and a load gives all of it or none."""
 
 import pytest
 
@@ -6,8 +6,9 @@ torch = pytest.importorskip("torch")
 
 from saving import counter, saved_weights  # noqa: E402
 from torch import nn, optim  # noqa: E402
-from torch_jobs import batch, started  # noqa: E402
+from torch_jobs import batch, die, started, state_of, with_a_replacement  # noqa: E402
 
+import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
 
 
@@ -79,3 +80,85 @@ def test_an_abort_undoes_a_modules_extra_state(launch):
         return model.temperature
 
     assert started(launch, [[0]]).run(script) == [0.5]
+
+
+def test_a_load_brings_an_unfreezing_and_all_of_a_module_in_state(launch, tmp_path):
+    def script(loads):
+        model, reference = nn.Linear(8, 8).requires_grad_(False), nn.Dropout()
+        reference.register_buffer("table", torch.zeros(()), persistent=False)
+        replica = Replica(model, optim.SGD(model.parameters()), state=[reference])
+        if loads:
+            replica.load_checkpoint(tmp_path)
+        else:
+            reference.eval().table += 1
+            replica.run(1, lambda _: None)
+            model.requires_grad_(True)
+            replica.save_checkpoint(tmp_path)
+        return model.weight.requires_grad, reference.training, reference.table.item()
+
+    job = started(launch, [[0]])
+    assert job.run(lambda _: [script(False), script(True)]) == [[(True, False, 1)] * 2]
+
+
+def test_a_load_and_a_heal_repeat_a_conversion(launch, tmp_path):
+    def script(victim=None, loads=False):
+        def body(i):
+            if i == 3:
+                die(victim)
+            model(batch(i, 0).view(1, 3, 4, 4).to(model[0].weight.dtype)).pow(3).mean().backward()
+
+        def on_commit(commit):
+            if commit.iteration == 0:
+                model.to(torch.float64, memory_format=torch.channels_last)
+            if commit.iteration == 1:
+                replica.save_checkpoint(tmp_path)
+
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Conv2d(3, 2, 2), nn.BatchNorm2d(2), nn.Conv2d(2, 2, 1))
+        replica = Replica(model, optim.SGD(model.parameters()), on_commit=on_commit)
+        if loads:
+            replica.load_checkpoint(tmp_path)
+        replica.run(5, body)
+        return state_of(model), [(str(it.dtype), it.stride()) for it in model.parameters()]
+
+    job = started(launch, [[0], [1]])
+    healed = with_a_replacement(job, 1, lambda _: script(victim=1))
+    assert healed == job.run(lambda _: script()) == job.run(lambda _: script(loads=True))
+
+
+def test_a_damaged_checkpoint_is_refused_before_anything_is_loaded(launch, tmp_path):
+    def script(_):
+        replica, train = counter()
+        train(1)
+        replica.save_checkpoint(tmp_path)
+        train(2)
+        (file,) = tmp_path.rglob("*.distcp")
+        whole = file.read_bytes()
+        at = whole.index(torch.ones(16).numpy().tobytes())
+        for damaged in whole[:at] + b"\1" + whole[at + 1 :], whole[:at], bytes(len(whole)):
+            file.write_bytes(damaged)
+            with pytest.raises(driftsum.ConfigError, match="is damaged"):
+                replica.load_checkpoint(tmp_path)
+        train(3)
+        return replica._model.weight.unique().tolist()
+
+    assert started(launch, [[0]]).run(script) == [[3]]
+
+
+@pytest.mark.parametrize("second", ["2", None])
+def test_shards_of_different_checkpoints_never_train_together(launch, tmp_path, second):
+    def save(_):
+        replica, train = counter(
+            on_commit=lambda _: replica.save_checkpoint(tmp_path / str(replica.iteration))
+        )
+        train(2)
+
+    def load(_):
+        replica, train = counter()
+        if name := ["1", second][torch.distributed.get_rank()]:
+            replica.load_checkpoint(tmp_path / name)
+        with pytest.raises(driftsum.ConfigError, match="not all loaded the same"):
+            train(3)
+
+    for script in save, load:
+        started(launch, [[0, 1]], replica_size=2).run(script)

@@ -361,3 +361,12 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A job that Slurm pre-empted with a grace time was never requeued](O5-a-grace-time-prevents-the-requeue.md)
 - [With a read-only home, a timeout became a hang](O6-a-read-only-home-hides-a-timeout.md)
 - [Under HSDP with offloading, `backward()` returned before the gradients were on the CPU](G5-offloaded-gradients-are-unfinished.md)
+- [`stop()` on SIGTERM ended the training for good](S2-a-stop-on-sigterm-ends-the-training.md)
+- [A job that resumed by itself ignored a later `load_checkpoint`](S8-load-checkpoint-is-ignored-in-a-resume.md)
+- [After a resume with a greater count, no replacement could join](S16-no-replacement-after-a-greater-count.md)
+- [A resume on more replicas ran the lines between loops again](S6-other-counts-repeat-the-lines-between-loops.md)
+- [Shards loaded different checkpoints, and trained on together](S7-shards-load-different-checkpoints.md)
+- [`save_checkpoint` lost `eval()` and an unfreezing](S9-a-checkpoint-loses-eval-and-an-unfreezing.md)
+- [A resumed model lost its type](S13-a-resumed-model-loses-its-type.md)
+- [After `model.to()`, one kill ended the job](T18-a-converted-model-cannot-be-healed.md)
+- [A damaged `save_checkpoint` loaded in silence](S15-a-damaged-checkpoint-loads.md)

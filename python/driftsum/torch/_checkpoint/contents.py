@@ -16,7 +16,7 @@ import pickle
 import re
 import warnings
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, cast
 
 import torch
@@ -41,13 +41,17 @@ from torch.utils._pytree import (
 
 import driftsum
 from driftsum.torch._backend.memory import as_bytes
+from driftsum.torch._checkpoint import integrity
 from driftsum.torch._checkpoint.folder import Folder, reader_of
 from driftsum.torch._state.carried import (
     Buffers,
+    Kind,
     SharedState,
     Stateful,
     StateOf,
+    convert,
     groups_of,
+    kind_of,
     load_exactly,
     load_unsaved,
     local,
@@ -63,6 +67,10 @@ _TREE, _GROUPS = ("driftsum",), ("optimizer", "param_groups")
 _WRAPPED = ("_orig_mod", "_checkpoint_wrapped_module")
 # The hashes of each module's unsaved buffers when the process's first `Replica` of it was made.
 _FIRST_HASHES = weakref.WeakKeyDictionary[nn.Module, dict[str, bytes]]()
+# And the kinds of all its tensors.
+_FIRST_KINDS = weakref.WeakKeyDictionary[nn.Module, dict[str, Kind]]()
+# What the paths of the modules in `state` begin with.
+_IN_STATE = "state["
 
 
 class Contents:
@@ -78,8 +86,18 @@ class Contents:
         self._model, self._optimizer, self._others = model, optimizer, others
         self.loops = "[]"
         """What the caller knows of the script's loops. A save stores it, and a load replaces it."""
+        self.commit: tuple[int, int] | None = None
+        """Likewise the job's last commit, which tells two saves of one iteration apart."""
         self.state_of: StateOf = state_now
-        self._modules = dict(_unwrapped(model))
+        roots = {"": model} | {
+            f"{_IN_STATE}{at}]": it for at, it in enumerate(others) if isinstance(it, nn.Module)
+        }
+        self._roots = list(roots.values())
+        self._modules = dict(it for path, root in roots.items() for it in _unwrapped(root, path))
+        # FSDP2 swaps a module's parameters while it computes. These are the ones that last.
+        self._lasting = {path: dict(_own(it)) for path, it in self._modules.items()}
+        for path, module in self._modules.items():
+            _FIRST_KINDS.setdefault(module, self._kinds(path))
         hashes: dict[nn.Module, dict[str, bytes]]
         hashes = {it: {} for it in self._modules.values() if it not in _FIRST_HASHES}
         for (path, name), buffer in self._unsaved_buffers().items():
@@ -90,10 +108,7 @@ class Contents:
 
     def note_modes(self) -> None:
         """Notes those of training. A script may well save between `eval()` and `train()`."""
-        self._modes = {
-            path: (module.training, {name: it.requires_grad for name, it in _own(module)})
-            for path, module in self._modules.items()
-        }
+        self._is_training = {path: it.training for path, it in self._modules.items()}
 
     def entries(self) -> dict[Key, Any]:
         """All that this rank has to save."""
@@ -126,28 +141,16 @@ class Contents:
         """What its name begins with if it differs between the ranks."""
         return f"shard{self._holders(entry)[0]}of{self._size}"
 
+    def iteration_in(self, folder: Folder) -> int:
+        """The first of `others` is the count of updates."""
+        return int(self._tree_of(folder, reader_of(folder))[0]["state"][0])
+
     def load(self, folder: Folder, changing: contextlib.AbstractContextManager[None]) -> None:
         """Each rank reads its own parts, with no collective. It writes only within `changing`."""
         reader = reader_of(folder)
-        saved = reader.read_metadata().state_dict_metadata
-        if "rest" in saved:
-            with changing:
-                return self._load_without_tree(reader)
-        sizes = {int(it[1]) for name in saved if (it := re.match(r"shard\d+of(\d+)\.", name))}
-        if sizes - {self._size}:
-            raise driftsum.ConfigError(
-                f"each rank has state of its own in {folder}, so it needs replica_size={min(sizes)}"
-            )
-
-        def read(entries: dict[Key, Any]) -> dict[Key, Any]:
-            own = {key: ".".join((self.prefix(it), *key)) for key, it in entries.items()}
-            names = {key: name if name in saved else ".".join(key) for key, name in own.items()}
-            _read(flat := {names[key]: entry for key, entry in entries.items()}, reader)
-            return {key: flat[name] for key, name in names.items()}
-
-        # PyTorch unpickles `.metadata`, so a checkpoint is trusted anyway.
-        tree, layouts = pickle.loads(read({_TREE: b""})[_TREE])
-        now = self._states()
+        if "rest" in reader.read_metadata().state_dict_metadata:
+            return self._load_without_tree(folder, reader, changing)
+        (tree, layouts), now = self._tree_of(folder, reader), self._states()
         self._check_fit(tree, now, folder)
         live, parameters = _leaves(now), self._parameters()
 
@@ -157,13 +160,42 @@ class Contents:
             if key[:2] == ("optimizer", "state") and empty.ndim:
                 like = parameters.get(key[2])
             if isinstance(like, Tensor) and like.shape == empty.shape:
-                return like if key[0] == "model" else torch.empty_like(like, dtype=empty.dtype)
+                keeps_type = like.dtype == empty.dtype or not tree.get("kinds")
+                if key[0] == "model" and keeps_type:
+                    return like
+                return torch.empty_like(like, dtype=empty.dtype)
             return self._allocate(empty, *layouts[key])
 
         rooms = {key: room(key, it) for key, it in _leaves(tree).items() if key in layouts}
+        read = self._checked(folder, reader, rooms)
         with changing:
-            tensors = read(rooms)
+            tensors = read()
             self._set(tree_map_with_path(lambda path, it: tensors.get(_key(path), it), tree), now)
+
+    def _tree_of(self, folder: Folder, reader: Any) -> Any:
+        saved = reader.read_metadata().state_dict_metadata
+        sizes = {int(it[1]) for name in saved if (it := re.match(r"shard\d+of(\d+)\.", name))}
+        if sizes - {self._size}:
+            raise driftsum.ConfigError(
+                f"each rank has state of its own in {folder}, so it needs replica_size={min(sizes)}"
+            )
+        # PyTorch unpickles `.metadata`, so a checkpoint is trusted anyway.
+        return pickle.loads(self._checked(folder, reader, {_TREE: b""})()[_TREE])
+
+    def _checked(
+        self, folder: Folder, reader: Any, entries: dict[Key, Any]
+    ) -> Callable[[], dict[Key, Any]]:
+        """Gives a function that reads these entries, once they are known to be sound."""
+        saved = (metadata := reader.read_metadata()).state_dict_metadata
+        own = {key: ".".join((self.prefix(it), *key)) for key, it in entries.items()}
+        names = {key: name if name in saved else ".".join(key) for key, name in own.items()}
+        integrity.check(folder, metadata, flat := {names[key]: it for key, it in entries.items()})
+
+        def read() -> dict[Key, Any]:
+            _read(flat, reader)
+            return {key: flat[name] for key, name in names.items()}
+
+        return read
 
     def _states(self) -> dict[str, Any]:
         # PyTorch's `get_optimizer_state_dict` would step an optimizer that has no state yet.
@@ -180,9 +212,31 @@ class Contents:
             "buffers": changed,
             "built": {at: it for at, it in buffers.items() if at not in changed},
             "attributes": {path: {"changed": it} for path, it in attributes.items()},
-            "modes": self._modes,
+            "modes": {
+                path: (
+                    self._is_training[path],
+                    {name: it.requires_grad for name, it in own.items()},
+                )
+                for path, own in self._lasting.items()
+            },
+            # A tensor's type, too, is the script's to choose until training changes it.
+            "kinds": {
+                (path, name): kind
+                for path, module in self._modules.items()
+                for name, kind in self._kinds(path).items()
+                if kind != _FIRST_KINDS[module].get(name, kind)
+            },
             "loops": self.loops,
+            "commit": self.commit,
         }
+
+    def _saved_tensors(self, path: str) -> dict[str, Tensor]:
+        module = self._modules[path]
+        buffers, left_out = module.named_buffers(recurse=False), module._non_persistent_buffers_set
+        return self._lasting[path] | {name: it for name, it in buffers if name not in left_out}
+
+    def _kinds(self, path: str) -> dict[str, Kind]:
+        return {name: kind_of(it) for name, it in self._saved_tensors(path).items()}
 
     def _has_changed(self, at: tuple[str, str], buffer: Tensor | None) -> bool:
         return _hash(buffer) != _FIRST_HASHES[self._modules[at[0]]].get(at[1])
@@ -204,7 +258,15 @@ class Contents:
                 )
 
     def _set(self, tree: dict[str, Any], now: dict[str, Any]) -> None:
-        self.loops = tree.get("loops", "[]")
+        self.loops, self.commit = tree.get("loops", "[]"), tree.get("commit")
+        kinds = tree.get("kinds", {})
+        for root in self._roots if kinds else ():
+            own = {
+                (at, name): it
+                for at in self._modules
+                for name, it in self._saved_tensors(at).items()
+            }
+            convert(root, [(own[at], kind) for at, kind in kinds.items() if at in own])
         now["model"].update(tree["model"])
         set_model_state_dict(self._model, now["model"])
         if _is_usual(moments := tree["optimizer"]):
@@ -223,25 +285,37 @@ class Contents:
         for path, it in tree.get("deleted", {}).items():
             existing -= {(path, name) for name in it["names"]}
             attributes[path] = it["changed"]
-        load_unsaved(self._modules, built | tree["buffers"], attributes, existing)
+        # Format 1 says nothing of the modules in `state`.
+        described = {
+            path: it
+            for path, it in self._modules.items()
+            if path in tree["modes"] or not path.startswith(_IN_STATE)
+        }
+        load_unsaved(described, built | tree["buffers"], attributes, existing)
         for path, module in self._modules.items():
             module.training, trained = tree["modes"].get(path, (module.training, {}))
             for name, parameter in _own(module):
                 parameter.requires_grad_(trained.get(name, parameter.requires_grad))
         self.note_modes()
 
-    def _load_without_tree(self, reader: Any) -> None:
+    def _load_without_tree(
+        self, folder: Folder, reader: Any, changing: contextlib.AbstractContextManager[None]
+    ) -> None:
         """Reads a checkpoint of the oldest kind, whose "rest" is all of `state`."""
         weights, moments = get_state_dict(self._model, self._optimizer)
         state: dict[str, Any] = {"model": weights, "optimizer": moments, "rest": b""}
-        _read(state, reader)
-        with getattr(torch.optim, "preserve_state_dtype_on_load", contextlib.nullcontext)():
-            set_state_dict(
-                self._model, self._optimizer, model_state_dict=weights, optim_state_dict=moments
-            )
-        rest = torch.load(io.BytesIO(state["rest"]), weights_only=False)
-        for other, saved in zip(self._others, rest, strict=True):
-            load_exactly(other, saved)
+        integrity.check(folder, reader.read_metadata(), state)
+        keeping_types = getattr(torch.optim, "preserve_state_dtype_on_load", contextlib.nullcontext)
+        with changing:
+            _read(state, reader)
+            with keeping_types():
+                set_state_dict(
+                    self._model, self._optimizer, model_state_dict=weights, optim_state_dict=moments
+                )
+            rest = torch.load(io.BytesIO(state["rest"]), weights_only=False)
+            for other, saved in zip(self._others, rest, strict=True):
+                load_exactly(other, saved)
+            self.loops, self.commit = "[]", None
 
     def _parameters(self) -> dict[str, Tensor]:
         """The optimizer's, in its order, by the names that they have without wrappers."""

@@ -32,7 +32,7 @@ Folder = str | os.PathLike[str]
 _ENTRY = re.compile(r"(save-(\d+)-[0-9a-f]{16}((?:-\d+){6})?)(\.ticket|\.failed)?")
 PUBLISHED = ".published"
 """In a save's subfolder, once the folder's `.metadata` names that and is on the disk."""
-FORMAT = 1
+FORMAT = 2
 """Raise it whenever an earlier version would misread what is saved, by `Replica` or TorchTitan.
 
 It is an attribute of the metadata, which PyTorch ignores. The oldest checkpoints have none.

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import signal
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
@@ -14,12 +15,23 @@ from driftsum.torch._backend import inside
 from driftsum.torch._backend.policy import Phase, Policy
 from driftsum.torch._replica import layout, pipelines
 from driftsum.torch._replica.fsdp import ShardedModules
-from driftsum.torch._replica.position import USE_STOP, WAIT, Loop, Position, followed_failure
+from driftsum.torch._replica.position import (
+    THE_JOB,
+    TRAIN,
+    USE_STOP,
+    WAIT,
+    Loop,
+    Position,
+    followed_failure,
+)
 from driftsum.torch._state.carried import StateOf, state_now
 from driftsum.torch._state.undo import Undo
 
 _Result = TypeVar("_Result")
-_JOIN_SLOTS = 16
+_JOIN_SLOTS = 24
+_ABSTAINS = np.iinfo(np.int64).max
+# With which schedulers announce a pre-emption.
+_NOTICES = (signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2)
 IDLE_S = 0.05
 """How long a loop that only waits for other ranks sleeps between its attempts."""
 
@@ -83,6 +95,9 @@ class Attempts:
         self.dropped: BaseException | None = None
         """An error of the script's that a fault may have caused, since the last `stay_in_step`."""
         self.on_open: Callable[[Loop], None] = lambda _: None
+        self.on_pre_empted: Callable[[], None] = lambda: None
+        """Runs just before a training loop ends early, if the script `may_be_told_to_end`."""
+        self._any_may_be_told = False
         self.undo: Undo | None = None
         """From a body's start until its attempt's outcome: what it must leave if it is aborted."""
         self._at_commit: list[Callable[[], object]] = []
@@ -110,6 +125,15 @@ class Attempts:
         """Changes by the next attempt whenever a rank comes or goes."""
         return self._epoch
 
+    @property
+    def may_be_told_to_end(self) -> bool:
+        """Whether a host is being pre-empted, whose script handles the signal for that."""
+        return self._any_may_be_told or self._may_be_told()
+
+    def _may_be_told(self) -> bool:
+        handlers = map(signal.getsignal, _NOTICES)
+        return self.comm._native.expects_resume() and any(map(callable, handlers))
+
     @contextlib.contextmanager
     def loop(
         self, kind: str, name: str = "", count: int = 0, body: object = None
@@ -132,7 +156,11 @@ class Attempts:
             self.end_loop()
 
     def end_loop(self) -> None:
-        self.position.end(self.updates.value)
+        position = self.position
+        is_early = position.here.kind == TRAIN and not position.is_over(self.updates.value)
+        if is_early and self.may_be_told_to_end:
+            self.on_pre_empted()
+        position.end(self.updates.value)
 
     def go_on(self) -> bool:
         return self._is_split or not self.position.is_over(self.updates.value)
@@ -195,7 +223,9 @@ class Attempts:
         digest = hashlib.sha1(repr(position.here).encode(), usedforsecurity=False).digest()
         mark = int.from_bytes(digest[:7], "little")
         own |= {"loop": mark, "abandoned": history.abandoned, "hearsay": history.is_hearsay}
-        own["behind"] = position.job is not None
+        own |= {"behind": position.job is not None, "told": self._may_be_told()}
+        own["greatest source"] = position.source
+        own["least source"] = _ABSTAINS if position.source == THE_JOB else position.source
         # Ranks that are in different kinds of loop must still make the same call.
         values = np.zeros((2, _JOIN_SLOTS), np.int64)
         names = list(reversed(own))
@@ -222,6 +252,7 @@ class Attempts:
         self.together(ask)
         bounds = {it: (-int(values[0, at]), int(values[1, at])) for at, it in enumerate(names)}
         self._check_together(bounds)
+        self._any_may_be_told = bool(bounds["told"][1])
         return bounds
 
     def _check_together(self, bounds: dict[str, tuple[int, int]]) -> None:
@@ -233,6 +264,11 @@ class Attempts:
             )
         if least != most:
             raise driftsum.Aborted("another rank has left this loop alone")
+        if bounds["least source"][0] < bounds["greatest source"][1]:
+            raise driftsum.ConfigError(
+                "the ranks have not all loaded the same checkpoint: this one is at iteration "
+                f"{self.updates.value}. Have all load one folder, which no job is saving to"
+            )
         if len(set(bounds["loop"])) > 1:
             raise driftsum.ConfigError(
                 f"this rank is in {self.position.here}, and others are in another loop"
@@ -287,5 +323,6 @@ class Attempts:
         return bool(bounds[0])
 
     def _update(self) -> None:
+        self.position.source, self.position.has_committed = THE_JOB, True
         for action in self._at_commit:
             action()

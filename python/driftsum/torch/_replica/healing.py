@@ -31,6 +31,26 @@ class Healing:
         """The place of a framework's loop. It is loaded first, and may disturb all other state."""
 
     def save(self) -> list[Any]:
+        if not self._attempts.comm._native.saves_to_file():
+            return self._for_a_rank()
+        place, _, *rest = self._position.before_stop or self._for_a_file()
+        return [place, self._attempts.comm.committed, *rest]
+
+    def keep_before_stop(self) -> None:
+        """A stop that answers a pre-emption ends the launch, and not the training.
+
+        So no file may hold that stop, or what the script does after it, unless the job trains on.
+        """
+        if not self._position.before_stop:
+            self._attempts.sharded.reshard()
+            self._position.before_stop = copy.deepcopy(self._for_a_file())
+
+    def _for_a_file(self) -> list[Any]:
+        (here, history, _), *rest = self._for_a_rank()
+        history["wants_stop"] &= not self._attempts.may_be_told_to_end
+        return [[here, history], *rest]
+
+    def _for_a_rank(self) -> list[Any]:
         assert self._position.has_state, "the library chooses a donor that has committed"
         are_spread = self._initial.are_spread or self._attempts.updates.value > 0
         # The script may still use what earlier `Replica`s have trained, and this one lacks.

@@ -23,8 +23,14 @@ _NEXT_LOOP = (
     "Which loop comes next may depend only on replica.iteration, on `state`, and on the results of "
     "replica.record"
 )
+_SAME_COUNTS = (
+    "A resumed script must give the loops that had ended their old counts. If those depend on the "
+    "number of replicas, as len(loader) does, resume on the old number or write the counts out"
+)
 TORN = "this rank is in the middle of an update or a load, so its state is that of no iteration"
 _BEFORE_TRAINING = -1
+THE_JOB, THE_SCRIPT, THE_JOBS_FILE = 0, 1, 2
+"""Where a rank's state may come from. Greater numbers stand for saves that the script loads."""
 
 
 class Loop(NamedTuple):
@@ -82,7 +88,12 @@ class Position:
         self.has_state = not comm._joined_late
         self.is_torn = False
         """Whether a change of the state is under way, or was cut short. Nothing may save that."""
-        self._is_resuming = comm._native.has_resumed()
+        self.source = THE_SCRIPT if self.has_state else THE_JOB
+        """Of its state. After any commit that is the job."""
+        self.has_committed = False
+        self.before_stop: list[Any] | None = None
+        """What the job's checkpoints hold after a stop that a pre-emption may have caused."""
+        self._is_resuming, self._has_ended_a_loop = comm._native.has_resumed(), False
         self.ended_with: int | None = None
         """The commits of the checkpoint that this process had as it first ended a loop."""
         self.heals = 0
@@ -152,7 +163,7 @@ class Position:
     def end(self, iteration: int, *, is_abandoned: bool = False) -> None:
         if self._is_resuming:
             self.ended_with = self.healed_at
-        history, self._is_resuming = self.history, False
+        history, self._is_resuming, self._has_ended_a_loop = self.history, False, True
         history.abandoned += is_abandoned and self.here not in history.ended
         history.wants_stop = False
         # A checkpoint may have brought an earlier end.
@@ -192,7 +203,7 @@ class Position:
         elif self.job and self.passed_at(0) is None:
             self.refusal = driftsum.ConfigError(
                 f"this rank has come to {self.here}, but the job is in {self.job} and never was "
-                f"there. {_NEXT_LOOP}"
+                f"there. {_SAME_COUNTS if self._is_resuming else _NEXT_LOOP}"
             )
         if self.refusal:
             raise self.refusal
@@ -243,16 +254,38 @@ class Position:
                     self.history.results[tuple(loop)] = result
         return taken
 
+    def furthest(self, replica: int, iteration: int) -> int:
+        """How far a `Replica` has ever come, which may have gone back to `iteration` since."""
+        return max(
+            [iteration, *(end for it, end in self.history.ended.items() if it[0] == replica)]
+        )
+
+    def forget(self, replica: int) -> None:
+        """Lets a `Replica` resume from another checkpoint than the one that it has just taken."""
+        history, self.job, self.has_state = self.history, None, True
+        history.ended = {it: end for it, end in history.ended.items() if it[0] != replica}
+        history.starts.pop(replica, None)
+        history.wants_stop = False
+
     def state_dict(self) -> list[Any]:
-        return [tuple(self.here), vars(self.history)]
+        """For a live rank. A file has only the first two."""
+        return [tuple(self.here), dict(vars(self.history)), self.before_stop]
 
     def load_state_dict(self, state: list[Any]) -> None:
-        job, self.history = Loop(*state[0]), History(**state[1])
-        self.job = None if job == self.here else job
-        # A script that resumes from the job's own checkpoint may have been given another count.
-        is_alike = job[:3] == self.here[:3] and job.kind == TRAIN
-        if self._is_resuming and is_alike and self.passed_at(0) is None:
-            self.job = None
+        job, self.history, live = Loop(*state[0]), History(**state[1]), state[2:]
+        self.source, self.before_stop = (THE_JOB, live[0]) if live else (THE_JOBS_FILE, None)
+        self._is_resuming |= not (live or self._has_ended_a_loop)
+        self.job = None if job == self.here or self._has_another_count(job) else job
+
+    def _has_another_count(self, job: Loop) -> bool:
+        """Whether `here` is the job's loop, to which the resumed script has given a new count."""
+        here, ended = self.here, [Loop(*it) for it in self.history.ended]
+        if not (self._is_resuming and job[:3] == here[:3] and job.kind == TRAIN) or here in ended:
+            return False
+        # A job that has loaded a checkpoint may have skipped the loops before that.
+        start = self.history.starts.get(here.replica, -2)
+        earlier = [it for it in ended if it[:3] == here[:3] and it.until > start]
+        return here.until > start and all(self._opened[it[:4]] > it.repeat for it in earlier)
 
 
 def followed_failure() -> Exception:

@@ -150,6 +150,7 @@ class Replica:
         )
         self._seeding = Seeding(model, position, policy.seed_broadcast)
         self._healing = Healing(attempts, shared, initial, [model, *state], self._comparison)
+        attempts.on_pre_empted = self._healing.keep_before_stop
         self._training = self._training_class(
             attempts=attempts,
             model=model,
@@ -167,7 +168,7 @@ class Replica:
         )
         self._follows_loop = self._is_calling = False
         position.models.append(WeakModel(model))
-        comm._native.save_only_on_entry()  # A loop that a signal has stopped would seem finished.
+        comm._native.save_only_on_entry()  # Only there is the place in the script known.
         comm.share_state(self._healing.save, self._heal)
 
     @property
@@ -314,12 +315,13 @@ class Replica:
         """Starts from a checkpoint, or goes back to one. Call it on every rank, before a loop.
 
         A rank that has yet to catch up with a running job reads nothing, since it will take the
-        job's own state.
+        job's own state. A job that resumes by itself takes the later of the two checkpoints.
         """
         self._saving.load(folder)
 
     def _heal(self, saved: list[Any]) -> None:
         self._healing.load(saved)
+        self._saving.load_if_later()
         self._saving.note_modes()
         self._seeding.take_the_jobs_seed()
 

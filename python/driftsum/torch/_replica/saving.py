@@ -1,5 +1,6 @@
 """Ties checkpoints to a `Replica`'s loops."""
 
+import logging
 import warnings
 from collections import Counter
 from collections.abc import Callable
@@ -11,11 +12,13 @@ from driftsum.torch._checkpoint.save import Call, NotTogether
 from driftsum.torch._checkpoint.turns import Turns
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.initial_weights import InitialWeights
-from driftsum.torch._replica.position import TORN
+from driftsum.torch._replica.position import THE_JOBS_FILE, THE_SCRIPT, TORN, TRAIN
 from driftsum.torch._replica.resuming import Resuming
 from driftsum.torch._state.carried import state_now
+from driftsum.torch._state.digest import number_of
 
 _LOADED = -1
+_log = logging.getLogger("driftsum")
 
 
 class Saving:
@@ -28,6 +31,8 @@ class Saving:
     ) -> None:
         self._attempts, self._contents, self._initial = attempts, contents, initial
         self._resuming = resuming
+        # What the script has asked to start from, while this rank had yet to take the job's state.
+        self._unread: Folder | None = None
         self.turns = Turns(attempts.comm, attempts.agree, attempts.number)
         self.digest: Callable[[], int | None] = lambda: None
 
@@ -44,6 +49,7 @@ class Saving:
             warnings.warn(f"{folder} keeps the checkpoint that it had: {TORN}", stacklevel=3)
             return False
         self._contents.loops = attempts.position.past(attempts.number, iteration)
+        self._contents.commit = comm._native.last_commit()
         policy, uses, name = attempts.policy, self._uses(), absolute(folder)
         attempt = attempts.epoch + 1 if policy.phase is Phase.BODY else 0
         occasion = Occasion(iteration, *comm._native.last_commit(), attempt, uses[name, attempt])
@@ -67,13 +73,44 @@ class Saving:
             policy.phase, self._contents.state_of = phase, state_now
 
     def load(self, folder: Folder) -> None:
-        if self._attempts.position.has_state:
-            self._attempts.sharded.reshard()
-            self._contents.load(folder, self._attempts.position.changing_state())
-            self._uses()[absolute(folder), _LOADED] += 1
-            past = self._attempts.position.resume(self._attempts.number, self._contents.loops)
-            self._resuming.begin(past)
-            self._initial.are_spread = True
+        attempts, position = self._attempts, self._attempts.position
+        if not position.has_state:
+            if position.here.replica != attempts.number:
+                self._unread = absolute(folder)
+            return
+        attempts.sharded.reshard()
+        self._contents.load(folder, position.changing_state())
+        self._uses()[absolute(folder), _LOADED] += 1
+        self._resuming.begin(position.resume(attempts.number, self._contents.loops))
+        self._initial.are_spread = True
+        iteration = attempts.updates.value
+        position.source = number_of([iteration, self._contents.commit]) if iteration else THE_SCRIPT
+
+    def load_if_later(self) -> None:
+        """After a heal. If that came from the job's own checkpoint, the script's may be later."""
+        attempts, position, folder = self._attempts, self._attempts.position, self._unread
+        is_resuming = attempts.comm._native.has_resumed() and not position.has_committed
+        is_ours = (position.job or position.here).replica == attempts.number
+        if not (folder and is_resuming and is_ours and position.source == THE_JOBS_FILE):
+            return
+        own = position.furthest(attempts.number, attempts.updates.value)
+        try:
+            named = self._contents.iteration_in(folder)
+        except Exception as error:
+            _log.warning("resumes from its own checkpoint, and can't read %s: %r", folder, error)
+            return
+        if attempts.comm.rank == 0 and named != own:
+            _log.warning(
+                "%s has iteration %d, and the job's own checkpoint has come to %d. It resumes from "
+                "the later. To go back, give DRIFTSUM_CHECKPOINTS an empty folder",
+                *(folder, named, own),
+            )
+        if named > own:
+            position.forget(attempts.number)
+            self.load(folder)
+            if position.here.kind == TRAIN:
+                position.history.starts[attempts.number] = attempts.updates.value
+            self._resuming.open(position.here)
 
     def note_modes(self) -> None:
         self._contents.note_modes()

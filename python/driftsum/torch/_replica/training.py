@@ -187,6 +187,7 @@ class Training:
             with self.checks.round_update():
                 self.update()
             attempts.updates.value += 1
+            attempts.position.before_stop = None
             self.saving.note_modes()
 
     def _call_on_commit(self) -> None:

@@ -109,6 +109,10 @@ class _WholeModel:
         saved, versions, buffers, attributes, flags = state
         if versions is not None:
             saved._metadata = versions
+        own = self._model.state_dict()
+        pairs = [(it, saved.get(name)) for name, it in own.items() if isinstance(it, Tensor)]
+        fitting = [(it, new) for it, new in pairs if getattr(new, "shape", None) == it.shape]
+        convert(self._model, [(it, kind_of(new)) for it, new in fitting])
         self._model.load_state_dict(saved)
         load_unsaved(dict(self._model.named_modules()), buffers, attributes, buffers)
         Modes(self._model).set(flags)
@@ -164,7 +168,7 @@ class SharedState:
             # PyTorch can't view an empty tensor as another type.
             flat = torch.from_numpy(array).view(empty.dtype) if array.size else None
             part = torch.empty_like(empty, device="cpu") if flat is None else flat.view(empty.shape)
-            if device != "cpu" or not empty.is_contiguous():
+            if device != "cpu" or part.stride() != empty.stride():
                 part = torch.empty_like(empty, device=gpu if device == "cuda" else device).copy_(
                     part
                 )
@@ -214,6 +218,38 @@ class SharedState:
         return DTensor.from_local(
             part, self._meshes[mesh], placed, shape=torch.Size(shape), stride=stride
         )
+
+
+Kind = tuple[torch.dtype, tuple[int, ...] | None]
+"""What `Module.to` changes, besides the device: the type, and the strides of a memory format."""
+
+
+def kind_of(tensor: Tensor) -> Kind:
+    has_format = type(tensor.data) is Tensor and tensor.ndim >= 4 and has_values(tensor.data)
+    return tensor.dtype, torch.empty_like(tensor, device="meta").stride() if has_format else None
+
+
+def convert(model: nn.Module, wanted: Iterable[tuple[Tensor, Kind]]) -> None:
+    """Repeats the job's `to()`, for these tensors. To copy into them would cast its values."""
+    kinds = {
+        local(it).data_ptr(): kind
+        for it, kind in wanted
+        if kind_of(it) != kind and has_values(local(it))
+    }
+
+    def converted(tensor: Tensor) -> Tensor:
+        if not (has_values(local(tensor)) and (kind := kinds.get(local(tensor).data_ptr()))):
+            return tensor
+        # No new tensor may get its address while others have yet to be looked up.
+        old.append(local(tensor))
+        if kind[1] is None:
+            return tensor.to(kind[0])
+        return tensor.new_empty_strided(tensor.shape, kind[1], dtype=kind[0]).copy_(tensor)
+
+    old: list[Tensor] = []
+    if kinds:
+        model.zero_grad()
+        model._apply(converted)  # type: ignore[no-untyped-call]
 
 
 def load_exactly(part: Stateful, state: Any) -> None:
