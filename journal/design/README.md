@@ -117,6 +117,7 @@
 | [pytorch-backend](pytorch-backend.md) | Why is the backend in Python, and why isn't `Replica` built on DDP? |
 | [pytorch-overlap](pytorch-overlap.md) | How well do sums overlap with `backward()`? |
 | [replica-is-never-silently-wrong](replica-is-never-silently-wrong.md) | Which habits of a script broke `Replica`, and what guards against the next? |
+| [one-owner-of-the-gradients](one-owner-of-the-gradients.md) | How does `Replica` learn which gradients a body has made? |
 | [ctrl-c-in-backward](ctrl-c-in-backward.md) | How does Ctrl-C end a wait inside C++? |
 | [frameworks](frameworks.md) | What did TorchTitan, torchft and the profiler need? |
 | [titan-with-replicas](titan-with-replicas.md) | How does TorchTitan survive a crash, and where does a replacement's loader go on? |

@@ -370,3 +370,19 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A resumed model lost its type](S13-a-resumed-model-loses-its-type.md)
 - [After `model.to()`, one kill ended the job](T18-a-converted-model-cannot-be-healed.md)
 - [A damaged `save_checkpoint` loaded in silence](S15-a-damaged-checkpoint-loads.md)
+- [A second optimizer in `state` was never stepped](T8-a-second-optimizer-is-never-stepped.md)
+- [Gradients of modules in `state` were never cleared](T9-gradients-in-state-are-never-cleared.md)
+- [A parameter that the body unfroze was not averaged](T10-an-unfrozen-parameter-is-not-averaged.md)
+- [A rank that skipped `backward()` parted the replicas](T11-a-skipped-backward-parts-the-replicas.md)
+- [DDP's reducer ran beside `Replica`'s](T13-ddps-reducer-runs-beside-replicas.md)
+- [A gradient that the update kept was overwritten](T14-a-kept-gradient-is-overwritten.md)
+- [`SparseAdam` lost rows](T16-sparse-adam-loses-rows.md)
+- [FSDP1 was accepted, and clipped before averaging](T17-fsdp1-is-accepted.md)
+- [A batch norm in `state` raised `Diverged`](T20-a-norm-in-state-diverges.md)
+- [Two `Batches` shuffled alike](T12-two-loaders-shuffle-alike.md)
+- [A replacement read other batches](T3-a-replacement-reads-other-batches.md)
+- [A batch of the script's own class was changed twice](T4-a-batch-object-is-changed-twice.md)
+- [`partial_sums` shrank HSDP's gradients](T5-partial-sums-shrinks-hsdps-gradients.md)
+- [A pipeline drew other random numbers after a kill](T6-a-pipeline-draws-other-numbers.md)
+- [`record` before the first loop saw random weights](T15-a-first-record-sees-random-weights.md)
+- [The job trained from random weights, and not the pretrained ones](T2-a-later-replica-trains-from-random-weights.md)

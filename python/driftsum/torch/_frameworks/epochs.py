@@ -17,6 +17,8 @@ class Epochs(Batches):
     A loader that isn't indexed is read from the epoch's start, and one batch ahead to see its end.
     """
 
+    _is_scripts = False
+
     def __init__(
         self, loader: Iterable[Any], limit: float = math.inf, seed: int | None = None
     ) -> None:

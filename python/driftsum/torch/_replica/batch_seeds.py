@@ -5,7 +5,8 @@ import functools
 import hashlib
 import itertools
 import random
-from collections.abc import Iterator, Sequence
+import weakref
+from collections.abc import Hashable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -35,6 +36,31 @@ _before_loop: Seeds | None = None
 
 def of_script() -> Seeds:
     return _before_loop or _current()
+
+
+# By PyTorch's seed, the states of its generator at which loaders were wrapped, and their numbers.
+_numbers: dict[int, dict[bytes, int]] = {}
+_number_of = weakref.WeakKeyDictionary[object, int]()
+
+
+def of_loader(loader: object) -> Seeds:
+    """The script's seeds, with the loader's number among those that it has wrapped under them.
+
+    Like `iter(loader)`, this draws from PyTorch's generator. So two loaders shuffle alike only if
+    the script has seeded that again between them. The draw itself is not used, since a replacement
+    may have left out earlier ones. In a loop it can't even know how many loaders came before.
+    """
+    seeds = of_script()
+    # Lists and the like, which draw nothing, can't be keys.
+    if not (isinstance(loader, Hashable) and type(loader).__weakrefoffset__):
+        return seeds
+    if loader not in _number_of and not _before_loop:
+        numbers = _numbers.setdefault(seeds.of_torch, {})
+        state = hashlib.sha1(torch.get_rng_state().numpy().data, usedforsecurity=False).digest()
+        _number_of[loader] = numbers.setdefault(state, len(numbers))
+        torch.rand((), device="cpu")
+    number = _number_of.get(loader, 0)
+    return Seeds(*(hash((it, number)) for it in seeds)) if number else seeds
 
 
 # For each seed that a loader's or a sampler's own generator has had for an epoch, the script's.
@@ -82,10 +108,6 @@ def states() -> States:
 def set_states(both: States) -> None:
     np.random.set_state(both[0])
     random.setstate(both[1])
-
-
-def are_current(both: States) -> bool:
-    return all(_plain(it) == _plain(now) for it, now in zip(both, states(), strict=True))
 
 
 def _plain(item: Any) -> Any:

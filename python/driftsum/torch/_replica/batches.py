@@ -10,20 +10,11 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, Dataset, IterableDataset
 
 import driftsum
 from driftsum.torch._replica import batch_seeds
-
-
-@dataclasses.dataclass(frozen=True)
-class _Read:
-    """An iteration's batches as they were read, and the generators before and after that."""
-
-    iteration: int
-    batches: list[Any]
-    before: batch_seeds.States
-    after: batch_seeds.States
+from driftsum.torch._state.undo import deep_copy
 
 
 class Batches:
@@ -38,8 +29,8 @@ class Batches:
     Any other loader is read up to there, so it must give the same batches in every process.
 
     It calls the sampler's `set_epoch`, and seeds shuffling and random transforms from the seeds
-    that the script has set by now. But without workers, what a transform draws from NumPy or Python
-    is part of the body's own randomness. The body may change its batch.
+    that the script has set by now. Each loader gets other numbers, so every process of a rank must
+    wrap its loaders in the same order. The body may change its batch.
 
     Args:
         per_iteration: makes `batches[i]` a list of so many batches, to accumulate gradients over.
@@ -47,10 +38,12 @@ class Batches:
 
     _requests = 0
     """How many batches the process has asked for in this way."""
+    _is_scripts = True
+    """A framework wraps its loaders whenever it needs them, and counts their epochs by `len`."""
 
     def __init__(self, loader: Iterable[Any], per_iteration: int | None = None) -> None:
         self._loader, self._per_iteration = loader, per_iteration
-        self._seeds = batch_seeds.of_script()
+        self._seeds = batch_seeds.of_loader(loader) if self._is_scripts else batch_seeds.of_script()
         if generator := getattr(loader, "generator", None):
             self._seeds = self._seeds._replace(of_torch=batch_seeds.of_generator(generator))
         found = (getattr(it, "generator", None) for it in (loader, *_samplers(loader)))
@@ -58,38 +51,46 @@ class Batches:
             (it, batch_seeds.of_generator(it)) for it in found if type(it) is torch.Generator
         ]
         self._source: Iterator[Any] | None = None
-        self._epoch = self._position = 0
-        self._last: _Read | None = None
+        # The open epoch, the position of its first batch, and that of the next.
+        self._epoch = self._start = self._position = 0
+        self._last: tuple[int, list[Any]] | None = None
 
     def __getitem__(self, iteration: int) -> Any:
         Batches._requests += 1
-        if self._last and self._last.iteration == iteration:
-            batches = _copy(self._last.batches)
-            # An abort has undone the transforms' draws, which a replacement is making now.
-            if batch_seeds.are_current(self._last.before):
-                batch_seeds.set_states(self._last.after)
+        if self._last and self._last[0] == iteration:
+            batches = _copy(self._last[1])
         else:
             count = self._per_iteration or 1
             self._seek(iteration * count)
-            before = batch_seeds.states()
             batches = [self._read() for _ in range(count)]
-            self._last = _Read(iteration, _copy(batches), before, batch_seeds.states())
+            self._last = iteration, _copy(batches)
         return batches if self._per_iteration else batches[0]
 
     def _seek(self, position: int) -> None:
         if self._source is None or position != self._position:
             if _is_indexed(self._loader):
-                loader: Any = self._loader
-                epoch, number = divmod(position, max(len(loader), 1))
-                # Workers take turns, and each batch must go to the one that it would have.
-                early = number % max(loader.num_workers, 1)
-                self._position = position - early
-                self._open(epoch, number - early)
+                self._skip_to_about(position)
             elif self._source is None or position < self._position:
                 self._position = 0
                 self._open(0)
         while self._position < position:
             self._read()
+
+    def _skip_to_about(self, position: int) -> None:
+        """It loads nothing. Where epochs may differ in length, it goes through their indices."""
+        loader: Any = self._loader
+        epoch, start = (self._epoch, self._start) if position >= self._start else (0, 0)
+        if _has_equal_epochs(loader) or not self._is_scripts:
+            epoch = position // (length := max(len(loader), 1))
+            start = epoch * length
+        while True:
+            # Workers take turns, and each batch must go to the one that it would have.
+            wanted = position - start - (position - start) % max(loader.num_workers, 1)
+            self._position = start
+            self._open(epoch, wanted)
+            if self._position in (start, start + wanted):
+                return
+            epoch, start = epoch + 1, self._position
 
     def _read(self) -> Any:
         for is_fresh in (False, True):
@@ -103,33 +104,46 @@ class Batches:
         raise driftsum.ConfigError(f"the loader has run out after {self._position} batches")
 
     def _open(self, epoch: int, skipped: int = 0) -> None:
+        """Begins an epoch at the present position, and skips up to `skipped` of its batches."""
         loader: Any = self._loader
         if isinstance(loader, Iterator) and self._source is not None and not epoch:
             raise driftsum.ConfigError("an iterator can't go back. Give Batches the loader itself")
-        self._epoch = epoch
+        self._epoch, self._start = epoch, self._position
         for generator, seed in self._generators:
             batch_seeds.seed_for_epoch(generator, seed, epoch)
         if _is_indexed(loader):
-            stream = batch_seeds.Stream(self._seeds, -1 - epoch)
-            with stream.drawing():
-                _set_epoch(loader, epoch)
-                rest = stream.each(itertools.islice(loader.batch_sampler, skipped, None))
-            rest = batch_seeds.undisturbed(rest, [it for it, _ in self._generators])
-            if loader.num_workers:
-                rest = map(batch_seeds.SeedingIndices, rest, itertools.count(self._position))
-            loader = copy.copy(loader)
-            vars(loader).update(batch_sampler=rest, _iterator=None, in_order=True)
-        else:
-            _set_epoch(loader, epoch)
+            return self._open_indexed(loader, epoch, skipped)
+        _set_epoch(loader, epoch)
         with self._seeded(-1 - epoch):
             self._source = iter(loader)
 
-    @contextlib.contextmanager
-    def _seeded(self, place: int) -> Iterator[None]:
+    def _open_indexed(self, loader: Any, epoch: int, skipped: int) -> None:
+        passed = 0
+
+        def after_skipping(indices: Iterator[Any]) -> Iterator[Any]:
+            # A reference to `self` would keep the workers alive until a garbage collection.
+            nonlocal passed
+            passed = sum(1 for _ in itertools.islice(indices, skipped))
+            yield from indices
+
+        with (stream := batch_seeds.Stream(self._seeds, -1 - epoch)).drawing():
+            _set_epoch(loader, epoch)
+            rest = stream.each(after_skipping(iter(loader.batch_sampler)))
+        rest = batch_seeds.undisturbed(rest, [it for it, _ in self._generators])
+        rest, ahead = itertools.tee(rest)
+        if loader.num_workers:
+            rest = map(batch_seeds.SeedingIndices, rest, itertools.count(self._start + skipped))
+        loader = copy.copy(loader)
+        vars(loader).update(batch_sampler=rest, _iterator=None, in_order=True)
+        with self._seeded(-1 - epoch):
+            self._source = iter(loader)
+        # It skips only now, since the loader draws first from a generator that they may share.
+        next(ahead, None)
+        self._position += passed
+
+    def _seeded(self, place: int) -> contextlib.AbstractContextManager[None]:
         """Batches have the places from 0 up, and epochs those below."""
-        with torch.random.fork_rng(devices=[]):
-            torch.default_generator.manual_seed(self._seeds.at(place).of_torch)
-            yield
+        return batch_seeds.Stream(self._seeds, place).drawing()
 
 
 def _set_epoch(loader: object, epoch: int) -> None:
@@ -150,7 +164,7 @@ def _samplers(loader: object) -> list[object]:
 
 
 def _copy(item: Any) -> Any:
-    """Unlike `deepcopy`, it copies only a view's own part of a dataset, and no unknown object."""
+    """Unlike `deepcopy`, it copies only a view's own part of a dataset."""
     if isinstance(item, torch.Tensor):
         return item.clone()
     if isinstance(item, np.ndarray):
@@ -170,7 +184,22 @@ def _copy(item: Any) -> Any:
             if hasattr(item, field.name):
                 object.__setattr__(record, field.name, _copy(getattr(item, field.name)))
         return record
-    return item
+    if isinstance(item, str | int | float | Dataset | torch.nn.Module | None):
+        return item
+    try:
+        return deep_copy(item, clones_all=True)
+    except TypeError:
+        # It is, or holds, something such as an open file, which all attempts must share.
+        with contextlib.suppress(TypeError):
+            vars(other := copy.copy(item)).update(_copy(vars(item)))
+            return other
+        return item
+
+
+def _has_equal_epochs(loader: DataLoader[Any]) -> bool:
+    """That is known only of PyTorch's own samplers. A budget of tokens, for one, has none."""
+    are_own = all(type(it).__module__.startswith("torch.utils.data") for it in _samplers(loader))
+    return are_own and not hasattr(loader.dataset, "set_epoch")
 
 
 def _is_indexed(loader: object) -> bool:

@@ -1,28 +1,28 @@
 """What is done before and after the script's body in each attempt."""
 
 import contextlib
+import functools
 import itertools
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
 from torch.nn.modules.batchnorm import _NormBase
-from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from driftsum.torch._backend.context import Context
-from driftsum.torch._backend.hook import average_hook
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.tolerant import TolerantGroup
 from driftsum.torch._replica import layout
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.gradient_checks import Clearing, CountedCalls, Replays
 from driftsum.torch._replica.gradients import Gradients, runs
+from driftsum.torch._replica.habits import parameters_of
 from driftsum.torch._replica.initial_weights import InitialWeights
-from driftsum.torch._replica.update import clear_scalers
+from driftsum.torch._replica.reducers import Reducers
+from driftsum.torch._replica.update import clear_scalers, optimizers_in, share_unscaling
 from driftsum.torch._state.carried import Stateful, local, write
 from driftsum.torch._state.undo import Undo
 
@@ -42,17 +42,33 @@ class Body:
         bucket_bytes: int,
     ) -> None:
         self._context, self._attempts, self._initial = context, attempts, initial
-        self._model, self._optimizer, self._state = model, optimizer, state
+        self._model, self._optimizers, self._state = model, optimizers_in(optimizer, state), state
         self._peers = TolerantGroup(context, peers, "replica's peers")
         self._bucket_bytes = bucket_bytes
         size = context.comm.replica_size or 1
-        self._shares_buffers = self._take_over_ddp(size)
-        self._norms = [it for it in model.modules() if isinstance(it, _NormBase) and len(peers) > 1]
-        parameters = list(model.parameters())
+        roots = [model, *(it for it in state if isinstance(it, nn.Module))]
+        modules = list(dict.fromkeys(it for root in roots for it in root.modules()))
+        likely = [
+            *model.parameters(),
+            *(it for own in self._optimizers for it in parameters_of(own)),
+        ]
+        listed = dict.fromkeys([*likely, *(it for root in roots for it in root.parameters())])
+        self._parameters = parameters = list(filter(_may_get_gradients, listed))
+        self._reducers = Reducers(modules, parameters, size, self.no_sync)
+        self._norms = [it for it in modules if isinstance(it, _NormBase) and len(peers) > 1]
         averaged = [it for it in parameters if not layout.spans_replicas(it, size)]
-        self._clearing, self._replays = Clearing(model), Replays(averaged)
+        self._clearing, self._replays = Clearing(parameters), Replays(averaged)
         self._counted = CountedCalls(parameters)
-        self.gradients = Gradients(averaged, self._peers, bucket_bytes, self._replays.watch)
+        self.gradients = Gradients(
+            averaged, listed.keys() - likely, self._peers, bucket_bytes, self._replays.watch
+        )
+
+    def clear_gradients(self) -> None:
+        # A wrapper's may also clear copies of its own.
+        for optimizer in self._optimizers:
+            optimizer.zero_grad()
+        for parameter in self._parameters:
+            parameter.grad = None
 
     @contextlib.contextmanager
     def no_sync(self) -> Iterator[None]:
@@ -66,7 +82,7 @@ class Body:
     def run(
         self, undo: Undo, is_last: bool, checks: Iterable[contextlib.AbstractContextManager[None]]
     ) -> Iterator[None]:
-        """`checks` surround only the script's own code."""
+        """`checks` surround the script's own code, and the averaging."""
         attempts, policy = self._attempts, self._attempts.policy
         policy.phase, policy.on_counted, policy.disturbed = Phase.BODY, self._counted.note, False
 
@@ -74,7 +90,7 @@ class Body:
             return not attempts.is_aborted
 
         try:
-            with self._replays.body(is_whole):
+            with self._replays.body(is_whole), self._reducers.body():
                 self._prepare(undo)
                 with contextlib.ExitStack() as stack:
                     if not attempts.comm._joined_late:
@@ -84,9 +100,10 @@ class Body:
                     self.gradients.begin()
                     self._counted.begin()
                     yield
-                if is_whole():
-                    self._counted.end()
-                self.gradients.finish()
+                    if is_whole():
+                        self._counted.end()
+                    # Before the checks' own calls, since other replicas may be in backward().
+                    self._finish_gradients()
                 self._copy_from_first_replica(self._running_statistics())
                 self._context.fence()
         finally:
@@ -102,13 +119,17 @@ class Body:
             undo.keep_buffers()
 
     def _prepare(self, undo: Undo) -> None:
-        model = self._model
-        model.zero_grad()
-        self._optimizer.zero_grad()
+        self._model.zero_grad()
+        self.clear_gradients()
         clear_scalers(self._state)
         self.spread_initial_weights(undo)
-        if self._shares_buffers and self._attempts.updates.value:
-            self._copy_from_first_replica(model.buffers())
+        if self._attempts.updates.value:
+            self._copy_from_first_replica(self._reducers.shared_buffers())
+
+    def _finish_gradients(self) -> None:
+        if (root := self.gradients.finish_body()) is not None:
+            take = functools.partial(self._peers.broadcast_from_member, root=root)
+            share_unscaling(self._state, self._optimizers, lambda it: take([it]).wait())
 
     def _running_statistics(self) -> list[Tensor]:
         """No gradient depends on them, but evaluations and copies in `state` do.
@@ -136,14 +157,9 @@ class Body:
                 write(tensor, copy)
         return True
 
-    def _take_over_ddp(self, size: int) -> bool:
-        """Turns DDP's own collectives off. Says whether it would have broadcast the buffers."""
-        wrappers = [it for it in self._model.modules() if isinstance(it, DistributedDataParallel)]
-        for ddp in wrappers:
-            layout.check_ddp(ddp, size)
-            hooks: list[tuple[Any, object]] = getattr(ddp, "_comm_hooks", [])
-            if any(hook is not average_hook for hook, _ in hooks):
-                warnings.warn("Replica averages without DDP's communication hook", stacklevel=4)
-            ddp.require_backward_grad_sync = ddp.require_forward_param_sync = False
-            ddp.no_sync = self.no_sync  # type: ignore[method-assign]
-        return any(ddp.broadcast_buffers for ddp in wrappers)
+
+def _may_get_gradients(parameter: Tensor) -> bool:
+    """A quantised one never does."""
+    is_inexact = parameter.is_floating_point() or parameter.is_complex()
+    is_ordinary = type(local(parameter)) is Tensor and not parameter.is_inference()
+    return parameter.requires_grad or (is_inexact and is_ordinary)

@@ -37,7 +37,7 @@ class Checks:
         stepped = update.schedulers if isinstance(update, DefaultUpdate) else []
         self.habits = Habits(model, optimizer, state, attempts.policy, stepped, check_loader)
         self.inputs = Inputs(attempts, model)
-        is_default = isinstance(update, DefaultUpdate)
+        is_default = isinstance(update, DefaultUpdate) and update.optimizers == [optimizer]
         self._trained = None if is_default else TrainedOutsiders(attempts, state)
         self.teachers = Teachers(attempts, state, peers) if len(peers) > 1 else None
         # A replacement skips the checks of the script alone, which that has passed already.

@@ -47,7 +47,9 @@ class ShardedModules:
         """See `_MeanBySum`. An older PyTorch has no such hook, and there the `SUM` is refused."""
         for module in self._modules:
             for parameters in _groups_of(module._get_fsdp_state()):
-                if inner := getattr(parameters, "_all_reduce_comm", None):
+                inner = getattr(parameters, "_all_reduce_comm", None)
+                # An earlier `Replica` may have done so.
+                if inner and not getattr(inner, "averages_over_present", False):
                     parameters._all_reduce_comm = _MeanBySum(inner, parameters, policy)
 
 
@@ -108,6 +110,8 @@ class _MeanBySum:
     script has set may mean anything, and that sum is treated like any other of the script's.
     """
 
+    averages_over_present = True
+
     def __init__(self, inner: Any, parameters: Any, policy: Policy) -> None:
         self.__wrapped__, self._parameters, self._policy = inner, parameters, policy
 
@@ -119,13 +123,13 @@ class _MeanBySum:
     ) -> Any:
         policy = self._policy
         is_mean = op == dist.ReduceOp.SUM and self._parameters.gradient_divide_factor is None
-        if not is_mean or policy.partial_sums:
+        if not is_mean:
             return self.__wrapped__(tensor=tensor, group=group, op=op, async_op=async_op)
-        policy.partial_sums = True
+        setting, policy.partial_sums = policy.partial_sums, True
         try:
             work = self.__wrapped__(tensor=tensor, group=group, op=op, async_op=async_op)
         finally:
-            policy.partial_sums = False
+            policy.partial_sums = setting
 
         def wait() -> None:
             if work is not None:

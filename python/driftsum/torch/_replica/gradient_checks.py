@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable, Iterator, Sequence
 
-from torch import Tensor, nn
+from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
 from driftsum import ConfigError
@@ -22,8 +22,8 @@ class Clearing:
     refused only if no body has kept any, after `_MOST_CLEARED` bodies or in a loop's last.
     """
 
-    def __init__(self, model: nn.Module) -> None:
-        self._parameters = list(model.parameters())
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        self._parameters = parameters
         self._hooks: list[RemovableHandle] = []
         self._has_computed = self._has_kept = False
         self._cleared = 0
@@ -71,7 +71,7 @@ class Replays:
     parameters a gradient.
     """
 
-    def __init__(self, parameters: Sequence[nn.Parameter]) -> None:
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
         self._unseen: Sequence[Tensor] = parameters
         self._watched: dict[Tensor, Tensor] = {}
 
@@ -107,7 +107,7 @@ class CountedCalls:
     must come once the gradients are final, which is checked in every body.
     """
 
-    def __init__(self, parameters: Sequence[nn.Parameter]) -> None:
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
         self._parameters = parameters
         self._first: tuple[str, list[object]] | None = None
         # Writes through `.data` leave a tensor's version alone, so one body's are checked by value.

@@ -81,10 +81,16 @@ class Healing:
         position.has_state, position.ended_with = False, None
         position.load_state_dict(place)
         position.heals, position.healed_at = position.heals + 1, commits
+        # The job will start its next `Replica` from the weights that this rank is about to build.
+        is_earlier = (position.job or position.here).replica > self._attempts.number
+        is_awaited = is_earlier and not are_spread and self._attempts.comm.replica == 0
         for key, tensor in self._of_all_models():
             if (data := earlier.get(key)) is not None and data.size:
                 part = local(tensor)
                 write(tensor, torch.from_numpy(data).view(part.dtype).view(part.shape))
+            elif is_awaited and tensor.requires_grad and has_values(local(tensor)):
+                # A copy of these untrained weights must not pass for ones that it has read.
+                local(tensor).fill_(torch.nan)
         if (position.job or position.here).replica == self._attempts.number:
             if self.framework:
                 self.framework.load_state_dict(progress)

@@ -5,27 +5,32 @@ leaves its weights alone.
 """
 
 import time
+import warnings
 from collections.abc import Callable
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
-from torch.nn.parallel import DistributedDataParallel
 
 import driftsum
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._state.carried import local
+
+_IN_DOUBT = (
+    "the first replica was restarted before it had spread its initial weights. It has built others "
+    "than the rest have, in a script that reads comm.joined_late, so neither are known to be right"
+)
 
 
 class InitialWeights:
     def __init__(self, attempts: Attempts, model: nn.Module) -> None:
         self._attempts, self._comm, self._model = attempts, attempts.comm, model
         is_alone = self._comm.world_size == self._comm.replica_size
-        self.are_spread = (
-            is_alone or attempts.number > 1 or isinstance(model, DistributedDataParallel)
-        )
-        """Whether this rank has the weights that the job starts from. DDP spreads them itself."""
+        earlier = {it for own in attempts.position.models for _, it in own.named_tensors()}
+        self._inherited = {name for name, it in self._tensors().items() if it in earlier}
+        self.are_spread = is_alone or earlier.issuperset(model.parameters())
+        """Whether this rank has the weights to start from, as an earlier `Replica`'s are."""
         self._deadline: float | None = None
         self._are_in_doubt = self._are_lost = self._are_overdue = False
 
@@ -39,9 +44,12 @@ class InitialWeights:
         own = {
             name: local(it).to("cpu", copy=True)
             for name, it in self._tensors().items()
-            if not (is_replacement and isinstance(it, DTensor))
+            if name not in self._inherited and not (is_replacement and isinstance(it, DTensor))
         }
         load()
+        # It has made them from an earlier model that it never had: see `Healing.load`.
+        if self._attempts.number > 1 and any(it.isnan().any() for it in own.values()):
+            return
         for name, tensor in self._tensors().items():
             if name not in own or own[name].shape != local(tensor).shape:
                 continue
@@ -50,6 +58,10 @@ class InitialWeights:
             elif isinstance(tensor, nn.Parameter):
                 # The script may have skipped the lines that read them, on this replica or on all.
                 self._are_in_doubt |= not torch.equal(local(tensor).cpu(), own[name])
+        if self._are_in_doubt and self._attempts.number > 1:
+            # To end the job would lose what the earlier `Replica`s have trained.
+            self._are_in_doubt = False
+            warnings.warn(f"{_IN_DOUBT}. The job goes on with the other replicas'", stacklevel=1)
 
     def are_awaited(self) -> bool:
         """All ranks of an attempt at iteration 0 ask. If so, the attempt runs no body."""
@@ -76,11 +88,7 @@ class InitialWeights:
                 ranks=range(self._comm.replica_size or 1),
             )
         if self._are_lost:
-            raise driftsum.StateLost(
-                "the first replica was restarted before it had spread its initial weights. It has "
-                "built others than the rest have, in a script that reads comm.joined_late, so "
-                "neither are known to be right. Start the job again"
-            )
+            raise driftsum.StateLost(f"{_IN_DOUBT}. Start the job again")
 
     def _tensors(self) -> dict[str, Tensor]:
         return dict([*self._model.named_parameters(), *self._model.named_buffers()])

@@ -50,6 +50,8 @@ def check_stages(model: nn.Module, replica_size: int) -> None:
 def check_ddp(ddp: DistributedDataParallel, replica_size: int) -> None:
     if ddp.static_graph:
         raise ConfigError("Replica can't take over DDP with static_graph=True")
+    if getattr(ddp, "_delay_all_reduce_params", None):
+        raise ConfigError("Replica can't take over DDP with delay_all_reduce_named_params")
     ranks = dist.get_process_group_ranks(ddp.process_group)
     if len({rank // replica_size for rank in ranks}) < len(ranks):
         raise ConfigError(

@@ -1,9 +1,14 @@
 """A pipeline's stages exchange shapes in a process's first step, so a replacement would alone."""
 
+import contextlib
 import functools
 import sys
 import weakref
+from collections.abc import Iterator
 from typing import Any
+
+from driftsum.torch._replica import batch_seeds
+from driftsum.torch._state.undo import ExtraStates
 
 # The schedules that have made a step since `begin_again`.
 _current = weakref.WeakSet[Any]()
@@ -23,10 +28,31 @@ def _watch(kind: Any) -> None:
 
     @functools.wraps(step)
     def step_afresh(schedule: Any, *arguments: Any, **options: Any) -> Any:
-        if schedule not in _current:
-            _current.add(schedule)
-            flags = [name for name in vars(schedule) if name.endswith("_initialized")]
-            vars(schedule).update(dict.fromkeys(flags, False))
-        return step(schedule, *arguments, **options)
+        if schedule in _current:
+            return step(schedule, *arguments, **options)
+        _current.add(schedule)
+        flags = [name for name in vars(schedule) if name.endswith("_initialized")]
+        vars(schedule).update(dict.fromkeys(flags, False))
+        names = [it for it in ("_initialize_stage", "_initialize_stages") if hasattr(kind, it)]
+        for name in names:
+            vars(schedule)[name] = _without_trace(schedule)(getattr(schedule, name))
+        try:
+            return step(schedule, *arguments, **options)
+        finally:
+            for name in names:
+                del vars(schedule)[name]
 
     kind.step = step_afresh
+
+
+@contextlib.contextmanager
+def _without_trace(schedule: Any) -> Iterator[None]:
+    """The exchange takes a forward pass. PyTorch puts back only its generators and the buffers."""
+    stages = getattr(schedule, "_stages", None) or [schedule._stage]
+    generators, extras = batch_seeds.states(), [ExtraStates(it.submod) for it in stages]
+    try:
+        yield
+    finally:
+        batch_seeds.set_states(generators)
+        for it in extras:
+            it.restore()

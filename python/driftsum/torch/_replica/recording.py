@@ -14,9 +14,10 @@ from torch.utils._pytree import tree_map_only
 
 import driftsum
 from driftsum.torch._backend.policy import Phase
-from driftsum.torch._replica.attempts import IDLE_S, Attempts
+from driftsum.torch._replica.attempts import IDLE_S
 from driftsum.torch._replica.position import RECORD
-from driftsum.torch._replica.seeding import RECORDS, Seeding
+from driftsum.torch._replica.seeding import RECORDS
+from driftsum.torch._replica.training import Training
 from driftsum.torch._state.carried import unpickle
 from driftsum.torch._state.digest import spread
 from driftsum.torch._state.undo import Undo
@@ -34,16 +35,13 @@ class Recording:
     replica that is out, as a gather does, they first wait for that.
     """
 
-    def __init__(
-        self,
-        attempts: Attempts,
-        seeding: Seeding,
-        begin: Callable[[], Undo],
-        fence: Callable[[], None],
-        function: Callable[[], Any],
-    ) -> None:
-        self._attempts, self._seeding, self._function = attempts, seeding, function
-        self._begin, self._fence = begin, fence
+    def __init__(self, training: Training, function: Callable[[], Any]) -> None:
+        self._attempts, self._seeding, self._function = (
+            training.attempts,
+            training.seeding,
+            function,
+        )
+        self._training = training
         # Set once the function is known to need all replicas.
         self._deadline: float | None = None
 
@@ -52,6 +50,8 @@ class Recording:
         with attempts.loop(RECORD, body=self._function), self._seeding.loop():
             while attempts.go_on():
                 self._attempt()
+                if attempts.has_committed:
+                    self._training.initial.raise_if_lost()
                 attempts.conclude()
         result = attempts.position.history.results[attempts.position.here]
         kind, rest = result[:1], result[1:]
@@ -79,19 +79,23 @@ class Recording:
                     self._keep(_INCOMPLETE + json.dumps(attempt.missing))
                 time.sleep(IDLE_S)
                 return
-            attempts.undo = self._begin()
+            if attempts.updates.value == 0 and self._training.initial.are_awaited():
+                time.sleep(IDLE_S)
+                return
+            attempts.undo = undo = self._training.begin()
             self._seeding.seed(RECORDS, attempts.updates.value)
-            result = _first_of_all(attempts.position.world, _as_text(self._call()))
+            result = _first_of_all(attempts.position.world, _as_text(self._call(undo)))
             attempts.at_commit(attempts.keep_body)
             self._keep(result)
             attempts.at_commit(self._seeding.keep_broadcast_seed)
 
-    def _call(self) -> Any:
+    def _call(self, undo: Undo) -> Any:
         attempts, policy = self._attempts, self._attempts.policy
         policy.phase, policy.is_recording = Phase.BODY, True
         try:
+            self._training.body.spread_initial_weights(undo)
             value = self._function()
-            self._fence()
+            self._training.fence()
         except Exception as error:
             if isinstance(error, driftsum.Incomplete) and policy.absent.intersection(error.ranks):
                 self._need_all()

@@ -72,9 +72,9 @@ class Replica:
     Any other difference raises `driftsum.Diverged`.
 
     Args:
-        update: applies the gradients. By default it steps the optimizer, and then the schedulers in
-            `state`, with any `GradScaler` there. It may depend only on the gradients and the shared
-            state, and makes no call.
+        update: applies the gradients. By default it steps the optimizer and any in `state`, with
+            any `GradScaler` there, and then the schedulers. It may depend only on the gradients
+            and the shared state, and makes no call.
         state: whatever else all replicas share, such as schedulers.
         on_commit: runs after each update. Log, evaluate and save checkpoints here.
         partial_sums: lets gradients depend on a `SUM` across replicas, which lacks those that are
@@ -258,12 +258,8 @@ class Replica:
         dicts, lists and tuples.
         """
         self._begin_loop()
-        training = self._training
         with self._calling():
-            result = Recording(
-                self._attempts, self._seeding, training.begin, training.fence, function
-            ).result()
-        return cast(_Result, result)
+            return cast(_Result, Recording(self._training, function).result())
 
     def average_gradients(self) -> None:
         """Averages now what `no_sync` has held back, as before clipping in a pipeline."""

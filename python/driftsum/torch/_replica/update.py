@@ -1,19 +1,31 @@
 """What `Replica` does with the gradients, unless it is given an `update`."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from torch.amp.grad_scaler import GradScaler
+import torch
+from torch.amp.grad_scaler import GradScaler, OptState
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
+from driftsum import ConfigError
+from driftsum.torch._replica.habits import parameters_of
 from driftsum.torch._state.carried import Stateful
 
 
 class DefaultUpdate:
-    """Steps the optimizer, through a `GradScaler` if `state` has one, and then its schedulers."""
+    """Steps every optimizer, through a `GradScaler` if `state` has one, and then the schedulers."""
 
     def __init__(self, optimizer: Optimizer, state: Sequence[Stateful]) -> None:
-        self._optimizer, self._scalers = optimizer, scalers_in(state)
+        optimizers, self._scalers = optimizers_in(optimizer, state), scalers_in(state)
+        # A wrapper, such as Lookahead, steps the optimizer in it.
+        wrapped = {id(it) for outer in optimizers for it in vars(outer).values() if it is not outer}
+        self.optimizers = [it for it in optimizers if id(it) not in wrapped]
+        owned = [set(parameters_of(it)) for it in self.optimizers]
+        if sum(map(len, owned)) > len(set().union(*owned)):
+            raise ConfigError(
+                "two optimizers have a parameter in common, and Replica would step both. Pass an "
+                "update= that steps those which it should"
+            )
         # ReduceLROnPlateau needs a metric, so only the user's own `update` can step it.
         self.schedulers = [
             part
@@ -22,13 +34,40 @@ class DefaultUpdate:
         ]
 
     def __call__(self) -> None:
+        # A scaler refuses an optimizer that has no gradient, as when two take turns.
+        fed = [it for it in self.optimizers if _has_gradients(it) or not self._scalers]
+        for optimizer in fed or self.optimizers:
+            self._scalers[0].step(optimizer) if self._scalers else optimizer.step()
         if self._scalers:
-            self._scalers[0].step(self._optimizer)
             self._scalers[0].update()
-        else:
-            self._optimizer.step()
         for scheduler in self.schedulers:
             scheduler.step()
+
+
+def _has_gradients(optimizer: Optimizer) -> bool:
+    return any(it.grad is not None for it in parameters_of(optimizer))
+
+
+def optimizers_in(first: Optimizer, state: Sequence[Stateful]) -> list[Optimizer]:
+    return list(dict.fromkeys([first, *(it for it in state if isinstance(it, Optimizer))]))
+
+
+def share_unscaling(
+    state: Sequence[Stateful],
+    optimizers: Sequence[Optimizer],
+    take: Callable[[torch.Tensor], object],
+) -> None:
+    """With one replica's gradients, all `take` its word on whether it has unscaled them."""
+    for scaler in scalers_in(state):
+        if scaler._scale is None:
+            scaler._lazy_init_scale_growth_tracker(next(parameters_of(optimizers[0])).device)
+        for optimizer in optimizers:
+            own = scaler._per_optimizer_states[id(optimizer)]
+            found = sum(it.item() for it in own["found_inf_per_device"].values())
+            flags = [own["stage"] is OptState.UNSCALED, found]
+            take(word := torch.tensor(flags, dtype=torch.float32, device="cpu"))
+            own["stage"] = OptState.UNSCALED if word[0] else OptState.READY
+            own["found_inf_per_device"] = {word.device: word[1]} if word[0] else {}
 
 
 def scalers_in(state: Sequence[Stateful]) -> list[GradScaler]:

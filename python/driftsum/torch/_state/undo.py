@@ -32,10 +32,10 @@ class Undo:
     def __init__(self, model: nn.Module, optimizer: Optimizer, parts: Sequence[Stateful]) -> None:
         models = [model, *(it for it in parts if isinstance(it, nn.Module))]
         self._modules = [module for it in models for module in it.modules()]
-        self._optimizer, self._with_extras = optimizer, list(filter(_has_extra, model.modules()))
+        self._model, self._optimizer = model, optimizer
         self._modes = [Modes(it) for it in models]
         self._note_all_but_parts()
-        self._parts = [(part, _copy_of(part.state_dict())) for part in parts]
+        self._parts = [(part, deep_copy(part.state_dict())) for part in parts]
 
     def keep_buffers(self) -> None:
         """`restore` puts them back to what they are now."""
@@ -63,7 +63,7 @@ class Undo:
 
     def _note_all_but_parts(self) -> None:
         self.keep_buffers()
-        self._extras = [(it, _copy_of(it.get_extra_state())) for it in self._with_extras]
+        self._extras = ExtraStates(self._model)
         self._settings = [(group, dict(group)) for group in groups_of(self._optimizer)]
         rates = (it for group in groups_of(self._optimizer) for it in group.values())
         self._rates = [(it, local(it).clone()) for it in rates if isinstance(it, Tensor)]
@@ -73,8 +73,7 @@ class Undo:
     def _restore_all_but_parts(self) -> None:
         for snapshot in self._buffers:
             snapshot.restore()
-        for module, extra in self._extras:
-            module.set_extra_state(_copy_of(extra))
+        self._extras.restore()
         for modes in self._modes:
             modes.restore()
         for group, settings in self._settings:
@@ -84,21 +83,39 @@ class Undo:
         dtensor_random._rng_tracker = self._dtensor_tracker
 
 
+class ExtraStates:
+    """What a model's modules save by `get_extra_state`."""
+
+    def __init__(self, model: nn.Module) -> None:
+        modules = filter(_has_extra, model.modules())
+        self._states = [(it, deep_copy(it.get_extra_state())) for it in modules]
+
+    def restore(self) -> None:
+        for module, state in self._states:
+            module.set_extra_state(deep_copy(state))
+
+
 def _has_extra(module: nn.Module) -> bool:
     """A scripted module's class raises `AttributeError` for these."""
     defaults = nn.Module.get_extra_state, nn.Module.set_extra_state
     return all(getattr(type(module), it.__name__, it) is not it for it in defaults)
 
 
-def _copy_of(state: Any) -> Any:
-    with _CopyWithoutGraphs():
+def deep_copy(state: Any, clones_all: bool = False) -> Any:
+    """With `clones_all`, a view's copy has only its own part of the memory, and shares none."""
+    with _CopyWithoutGraphs(clones_all):
         return copy.deepcopy(state)
 
 
 class _CopyWithoutGraphs(TorchFunctionMode):
     """`deepcopy` alone refuses a tensor that autograd has computed, such as a loss."""
 
+    def __init__(self, clones_all: bool) -> None:
+        self._clones_all = clones_all
+
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func is Tensor.__deepcopy__ and self._clones_all:
+            return args[0].clone()
         if func is Tensor.__deepcopy__ and not args[0].is_leaf:
             return args[0].detach().clone()
         return func(*args, **(kwargs or {}))

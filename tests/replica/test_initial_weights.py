@@ -1,0 +1,56 @@
+"""Each `Replica` starts from the first replica's weights, and never from an untrained copy."""
+
+import copy
+import gc
+
+import pytest
+from harness import MEMORY
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+from scripts import assert_same_with_kills, finish, linear, loss, point  # noqa: E402
+from torch import nn, optim  # noqa: E402
+from torch_jobs import started  # noqa: E402
+
+from driftsum.torch import Replica  # noqa: E402
+
+
+def pretrained():
+    model = nn.Linear(8, 8)
+    if dist.get_rank() == 0:
+        nn.init.constant_(model.weight, 0.25)
+    return model
+
+
+@pytest.mark.parametrize("second", ["read", "copied", "with a new head"])
+def test_the_first_replica_may_be_killed_before_a_later_replicas_start(launch, tmp_path, second):
+    def train(model, replica):
+        replica.run(2, lambda i: loss(model, i).backward())
+
+    def script():
+        # The harness has asked, and not this script.
+        MEMORY.comm._was_asked_if_late = False
+        model, replica = linear()
+        train(model, replica)
+        if second == "with a new head":
+            model.weight.data *= 0.5
+            model = nn.Sequential(model, pretrained())
+        else:
+            model = pretrained() if second == "read" else copy.deepcopy(model)
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1))
+        gc.collect()
+        point("between")
+        train(model, replica)
+        return finish(replica, model)
+
+    assert_same_with_kills(launch, tmp_path, script, [(0, "between")])
+
+
+def test_a_record_before_training_sees_the_first_replicas_weights(launch):
+    def script(_):
+        model = pretrained()
+        replica = Replica(model, optim.SGD(model.parameters()))
+        return replica.record(lambda: model.weight.mean().item() if replica.index else None)
+
+    assert started(launch, [[0], [1]]).run(script) == [0.25] * 2

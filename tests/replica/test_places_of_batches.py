@@ -1,0 +1,71 @@
+"""A batch depends only on its loader and its place there."""
+
+import random
+import threading
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from test_batches import seed_all  # noqa: E402
+from torch.utils.data import DataLoader, IterableDataset  # noqa: E402
+
+from driftsum.torch import Batches  # noqa: E402
+
+
+def test_two_loaders_shuffle_alike_only_if_the_script_seeds_them_alike():
+    def first_batch(loader):
+        return Batches(loader)[0].tolist()
+
+    loaders = [DataLoader(range(50), 50, shuffle=True) for _ in range(3)]
+    seed_all(77)
+    first, second = map(first_batch, loaders[:2])
+    assert first != second == first_batch(loaders[1])
+    seed_all(77)
+    assert first_batch(loaders[2]) == first
+
+
+class Stream(IterableDataset):
+    def __iter__(self):
+        yield from random.sample(range(20), 20)
+
+
+class Packing:
+    """Its epochs have 3 to 9 batches, and `len` is only a guess."""
+
+    def __len__(self):
+        return 6
+
+    def __iter__(self):
+        return ([it] for it in random.sample(range(20), random.randint(3, 9)))
+
+
+@pytest.mark.parametrize(
+    "options", [{"batch_size": 4}, {"batch_sampler": Packing()}], ids=["stream", "packs"]
+)
+def test_a_replacement_finds_every_batch_wherever_it_begins(options):
+    def batches():
+        seed_all(78)
+        return Batches(DataLoader(Stream() if "batch_size" in options else range(20), **options))
+
+    whole, jumping = batches(), batches()
+    expected = [whole[i].tolist() for i in range(30)]
+    for i in [*range(0, 30, 4), *range(29, 0, -3)]:
+        fresh = batches()
+        seed_all(i)
+        assert fresh[i].tolist() == jumping[i].tolist() == expected[i]
+
+
+class Pack:
+    def __init__(self, rest):
+        self.targets, self.rest = torch.ones(100)[:2], rest
+
+
+@pytest.mark.parametrize("rest", [None, threading.Lock()], ids=["plain", "with a lock"])
+def test_a_batch_of_the_scripts_own_class_is_given_again_as_it_was(rest):
+    batches = Batches([Pack(rest)])
+    for _ in range(3):
+        pack = batches[0]
+        assert pack.targets.tolist() == [1, 1]
+        pack.targets = pack.targets.div_(2) + 1
+    assert batches[0].targets.untyped_storage().nbytes() == 8
