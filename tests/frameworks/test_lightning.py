@@ -83,3 +83,30 @@ def test_a_run_that_resumes_amid_an_epoch_ends_as_the_first_did(launch, tmp_path
 def test_what_a_replacement_could_not_repeat_is_refused(launch, tmp_path, options, text):
     outcome = run(launch, tmp_path / "job", training(**options), ranks=1, restarts=0)
     assert "ConfigError" in outcome.errors[0] and text in outcome.errors[0]
+
+
+def test_a_training_step_waits_for_the_source_of_its_broadcast(launch, tmp_path):
+    def train():
+        import lightning_script
+
+        def hook(module, *_):
+            heard.add(module.trainer.strategy.broadcast(module.global_rank, 1))
+
+        lightning_script.Model.on_train_batch_start, heard = hook, set()
+        training(max_epochs=2)()
+        return heard
+
+    outcome = run(launch, tmp_path / "job", train, kills=[(1, "epoch end 3")], max_missing=1)
+    assert outcome.results == [{1}] * 3 and not outcome.errors
+
+
+def test_the_link_to_the_last_checkpoint_follows_each_save(launch, tmp_path):
+    def train():
+        from lightning.pytorch.callbacks import ModelCheckpoint
+
+        make = ModelCheckpoint.__init__
+        ModelCheckpoint.__init__ = functools.partialmethod(make, save_last="link")
+        training()()
+
+    assert not run(launch, tmp_path / "job", train).errors
+    assert str((tmp_path / "job/steps/last.ckpt").readlink()) == "epoch=2-step=8.ckpt"

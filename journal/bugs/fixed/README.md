@@ -386,3 +386,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A pipeline drew other random numbers after a kill](T6-a-pipeline-draws-other-numbers.md)
 - [`record` before the first loop saw random weights](T15-a-first-record-sees-random-weights.md)
 - [The job trained from random weights, and not the pretrained ones](T2-a-later-replica-trains-from-random-weights.md)
+- [A copy of the prepared model differed by rank](F10-a-copy-differs-by-rank.md)

@@ -32,7 +32,7 @@ from driftsum.torch._replica.replica import Replica
 from driftsum.torch._replica.seeding import BODIES, RECORDS
 from driftsum.torch._replica.training import is_fault
 from driftsum.torch._state.carried import Stateful, gpus_of, unpickle, write
-from driftsum.torch._state.digest import number_of
+from driftsum.torch._state.digest import digest, number_of
 
 # How long the end of training waits for a rank that is being restarted, other than rank 0.
 _LAST_WAIT_S = 60
@@ -126,6 +126,9 @@ class Driver(Replica):
         self._attempts.updates.value = steps
         # DDP has been told not to, so that no rank is needed for the set-up.
         self._initial.are_spread = steps > 0 or self.count == 1 or self._attempts.number > 1
+        is_own = not self._initial.are_spread
+        self._own_weights = number_of([digest(it) for it in model.parameters() if is_own])
+        self._began_apart = False
         self._checks.habits.framework_steps = True
         if self.count == 1:
             # Accelerate wraps no DDP round it, so nothing says which `backward()` is the last.
@@ -164,6 +167,8 @@ class Driver(Replica):
         """A replacement learns here where the job is."""
         self.begin(self.place)
         self.seed = self.team.broadcast(self.seed)
+        weights = set(self.team.gather_objects(self._own_weights))
+        self._began_apart = len(weights) > 1 and not self.iteration
         self.commit()
 
     def begin(self, place: Place) -> None:
@@ -204,6 +209,12 @@ class Driver(Replica):
         if self._advance() != COMMITTED:
             raise Rewind
         self._was_resized = False
+        if self._began_apart and self.iteration == 1 and self._position.history.teachers_differ:
+            raise driftsum.ConfigError(
+                "the ranks have built different weights, and use a frozen module that differs too. "
+                "They get rank 0's only as training begins, so a copy from before is each rank's "
+                "own. Seed all ranks alike until the model is built"
+            )
 
     def seed_body(self) -> None:
         self._seeding.seed(BODIES if self._training.trains else RECORDS, self.iteration)
