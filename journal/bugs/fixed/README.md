@@ -387,3 +387,5 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [`record` before the first loop saw random weights](T15-a-first-record-sees-random-weights.md)
 - [The job trained from random weights, and not the pretrained ones](T2-a-later-replica-trains-from-random-weights.md)
 - [A copy of the prepared model differed by rank](F10-a-copy-differs-by-rank.md)
+- [A spare or a resumed job waited for nobody's data](M1-a-spare-waits-for-nobodys-data.md)
+- [Under TorchTitan, a batch without labels ended its replica](M10-a-batch-without-labels.md)

@@ -109,6 +109,16 @@ class TeamAccelerator(accelerate.Accelerator):
         self.team.barrier("wait_for_everyone()")
 
     @contextlib.contextmanager
+    def local_main_process_first(self) -> Iterator[None]:
+        """A replacement leaves Accelerate's own barriers out."""
+        if not self.is_local_main_process:
+            self.team.milestones.reach("local_main_process_first()")
+        with super().local_main_process_first():
+            yield
+        if self.is_local_main_process:
+            self.team.milestones.reach("local_main_process_first()")
+
+    @contextlib.contextmanager
     def as_only_process(self) -> Iterator[None]:
         """The frameworks' code for saving writes nothing unless it takes itself for rank 0."""
         alone = {"process_index": 0, "local_process_index": 0, "num_processes": 1}

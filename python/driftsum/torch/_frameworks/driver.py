@@ -109,6 +109,7 @@ class Driver(Replica):
     ) -> None:
         """`steps` is how many the model has had, by the framework's own checkpoint."""
         self.team = join()
+        self.team.milestones.begin_training()
         super().__init__(model, optimizer, update=lambda: None, state=state, check_loader=False)
         self.place = Place(Stage.START)
         self.seed = seed

@@ -28,6 +28,7 @@ import driftsum
 from driftsum.torch._backend import registration
 from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._backend.policy import Phase, lost_in_a_hook
+from driftsum.torch._frameworks.milestones import Milestones
 from driftsum.torch._frameworks.patching import patched
 
 _Result = TypeVar("_Result")
@@ -61,6 +62,7 @@ class Team:
         self._groups: dict[tuple[int, ...], driftsum.Group] = {}
         self._is_alone = self._is_excused = self._has_left = False
         self._met_at = _now()
+        self.milestones = Milestones(comm)
         # In `repeating`: the ranks that the function has been shared out to.
         self._counted_on: list[int] | None = None
         self._lock = threading.Lock()
@@ -166,6 +168,8 @@ class Team:
         Those are all ranks by default. But a job with `max_missing` may start without some, and
         then only `leaders` count. Once there is a state to lose, it opens for those that are left.
         """
+        if not self._is_alone and writers != ():
+            self.milestones.reach(purpose)
         with self._in_set_up():
             self.exchange(purpose)
             if self._policy.phase is not Phase.SET_UP or self._is_alone or self.is_aside:

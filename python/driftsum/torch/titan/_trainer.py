@@ -329,7 +329,8 @@ class ReplicaTrainer(Trainer):
         self, _: int, loss: float, worst: float, norm: float, extra_metrics: dict[str, Any]
     ) -> None:
         """Turns the replica's losses into the job's. See `_Engine.forward_backward`."""
-        gathered = self.engine.peers.gather((loss, worst / self.engine.share_of_tokens))
+        share = self.engine.share_of_tokens
+        gathered = self.engine.peers.gather((loss, worst / share if share else 0.0))
         losses, worsts = zip(*gathered.values(), strict=True)
         self._report = sum(losses) / len(losses), max(worsts), norm, extra_metrics
 
