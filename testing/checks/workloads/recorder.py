@@ -106,6 +106,7 @@ class Rank:
         self.iteration, self.chain, self.first_step = 0, "", 0
         self.ballast = np.arange(options.state_bytes // 8, dtype=np.uint64)
         self.shared: dict[int, np.ndarray] = {}
+        self.is_trial = False
         self.pending: list[Pending] = []
         # The calls of the last attempt, and the iterations of all attempts.
         self.made: list[Pending] = []
@@ -117,7 +118,7 @@ class Rank:
         if self.work.replica_size:
             self.stamp()
             if self.work.shares_state:
-                self.comm.share_state(self.save, self.load)
+                self.comm.share_state(self.offer, self.load)
         else:
             self.find_place()
         with contextlib.suppress(*FINAL):
@@ -169,9 +170,7 @@ class Rank:
         self.log("entering")
         self.log.waits_for(where)
         try:
-            with self.comm.iteration(
-                lambda: self.update(number, it, results), agree=self.agree
-            ) as it:
+            with self.new_block(lambda: self.update(number, it, results)) as it:
                 where = "body"
                 try:
                     self.body(it, results)
@@ -238,8 +237,22 @@ class Rank:
     def stamp(self) -> None:
         self.ballast[::PAGE] = self.iteration << 16 | self.comm.shard
 
+    def new_block(self, update):
+        """The library may try `save` in this call. That is no heal, and so stays off the record."""
+        self.is_trial = True
+        try:
+            return self.comm.iteration(update, agree=self.agree)
+        finally:
+            self.is_trial = False
+
+    def offer(self) -> dict:
+        return self.whole_state() if self.is_trial else self.save()
+
     def save(self) -> dict:
         self.log("saved", iteration=self.iteration)
+        return self.whole_state()
+
+    def whole_state(self) -> dict:
         return {"place": (self.iteration, self.chain), "ballast": [self.ballast]}
 
     def load(self, state: dict) -> None:

@@ -71,7 +71,7 @@ class Transactor(Borrower):
     def run(self, until: float) -> None:
         self.make_groups()
         self.stamp()
-        self.comm.share_state(self.save, self.load)
+        self.comm.share_state(self.offer, self.load)
         try:
             self.between("start", late=self.comm.joined_late)
             while self.comm.committed < self.plan.get("iterations", math.inf):
