@@ -389,3 +389,5 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A copy of the prepared model differed by rank](F10-a-copy-differs-by-rank.md)
 - [A spare or a resumed job waited for nobody's data](M1-a-spare-waits-for-nobodys-data.md)
 - [Under TorchTitan, a batch without labels ended its replica](M10-a-batch-without-labels.md)
+- [A typed buffer in the state healed as raw bytes](B11-a-typed-buffer-heals-as-bytes.md)
+- [A state that could not be carried ended every healthy rank at the first kill](B12-a-bad-state-is-found-at-the-first-kill.md)

@@ -170,6 +170,7 @@ class Replica:
         position.models.append(WeakModel(model))
         comm._native.save_only_on_entry()  # Only there is the place in the script known.
         comm.share_state(self._healing.save, self._heal)
+        comm._sharing.needs_trial = False  # The trial heal does more.
 
     @property
     def iteration(self) -> int:
