@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, getrlimit};
 
-use crate::fork::{NotInherited, Process};
+use crate::fork::{self, NotInherited, Process};
 use crate::staging::Exported;
 use crate::{Error, ErrorKind, Region, Result};
 
@@ -189,6 +189,7 @@ impl AgentSender {
 
     /// Queues the messages that release results and detach segments which are no longer in use.
     pub fn give_back(&mut self) {
+        fork::forget_ended_children();
         if let Some(lease) = self.lease.upgrade() {
             lease.returns.lock().drain(..).for_each(|it| self.sender.push(&ToAgent::Release(it)));
         }

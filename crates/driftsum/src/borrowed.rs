@@ -5,22 +5,23 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use crate::agent_channel::Loan;
+use crate::fork::InheritedLoan;
 use crate::{Element, Region};
 
 /// This rank's part of a result, in read-only shared memory: see [`Report::result`](crate::Report::result).
 ///
 /// The bytes stay as they are until the last clone is dropped, also if the agent dies or the communicator is closed.
-/// Until then the agent can't use their room for another result.
+/// Until then the agent can't use their room for another result. A forked child counts as a clone until it ends.
 #[derive(Clone)]
 pub struct Borrowed {
     part: Region,
-    _loan: Arc<Loan>,
+    _loan: Arc<InheritedLoan>,
 }
 
 impl Borrowed {
     pub(crate) fn new(loan: Loan, part: Range<usize>) -> Borrowed {
         let part = loan.region.get(part).expect("the result's size was checked on arrival");
-        Borrowed { part, _loan: Arc::new(loan) }
+        Borrowed { part, _loan: Arc::new(InheritedLoan::new(loan)) }
     }
 
     /// The bytes as elements.

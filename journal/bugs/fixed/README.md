@@ -391,3 +391,5 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [Under TorchTitan, a batch without labels ended its replica](M10-a-batch-without-labels.md)
 - [A typed buffer in the state healed as raw bytes](B11-a-typed-buffer-heals-as-bytes.md)
 - [A state that could not be carried ended every healthy rank at the first kill](B12-a-bad-state-is-found-at-the-first-kill.md)
+- [A borrowed result changed while a forked child held it](D2-a-childs-borrowed-result-changes.md)
+- [A forked child saw its parent's later writes to a shared array](D3-a-childs-shared-array-changes.md)

@@ -2,29 +2,52 @@
 //!
 //! The agent detects a rank's death by its socket closing, so a child must not keep the socket open. And the agent
 //! reads shared buffers in place, so a child's writes to its copy of one must not reach the shared pages.
+//!
+//! A child never sees bytes that were written after its fork. It gets [snapshots](snapshot) of shared buffers, and
+//! borrowed results [stay on loan](heir) while it lives.
+
+mod heir;
+mod snapshot;
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 use driftsum_ipc::SegmentId;
 
-use crate::agent_channel::Export;
+use self::heir::Heir;
+use self::snapshot::Snapshot;
+use crate::agent_channel::{Export, Loan};
 
 /// What a child must let go of.
 struct Inheritance {
     sockets: BTreeSet<RawFd>,
     buffers: BTreeMap<SegmentId, Arc<Export>>,
+    /// The results that the program has borrowed, each by its `Arc`'s address.
+    loans: BTreeMap<usize, Arc<Loan>>,
+    heirs: VecDeque<Heir>,
+    /// These two are for the fork that is under way.
+    snapshots: Vec<Snapshot>,
+    heir: Option<Heir>,
 }
 
-const NOTHING: Inheritance = Inheritance { sockets: BTreeSet::new(), buffers: BTreeMap::new() };
+const NOTHING: Inheritance = Inheritance {
+    sockets: BTreeSet::new(),
+    buffers: BTreeMap::new(),
+    loans: BTreeMap::new(),
+    heirs: VecDeque::new(),
+    snapshots: Vec::new(),
+    heir: None,
+};
 
 /// The standard library's lock is one word, so a child can unlock it whoever was waiting in the parent.
 static INHERITANCE: Mutex<Inheritance> = Mutex::new(NOTHING);
 static FORKS: AtomicU64 = AtomicU64::new(0);
+/// Spares each call the lock, if there are none.
+static HAS_HEIRS: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// A thread holds the lock while it forks, so that the child finds no change half made.
@@ -70,7 +93,7 @@ impl Drop for NotInherited {
     }
 }
 
-/// While this lives, children map a buffer copy-on-write.
+/// While this lives, children get a snapshot in place of a buffer.
 #[derive(Debug)]
 pub(crate) struct PrivateInChildren(Arc<Export>);
 
@@ -89,12 +112,56 @@ impl Drop for PrivateInChildren {
     }
 }
 
+/// A loan that children take over, if they are forked while this lives.
+#[derive(Debug)]
+pub(crate) struct InheritedLoan(Arc<Loan>);
+
+impl InheritedLoan {
+    pub fn new(loan: Loan) -> Self {
+        let loan = Arc::new(loan);
+        inheritance().loans.insert(Arc::as_ptr(&loan).addr(), loan.clone());
+        InheritedLoan(loan)
+    }
+}
+
+impl Drop for InheritedLoan {
+    fn drop(&mut self) {
+        inheritance().loans.remove(&Arc::as_ptr(&self.0).addr());
+    }
+}
+
+/// Ends the loans of children that have ended. It stops at the first that lives, and goes on from there next time.
+pub(crate) fn forget_ended_children() {
+    if HAS_HEIRS.load(SeqCst) {
+        let heirs = &mut inheritance().heirs;
+        while heirs.pop_front_if(|heir| heir.has_ended()).is_some() {}
+        heirs.rotate_left(heirs.len().min(1));
+        HAS_HEIRS.store(!heirs.is_empty(), SeqCst);
+    }
+}
+
 extern "C" fn before_fork() {
-    FORKING.set(Some(ManuallyDrop::new(inheritance())));
+    let mut it = inheritance();
+    it.heirs.retain(|heir| !heir.has_ended());
+    let mut snapshots = snapshot::take(it.buffers.values().map(|buffer| &buffer.segment));
+    if !it.loans.is_empty() {
+        it.heir = Heir::new(it.loans.values().cloned().collect()).ok();
+        if it.heir.is_none() {
+            snapshots.extend(it.loans.values().map(|it| Snapshot::hidden(it.region.addresses())));
+        }
+    }
+    it.snapshots = snapshots;
+    FORKING.set(Some(ManuallyDrop::new(it)));
 }
 
 extern "C" fn in_parent() {
-    drop(FORKING.take().map(ManuallyDrop::into_inner));
+    let Some(mut locked) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
+    locked.snapshots.clear();
+    if let Some(mut heir) = locked.heir.take() {
+        heir.leave_to_child();
+        locked.heirs.push_back(heir);
+        HAS_HEIRS.store(true, SeqCst);
+    }
 }
 
 extern "C" fn in_child() {
@@ -102,9 +169,9 @@ extern "C" fn in_child() {
     let Some(mut locked) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
     // Empty the lists, or a grandchild would map the buffers anew and lose this child's writes. Leak them, because
     // the allocator may not work yet.
-    let inherited = ManuallyDrop::new(std::mem::replace(&mut *locked, NOTHING));
+    let mut inherited = ManuallyDrop::new(std::mem::replace(&mut *locked, NOTHING));
     inherited.sockets.iter().for_each(|&socket| replace_by_null(socket));
-    if inherited.buffers.values().any(|buffer| buffer.segment.make_private().is_err()) {
+    if !snapshot::put_in_place(std::mem::take(&mut inherited.snapshots).leak()) {
         // A fork can't fail any more, and this child could change its parent's contribution.
         std::process::abort();
     }
