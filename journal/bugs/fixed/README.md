@@ -393,3 +393,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A state that could not be carried ended every healthy rank at the first kill](B12-a-bad-state-is-found-at-the-first-kill.md)
 - [A borrowed result changed while a forked child held it](D2-a-childs-borrowed-result-changes.md)
 - [A forked child saw its parent's later writes to a shared array](D3-a-childs-shared-array-changes.md)
+- [`nccl-check` passed a plugin whose closed lanes still write](G2-the-check-passes-a-late-writer.md)

@@ -97,6 +97,12 @@ impl Memory {
         Ok(Region { data, size, kind: GPU_MEMORY, dma_buf })
     }
 
+    /// Some of its words.
+    pub fn part(&self, first: usize, words: usize) -> Memory {
+        assert!(first + words <= self.words);
+        Memory { place: self.place, data: Pointer(self.data.0.wrapping_byte_add(8 * first)), words }
+    }
+
     /// No message may be under way.
     pub fn write(&self, words: &[u64]) -> Result<()> {
         assert_eq!(words.len(), self.words);

@@ -2,10 +2,12 @@
 //!
 //! Each rank sends to the next through one of the plugin's connections. For the host's memory and each GPU's, the
 //! connection is pinned to each NIC in turn, and timed. Then comes a drill, in which lanes are closed while messages are
-//! on them. That tries the one thing that the rules take on trust: that a lane which has closed writes no more.
+//! on them. That tries the one thing that the rules take on trust: that a lane which has closed writes no more. A late
+//! write has its message's own bytes, so it shows only on a guard, which stands for NCCL's next use of the memory.
 
 mod memory;
 
+use std::cell::Cell;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 
 use self::memory::{Memory, Place};
 use crate::abi::{Code, Config, DMA_BUF, GPU_MEMORY, Handle, Pointer};
+use crate::connection::Connection;
 use crate::inner::{Device, Inner};
 use crate::lanes::Buffer;
 use crate::lock;
@@ -26,6 +29,9 @@ const WORDS: usize = MESSAGES * MESSAGE_BYTES / 8;
 /// How long each pair of a memory and a NIC is timed, and how long the drill with each memory lasts.
 const TIMING: Duration = Duration::from_millis(200);
 const DRILL: Duration = Duration::from_secs(1);
+/// After each move, guards stay for twice as long as after the last, from 1 ms, and begin again after so many.
+const GUARD_TIMES: usize = 6;
+const GUARD: u64 = 0xa5a5_a5a5_a5a5_a5a5;
 /// A NIC that delivers no message for this long is dead. All of them together get ten times as long.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 
@@ -91,6 +97,9 @@ struct Ring<'a> {
     ends: [Shared; 2],
     /// Counts the rounds that are checked. It decides their bytes.
     salt: u64,
+    /// One message's worth of [`GUARD`], and how often it has been used.
+    guard: Vec<u64>,
+    guarded: Cell<usize>,
 }
 
 impl Ring<'_> {
@@ -104,7 +113,13 @@ impl Ring<'_> {
         // Once every rank has connected, each has a caller.
         ranks.all_gather(&[0])?;
         let receiver = std::iter::repeat_with(|| plugin.accept(listener)).flatten().next();
-        Ok(Ring { ranks, ends: [sender, receiver.expect("nor have these")], salt: 0 })
+        Ok(Ring {
+            ranks,
+            ends: [sender, receiver.expect("nor have these")],
+            salt: 0,
+            guard: vec![GUARD; MESSAGE_BYTES / 8],
+            guarded: Cell::new(0),
+        })
     }
 
     fn allocate(&self, place: Place, device: &Device) -> Result<Buffers> {
@@ -170,6 +185,40 @@ impl Ring<'_> {
         Ok(is_dead)
     }
 
+    /// Closes the lanes under the `open` receives, the first of which is for this slot, and sees to it that they write no
+    /// more. Returns how many of those had arrived.
+    fn move_rest(
+        &self,
+        end: &mut Connection,
+        route: usize,
+        open: &[u64],
+        (memory, first_slot): (&Memory, usize),
+    ) -> Result<usize> {
+        end.pin(Some(route));
+        let mut arrived = 0;
+        // A new lane gets receives only at the test after the one that has asked for it.
+        while arrived < open.len() && end.test(open[arrived]).map_err(failed)?.0 {
+            arrived += 1;
+        }
+        let words = self.guard.len();
+        let slot = |index| memory.part((first_slot + index) % MESSAGES * words, words);
+        let (slots, began) = (Vec::from_iter((arrived..open.len()).map(slot)), Instant::now());
+        while !end.lanes.closing.is_over() {
+            ensure!(began.elapsed() < 10 * DEAD_AFTER, "a lane does not close");
+            std::thread::yield_now();
+        }
+        slots.iter().try_for_each(|slot| slot.write(&self.guard))?;
+        let turn = self.guarded.replace(self.guarded.get() + 1);
+        std::thread::sleep(Duration::from_millis(1 << (turn % GUARD_TIMES)));
+        for slot in slots {
+            ensure!(
+                slot.read()? == self.guard,
+                "a lane wrote after it had closed, so sums could be WRONG. Don't use --nccl-detour here"
+            );
+        }
+        Ok(arrived)
+    }
+
     /// Sends and receives some rounds. After each arrival, `next_route` may move the rest. Returns whether the pinned
     /// route was dead, so that the rules had to find another.
     fn transfer(
@@ -194,7 +243,9 @@ impl Ring<'_> {
                 if end.test(number).map_err(failed).context("a message did not arrive")?.0 {
                     (done[side], moved) = (done[side] + 1, Instant::now());
                     if let Some(route) = (side == 1).then(|| next_route(done[side])).flatten() {
-                        end.pin(Some(route));
+                        let open = &numbers[done[side]..];
+                        done[side] +=
+                            self.move_rest(&mut end, route, open, (memory, done[side]))?;
                     }
                 }
             }
