@@ -16,7 +16,7 @@ use crate::{
 const INVITATIONS_A_PLAN: usize = 6;
 /// Fewer bytes than this may be under way at every beat only because of latency.
 const BULK: u64 = 128 << 10;
-/// The connection fails once so many lanes have broken, over so long, with no arrival. An error that every lane has, such
+/// The connection fails once so many open lanes have broken, over so long, with no arrival. An error that every lane has, such
 /// as a message that is too large for its buffer, must reach NCCL in the end.
 const HOPELESS: (u32, Duration) = (32, Duration::from_secs(10));
 /// How often the last plan is sent to a sender that doesn't answer. It may be waiting for the acknowledgements in it.
@@ -79,7 +79,7 @@ pub struct Receiver<'a, L: Lanes> {
     /// The last beat that was sampled.
     sampled: u64,
     attention: Attention,
-    /// How many lanes have broken since the last arrival, and when the first did.
+    /// If any lane has broken since the last arrival: how many open ones have, and when the first did.
     breaks: Option<(u32, Time)>,
     version: u64,
     owes_plan: bool,
@@ -200,8 +200,9 @@ impl<'a, L: Lanes> Receiver<'a, L> {
     ) {
         for route in 0..self.lanes.len() {
             if self.lanes[route].is_some() && work(self, io, route).is_err() {
+                let was_open = self.lanes[route].as_ref().is_some_and(|lane| lane.is_open);
                 self.close_lane(io, route);
-                self.count_break(now, route);
+                self.count_break(now, route, was_open);
             }
         }
     }
@@ -296,7 +297,8 @@ impl<'a, L: Lanes> Receiver<'a, L> {
         if !self.needs_placing || self.report.has_ended {
             return;
         }
-        let choice = self.routes.choice(now);
+        let choice =
+            self.routes.choice(now, |it| self.lanes[it].as_ref().is_some_and(|it| it.is_open));
         let (wanted, is_trusted) = match &choice {
             Choice::Home => (&[HOME][..], true),
             Choice::Detours(routes) => (&routes[..], true),
@@ -342,7 +344,9 @@ impl<'a, L: Lanes> Receiver<'a, L> {
         if self.lanes[route].is_some() {
             return;
         }
-        let Ok(id) = self.invite(io, route, None) else { return self.count_break(now, route) };
+        let Ok(id) = self.invite(io, route, None) else {
+            return self.count_break(now, route, false);
+        };
         self.routes.handle_new_lane(route);
         self.lanes[route] = Some(Lane {
             id,
@@ -374,9 +378,11 @@ impl<'a, L: Lanes> Receiver<'a, L> {
         (self.needs_placing, self.owes_plan) = (true, true);
     }
 
-    fn count_break(&mut self, now: Time, route: usize) {
+    /// A lane that fails to open shows an outage, which may end, and so doesn't count towards [`HOPELESS`].
+    fn count_break(&mut self, now: Time, route: usize, was_open: bool) {
         self.routes.handle_break(now, route);
-        self.breaks.get_or_insert((0, now)).0 += 1;
+        let (count, since) = self.breaks.filter(|it| it.0 > 0).unwrap_or((0, now));
+        self.breaks = Some((count + u32::from(was_open), since));
     }
 
     fn failure(&self, now: Time) -> Option<Failure> {

@@ -54,6 +54,8 @@ struct State {
     watch: Watch,
     shunned_until: Time,
     shuns: u32,
+    /// It has delivered nothing since it was last shunned.
+    has_failed: bool,
     /// What it moved before it was last shunned.
     rate: f32,
     breaks: u32,
@@ -77,6 +79,7 @@ impl<'a> Routes<'a> {
             watch: Watch::default(),
             shunned_until: Time::ZERO,
             shuns: 0,
+            has_failed: false,
             rate: route.nominal_rate,
             breaks: 0,
             rests_until: Time::ZERO,
@@ -94,7 +97,7 @@ impl<'a> Routes<'a> {
         self.board.rate_if_unwell(self.states[route].key).is_some()
     }
 
-    pub fn choice(&self, now: Time) -> Choice {
+    pub fn choice(&self, now: Time, is_open: impl Fn(usize) -> bool) -> Choice {
         if let Some(route) = self.pinned {
             return Choice::LastResort(vec![route]);
         }
@@ -106,10 +109,14 @@ impl<'a> Routes<'a> {
             is_peer && shunned_until <= now && !self.is_unwell(route)
         };
         let mut good = awake.clone().filter(is_good).peekable();
+        // While home delivers, no message waits for a failed detour to open. A last resort opens it beside them.
+        let is_home_dead = self.board.rate_if_unwell(self.states[HOME].key) == Some(0.0);
+        let is_worth_waiting =
+            is_home_dead || good.clone().any(|it| !self.states[it].has_failed || is_open(it));
         match good.peek() {
             Some(&HOME) => Choice::Home,
-            Some(_) => Choice::Detours(good.collect()),
-            None => Choice::LastResort(awake.collect()),
+            Some(_) if is_worth_waiting => Choice::Detours(good.collect()),
+            _ => Choice::LastResort(awake.collect()),
         }
     }
 
@@ -136,7 +143,7 @@ impl<'a> Routes<'a> {
         let state = &mut self.states[route];
         self.board.count_arrival(state.route.to, Way::In, size);
         state.watch.handle_arrival();
-        state.breaks = 0;
+        (state.breaks, state.has_failed) = (0, false);
     }
 
     pub fn handle_break(&mut self, now: Time, route: usize) {
@@ -224,7 +231,7 @@ impl<'a> Routes<'a> {
         let state = &mut self.states[route];
         if route != HOME {
             (state.shunned_until, state.rate) = (now + SHUN * (1 << state.shuns), rate);
-            state.shuns = (state.shuns + 1).min(8);
+            (state.shuns, state.has_failed) = ((state.shuns + 1).min(8), true);
         } else if self.board.condemn(now, state.key, state.route.to, rate) {
             self.changes.push(HealthChange { route: state.route, is_well: false, rate, expected });
         }

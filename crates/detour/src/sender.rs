@@ -14,6 +14,8 @@ use crate::{
 
 /// The most messages that may be unacknowledged.
 pub(crate) const WINDOW: usize = 256;
+/// A closed sender keeps its copies for a silent peer for about 15 minutes, as TCP does for a silent host.
+const MOST_UNANSWERED_WHEN_CLOSED: u64 = 9000;
 
 struct Message<'a, B> {
     buffer: B,
@@ -263,7 +265,8 @@ impl<'a, L: Lanes> Sender<'a, L> {
         if self.messages.is_empty() && !has_broken {
             return;
         }
-        if self.unanswered() >= MOST_UNANSWERED && (has_broken || self.is_closed) {
+        let most = if has_broken { MOST_UNANSWERED } else { MOST_UNANSWERED_WHEN_CLOSED };
+        if self.unanswered() >= most && (has_broken || self.is_closed) {
             return self.finish(io, Failure::PeerGone);
         }
         (self.beat, self.owes_report) = (self.beat + 1, true);

@@ -134,6 +134,11 @@ impl Connection {
         }
     }
 
+    /// See [`Sender::owes_messages`].
+    pub fn owes_messages(&self) -> bool {
+        matches!(&self.machine, Machine::Sender(it) if it.owes_messages())
+    }
+
     /// Whether the other end might wait for ever if this process exited now. If so, this does what it can about that.
     pub fn holds_up_exit(&mut self) -> bool {
         match &mut self.machine {

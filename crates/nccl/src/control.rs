@@ -7,6 +7,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use driftsum_detour::{Plan, Report};
 use driftsum_ipc::auth::{self, Nonce, Side};
@@ -205,6 +206,17 @@ fn bind(any: IpAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+/// Whether a host answers that nothing takes notes there. That tells a process which has ended from one that is paused.
+/// It takes a tenth of a second.
+pub fn is_refused(peer: SocketAddr) -> bool {
+    let any: IpAddr =
+        if peer.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    let knock = bind(any).and_then(|it| it.connect(peer).and_then(|()| it.send(&[])).map(|_| it));
+    std::thread::sleep(Duration::from_millis(100));
+    let error = knock.and_then(|it| it.take_error()).ok().flatten();
+    error.is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused)
+}
+
 /// One end's way to the other.
 pub struct Line {
     pub key: Key,
@@ -221,6 +233,11 @@ pub struct Line {
 impl Line {
     pub fn new(key: Key, ours: EndId, theirs: EndId, peer: Contact) -> Line {
         Line { key, ours, theirs, peer, via: 0, quickest: 0, answers_repeat: false }
+    }
+
+    /// Where notes have lately reached the peer.
+    pub fn address(&self) -> SocketAddr {
+        (self.peer.addresses[usize::from(self.via)], self.peer.port).into()
     }
 
     /// The first copy of a note has come.

@@ -4,7 +4,7 @@
 //! takes for sent may have to be sent again. The thread also reads all notes, so that polling makes no system call.
 
 use std::collections::HashMap;
-use std::ffi::c_int;
+use std::ffi::{c_int, c_void};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -21,13 +21,14 @@ use crate::connection::{Answer, Connection, Machine};
 use crate::control::{self, Datagram, EndId, Hello, Line, Note, Sockets, Ticket};
 use crate::inner::{Device, Inner};
 use crate::lanes::InnerLanes;
-use crate::{explain, lock, now, opening};
+use crate::{explain, lock, now, opening, say};
 
 /// How long `connect` and `accept` wait for the first lane. A connection whose home is dead goes ahead without it.
 const FIRST_LANE_WITHIN: Duration = Duration::from_secs(1);
 /// How long a sender calls before it gives up. Each pause between its hellos is a quarter of the time so far.
 const ANSWER_WITHIN: Duration = Duration::from_secs(120);
-/// For how long an exiting process serves peers that still need it, and then waits for its own threads.
+/// For how long an exiting process serves peers that still need it, and then waits for its own threads. Neither limits
+/// [`deliver_what_is_owed`].
 const EXIT_WITHIN: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(1)];
 
 pub type Shared = Arc<Mutex<Connection>>;
@@ -110,7 +111,7 @@ impl Plugin {
         let thread = std::thread::Builder::new().name("driftsum-notes".into());
         thread.spawn(|| plugin.run()).map_err(|error| format!("cannot start a thread: {error}"))?;
         // SAFETY: the library is never unloaded.
-        unsafe { libc::atexit(finish_at_exit) };
+        unsafe { on_exit(finish_at_exit, std::ptr::null_mut()) };
         Ok(plugin)
     }
 
@@ -312,23 +313,48 @@ fn is_ready(connection: &mut Connection) -> bool {
         || matches!(connection.answer, Answer::Accepted(since) if is_overdue(since))
 }
 
+unsafe extern "C" {
+    /// Like `atexit`, but the handler learns the exit code.
+    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+}
+
 /// A kernel delivers what a process has sent before it exits, and so should this plugin.
-extern "C" fn finish_at_exit() {
+extern "C" fn finish_at_exit(code: c_int, _: *mut c_void) {
     let plugin = Plugin::get();
     // A forked child has none of the threads.
     if plugin.process != std::process::id() {
         return;
     }
-    let is_settled = || {
+    wait_until(EXIT_WITHIN[0], || {
         let connections = plugin.connections();
         let holds_up = |it: &&Shared| it.try_lock().map_or(true, |mut it| it.holds_up_exit());
         connections.iter().filter(holds_up).count() == 0
-    };
-    let stages: [&dyn Fn() -> bool; 2] = [&is_settled, &opening::stop_threads];
-    for (is_over, limit) in stages.into_iter().zip(EXIT_WITHIN) {
-        let deadline = now() + limit;
-        while !is_over() && now() < deadline {
-            std::thread::sleep(BEAT / 5);
-        }
+    });
+    // A rank that has failed must end, or nothing would restart it.
+    if code == 0 {
+        deliver_what_is_owed(&plugin.connections());
+    }
+    wait_until(EXIT_WITHIN[1], opening::stop_threads);
+}
+
+/// Waits until each send that NCCL takes for done has arrived, or its receiver has gone.
+fn deliver_what_is_owed(connections: &[Shared]) {
+    let is_owed = || connections.iter().any(|it| lock(it).owes_messages());
+    if !is_owed() {
+        return;
+    }
+    say(format_args!("detour: this rank exits once its peers have received its last messages"));
+    // A peer may be waiting in the same way, for a receive that will never be posted here.
+    connections.iter().for_each(|it| lock(it).close());
+    for connection in connections {
+        let peer = lock(connection).line.address();
+        while lock(connection).owes_messages() && !control::is_refused(peer) {}
+    }
+}
+
+fn wait_until(limit: Duration, is_over: impl Fn() -> bool) {
+    let deadline = now() + limit;
+    while !is_over() && now() < deadline {
+        std::thread::sleep(BEAT / 5);
     }
 }

@@ -394,3 +394,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A borrowed result changed while a forked child held it](D2-a-childs-borrowed-result-changes.md)
 - [A forked child saw its parent's later writes to a shared array](D3-a-childs-shared-array-changes.md)
 - [`nccl-check` passed a plugin whose closed lanes still write](G2-the-check-passes-a-late-writer.md)
+- [The plugin lost a send that it had reported as done](G1-a-finished-send-is-lost.md)
+- [A NIC that led nowhere stopped the plugin's working one](G3-a-dead-detour-stops-a-working-nic.md)
+- [An outage of all data NICs failed the plugin](G4-an-outage-fails-the-plugin.md)

@@ -228,3 +228,41 @@ fn an_error_that_every_lane_has_reaches_both_ends() {
     let expected = [[(SENDER, Failure::Closed); 4], [(RECEIVER, Failure::NoLaneWorks); 4]];
     assert_eq!(world.failures, expected.concat());
 }
+
+#[test]
+fn a_closed_sender_keeps_its_copies_for_a_paused_receiver() {
+    let setup = Setup { hosts: 2, nics: 2, sizes: vec![UNIT], lead: 1000, ..healthy(0.5) };
+    let boards = boards(&setup);
+    let mut world = World::new(&setup, &boards, Rng::new(0));
+    world.keep_first_connection();
+    world.run_for(ms(10));
+    world.set_speed(0, 0.0);
+    world.pause(RECEIVER, ms(30_000));
+    finish(&mut world);
+}
+
+#[test]
+fn a_dead_detour_does_not_keep_stopping_a_slow_home() {
+    let setup = Setup { hosts: 2, nics: 2, ..healthy(0.5) };
+    let boards = boards(&setup);
+    let mut world = World::new(&setup, &boards, Rng::new(0));
+    world.keep_first_connection();
+    world.set_speed(0, 0.1);
+    world.set_speed(1, 0.0);
+    let alone = setup.sizes[0] as f64 * setup.messages as f64 / (0.1 * setup.rate);
+    assert!(world.run_for(Duration::from_secs_f64(alone + 5.0)));
+}
+
+#[test]
+fn an_outage_of_all_nics_is_waited_out() {
+    let setup = Setup { hosts: 2, ..healthy(0.5) };
+    let boards = boards(&setup);
+    let mut world = World::new(&setup, &boards, Rng::new(0));
+    world.keep_first_connection();
+    world.wires.borrow_mut().tells_unreachable = true;
+    for (factor, time) in [(1.0, 100), (0.0, 30_000), (1.0, 0)] {
+        (0..setup.nics).for_each(|nic| world.set_speed(nic, factor));
+        world.run_for(ms(time));
+    }
+    finish(&mut world);
+}

@@ -80,6 +80,8 @@ pub struct Wires {
     pub manner: Manner,
     pub late_writes: usize,
     pub lanes_opened: usize,
+    /// A lane over a dead NIC fails to open, as it does on a LAN.
+    pub tells_unreachable: bool,
     rng: Rng,
     wires: BTreeMap<Key, Wire>,
 }
@@ -87,7 +89,17 @@ pub struct Wires {
 impl Wires {
     pub fn new(rates: Vec<f64>, manner: Manner, rng: Rng) -> Wires {
         let (now, cells, wires) = Default::default();
-        Wires { now, rates, cells, manner, late_writes: 0, lanes_opened: 0, rng, wires }
+        Wires {
+            now,
+            rates,
+            cells,
+            manner,
+            late_writes: 0,
+            lanes_opened: 0,
+            tells_unreachable: false,
+            rng,
+            wires,
+        }
     }
 
     /// Returns the first of so many new cells.
@@ -208,6 +220,9 @@ impl Lanes for SimLanes {
         let all = self.wires.borrow();
         let wire = all.wires.get(&(self.connection, lane)).ok_or(Broken)?;
         let rate = all.rates[wire.nics[SENDER]].min(all.rates[wire.nics[RECEIVER]]);
+        if all.tells_unreachable && rate == 0.0 && self.side == SENDER {
+            return Err(Broken);
+        }
         let probe_seconds = (2e6 / rate).min(1.5);
         Ok(match wire.is_probe {
             true if (all.now - wire.listened).as_secs_f64() > probe_seconds => {

@@ -163,6 +163,11 @@ impl<'a> World<'a> {
         self.events.now()
     }
 
+    /// Leaves one connection, whose home is NIC 0.
+    pub fn keep_first_connection(&mut self) {
+        self.connections.truncate(1);
+    }
+
     /// NICs are numbered across hosts.
     pub fn set_speed(&mut self, nic: usize, factor: f64) {
         self.wires.borrow_mut().rates[nic] = factor * self.setup.rate;
