@@ -84,7 +84,9 @@ impl Sender {
             match retry_on_intr(|| self.send_datagram()) {
                 Ok(()) => {}
                 Err(Errno::AGAIN) if wait(&self.socket, PollFlags::OUT, deadline)? => {}
-                Err(Errno::AGAIN) => {
+                // Linux limits the descriptors in flight for each user, whatever their sockets.
+                Err(Errno::TOOMANYREFS | Errno::NOBUFS | Errno::NOMEM) if nap(deadline) => {}
+                Err(Errno::AGAIN | Errno::TOOMANYREFS | Errno::NOBUFS | Errno::NOMEM) => {
                     self.forget_sent();
                     return Ok(false);
                 }
@@ -265,6 +267,14 @@ fn wait(socket: &OwnedFd, ready: PollFlags, deadline: Option<Instant>) -> io::Re
         Ok(_) | Err(Errno::INTR) => Ok(true),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Waits a moment for a shortage in the kernel to pass. Returns false once the deadline has passed.
+///
+/// It sleeps even then, since the socket is writable, and a caller that polls it would spin.
+fn nap(deadline: Option<Instant>) -> bool {
+    std::thread::sleep(Duration::from_micros(100));
+    deadline.is_none_or(|deadline| Instant::now() < deadline)
 }
 
 fn invalid(what: &str) -> io::Error {

@@ -397,3 +397,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [The plugin lost a send that it had reported as done](G1-a-finished-send-is-lost.md)
 - [A NIC that led nowhere stopped the plugin's working one](G3-a-dead-detour-stops-a-working-nic.md)
 - [An outage of all data NICs failed the plugin](G4-an-outage-fails-the-plugin.md)
+- [An ordinary user's agent ended when many shared arrays were in flight](O7-descriptors-in-flight-end-the-agent.md)
