@@ -140,6 +140,7 @@
 |---|---|
 | [noise-and-encryption](noise-and-encryption.md) | Which handshake, and what does encryption cost? |
 | [what-to-take-on-trust](what-to-take-on-trust.md) | How much may a peer make an agent allocate? |
+| [what-a-forked-child-sees](what-a-forked-child-sees.md) | How does a child keep the bytes of its fork, cheaply? |
 | [guarding-the-wire](guarding-the-wire.md) | What stops two versions from misreading each other? |
 | [libraries](libraries.md) | Which hand-written parts gave way to libraries? |
 | [restructuring-the-protocol](restructuring-the-protocol.md) | How did `Node` become wiring, and how do we know that nothing changed? |
