@@ -18,6 +18,9 @@ Never opening is simpler, and costs less than I had guessed. But kept frames nee
 epoch, and an honest broadcast of 10 GB to a late host would reach it. With the last rule a 64th of the largest step fits within the
 limit, so the step opens first. Below 512 MiB nothing changes: the three scenarios print the same figures to the last digit.
 
+**The 512 MiB were never a limit,** though P73 came to say so, and an independent check of the data path saw 1,536 MiB (D9). The promise was corrected, and no limit was added:
+beyond one, frames would be queued, which takes as much memory, or be lost. A true limit needs flow control between hosts.
+
 Random seeds have only small steps, so they don't reach the rule. With "never" in its place, which keeps every early frame,
 `driftsum sim --seeds 0..8000` passed.
 
