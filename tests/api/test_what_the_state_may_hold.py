@@ -7,9 +7,9 @@ from fractions import Fraction
 
 import numpy as np
 import pytest
+from harness import MEMORY
 
 import driftsum
-from harness import MEMORY
 
 
 def commit(comm):
