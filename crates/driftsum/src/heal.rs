@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::call::Call;
 use crate::communicator::GroupMember;
 use crate::session::{Caller, Session};
-use crate::{BoxError, Error, ErrorKind, RawCall, Region, Result, SharedBuffer};
+use crate::{BoxError, Error, ErrorKind, RawCall, Region, Result, SharedBuffer, clock};
 
 /// Large enough that a piece's commit costs little beside its bytes.
 const PIECE_BYTES: usize = 8 << 20;
@@ -107,9 +107,9 @@ impl Transfer<'_> {
         fill: impl FnMut(&mut [u8]),
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<()> {
-        let mut since = Instant::now();
+        let mut since = clock::now();
         self.broadcast(total, fill, |piece| {
-            let now = Instant::now();
+            let now = clock::now();
             *self.deadline.lock() += now - std::mem::replace(&mut since, now);
             take(piece)
         })
@@ -124,7 +124,7 @@ impl Transfer<'_> {
     ) -> Result<()> {
         let mut window = VecDeque::<(Arc<Call>, Piece)>::new();
         let mut finish = |(call, piece): (Arc<Call>, Piece)| -> Result<Piece> {
-            let left = self.deadline.lock().saturating_duration_since(Instant::now());
+            let left = self.deadline.lock().saturating_duration_since(clock::now());
             let report = self.session.wait_in_attempt(&call, Some(left))?;
             take(&report.result.expect("the call borrows its result")).map_err(|cause| {
                 Error::new(ErrorKind::OutOfMemory, format!("no room for the job's state: {cause}"))

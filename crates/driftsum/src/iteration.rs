@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::communicator::GroupMember;
 use crate::heal::{Sharing, Transfer};
 use crate::session::Session;
-use crate::{BoxError, Communicator, Error, ErrorKind, Part, Result};
+use crate::{BoxError, Communicator, Error, ErrorKind, Part, Result, clock};
 
 impl Communicator {
     /// How many ranks hold one copy of the model, if the job is transactional.
@@ -312,7 +312,7 @@ impl Iteration {
 
     /// Reads this rank's shard from its checkpoint, sends it to the other ranks that have that shard, and loads it.
     fn resume(&self, heal: Option<&Heal>) -> Result<()> {
-        let (session, began) = (self.session(), Instant::now());
+        let (session, began) = (self.session(), clock::now());
         let parts = session.read_checkpoint(self.entry.from).map_err(|unread| {
             if unread.is_set_aside {
                 session.say(&format!(
@@ -324,7 +324,7 @@ impl Iteration {
             let kind = if unread.is_set_aside { ErrorKind::Aborted } else { ErrorKind::Config };
             Error::new(kind, unread.text)
         })?;
-        *self.enter_by.lock() += began.elapsed();
+        *self.enter_by.lock() += clock::now() - began;
         if let Some(heal) = heal {
             self.end_of(heal).send(Some(&Vec::from_iter(parts.iter().map(Vec::as_slice))))?;
         }

@@ -25,6 +25,7 @@ mod borrowed;
 mod buffers;
 mod call;
 mod checkpoints;
+mod clock;
 mod collectives;
 mod communicator;
 mod copier;
@@ -50,6 +51,7 @@ mod staging;
 
 pub use borrowed::Borrowed;
 pub use checkpoints::mount::check_mount;
+pub use clock::running_time;
 pub use communicator::Communicator;
 pub use driftsum_protocol::client::ErrorKind;
 pub use driftsum_protocol::{Collective, DataType, Op, Origin, Rank, Splits, Step};
@@ -62,6 +64,7 @@ pub use iteration::Iteration;
 pub use options::Options;
 pub use raw::{RawCall, Region};
 pub use report::Report;
+pub use reprieve::leave_sigterm_to;
 pub use session::expect_no_exit_code;
 pub use shared::SharedBuffer;
 

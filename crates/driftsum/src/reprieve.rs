@@ -3,7 +3,7 @@
 //! The handler connects to the launcher, which hangs up once the rank may end. The kernel reports that with another SIGTERM,
 //! and the rank then dies as it would have. So this needs no thread, and works even if the program hangs.
 
-use std::ffi::c_int;
+use std::ffi::{c_int, c_void};
 use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
@@ -29,6 +29,29 @@ pub(crate) fn arrange(launchers_key: &str) {
     if disposition() == libc::SIG_DFL {
         // SAFETY: the handler makes only system calls. It neither allocates nor takes a lock.
         unsafe { libc::signal(libc::SIGTERM, handler()) };
+    }
+}
+
+/// For a process that a rank needs until its own end, such as a data loader's worker. From now on it ignores SIGTERM, unless
+/// that comes from the process `rank`, which is how that asks it to exit.
+#[doc(hidden)]
+pub fn leave_sigterm_to(rank: i32) {
+    static RANK: AtomicI32 = AtomicI32::new(0);
+    extern "C" fn heed_only_the_rank(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+        // SAFETY: the kernel passes a valid record, and `_exit` may be called in a handler.
+        unsafe {
+            if (*info).si_pid() == RANK.load(SeqCst) {
+                libc::_exit(0);
+            }
+        }
+    }
+    RANK.store(rank, SeqCst);
+    // SAFETY: zeros are a valid `sigaction`, and the handler has the signature that SA_SIGINFO asks for.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = heed_only_the_rank as extern "C" fn(_, _, _) as libc::sighandler_t;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
+        libc::sigaction(libc::SIGTERM, &action, std::ptr::null_mut());
     }
 }
 

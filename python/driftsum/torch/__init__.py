@@ -7,6 +7,7 @@ the backend by itself; with an older one, import this module first.
 import importlib
 from typing import TYPE_CHECKING
 
+from driftsum.torch._backend import loader_workers as _loader_workers
 from driftsum.torch._backend.hook import average_hook
 from driftsum.torch._backend.registration import communicator, init_process_group, register
 
@@ -37,3 +38,4 @@ __all__ = [
 ]
 
 register()
+_loader_workers.protect()

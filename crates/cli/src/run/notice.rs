@@ -22,9 +22,8 @@ const MOST_CALLERS: usize = 512;
 
 enum Stage {
     None,
-    /// The signal came at this time. Unless it went to all processes, the launcher `owes` it to the ranks.
+    /// An agent last showed at this time that it knows of the signal. Unless that went to all processes, the launcher `owes` it to the ranks.
     Held {
-        since: Instant,
         noted_at: Instant,
         owes: bool,
     },
@@ -33,15 +32,13 @@ enum Stage {
 
 pub struct Notice {
     stage: Stage,
-    /// The longest that the signal is held back.
-    limit: Duration,
     listener: OwnedFd,
     callers: Vec<(OwnedFd, Instant)>,
 }
 
 impl Notice {
-    pub fn new(listener: OwnedFd, limit: Duration) -> Notice {
-        Notice { stage: Stage::None, limit, listener, callers: Vec::new() }
+    pub fn new(listener: OwnedFd) -> Notice {
+        Notice { stage: Stage::None, listener, callers: Vec::new() }
     }
 
     pub fn is_held(&self) -> bool {
@@ -52,8 +49,7 @@ impl Notice {
     pub fn hold(&mut self, is_owed: bool) -> bool {
         match &mut self.stage {
             Stage::None => {
-                let now = Instant::now();
-                self.stage = Stage::Held { since: now, noted_at: now, owes: is_owed };
+                self.stage = Stage::Held { noted_at: Instant::now(), owes: is_owed };
             }
             Stage::Held { owes, .. } => *owes &= is_owed,
             Stage::Over => {}
@@ -63,14 +59,13 @@ impl Notice {
 
     /// Whether the signal has been held for long enough, by these reports of the agents.
     pub fn is_due(&mut self, reports: &[&Report]) -> bool {
-        let Stage::Held { since, noted_at, .. } = &mut self.stage else { return false };
+        let Stage::Held { noted_at, .. } = &mut self.stage else { return false };
         let leaves = || reports.iter().map(|it| &it.orders.leave);
         if leaves().any(|it| *it == Leave::Pending) {
             *noted_at = Instant::now();
         }
         !reports.is_empty() && leaves().all(|it| *it == Leave::Granted)
             || noted_at.elapsed() >= NOTED_WITHIN
-            || since.elapsed() >= self.limit
     }
 
     /// Holds no signal back from now on. Says whether the ranks are owed one.

@@ -42,7 +42,8 @@ impl Session {
         state.flush();
         let (chores, incarnation) = (state.client.take_chores(), state.client.incarnation());
         let has_ended = std::mem::replace(&mut state.staged_in, incarnation) != incarnation;
-        let has_work = has_ended || !chores.is_empty();
+        let report = state.client.poll_report();
+        let has_work = has_ended || !chores.is_empty() || report.is_some();
         if has_ended {
             // The agent may go on reading the old incarnation's inputs, so their memory is never used again.
             Locked::unlocked(state, || *self.staging.lock() = Staging::default());
@@ -58,6 +59,10 @@ impl Session {
                 }
                 self.changed.notify_all();
             }
+        }
+        if let Some(text) = report {
+            // Standard error may block, and other threads need the state meanwhile.
+            Locked::unlocked(state, || self.say(&text));
         }
         has_work
     }

@@ -137,12 +137,6 @@ impl Session {
         }
     }
 
-    /// See [`Client::poll_last_save`].
-    pub fn save_if_host_leaves(&self) -> Result<()> {
-        self.read_news();
-        self.with_client(|it| it.poll_last_save(self.now())).map_or(Ok(()), |it| self.save(it))
-    }
-
     /// Starts to list the folder, if the agent has asked.
     pub(super) fn list_if_asked(&self, client: &mut Client) {
         if let Some(saver) = self.saver.get().filter(|_| client.poll_listing()).cloned()

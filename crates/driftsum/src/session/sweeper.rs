@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use super::Session;
+use crate::clock;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// How many sweeps the program has to replace a dead agent itself.
@@ -38,6 +39,8 @@ impl Sweeper {
             while stop.recv_timeout(SWEEP_EVERY) == Err(mpsc::RecvTimeoutError::Timeout)
                 && !main_thread_has_ended()
             {
+                // Or the clock would take a long computation for a stop.
+                clock::now();
                 session.sweep();
                 sweeps_without_agent =
                     if session.lacks_an_agent() { sweeps_without_agent + 1 } else { 0 };
@@ -78,7 +81,7 @@ impl Session {
         let mut state = self.state.lock();
         self.catch_up(&mut state);
         // The next sweep tries again, and the program's next entering reports what is wrong.
-        let _ = self.replace_lost_agent(&mut state, None, Instant::now() + CONNECT_WITHIN);
+        let _ = self.replace_lost_agent(&mut state, None, clock::now() + CONNECT_WITHIN);
     }
 
     /// Skips whatever another thread is using. Unmapping takes long, so it happens outside the locks.

@@ -107,6 +107,8 @@ struct Record<D: Driver> {
     is_forgotten: bool,
     /// The program has said that it goes on without the result.
     is_given_up: bool,
+    /// The program has given the present wait less time than the client's `timeout`.
+    has_short_limit: bool,
 }
 
 /// The calls that have yet to end, or to be answered.
@@ -147,6 +149,7 @@ impl<D: Driver> Calls<D> {
             is_awaited: true,
             is_forgotten: false,
             is_given_up: false,
+            has_short_limit: false,
         };
         self.records.insert(binding.id, Box::new(record));
     }
@@ -263,11 +266,20 @@ impl<D: Driver> Calls<D> {
 
     /// Gives a waiting call at least its whole timeout from now.
     pub fn postpone(&mut self, now: Time, id: CallId) {
+        self.prolong(id, now.saturating_add(self.timeout));
+    }
+
+    /// Lets a waiting call wait at least until then.
+    pub fn prolong(&mut self, id: CallId, until: Time) {
         if let Some(record) = self.records.get_mut(&id)
             && let Status::Waiting { deadline } = &mut record.status
         {
-            *deadline = now.saturating_add(self.timeout).max(*deadline);
+            *deadline = until.max(*deadline);
         }
+    }
+
+    pub fn has_short_limit(&self, id: CallId) -> bool {
+        self.records.get(&id).is_some_and(|it| it.has_short_limit)
     }
 
     /// Records that the program learns this much, if the call is parked.
@@ -301,6 +313,8 @@ impl<D: Driver> Calls<D> {
         }
         let deadline = now.saturating_add(timeout.unwrap_or(self.timeout));
         record.status = Status::Waiting { deadline };
+        // A binding may pass the whole `timeout` on, as a rounded number of seconds.
+        record.has_short_limit = timeout.is_some_and(|it| it < self.timeout - self.timeout / 1000);
         if let Some(answer) = record.held.take() {
             self.handle_answer(id, answer);
         }

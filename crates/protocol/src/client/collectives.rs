@@ -235,9 +235,10 @@ impl<D: Driver> Client<D> {
             Status::Waiting { deadline } => {
                 let wait = call.wait.get_or_insert_with(|| Wait::new(now, deadline));
                 match self.wait_quietly(now, wait, group) {
-                    Err(failure) => self.park(id, failure, Told::Nothing),
+                    Err(failure) => self.time_out(now, id, failure),
                     needs => return needs,
                 }
+                call.wait = None;
             }
             Status::Parked { ref failure, behind, told } => {
                 // The call may have timed out just as the step in its way completed.
@@ -404,7 +405,7 @@ impl<D: Driver> Client<D> {
             };
             match checked {
                 Ok(time) => next = next.min(time),
-                Err(failure) => self.park(id, failure, Told::Nothing),
+                Err(failure) => self.time_out(now, id, failure),
             }
         }
         next

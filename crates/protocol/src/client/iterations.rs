@@ -21,8 +21,8 @@ use crate::{Epoch, Fault, GroupId, Ranks, Step, Time};
 /// buffers, so that the program can safely reuse those.
 pub(super) const ABORT_GRACE: Duration = Duration::from_secs(1);
 
-/// How often the log repeats that a vote's outcome is overdue.
-pub(super) const REPORT_EVERY: Duration = Duration::from_secs(60);
+/// How often the log repeats that a wait is overdue.
+pub const REPORT_EVERY: Duration = Duration::from_secs(60);
 
 /// Identifies a block. The attempt's number can't, since a rank may enter one attempt twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -175,13 +175,27 @@ impl<D: Driver> Client<D> {
         if self.blocks.open.is_some() {
             return Err(Failure::nested());
         }
-        let deadline = self.blocks.enter_by.take().unwrap_or(now.saturating_add(self.timeout));
+        // A rank that has left its attempt only to save has had its `timeout` already.
+        let time = match self.overdue.is_out_of_time {
+            true => self.settings.patience.min(self.timeout),
+            false => self.timeout,
+        };
+        let deadline = self.blocks.enter_by.take().unwrap_or(now.saturating_add(time));
         let give_up = limit.map(|limit| now.saturating_add(limit));
         Ok(Entering { wait: Wait::new(now, deadline), give_up })
     }
 
     /// It gives an attempt that can still commit, and opens its block. `None` if the limit has passed.
     pub fn poll_entering(&mut self, now: Time, entering: &mut Entering) -> Poll<Option<Entered>> {
+        self.try_to_enter(now, entering).or_else(|failure| {
+            let more = self.prolong(now, &failure).ok_or(failure)?;
+            entering.wait = Wait::new(now, now + more);
+            self.overdue.is_out_of_time = true;
+            Ok(Progress::Needs(Need::CatchUp))
+        })
+    }
+
+    fn try_to_enter(&mut self, now: Time, entering: &mut Entering) -> Poll<Option<Entered>> {
         let Entering { wait, give_up } = entering;
         if let Some(state) = self.poll_save(now) {
             return Ok(Progress::Needs(Need::Save(state)));
@@ -205,6 +219,9 @@ impl<D: Driver> Client<D> {
                 self.participant.bind(None);
             }
             Stage::Healing | Stage::Running => {
+                if std::mem::take(&mut self.overdue.is_out_of_time) {
+                    wait.deadline = now.saturating_add(self.timeout);
+                }
                 return Ok(Progress::Ready(Some(self.open_block(wait.deadline))));
             }
             Stage::Between => self.participant.enter()?,
@@ -227,6 +244,7 @@ impl<D: Driver> Client<D> {
         self.blocks.latest.0 += 1;
         self.calls.begin_era();
         self.saves.waiting_since = None;
+        self.saves.handle_progress();
         let (attempt, opened_in) = (entry.attempt, entry.to.epoch);
         self.blocks.open = Some(OpenBlock { attempt, opened_in, calls: BTreeMap::new() });
         let run = self.run().expect("a rank that runs has heard of its run");
@@ -298,6 +316,7 @@ impl<D: Driver> Client<D> {
     pub fn updated(&mut self, block: BlockId) {
         if self.blocks.is_open(block) {
             self.participant.updated();
+            self.saves.handle_progress();
             self.saves.updated_to = self.participant.holding().state;
             self.blocks.open = None;
         }
@@ -313,7 +332,7 @@ impl<D: Driver> Client<D> {
         }
     }
 
-    /// See [`crate::local::Notice::GiveUp`]. The job may be unable to change its view, and would then never answer.
+    /// Ends the attempt here, so that the rank can save. The job may be unable to change its view, and would then never answer.
     pub(super) fn give_up(&mut self) {
         self.participant.redo();
         let Some(block) = self.blocks.open.as_ref().filter(|_| !self.has_voted()) else { return };
@@ -330,7 +349,7 @@ impl<D: Driver> Client<D> {
                 "save, load and update can't make calls, since other ranks may not be running them. \
                  Make the call in the iteration's body",
             )),
-            (attempt, ..) => Ok(attempt),
+            (attempt, ..) => self.check_may_wait_outside().map(|()| attempt),
         }
     }
 }

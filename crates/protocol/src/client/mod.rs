@@ -12,6 +12,7 @@
 //! | `groups` | each group's unanswered calls, and the number of its next |
 //! | `calls` | whether each call may write to the program's buffers, and what the program has been told |
 //! | `saves` | which copies of the state are due, or are being written |
+//! | `overdue` | whether a wait that has run out goes on, for the sake of the state |
 //! | `array_loan` | one call's shared array, while the agent may store into it |
 //! | `peeks` | the questions of receives from any source |
 //! | `inquiries` | what the agent was asked when a wait was about to run out |
@@ -26,6 +27,7 @@ mod groups;
 mod incarnations;
 mod inquiries;
 mod iterations;
+mod overdue;
 mod peeks;
 mod saves;
 mod standing;
@@ -45,7 +47,8 @@ use self::groups::Groups;
 pub use self::groups::{GroupToken, Reuse};
 use self::inquiries::{Inquiries, Verdict};
 use self::iterations::Blocks;
-pub use self::iterations::{BlockId, Entered, Entering, Exit};
+pub use self::iterations::{BlockId, Entered, Entering, Exit, REPORT_EVERY};
+use self::overdue::Overdue;
 pub use self::peeks::Peek;
 use self::peeks::Peeks;
 use self::saves::Saves;
@@ -132,6 +135,7 @@ pub struct Client<D: Driver> {
     participant: Participant,
     blocks: Blocks,
     saves: Saves,
+    overdue: Overdue,
     peeks: Peeks,
     /// When the agent may next be told that the program is waiting.
     next_waiting: Time,
@@ -160,6 +164,7 @@ impl<D: Driver> Client<D> {
             participant: Participant::new(holding),
             blocks: Blocks::default(),
             saves: Saves::default(),
+            overdue: Overdue::default(),
             peeks: Peeks::default(),
             next_waiting: Time::ZERO,
             watched: Default::default(),
@@ -203,7 +208,7 @@ impl<D: Driver> Client<D> {
             Notice::Peeked { ticket, groups } => self.peeks.handle_answer(ticket, groups),
             Notice::Iteration(notice) => self.participant.handle_notice(notice),
             Notice::HostLeaves => self.saves.host_leaves = true,
-            Notice::GiveUp => self.give_up(),
+            Notice::GiveUp => self.hurry_to_save(),
             Notice::Refused(fault) => self.handle_agent_lost(fault.into()),
         }
         Ok(())

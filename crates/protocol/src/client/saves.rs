@@ -1,13 +1,14 @@
 //! A rank's part in the job's own checkpoints: when it copies its state, and what it tells its agent of the folder.
 //!
-//! It copies only as the program enters an iteration. That is where a donor's `save` runs too, so a file can stand in for a
+//! As a rule it copies as the program enters an iteration. That is where a donor's `save` runs too, so a file can stand in for a
 //! donor, and a program that resumes finds the place in its loop at which the state was taken.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::{Client, Driver};
+use super::{Client, Driver, ErrorKind, Failure, Told};
+use crate::iteration::Stage;
 use crate::local::Request;
-use crate::{Listing, Rank, Ranks, StateName, Time};
+use crate::{Fault, Listing, Rank, Ranks, StateName, Time};
 
 #[derive(Default)]
 pub(super) struct Saves {
@@ -18,6 +19,11 @@ pub(super) struct Saves {
     /// The copies that are being written, oldest first, each with how many answers the agent is owed for it.
     writing: VecDeque<(StateName, u32)>,
     copied: Option<StateName>,
+    on_disk: Option<StateName>,
+    /// A wait has run out, so the rank saves unasked as soon as it can.
+    pub is_overdue: bool,
+    /// The agent can't wait until the rank next enters.
+    must_hurry: bool,
     /// The program's `save` is running.
     pub is_copying: bool,
     /// Since when the program has been waiting to enter.
@@ -35,6 +41,11 @@ pub(super) struct Saves {
 }
 
 impl Saves {
+    /// The rank has entered an iteration or has applied one, so the job is not stalled.
+    pub fn handle_progress(&mut self) {
+        (self.waiting_since, self.is_overdue, self.must_hurry) = (None, false, false);
+    }
+
     /// Whoever has asked is gone, or has forgotten.
     pub fn end_incarnation(&mut self) {
         self.asked = 0;
@@ -52,32 +63,101 @@ impl<D: Driver> Client<D> {
     /// too: its job may be about to lose what is left of it.
     pub(super) fn poll_save(&mut self, now: Time) -> Option<StateName> {
         self.settings.checkpoints?;
-        let saves = &mut self.saves;
-        let state = self.participant.holding().state.filter(|&it| Some(it) == saves.updated_to);
+        let (state, saves) = (self.own_state(), &mut self.saves);
         let waited = now.saturating_sub(*saves.waiting_since.get_or_insert(now));
         let is_stalled = waited >= self.settings.patience.saturating_mul(1 + saves.turn)
-            && saves.copied != state
-            && saves.writing.is_empty();
-        let asked = std::mem::take(&mut saves.asked);
-        let state = state.filter(|_| asked > 0 || is_stalled);
+            && saves.copied != state;
+        let is_due = (is_stalled || saves.is_overdue) && saves.writing.is_empty();
+        self.begin_copy(is_due)
+    }
+
+    /// The state that the driver must save in the middle of a wait that may never end: for the outcome of a vote, or for a call
+    /// between iterations. Only `update` and `load` change the state, so it is that of the last commit.
+    pub fn poll_save_in_wait(&mut self) -> Option<StateName> {
+        let saves = &self.saves;
+        let is_whole =
+            self.blocks.attempt().is_none() || self.participant.stage() == Stage::Deciding;
+        let is_due = saves.is_overdue && saves.writing.is_empty();
+        let is_wanted = is_due || saves.must_hurry && saves.asked > 0;
+        (is_wanted && is_whole && !saves.saves_only_on_entry && !saves.is_copying).then_some(())?;
+        self.begin_copy(is_due)
+    }
+
+    /// The state that the driver must save before the program leaves. One that handles SIGTERM may have committed again since
+    /// the agent last had it save. And all other ranks may be failing for the same reason as this one.
+    pub fn poll_last_save(&mut self, has_failed: bool) -> Option<StateName> {
+        let is_unfinished = self.participant.is_aborted()
+            || matches!(self.participant.stage(), Stage::Entering | Stage::Failed);
+        let is_due = has_failed || is_unfinished || self.saves.host_leaves;
+        (is_due && !self.saves.saves_only_on_entry).then(|| self.poll_save_now())?
+    }
+
+    /// The state that the driver must save, given that the program could resume from it as it is now.
+    pub fn poll_save_now(&mut self) -> Option<StateName> {
+        let is_over = matches!(
+            self.participant.failure(),
+            Some(Fault::Finished { .. } | Fault::StateLost { .. })
+        );
+        let is_written = |state| self.saves.writing.iter().any(|it| it.0 == state);
+        self.unsaved_state().filter(|&it| !is_written(it))?;
+        (!is_over && self.blocks.attempt().is_none()).then(|| self.begin_copy(true))?
+    }
+
+    /// The program's `save` has returned, elsewhere than in a wait to enter.
+    pub fn handle_copied(&mut self) {
+        self.saves.is_copying = false;
+    }
+
+    /// See [`crate::local::Notice::GiveUp`].
+    pub(super) fn hurry_to_save(&mut self) {
+        self.saves.must_hurry = true;
+        self.give_up();
+        if let Err(failure) = self.check_may_wait_outside() {
+            let outside = self.calls.bindings().filter(|it| it.made_in.is_none());
+            for id in Vec::from_iter(outside.map(|it| it.id)) {
+                self.park(id, failure.clone(), Told::Nothing);
+            }
+        }
+    }
+
+    /// A program that can save only as it enters must get there, so its calls on the way fail as if they had lost a rank.
+    pub(super) fn check_may_wait_outside(&self) -> Result<(), Failure> {
+        let text =
+            "this call can't wait for a silent host, since this one has had SIGTERM and must save";
+        let is_held_up = self.saves.must_hurry && self.saves.saves_only_on_entry;
+        match is_held_up && self.blocks.attempt().is_none() && !self.participant.is_aborted() {
+            true => Err(Failure::new(ErrorKind::Incomplete, text)),
+            false => Ok(()),
+        }
+    }
+
+    /// The state that the rank holds, if that has had an iteration and the rank has not seen it onto the disk.
+    pub(super) fn unsaved_state(&self) -> Option<StateName> {
+        self.participant
+            .holding()
+            .state
+            .filter(|&it| it.count > 0 && Some(it) != self.saves.on_disk)
+    }
+
+    /// The state that the rank is able to save.
+    pub(super) fn own_state(&self) -> Option<StateName> {
+        self.settings.checkpoints?;
+        self.participant.holding().state.filter(|&it| Some(it) == self.saves.updated_to)
+    }
+
+    fn begin_copy(&mut self, even_unasked: bool) -> Option<StateName> {
+        let asked = std::mem::take(&mut self.saves.asked);
+        let state = self.own_state().filter(|_| asked > 0 || even_unasked);
+        let saves = &mut self.saves;
         saves.is_copying = state.is_some();
         match state {
             Some(state) => {
                 saves.writing.push_back((state, asked));
-                saves.copied = Some(state);
+                (saves.copied, saves.is_overdue) = (Some(state), false);
             }
             None => (0..asked).for_each(|_| self.request(Request::Saved(None))),
         }
         state
-    }
-
-    /// The state that the driver must save before the program closes, if its host is about to be ended. A program that handles
-    /// SIGTERM may have committed again since the agent last had it save.
-    pub fn poll_last_save(&mut self, now: Time) -> Option<StateName> {
-        let is_at_rest = self.blocks.attempt().is_none() && !self.saves.saves_only_on_entry;
-        (self.saves.host_leaves && is_at_rest).then_some(())?;
-        self.saves.asked += 1;
-        self.poll_save(now)
     }
 
     /// The program could not resume from a state that was taken as it closes. Nor does it load one before it enters.
@@ -99,6 +179,7 @@ impl<D: Driver> Client<D> {
     pub fn handle_saved(&mut self, state: StateName, is_on_disk: bool) {
         let at = self.saves.writing.iter().position(|it| it.0 == state);
         let owed = at.and_then(|at| self.saves.writing.remove(at)).map_or(0, |it| it.1);
+        self.saves.on_disk = is_on_disk.then_some(state).or(self.saves.on_disk);
         self.saves.is_copying &= !self.saves.writing.is_empty();
         (0..owed).for_each(|_| self.request(Request::Saved(is_on_disk.then_some(state))));
     }

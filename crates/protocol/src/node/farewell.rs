@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::Node;
 use crate::local::Notice;
 use crate::membership::Stance;
-use crate::ranks::{LocalRank, RankState, Safety, Situation};
+use crate::ranks::{LocalRank, RankState, Safety, Situation, WAITING_LEASE};
 use crate::view::{Replicas, View};
 use crate::{Leave, Memory, Rank, StateName, Time};
 
@@ -69,7 +69,7 @@ impl<M: Memory> Node<M> {
         if !self.farewell.is_under_way() {
             return;
         }
-        let (job, patience) = (self.situation(), self.config.settings.patience);
+        let (job, patience) = (self.situation(now), self.config.settings.patience);
         if self.farewell.review(now, job, patience) {
             let objection = (!self.farewell.is_forced()).then(|| self.objection(job)).flatten();
             let safety = objection.map_or_else(|| self.rescue_state(now), Safety::Unsafe);
@@ -91,7 +91,17 @@ impl<M: Memory> Node<M> {
         !self.membership.may_have_state() || !has_survivors && !self.ranks.all().any(has_worked)
     }
 
-    fn situation(&self) -> Situation {
+    /// Whether a rank waits in its vote, or in a call between iterations, beside a host that may never answer.
+    fn is_stuck(&self, now: Time, local: &LocalRank<M::Input>) -> bool {
+        let waits = local.is_blocked() && now < local.heard + WAITING_LEASE;
+        let is_outside_body = local.is_busy() || local.gate.holding().vote.is_some();
+        is_outside_body && waits && !self.membership.silent(now).0.is_empty()
+    }
+
+    fn situation(&self, now: Time) -> Situation {
+        let is_busy = |it: &LocalRank<_>| {
+            it.is_busy() && (it.is_member || it.is_closing) && !self.is_stuck(now, it)
+        };
         let open = || self.ranks.all().filter(|it| it.is_open());
         let me = self.collectives.host();
         let pausing = self.view_of_leave().map(|(_, it)| &it.farewells().pausing);
@@ -101,6 +111,7 @@ impl<M: Memory> Node<M> {
             is_at_rest: open().all(LocalRank::waits_for_view)
                 && self.membership.unconnected_survivors().next().is_none(),
             is_in_attempt: open().any(|it| it.gate.is_in_attempt()),
+            busy: self.ranks.numbered().find(|it| is_busy(it.1)).map(|it| it.0),
             heard: open().map(|it| it.heard).max().unwrap_or_default(),
         }
     }
@@ -114,7 +125,11 @@ impl<M: Memory> Node<M> {
 
     /// Why the job would not go on without this host, whatever becomes of the state.
     fn objection(&self, job: Situation) -> Option<String> {
-        let Some((view, replicas)) = self.view_of_leave().filter(|_| job.is_paused) else {
+        if self.ranks.all().any(|it| !it.is_open()) {
+            return Some("its ranks are finishing, and it leaves once they have".into());
+        }
+        let is_ready = job.is_paused && job.is_at_rest;
+        let Some((view, replicas)) = self.view_of_leave().filter(|_| is_ready) else {
             return Some("the job has not come to a commit. See `driftsum status`".into());
         };
         let leaving = &replicas.farewells().leaving;
@@ -151,16 +166,18 @@ impl<M: Memory> Node<M> {
         // The lowest holder writes. The others wait until it has gone, and then find its file.
         let mut writers = holders.iter().filter(|it| it.0 < rank && it.1 == Stance::Pausing);
         let writer = writers.clone().next().map(|it| (it.0, now + self.config.settings.patience));
+        let is_stuck = self.is_stuck(now, local);
         self.rescues.retain(|&of, it| of != rank || it.state == state);
         let new = Rescue { state, writer, has_given_up: false, has_asked: false };
         let rescue = self.rescues.entry(rank).or_insert(new);
-        if local.gate.is_in_attempt() {
-            if local.state == RankState::Running
-                && !std::mem::replace(&mut rescue.has_given_up, true)
-            {
-                tracing::debug!(rank, "has a rank give its attempt up, so that it can save");
-                self.ranks.notify(rank, Notice::GiveUp);
-            }
+        let must_give_up = local.gate.is_in_attempt() || is_stuck;
+        if must_give_up
+            && local.state == RankState::Running
+            && !std::mem::replace(&mut rescue.has_given_up, true)
+        {
+            tracing::debug!(rank, "has a rank give its attempt up, so that it can save");
+            self.ranks.notify(rank, Notice::GiveUp);
+        } else if local.gate.is_in_attempt() && !is_stuck {
         } else if local.saving.has_saved(state) {
             return Safety::Safe;
         } else if local.saving.is_busy()

@@ -4,12 +4,15 @@
 //! what has no other copy, and the launcher is told that it may end them. The pause lasts until the host has gone, so
 //! neither the loss of its ranks nor that of its vote can abort an attempt.
 //!
+//! No time limit ends a rank that is busy between iterations, or that is saving. A drain is refused instead, and a notice is
+//! held until the scheduler kills.
+//!
 //! A program that handles the launcher's signal may train on for a while. The job then pauses again at each commit.
 
 use std::time::Duration;
 
 use crate::membership::Stance;
-use crate::{Leave, Time};
+use crate::{Leave, Rank, Time};
 
 /// How often a leaving host takes stock.
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
@@ -30,6 +33,8 @@ pub(crate) struct Situation {
     /// Every rank here waits to enter an iteration, so its `update` and the calls that follow are done.
     pub is_at_rest: bool,
     pub is_in_attempt: bool,
+    /// A rank that is at work after a commit, and waits for no silent host.
+    pub busy: Option<Rank>,
     /// When any rank's program last showed that it runs.
     pub heard: Time,
 }
@@ -51,11 +56,12 @@ struct Pause {
     is_urgent: bool,
     /// The wait is over, and only the state has yet to be made safe.
     is_due: bool,
+    has_warned: bool,
 }
 
 impl Pause {
     fn new(began: Time) -> Pause {
-        Pause { began, at_rest_since: None, is_urgent: false, is_due: false }
+        Pause { began, at_rest_since: None, is_urgent: false, is_due: false, has_warned: false }
     }
 }
 
@@ -133,10 +139,18 @@ impl Farewell {
         let is_stuck = job.is_at_rest && !job.awaits_commit;
         pause.at_rest_since = is_stuck.then(|| pause.at_rest_since.unwrap_or(now));
         let overdue_at = pause.began + limit;
-        let last_chance = pause.at_rest_since.unwrap_or(Time::MAX).min(overdue_at) + VIEW_WITHIN;
-        pause.is_due |= job.is_paused && job.is_at_rest || last_chance <= now;
         // Only ranks that are about to be ended are worth an aborted attempt.
         let may_hurry = self.is_forced && self.leave == Leave::Pending;
+        if let Some(rank) = job.busy.filter(|_| may_hurry && overdue_at <= now)
+            && !std::mem::replace(&mut pause.has_warned, true)
+        {
+            tracing::warn!(
+                "rank {rank} is busy between iterations, and gets SIGTERM once it has done. Send the \
+                 launcher SIGINT to end it now"
+            );
+        }
+        let last_chance = pause.at_rest_since.unwrap_or(Time::MAX).min(overdue_at) + VIEW_WITHIN;
+        pause.is_due |= job.is_paused && job.is_at_rest || last_chance <= now;
         pause.is_urgent |= may_hurry && (pause.is_due || overdue_at <= now);
         pause.is_urgent |= pause.is_due && job.is_paused;
         pause.is_due
@@ -151,8 +165,10 @@ impl Farewell {
         (patience, timeout): (Duration, Duration),
     ) {
         let Some(Pause { began, .. }) = self.pause else { return };
+        let is_held = self.is_forced && self.leave == Leave::Pending;
         let danger = match safety {
-            Safety::Saving if now < began.saturating_add(timeout) => return,
+            _ if is_held && job.busy.is_some() => return,
+            Safety::Saving if is_held || now < began.saturating_add(timeout) => return,
             Safety::Saving => Some("its ranks have not saved their state within `timeout`".into()),
             Safety::Unsafe(why) => Some(why),
             Safety::Safe => None,

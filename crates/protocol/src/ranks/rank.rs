@@ -59,6 +59,8 @@ pub(crate) struct LocalRank<I> {
     /// Whether this incarnation is a member of the installed view. Only a member has unanswered calls.
     pub is_member: bool,
     pub gate: Gate,
+    /// It has entered an attempt since the last commit that it was told of.
+    pub has_entered: bool,
     pub back_off: RejoinBackOff,
     pub saving: Saving,
     /// Since when its program has been saving a checkpoint of its own.
@@ -90,6 +92,7 @@ impl<I> LocalRank<I> {
             state,
             is_member: false,
             gate: Gate::new(holding),
+            has_entered: false,
             back_off: RejoinBackOff::default(),
             saving: Saving::default(),
             writing_since: None,
@@ -162,6 +165,17 @@ impl<I> LocalRank<I> {
             RankState::Running => self.gate.is_waiting(),
             RankState::Closed => false,
         }
+    }
+
+    /// Whether its program is at work after a commit, as on an evaluation or a final save. No abort would make up for that.
+    pub fn is_busy(&self) -> bool {
+        let has_committed = self.gate.holding().state.is_some_and(|it| it.count > 0);
+        let is_alive = self.state == RankState::Running && !self.awaits_exit_code;
+        has_committed
+            && is_alive
+            && !self.has_entered
+            && !self.gate.is_waiting()
+            && !self.gate.is_in_attempt()
     }
 
     /// Whether its program may still enter an iteration.

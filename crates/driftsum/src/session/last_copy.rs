@@ -1,0 +1,85 @@
+//! The saves that can't wait until the program next enters an iteration, since it may never do so.
+
+use std::thread;
+
+use driftsum_protocol::StateName;
+use driftsum_protocol::client::REPORT_EVERY;
+
+use super::wait::TICK;
+use super::{Client, Locked, Session};
+use crate::Result;
+
+impl Session {
+    /// See [`Client::poll_last_save`].
+    pub fn save_before_closing(&self) -> Result<()> {
+        self.save_if(|client| client.poll_last_save(false))
+    }
+
+    /// See [`Client::poll_save_now`].
+    pub fn save_now(&self) -> Result<()> {
+        // A program that fails and tries again, over and over, must not pile copies up.
+        self.await_writes()?;
+        self.save_if(Client::poll_save_now)
+    }
+
+    /// Leaves as a crash would, once the rank's shard is on the disk. The job must not hear of it before: if all ranks have
+    /// failed alike, it would go back to an older checkpoint, and their launchers would kill them.
+    pub fn fail(&self) -> Result<()> {
+        let saved = self.save_if(|client| client.poll_last_save(true));
+        let saved = saved.and_then(|()| self.await_writes());
+        self.leave(false);
+        saved
+    }
+
+    /// See [`Client::poll_save_in_wait`]. The program's `save` runs only on the thread that it runs its iterations on.
+    pub(super) fn save_in_wait(&self, state: &mut Locked<'_>) -> Result<()> {
+        let is_iterating = state.iterates_on == Some(thread::current().id());
+        match is_iterating.then(|| state.client.poll_save_in_wait()).flatten() {
+            Some(name) => Locked::unlocked(state, || self.save_and_go_on(name)),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn save_if(
+        &self,
+        poll: impl FnOnce(&mut Client) -> Option<StateName>,
+    ) -> Result<()> {
+        // No other thread may begin an iteration meanwhile.
+        let Some(_between) = (!self.is_forked()).then(|| self.rejoining.try_lock()).flatten()
+        else {
+            return Ok(());
+        };
+        self.read_news();
+        self.with_client(poll).map_or(Ok(()), |it| self.save_and_go_on(it))
+    }
+
+    fn save_and_go_on(&self, name: StateName) -> Result<()> {
+        let copied = self.save(name);
+        self.with_client(Client::handle_copied);
+        copied
+    }
+
+    fn await_writes(&self) -> Result<()> {
+        let interrupt = self.with_state(|state| {
+            let mut report_at = self.now() + REPORT_EVERY;
+            while state.client.is_saving() {
+                self.changed.wait_for(state, TICK);
+                let checked = Locked::unlocked(state, || {
+                    if report_at <= self.now() {
+                        report_at += REPORT_EVERY;
+                        self.say(
+                            "has failed, and is still writing its shard. Check the disk of \
+                             DRIFTSUM_CHECKPOINTS, or kill the rank to give that up",
+                        );
+                    }
+                    self.check_interrupt()
+                });
+                if checked.is_err() {
+                    return checked.err();
+                }
+            }
+            None
+        });
+        interrupt.map_or(Ok(()), Err)
+    }
+}
