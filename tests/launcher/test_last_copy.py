@@ -1,0 +1,127 @@
+"""Neither a timeout, an error nor a notice ends a rank that has yet to save its state."""
+
+import signal
+
+import pytest
+from harness import until
+from launched import finish, hosts, program, run, send, start  # noqa: F401
+
+COUNTER = """
+    import numpy
+    comm, state = driftsum.init(replica_size=1), numpy.zeros(2, int)
+    comm.share_state(lambda: state, lambda saved: numpy.copyto(state, saved))
+    print("begins with", *state, flush=True)
+
+    def at(place):
+        if state[1] == 5 and place == os.environ.get("PLACE"):
+            happen()
+
+    def update():
+        state[0] += 1
+        at("update")
+        state[1] += 1
+
+    while comm.committed < 8:
+        with comm.iteration(update) as it:
+            at("body")
+            comm.barrier()
+            at("vote")
+        if it.committed:
+            at("between")
+            try:
+                comm.barrier()
+            except driftsum.Incomplete:
+                pass
+"""
+RAISES = """
+    def happen():
+        raise OSError("the data's disk is away")
+"""
+WAITS = """
+    def happen():
+        print("has come", flush=True)
+        wait_for(lambda: comm.rank == 0 or os.path.exists("go on"))
+"""
+
+
+def saved(folder) -> list[int]:
+    return sorted(int(it.parent.name.split("-")[1]) for it in folder.glob("*/shard-0-of-1"))
+
+
+def beside_a_silent_host(hosts, place, **settings):  # noqa: F811
+    script = program(f"os.environ['PLACE'] = {place!r}\n", WAITS, COUNTER)
+    job = hosts(2, "--restart", "--hang-timeout=1h", program=script, patience=2, **settings)
+    for host in range(2):
+        job.until(host, "has come")
+    send(job.processes(1), signal.SIGSTOP)
+    return job
+
+
+@pytest.mark.parametrize(("place", "due"), [("body", [5]), ("between", [5]), ("update", [])])
+def test_ranks_that_all_fail_save_unless_their_state_is_torn(tmp_path, place, due):
+    variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
+    code, output = run(tmp_path, "-n 2", RAISES, COUNTER, PLACE=place, **variables)
+    assert code == 1 and saved(tmp_path / "store") == due, output
+    code, output = run(tmp_path, "-n 2", COUNTER, **variables)
+    assert code == 0 and f"begins with {sum(due)} {sum(due)}" in output, output
+
+
+@pytest.mark.parametrize("place", ["body", "between"])
+def test_a_holder_with_no_folder_outwaits_its_timeout(hosts, tmp_path, place):  # noqa: F811
+    job = beside_a_silent_host(hosts, place, timeout=10)
+    job.until(0, "may have the last copy of 5 iterations")
+    (tmp_path / "go on").touch()
+    send(job.processes(1), signal.SIGCONT)
+    assert job.exit_codes() == [0, 0] and job.logs().count("begins with") == 2, job.logs()
+    assert "Traceback" not in job.logs()
+
+
+@pytest.mark.parametrize("place", ["body", "between"])
+def test_a_holder_gets_its_timeout_once_it_has_saved(hosts, tmp_path, place):  # noqa: F811
+    job = beside_a_silent_host(hosts, place, timeout=10, checkpoints=tmp_path / "store")
+    job.until(0, "Traceback")
+    assert saved(tmp_path / "store") == [5], job.logs()
+
+
+@pytest.mark.parametrize("place", ["vote", "between"])
+def test_sigterm_has_a_rank_save_in_a_wait_for_a_silent_host(hosts, tmp_path, place):  # noqa: F811
+    job = beside_a_silent_host(hosts, place, timeout="1h", checkpoints=tmp_path / "store")
+    job.launchers[0].terminate()
+    assert job.exit_codes(0) == [143] and saved(tmp_path / "store") == [5], job.logs()
+
+
+def test_sigterm_waits_for_a_rank_that_is_busy_between_iterations(tmp_path):
+    script = program(WAITS.replace("comm.rank == 0 or ", ""), COUNTER)
+    variables = {"PLACE": "between", "DRIFTSUM_PATIENCE": "1"}
+    variables["DRIFTSUM_CHECKPOINTS"] = str(tmp_path / "store")
+    launcher = start(tmp_path, "-n 2 --restart", "python", "-c", script, **variables)
+    try:
+        until(lambda: (tmp_path / "log").read_text().count("has come") == 2)
+        launcher.terminate()
+        until(lambda: "is busy between iterations" in (tmp_path / "log").read_text())
+    finally:
+        (tmp_path / "go on").touch()
+        code, output = finish(tmp_path, launcher)
+    assert code == 143 and saved(tmp_path / "store") == [5], output
+
+
+def test_an_error_in_a_replicas_body_saves_the_state_without_that_body(tmp_path):
+    pytest.importorskip("torch")
+    script = """
+    import torch, driftsum.torch
+    driftsum.torch.init_process_group(replica_size=1)
+    model = torch.nn.BatchNorm1d(2)
+    replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+
+    def body(number):
+        print("body", number)
+        model(torch.eye(2)).sum().backward()
+        assert number != int(os.environ["FAILS_AT"])
+
+    replica.run(8, body)
+    print("batches:", int(model.num_batches_tracked))
+    """
+    variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
+    assert run(tmp_path, "-n 2", script, FAILS_AT="5", **variables)[0] == 1
+    code, output = run(tmp_path, "-n 2", script, FAILS_AT="-1", **variables)
+    assert code == 0 and "body 4" not in output and "batches: 8" in output, output
