@@ -69,6 +69,9 @@ pub enum Request<I> {
     /// Which of these groups have a step that another member has called, and the rank has not? It needn't have joined them.
     /// Answered at once by [`Notice::Peeked`].
     Peek { ticket: u64, groups: Vec<GroupId> },
+    /// After [`Notice::HostLeaves`]: the program is between iterations, and waits to enter one of another job. So it will come
+    /// no further, and answers [`Notice::Save`] where it is. It is repeated like `Waiting`.
+    WaitingElsewhere,
 }
 
 /// From an agent to one of its ranks.
@@ -113,6 +116,8 @@ pub enum Notice<B> {
     Sought(Rank),
     /// Answers the [`Request::Peek`] with this ticket.
     Peeked { ticket: u64, groups: Vec<GroupId> },
+    /// The job has committed past this state of the rank's, so it has no use for it. It may come before `Stuck`.
+    Passed(StateName),
 }
 
 impl<B> Notice<B> {
@@ -139,6 +144,7 @@ impl<B> Notice<B> {
             Notice::NewRun { run, step } => Notice::NewRun { run, step },
             Notice::Refused(fault) => Notice::Refused(fault),
             Notice::Save => Notice::Save,
+            Notice::Passed(state) => Notice::Passed(state),
             Notice::List => Notice::List,
             Notice::HostLeaves => Notice::HostLeaves,
             Notice::GiveUp => Notice::GiveUp,

@@ -38,6 +38,7 @@ const EXITS_SHOWN: usize = 12;
 struct Process {
     child: Child,
     lifeline: Lifeline,
+    began: Instant,
     /// The names of the jobs that it has been in.
     jobs: BTreeSet<String>,
     /// See [`Report::too_late`].
@@ -74,6 +75,8 @@ struct Rank {
     is_excused: bool,
     /// The job has finished without it, which is no failure.
     was_out: bool,
+    /// The longest that a process of this rank has taken to join a job, or has been given for that.
+    slowest_start: Option<Duration>,
 }
 
 impl Rank {
@@ -135,6 +138,7 @@ impl Ranks {
             budget,
             is_excused: false,
             was_out: false,
+            slowest_start: None,
         };
         let ranks = share.ranks.clone().map(due).collect();
         Ranks { share, command, key, ranks, tied_replica_size: None, began, is_stopping: false }
@@ -155,6 +159,10 @@ impl Ranks {
     /// The exit code of the first rank that has used up its restarts.
     pub fn given_up(&self) -> Option<u8> {
         self.ranks.iter().filter(|it| matches!(it.state, State::GivenUp)).find_map(Rank::failure)
+    }
+
+    pub fn have_all_succeeded(&self) -> bool {
+        self.ranks.iter().all(Rank::has_succeeded)
     }
 
     pub fn has_succeeded(&self) -> bool {
@@ -234,6 +242,7 @@ impl Ranks {
         Ok(Process {
             child: command.spawn()?,
             lifeline,
+            began: Instant::now(),
             jobs,
             is_too_late: false,
             hung_since: None,
@@ -247,8 +256,11 @@ impl Ranks {
         let rank = self.ranks.iter_mut().find(|rank| rank.process().is_some_and(is_it))?;
         let process = rank.process()?;
         process.lifeline.handle_exit(&process.child, status);
+        let given =
+            process.hung_since.filter(|_| process.jobs.is_empty()).map(|at| at - process.began);
         let took_part = rank.has_joined() && !process.is_too_late;
         rank.is_excused = process.is_doomed;
+        rank.slowest_start = rank.slowest_start.max(given);
         if took_part {
             rank.failure_in_job = Some(status).filter(|it| !it.success());
         }
@@ -320,6 +332,8 @@ impl Ranks {
     pub fn handle_joined(&mut self, job: &str, joined: &Numbers, too_late: &Numbers) {
         for rank in self.ranks.iter_mut().filter(|it| joined.0.contains(&it.number)) {
             if let State::Running(process) = &mut rank.state {
+                let took = process.jobs.is_empty().then(|| process.began.elapsed());
+                rank.slowest_start = rank.slowest_start.max(took);
                 process.jobs.insert(job.to_owned());
                 process.is_too_late = too_late.0.contains(&rank.number);
             }
@@ -327,13 +341,19 @@ impl Ranks {
     }
 
     /// Kills the ranks that are hung or doomed. The last copy of a shard is never killed.
-    pub fn follow(&mut self, reports: &[&Report]) {
+    ///
+    /// No agent sees a replacement that hangs before `init`. It gets twice its rank's slowest start, and `hang_timeout`. So
+    /// each try gets longer than the last, and a start that has only become slow succeeds in the end.
+    pub fn follow(&mut self, reports: &[&Report], hang_timeout: Duration) {
         let tied = reports.iter().find_map(|it| it.tied_replica_size);
         self.tied_replica_size = tied.or(self.tied_replica_size);
-        for Rank { number, state, .. } in &mut self.ranks {
+        for Rank { number, state, slowest_start, .. } in &mut self.ranks {
             let State::Running(process) = state else { continue };
             let orders = || reports.iter().map(|it| &it.orders);
-            let is_hung = orders().any(|it| it.hung.iter().any(|hung| hung.rank == *number));
+            let is_overdue = |it: Duration| process.began.elapsed() > 2 * it + hang_timeout;
+            let is_awaited = process.jobs.is_empty() && orders().any(|it| it.verdict.is_none());
+            let is_hung = is_awaited && slowest_start.is_some_and(is_overdue)
+                || orders().any(|it| it.hung.iter().any(|hung| hung.rank == *number));
             // With no agent to ask, any rank that has joined may have the last copy.
             let is_precious = orders().any(|it| it.last_copies.0.contains(number))
                 || reports.is_empty() && !process.jobs.is_empty();

@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
+use driftsum_agent::status::AskError;
 
 use super::evict::seat_of;
 use super::finder;
@@ -11,6 +12,11 @@ use super::finder;
 /// How long the host's ranks have to exit once they have been told to.
 const GONE_WITHIN: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How often the request is made again if its answer is lost.
+const MOST_REPEATS: u32 = 10;
+
+/// The exit code if the host may yet leave. 1 promises that nothing has changed.
+const UNKNOWN: u8 = 3;
 
 /// The options of `driftsum drain`.
 #[derive(clap::Args)]
@@ -37,15 +43,37 @@ pub fn main(Args { host, ask }: &Args) -> anyhow::Result<ExitCode> {
     let agent = any.reach(line, seat, &status).with_context(|| {
         format!("{host} does not answer. If it is dead for sure, say so with `driftsum evict`")
     })?;
-    agent.drain().with_context(|| format!("cannot drain {host}"))?;
+    // The agent keeps a request whose answer is lost, and gives the same answer to the next.
+    let mut answer = agent.drain();
+    for _ in 0..MOST_REPEATS {
+        if !matches!(answer, Ok(()) | Err(AskError::Refused(_))) {
+            std::thread::sleep(LOOK_EVERY);
+            answer = agent.drain();
+        }
+    }
+    match answer {
+        Ok(()) => {}
+        Err(AskError::Refused(why)) => bail!("cannot drain {host}: {why}"),
+        Err(error) => {
+            return unknown(&format!(
+                "{host} was asked to leave, and its answer is lost: {error}. See `driftsum status`"
+            ));
+        }
+    }
     let granted = Instant::now();
     while any.reach(line, seat, &status).is_some() {
-        ensure!(
-            granted.elapsed() < GONE_WITHIN,
-            "the ranks of {host} have had SIGTERM, but still run. The host leaves once they exit"
-        );
+        if granted.elapsed() >= GONE_WITHIN {
+            return unknown(&format!(
+                "the ranks of {host} have had SIGTERM, but still run. The host leaves once they exit"
+            ));
+        }
         std::thread::sleep(LOOK_EVERY);
     }
     crate::warn(format_args!("driftsum: {host} has left the job"));
     Ok(ExitCode::SUCCESS)
+}
+
+fn unknown(why: &str) -> anyhow::Result<ExitCode> {
+    crate::warn(format_args!("driftsum: {why}"));
+    Ok(ExitCode::from(UNKNOWN))
 }

@@ -14,11 +14,13 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use driftsum_protocol::{Bits, Listing, StateName, Stored};
 
 use super::Snapshot;
 use super::format::{self, Flaw, Header, Label};
+use super::turns::Turn;
 use super::votes::Votes;
 
 const WHOLE: &str = "whole";
@@ -26,6 +28,8 @@ const SIGN: &str = "has-saved";
 const DAMAGED: &str = "damaged";
 /// A host that leaves may save while the job's last regular save is still being written.
 const UNFINISHED_KEPT: usize = 2;
+/// How long another replica's draft may stand still, before this rank writes the same shard.
+const WRITER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The job's folder, as one rank uses it.
 #[derive(Clone)]
@@ -187,8 +191,10 @@ impl Folder {
             Votes::cast(&subfolder, self.shard, rank, copy.crc, digest);
         }
         let label = Label::new(state, self.shard, self.shards);
+        let draft = draft_of(&path);
+        let _turn = Turn::take(&path, &draft, WRITER_PATIENCE);
         let write = || {
-            publish(&path, |file| {
+            publish_from(&draft, &path, |file| {
                 format::write(file, label, &self.job, copy)?;
                 file.sync_all()?;
                 let text = "most replicas have another state. Check this host's memory";
@@ -257,11 +263,22 @@ pub(super) fn publish(
     path: &Path,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
-    let draft = path.with_extension(format!("{}.part", unique()));
-    let written = File::create_new(&draft)
-        .and_then(|mut file| fill(&mut file).and_then(|()| file.sync_all()));
-    let renamed = written.and_then(|()| fs::rename(&draft, path));
-    renamed.inspect_err(|_| _ = fs::remove_file(&draft))
+    publish_from(&draft_of(path), path, fill)
+}
+
+fn draft_of(path: &Path) -> PathBuf {
+    path.with_extension(format!("{}.part", unique()))
+}
+
+fn publish_from(
+    draft: &Path,
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let written =
+        File::create_new(draft).and_then(|mut file| fill(&mut file).and_then(|()| file.sync_all()));
+    let renamed = written.and_then(|()| fs::rename(draft, path));
+    renamed.inspect_err(|_| _ = fs::remove_file(draft))
 }
 
 /// NFS remembers for a minute which names a folder has, unless this host changes it too.

@@ -12,6 +12,7 @@
 //! | `programs` | which programs may resume from it |
 //! | `snapshot` | the quick copy of the state, from which the file is written |
 //! | `votes` | whether most replicas have the state that a file has |
+//! | `turns` | which of a shard's holders writes its file |
 
 mod claim;
 mod folder;
@@ -27,6 +28,7 @@ mod programs;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod votes;
 
 pub(crate) use self::claim::Claim;

@@ -22,7 +22,10 @@ impl State {
     pub(super) fn take_requests(&mut self) {
         while let Some(request) = self.client.poll_request() {
             // Requests that are only repeated must not pile up in front of an agent that is stopped.
-            if !matches!(request, Request::Probe { .. } | Request::Waiting) || self.to_agent.flush()
+            if !matches!(
+                request,
+                Request::Probe { .. } | Request::Waiting | Request::WaitingElsewhere
+            ) || self.to_agent.flush()
             {
                 self.to_agent.push(request);
             }

@@ -1,5 +1,7 @@
 //! The saves that can't wait until the program next enters an iteration, since it may never do so.
 
+use std::cell::RefCell;
+use std::sync::{Arc, Weak};
 use std::thread;
 
 use driftsum_protocol::StateName;
@@ -9,7 +11,23 @@ use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::Result;
 
+thread_local! {
+    /// The jobs in which this thread has entered an iteration.
+    static JOBS: RefCell<Vec<Weak<Session>>> = const { RefCell::new(Vec::new()) };
+}
+
 impl Session {
+    /// This thread is about to enter an iteration.
+    pub(super) fn note_thread(self: &Arc<Self>, state: &mut Locked<'_>) {
+        let id = thread::current().id();
+        if state.iterates_on.replace(id) != Some(id) {
+            JOBS.with_borrow_mut(|jobs| {
+                jobs.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(self));
+                jobs.push(Arc::downgrade(self));
+            });
+        }
+    }
+
     /// See [`Client::poll_last_save`].
     pub fn save_before_closing(&self) -> Result<()> {
         self.save_if(|client| client.poll_last_save(false))
@@ -34,10 +52,22 @@ impl Session {
     /// See [`Client::poll_save_in_wait`]. The program's `save` runs only on the thread that it runs its iterations on.
     pub(super) fn save_in_wait(&self, state: &mut Locked<'_>) -> Result<()> {
         let is_iterating = state.iterates_on == Some(thread::current().id());
+        if is_iterating && state.client.is_held_by_notice() {
+            Locked::unlocked(state, || self.save_other_jobs())?;
+        }
         match is_iterating.then(|| state.client.poll_save_in_wait()).flatten() {
             Some(name) => Locked::unlocked(state, || self.save_and_go_on(name)),
             None => Ok(()),
         }
+    }
+
+    /// The program will not come to their next iterations, where they would save.
+    fn save_other_jobs(&self) -> Result<()> {
+        let jobs = JOBS.with_borrow(|jobs| Vec::from_iter(jobs.iter().filter_map(Weak::upgrade)));
+        let id = Some(thread::current().id());
+        let others = jobs.iter().filter(|it| !std::ptr::eq(Arc::as_ptr(it), self));
+        let mut ours = others.filter(|it| it.with_state(|state| state.iterates_on == id));
+        ours.try_for_each(|it| it.save_if(Client::poll_waiting_elsewhere))
     }
 
     pub(super) fn save_if(

@@ -204,6 +204,7 @@ impl<D: Driver> Client<D> {
             Notice::Save => self.saves.asked += 1,
             Notice::Sought(by) => _ = self.saves.seekers.insert(by),
             Notice::Away(ranks) => self.saves.away = self.saves.away.take().map(|_| ranks),
+            Notice::Passed(state) => self.saves.receipt = Some(state),
             Notice::List => self.saves.must_list = true,
             Notice::Peeked { ticket, groups } => self.peeks.handle_answer(ticket, groups),
             Notice::Iteration(notice) => self.participant.handle_notice(notice),

@@ -19,7 +19,8 @@ pub(super) struct Saves {
     /// The copies that are being written, oldest first, each with how many answers the agent is owed for it.
     writing: VecDeque<(StateName, u32)>,
     copied: Option<StateName>,
-    on_disk: Option<StateName>,
+    /// The last state that is known to be on the disk, or to be of no more use to the job.
+    pub receipt: Option<StateName>,
     /// A wait has run out, so the rank saves unasked as soon as it can.
     pub is_overdue: bool,
     /// The agent can't wait until the rank next enters.
@@ -83,6 +84,18 @@ impl<D: Driver> Client<D> {
         self.begin_copy(is_due)
     }
 
+    /// Whether the rank waits to enter an iteration, on a host that is about to be ended. It may never get further.
+    pub fn is_held_by_notice(&self) -> bool {
+        self.saves.host_leaves && self.participant.stage() == Stage::Entering
+    }
+
+    /// The program [is held](Client::is_held_by_notice) in another job. Gives the state that the driver must save.
+    pub fn poll_waiting_elsewhere(&mut self) -> Option<StateName> {
+        let is_between = self.is_running() && self.blocks.attempt().is_none();
+        (self.saves.host_leaves && is_between).then(|| self.request(Request::WaitingElsewhere))?;
+        (self.saves.asked > 0 && !self.saves.saves_only_on_entry).then(|| self.begin_copy(false))?
+    }
+
     /// The state that the driver must save before the program leaves. One that handles SIGTERM may have committed again since
     /// the agent last had it save. And all other ranks may be failing for the same reason as this one.
     pub fn poll_last_save(&mut self, has_failed: bool) -> Option<StateName> {
@@ -131,12 +144,12 @@ impl<D: Driver> Client<D> {
         }
     }
 
-    /// The state that the rank holds, if that has had an iteration and the rank has not seen it onto the disk.
+    /// The state that the rank holds, if that has had an iteration and the rank has no receipt for it.
     pub(super) fn unsaved_state(&self) -> Option<StateName> {
         self.participant
             .holding()
             .state
-            .filter(|&it| it.count > 0 && Some(it) != self.saves.on_disk)
+            .filter(|&it| it.count > 0 && Some(it) != self.saves.receipt)
     }
 
     /// The state that the rank is able to save.
@@ -179,7 +192,7 @@ impl<D: Driver> Client<D> {
     pub fn handle_saved(&mut self, state: StateName, is_on_disk: bool) {
         let at = self.saves.writing.iter().position(|it| it.0 == state);
         let owed = at.and_then(|at| self.saves.writing.remove(at)).map_or(0, |it| it.1);
-        self.saves.on_disk = is_on_disk.then_some(state).or(self.saves.on_disk);
+        self.saves.receipt = is_on_disk.then_some(state).or(self.saves.receipt);
         self.saves.is_copying &= !self.saves.writing.is_empty();
         (0..owed).for_each(|_| self.request(Request::Saved(is_on_disk.then_some(state))));
     }

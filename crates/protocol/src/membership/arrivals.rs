@@ -43,6 +43,15 @@ impl Membership {
         }
     }
 
+    /// A local rank may have been sent the whole state. If its donor dies, a formation must wait for its word.
+    pub fn set_loading(&mut self, rank: Rank, is_loading: bool) {
+        let ranks = &mut self.local.ranks;
+        match is_loading && ranks.incarnations.contains_key(&rank) {
+            true => ranks.loading.insert(rank),
+            false => ranks.loading.remove(&rank),
+        };
+    }
+
     /// This agent has released the commit of an iteration.
     pub fn handle_commit(&mut self, head: Head) {
         self.local.handle_commit(head);

@@ -321,10 +321,8 @@ impl Membership {
             if has_finished {
                 let own: Bits =
                     post.place().into_iter().flat_map(|it| post.launch.ranks(it)).collect();
-                // A rank that only an earlier agent knew may have had all that the record has, and one commit more.
-                let before_us = post.launch.record.known.state.map_or(0, |state| state.count + 1);
                 let is_behind =
-                    |rank: &Rank| post.reached.get(rank).copied().unwrap_or(before_us) < committed;
+                    |rank: &Rank| post.most_reached(*rank).is_some_and(|it| it < committed);
                 // A rank may have finished on a spare, while its old process here still hangs.
                 let out = own.iter().filter(|rank| !post.finished.contains(rank));
                 let out = Ranks::from_iter(out.filter(is_behind));

@@ -89,7 +89,8 @@ impl Local {
     /// Whether some rank here may hold a state, or have finished, without the agent's knowing.
     pub fn is_unsettled(&self) -> bool {
         let has_absentee = self.post.as_ref().is_some_and(|post| !post.unsettled.is_empty());
-        self.may_have_state() && (has_absentee || !self.ranks.closing.is_empty())
+        self.may_have_state()
+            && (has_absentee || !self.ranks.closing.is_empty() || !self.ranks.loading.is_empty())
     }
 
     /// Whether this host knows of no run, though it may have been in one before it booted.

@@ -13,6 +13,8 @@ pub(super) struct Locals {
     pub holdings: BTreeMap<Rank, Holding>,
     /// Ranks whose calls have ended, and whose exit will say whether they have finished.
     pub closing: BTreeSet<Rank>,
+    /// The ranks that may have been sent a whole state, and have yet to say whether they have loaded it.
+    pub loading: BTreeSet<Rank>,
     /// Ranks that ask to be members.
     pub applied: BTreeSet<Rank>,
     /// Ranks that left on purpose, and that no step has needed since.
@@ -33,6 +35,7 @@ impl Locals {
         self.incarnations.remove(&rank);
         self.holdings.remove(&rank);
         self.closing.remove(&rank);
+        self.loading.remove(&rank);
         self.applied.remove(&rank);
         self.closed.remove(&rank);
         self.finished.remove(&rank);

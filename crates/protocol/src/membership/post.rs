@@ -28,6 +28,8 @@ pub(super) struct Post {
     pub failed_after_closing: BTreeSet<Rank>,
     /// How many commits each rank had applied when it was last connected.
     pub reached: BTreeMap<Rank, Step>,
+    /// How many commits the job had made when a view first gave this agent its place.
+    pub seated_at: Option<Step>,
     /// A rank of a plain job has failed, and the others can't go on without starting again.
     pub is_broken: bool,
     pub verdict: Option<Verdict>,
@@ -53,6 +55,7 @@ impl Post {
             finished: launch.record.finished.0.iter().copied().collect(),
             failed_after_closing: BTreeSet::new(),
             reached: BTreeMap::new(),
+            seated_at: None,
             is_broken: false,
             verdict: None,
             open_at: Time::ZERO,
@@ -121,6 +124,7 @@ impl Post {
             self.finished.clear();
             self.failed_after_closing.clear();
             self.reached.clear();
+            self.seated_at = None;
             self.is_broken = false;
         }
         is_change
@@ -129,6 +133,16 @@ impl Post {
     /// The ranks of an earlier agent that have neither connected nor exited.
     pub fn survivors(&self) -> impl Iterator<Item = Rank> {
         self.launch.survivors.0.iter().copied()
+    }
+
+    /// The most commits that any process of this rank can have applied, if that is known. One may have run under an earlier
+    /// launcher, or on another host.
+    pub fn most_reached(&self, rank: Rank) -> Option<Step> {
+        let record = &self.launch.record;
+        let was_ours = record.assignment.as_ref().is_some_and(|it| it.place == self.place());
+        // A rank that only an earlier agent knew may have had all that the record has, and one commit more.
+        let recorded = record.known.state.filter(|_| was_ours).map(|state| state.count + 1);
+        self.reached.get(&rank).copied().or(recorded.into_iter().chain(self.seated_at).min())
     }
 
     /// A rank has connected, or exited.

@@ -2,19 +2,32 @@
 //! have to save first.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Node;
 use crate::local::Notice;
 use crate::membership::Stance;
 use crate::ranks::{LocalRank, RankState, Safety, Situation, WAITING_LEASE};
+use crate::transport::QueuedMessage;
 use crate::view::{Replicas, View};
+use crate::wire::Message;
 use crate::{Leave, Memory, Rank, StateName, Time};
 
+/// How often a host that leaves asks the next rank that might keep a shard.
+const ASK_EVERY: Duration = Duration::from_millis(50);
+
+/// How long it asks, before its own rank saves instead.
+const HEIR_WITHIN: Duration = Duration::from_secs(2);
+
 /// What has been done about one local rank's copy of one state.
+#[derive(Default)]
 pub(super) struct Rescue {
     state: StateName,
-    /// The rank on another host that is about to write the same file, and until when to wait for that.
-    writer: Option<(Rank, Time)>,
+    /// The rank that has given its word, and the state that it has.
+    heir: Option<(Rank, StateName)>,
+    asks_since: Option<Time>,
+    ask_at: Time,
+    questions: usize,
     has_given_up: bool,
     has_asked: bool,
 }
@@ -71,7 +84,8 @@ impl<M: Memory> Node<M> {
         }
         let (job, patience) = (self.situation(now), self.config.settings.patience);
         if self.farewell.review(now, job, patience) {
-            let objection = (!self.farewell.is_forced()).then(|| self.objection(job)).flatten();
+            let objection =
+                (!self.farewell.is_forced()).then(|| self.objection(now, job)).flatten();
             let safety = objection.map_or_else(|| self.rescue_state(now), Safety::Unsafe);
             self.farewell.conclude(now, job, safety, (patience, self.config.timeout));
         } else {
@@ -100,7 +114,10 @@ impl<M: Memory> Node<M> {
 
     fn situation(&self, now: Time) -> Situation {
         let is_busy = |it: &LocalRank<_>| {
-            it.is_busy() && (it.is_member || it.is_closing) && !self.is_stuck(now, it)
+            it.is_busy()
+                && (it.is_member || it.is_closing)
+                && !self.is_stuck(now, it)
+                && !it.waits_elsewhere(now)
         };
         let open = || self.ranks.all().filter(|it| it.is_open());
         let me = self.collectives.host();
@@ -108,7 +125,7 @@ impl<M: Memory> Node<M> {
         Situation {
             is_paused: pausing.zip(me).is_some_and(|(pausing, me)| pausing.contains(me)),
             awaits_commit: self.membership.awaits_commit() && !self.collectives.is_wedged(),
-            is_at_rest: open().all(LocalRank::waits_for_view)
+            is_at_rest: open().all(|it| it.waits_for_view() || it.waits_elsewhere(now))
                 && self.membership.unconnected_survivors().next().is_none(),
             is_in_attempt: open().any(|it| it.gate.is_in_attempt()),
             busy: self.ranks.numbered().find(|it| is_busy(it.1)).map(|it| it.0),
@@ -124,7 +141,7 @@ impl<M: Memory> Node<M> {
     }
 
     /// Why the job would not go on without this host, whatever becomes of the state.
-    fn objection(&self, job: Situation) -> Option<String> {
+    fn objection(&self, now: Time, job: Situation) -> Option<String> {
         if self.ranks.all().any(|it| !it.is_open()) {
             return Some("its ranks are finishing, and it leaves once they have".into());
         }
@@ -134,8 +151,14 @@ impl<M: Memory> Node<M> {
         };
         let leaving = &replicas.farewells().leaving;
         let ranks = leaving.iter().flat_map(|host| &view.layout.hosts()[host as usize]);
+        // A spare may be about to take the place of a host that has left already.
+        let unheard = self.membership.silent(now).0;
+        let is_vacant = |&host: &_| {
+            leaving.contains(host) || view.agent(host).is_none() || unheard.contains(&host)
+        };
+        let vacancies = (0..view.agents.len() as u32).filter(is_vacant).count();
         let goes_on = replicas.can_spare(&ranks.copied().collect(), false)
-            || self.membership.count_successors() >= leaving.len() as usize;
+            || self.membership.count_successors() >= vacancies;
         (!goes_on).then(|| {
             "the job would stall: no spare is free, and `max_missing` doesn't cover its ranks. To \
              take it out even so, send its launcher SIGTERM"
@@ -153,23 +176,22 @@ impl<M: Memory> Node<M> {
     }
 
     fn rescue(&mut self, now: Time, rank: Rank, state: StateName) -> Safety {
-        let holders = self.other_holders(now, rank);
-        let local = self.ranks.get(rank).expect("it holds a state");
-        if holders.iter().any(|it| it.1 == Stance::Staying) || self.membership.has_passed(rank) {
+        self.rescues.retain(|&of, it| of != rank || it.state == state);
+        self.rescues.entry(rank).or_insert(Rescue { state, ..Rescue::default() });
+        if self.membership.has_passed(rank) {
             return Safety::Safe;
+        } else if let Some(safety) = self.find_heir(now, rank) {
+            return safety;
         } else if self.config.settings.checkpoints.is_none() {
             return Safety::Unsafe(format!(
                 "rank {rank} may have the last copy of its shard, and nowhere to save it. Launch \
                  the job with DRIFTSUM_CHECKPOINTS"
             ));
         }
-        // The lowest holder writes. The others wait until it has gone, and then find its file.
-        let mut writers = holders.iter().filter(|it| it.0 < rank && it.1 == Stance::Pausing);
-        let writer = writers.clone().next().map(|it| (it.0, now + self.config.settings.patience));
+        // All holders that leave are asked. They take turns in the folder, where a writer's progress shows.
+        let local = self.ranks.get(rank).expect("it holds a state");
         let is_stuck = self.is_stuck(now, local);
-        self.rescues.retain(|&of, it| of != rank || it.state == state);
-        let new = Rescue { state, writer, has_given_up: false, has_asked: false };
-        let rescue = self.rescues.entry(rank).or_insert(new);
+        let rescue = self.rescues.get_mut(&rank).expect("it has just been made");
         let must_give_up = local.gate.is_in_attempt() || is_stuck;
         if must_give_up
             && local.state == RankState::Running
@@ -180,9 +202,7 @@ impl<M: Memory> Node<M> {
         } else if local.gate.is_in_attempt() && !is_stuck {
         } else if local.saving.has_saved(state) {
             return Safety::Safe;
-        } else if local.saving.is_busy()
-            || rescue.writer.is_some_and(|(by, until)| now < until && writers.any(|it| it.0 == by))
-        {
+        } else if local.saving.is_busy() {
         } else if std::mem::replace(&mut rescue.has_asked, true) {
             return Safety::Unsafe(format!("rank {rank} could not save its shard. See its log"));
         } else {
@@ -190,6 +210,54 @@ impl<M: Memory> Node<M> {
             self.ranks.ask_to_save(rank);
         }
         Safety::Saving
+    }
+
+    /// Asks ranks on hosts that stay for their word that they have this one's shard, and wait in this very pause. That their
+    /// agents answer is not enough, since a rank may hang. Gives nothing once it is time to do without.
+    fn find_heir(&mut self, now: Time, rank: Rank) -> Option<Safety> {
+        let holders = self.other_holders(now, rank).into_iter();
+        let staying = Vec::from_iter(holders.filter(|it| it.1 == Stance::Staying).map(|it| it.0));
+        let view = self.collectives.view().filter(|_| !staying.is_empty())?;
+        let (rescue, settings) = (self.rescues.get_mut(&rank)?, &self.config.settings);
+        if rescue.heir.is_some_and(|(heir, state)| state == view.state && staying.contains(&heir)) {
+            return Some(Safety::Safe);
+        }
+        if rescue.ask_at <= now {
+            let heir = staying[rescue.questions % staying.len()];
+            (rescue.ask_at, rescue.questions) = (now + ASK_EVERY, rescue.questions + 1);
+            let question = Message::Heir { heir, of: rank, state: view.state, is_answer: false };
+            self.transport.post_to(now, view.layout.home(heir), QueuedMessage::control(question));
+        }
+        let limit = match settings.checkpoints {
+            Some(_) => HEIR_WITHIN,
+            None => HEIR_WITHIN.max(settings.patience),
+        };
+        (now < *rescue.asks_since.get_or_insert(now) + limit).then_some(Safety::Saving)
+    }
+
+    /// See [`Message::Heir`].
+    pub(super) fn handle_heir(
+        &mut self,
+        now: Time,
+        heir: Rank,
+        of: Rank,
+        state: StateName,
+        is_answer: bool,
+    ) {
+        if is_answer {
+            self.rescues.entry(of).and_modify(|it| it.heir = Some((heir, state)));
+            return;
+        }
+        let is_fit = self.ranks.get(heir).is_some_and(|it| {
+            let waits = it.is_open() && it.gate.is_waiting() && now < it.heard + WAITING_LEASE;
+            (waits || it.waits_elsewhere(now)) && it.gate.holding().state == Some(state)
+        });
+        if let Some(host) = self.view().and_then(|it| it.layout.find_home(of)).filter(|_| is_fit)
+            && Some(host) != self.collectives.host()
+        {
+            let answer = Message::Heir { heir, of, state, is_answer: true };
+            self.transport.post_to(now, host, QueuedMessage::control(answer));
+        }
     }
 
     /// The other ranks that answer and hold this one's shard, ascending, each with its host's stance. Only a view in which

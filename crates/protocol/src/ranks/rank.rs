@@ -59,8 +59,12 @@ pub(crate) struct LocalRank<I> {
     /// Whether this incarnation is a member of the installed view. Only a member has unanswered calls.
     pub is_member: bool,
     pub gate: Gate,
-    /// It has entered an attempt since the last commit that it was told of.
-    pub has_entered: bool,
+    /// This agent has told it of a commit, and it has entered no attempt since.
+    pub follows_commit: bool,
+    /// It is being sent the state or is loading that, and has yet to say how that has ended.
+    pub is_loading: bool,
+    /// When it last sent [`crate::local::Request::WaitingElsewhere`].
+    pub waited_elsewhere: Option<Time>,
     pub back_off: RejoinBackOff,
     pub saving: Saving,
     /// Since when its program has been saving a checkpoint of its own.
@@ -92,7 +96,9 @@ impl<I> LocalRank<I> {
             state,
             is_member: false,
             gate: Gate::new(holding),
-            has_entered: false,
+            follows_commit: false,
+            is_loading: false,
+            waited_elsewhere: None,
             back_off: RejoinBackOff::default(),
             saving: Saving::default(),
             writing_since: None,
@@ -169,13 +175,14 @@ impl<I> LocalRank<I> {
 
     /// Whether its program is at work after a commit, as on an evaluation or a final save. No abort would make up for that.
     pub fn is_busy(&self) -> bool {
-        let has_committed = self.gate.holding().state.is_some_and(|it| it.count > 0);
         let is_alive = self.state == RankState::Running && !self.awaits_exit_code;
-        has_committed
-            && is_alive
-            && !self.has_entered
-            && !self.gate.is_waiting()
-            && !self.gate.is_in_attempt()
+        self.follows_commit && is_alive && !self.gate.is_waiting()
+    }
+
+    /// Whether its program is between this job's iterations, and is held up in another job.
+    pub fn waits_elsewhere(&self, now: Time) -> bool {
+        !self.gate.is_in_attempt()
+            && self.waited_elsewhere.is_some_and(|at| now < at + WAITING_LEASE)
     }
 
     /// Whether its program may still enter an iteration.

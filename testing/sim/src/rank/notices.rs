@@ -43,7 +43,11 @@ impl<M: Simulated> Process<M> {
             Notice::Rejoined { .. } => self.confused("rejoined without asking".into()),
 
             Notice::HostLeaves | Notice::GiveUp => {}
-            Notice::Save | Notice::List | Notice::Away(_) | Notice::Sought(_) => {}
+            Notice::Save
+            | Notice::List
+            | Notice::Away(_)
+            | Notice::Sought(_)
+            | Notice::Passed(_) => {}
             Notice::Peeked { .. } => unreachable!("no simulated rank asks"),
             Notice::Refused(_) => self.activity = Activity::Denied,
             Notice::Stuck { fault, .. } => self.observe(Observation::Stuck { rank, fault }),

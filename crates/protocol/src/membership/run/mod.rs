@@ -622,6 +622,9 @@ impl Run {
             local.known = local.known.newer(view.head());
             local.follow(&view);
         }
+        if let Some(post) = local.post.as_mut().filter(|_| self.votes() && view.knows_commits()) {
+            post.seated_at.get_or_insert(view.commits());
+        }
         if self.admitted {
             out.push(Action::Install(view));
         }
