@@ -13,6 +13,20 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [After a `break`, gathering an inner FSDP2 module reshards the root](a-gather-by-hand-after-a-break-is-undone.md)
 - [A donor fails if it heals in the middle of an FSDP2 pass after a `break`](a-heal-after-a-break-reshards-in-a-pass.md)
 - [A donor fails if it heals after a `break`, in a pass of one of FSDP2's registered methods](a-heal-after-a-break-spoils-a-registered-method.md)
+- [An outage that outlasted `timeout` ended every rank, unsaved](K4-an-outage-ends-every-rank-unsaved.md)
+- [SIGTERM to all processes killed a loader's workers, and so their ranks](K3-sigterm-kills-the-loaders-workers.md)
+- [A drain or a notice killed a rank in its evaluation, or in its final save](L4-a-leaving-host-kills-a-busy-rank.md)
+- [A suspended job timed out as it woke](A2-a-suspended-job-times-out-as-it-wakes.md)
+- [SIGTERM beside a silent host saved nothing](K17-sigterm-beside-a-silent-host-saves-nothing.md)
+- [At a pre-emption all replicas wrote, so none finished](S5-all-replicas-write-at-a-pre-emption.md)
+- [After a handled SIGTERM, each iteration took `patience`](K25-a-handled-sigterm-slows-each-iteration.md)
+- [A pre-empted host took a hung rank for a copy](L7-a-hung-rank-counts-as-a-copy.md)
+- [Two drains counted on one spare](L8-two-drains-count-on-one-spare.md)
+- [A replaced launcher exited with 0 after a lost final save](L10-a-new-launcher-hides-a-lost-final-save.md)
+- [The donor died while a newcomer loaded, and the state was given up](K39-the-donor-dies-while-a-newcomer-loads.md)
+- [A replacement that hung before `init` was never killed](K14-a-replacement-hangs-before-init.md)
+- [Pre-empting a process that is in two jobs saved only one](N4-a-pre-empted-process-saves-one-of-two-jobs.md)
+- [`driftsum drain` reported a failure, and drained](A5-drain-reports-a-failure-and-drains.md)
 - [A host that wakes alone ends a plain job that spares have begun](a-host-that-wakes-alone-ends-a-plain-job.md)
 - [A checkpoint's writer that began alone and then hung ended a job that could have spared it](a-hung-lone-writer-ends-the-job.md)
 - [With `--restart-job` and spares, a job that finishes during a split may be trained again](a-job-that-finishes-during-a-split-runs-again.md)

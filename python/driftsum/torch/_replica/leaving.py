@@ -17,6 +17,7 @@ import time
 import numpy as np
 
 import driftsum
+from driftsum._native import running_time
 from driftsum.torch._replica.attempts import IDLE_S, Attempts
 from driftsum.torch._replica.position import USE_STOP
 
@@ -60,7 +61,7 @@ class Leaving:
         is_in_doubt = attempts.policy.disturbed or (has_called and attempts.is_aborted)
         self._stance = _Stance.HAS_LEFT_IN_DOUBT if is_in_doubt else _Stance.HAS_LEFT
         self._left_at, self._position.has_left_early = attempts.updates.value, True
-        self._deadline = time.monotonic() + attempts.comm._native.timeout_s()
+        self._deadline = running_time() + attempts.comm._native.timeout_s()
         try:
             _meet_the_others(attempts, "its loop's body ended by `break` or an exception")
         except driftsum.Aborted as error:
@@ -99,7 +100,7 @@ class Leaving:
         first, *others = attempts.present
         is_needed = comm.replica == first and all(has_leaver[it] for it in others)
         may_wait = len(has_leaver) > 1 and comm._native.is_restarted()
-        if self.has_left and not (is_needed and may_wait and time.monotonic() < self._deadline):
+        if self.has_left and not (is_needed and may_wait and running_time() < self._deadline):
             attempts.at_commit(self._fail)
             return True
         if self.has_left and not self._is_waiting:

@@ -1,0 +1,13 @@
+# SIGTERM to all processes killed a loader's workers, and so their ranks
+
+**Found by** an independent check of the known bugs.
+
+**How it showed.** With `num_workers=2`, a pre-empted job of 30 commits resumed at 0.
+
+**Cause.** Only the rank put the signal off, and PyTorch raises in it as soon as a worker dies. A rank that an error ended saved nothing.
+
+**Fix.** Under a launcher, a worker heeds SIGTERM only from its rank. And a rank that an error ends first saves, if its state is known to be whole: see [the design](../../design/keeping-the-last-copy.md).
+
+**Test.** Its reproducer, and the tests of errors in `tests/launcher/test_last_copy.py`.
+
+**Cost.** With a folder, a rank that raises takes one save longer to exit. We replace two private functions of PyTorch's workers.

@@ -1,0 +1,42 @@
+# Keeping the last copy
+
+## The problem
+
+Independent checks found a dozen ways to lose a state that no fault had harmed. In each, a timer or a live agent stood in for proof that another copy would last.
+Our own checks had missed them, because their programs catch every timeout and wait again, which the manual's loop does not.
+
+## The rule
+
+A rank that holds a state is ended only with a **receipt**: its shard on the disk, a later commit, or the word of a rank that stays, has the state, and waits in this very pause.
+
+| what would end it | where the rule is | without a receipt |
+|---|---|---|
+| a timeout | `client/overdue.rs` | it saves, or else waits on and says so |
+| a drain | `node/farewell.rs` | refused |
+| SIGTERM | the same | held, while a save can still come |
+| an exception | `session/last_copy.rs` | it saves first, if its state is whole |
+
+## Options, and what failed
+
+- **Catch timeouts in `Replica` and the adapters.** That leaves out the plain API, C and Rust, and is the same rule five times. It is in the client instead.
+- **Abort at each timeout.** Without a folder that gains nothing, and a sum that is merely slower than `timeout` would never end. A rank leaves its attempt only in order to save.
+- **Hold every timeout until the shard is on the disk.** That was the first version. A test showed a rank waiting needlessly, whose replica was out while the job trained on. Hence the notice `Passed`.
+- **Always save at a notice,** and ask nobody. It needs no message, but pauses thousands of ranks for a save whenever one host leaves, and a hung disk then stalls a job that has 63 other copies.
+- **Call any rank busy that is outside an attempt.** A new agent can't tell an evaluation from a body that hangs, and held SIGTERM for good in an existing test. Now only a commit that this agent has announced makes a rank busy.
+  So an agent's death and then SIGTERM, both within one evaluation, can still end that evaluation.
+- **Order a shard's writers by a timer in the agents.** No time fits every disk. Only the folder shows progress.
+- **Save after the loader's error,** instead of keeping its workers alive. PyTorch raises that error from a signal's handler, so it may tear an update. Ignoring SIGTERM in workers outright would hang the rank's exit, which ends them by that signal.
+- **Measure a stop by how late a poll returns.** That misses a stop during a copy or a computation. The sweeper's thread ticks anyway, so a gap between readings of the clock serves all cases.
+
+## When a state is whole
+
+With the plain API only `update` and `load` change it, and a rank gives it up if either raises. So it may be saved in any wait, and at the exit.
+A `Replica`'s script may change it between iterations, and in an `except` clause. So that saves at an entry, and at once after a body of `run` has been undone, and never at the exit.
+A C program may have freed its state before it closes, so its `save` is not called then.
+
+## What is left
+
+- An error in a `for` loop's body, in `on_commit` or under a framework saves nothing. A generator can't tell the first from `break`, and the file would say that the loop had ended.
+- With no folder, a rank that fails does not stay as a donor. If all fail alike, each would wait for another to be replaced, so they need an order that the agents agree on.
+- With no folder, a rank whose job has finished out of its reach waits until its launcher is ended. Refused connections look the same as hosts that have rebooted and will be launched again, and it then has the last copy.
+- Stalls with ranks that catch no timeout are tested on real processes only. The simulator's ranks wait again by themselves.
