@@ -6,7 +6,7 @@
 
 **Cause.** The formation did not wait for its `Loaded`.
 
-**Fix.** A rank that may have been sent the whole state keeps its agent unsettled until it says how that has ended.
+**Fix.** A rank that may have been sent the whole state keeps its agent unsettled until it says how that has ended. A first version counted it from its entry, and seed 28000000037 hung: the transfer waited for the formation, and that for the transfer.
 
 **Test.** Its reproducer.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Any current rank counted whose agent answered.
 
-**Fix.** The host asks the staying holders in turn, by the message `Heir`. Only one that has the state and waits to enter says yes. After 2 s without a yes, its own rank saves.
+**Fix.** The host asks the staying holders in turn, by the message `Heir`. Only one that has the state and waits to enter says yes. After 2 s without a yes, its own rank saves. That alone left the job stalled, so the host also tells them of the file, and a hung rank may then be killed.
 
 **Test.** Its reproducer. The simulator's cases of notices check that a healthy job still saves nothing.
 

@@ -510,6 +510,7 @@ impl<D: Driver> Client<D> {
             Err(failure) if failure.is_timeout() => {
                 self.participant.withdraw(&format!("its vote timed out: {failure}"));
                 wait.deadline = now + REPORT_EVERY;
+                self.save_when_possible();
                 Ok(Progress::Needs(Need::Warning(format!(
                     "asks to abort iteration {}, and waits for the outcome of its vote, however long \
                      that takes: {failure}",

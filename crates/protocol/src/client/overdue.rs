@@ -52,6 +52,12 @@ impl<D: Driver> Client<D> {
         }
     }
 
+    /// A wait has run out, and goes on.
+    pub(super) fn save_when_possible(&mut self) {
+        self.saves.is_overdue =
+            self.overdue.keeps_state && self.own_state().and(self.unsaved_state()).is_some();
+    }
+
     /// How much longer a wait goes on, if the program must not get this failure yet.
     pub(super) fn prolong(&mut self, now: Time, failure: &Failure) -> Option<Duration> {
         let is_final = matches!(&failure.cause, Cause::Fault(it) if matches!(**it, Fault::Departed { .. }))
@@ -60,7 +66,7 @@ impl<D: Driver> Client<D> {
         let count = self.unsaved_state()?.count;
         if self.overdue.next_report <= now {
             self.overdue.next_report = now + REPORT_EVERY.min(self.timeout.max(LOOK_EVERY));
-            self.saves.is_overdue = self.own_state().is_some();
+            self.save_when_possible();
             let until = match self.saves.is_overdue {
                 true => "it has saved them",
                 false => "the job goes on",

@@ -34,6 +34,8 @@ pub(super) struct Saves {
     /// See [`crate::local::Notice::HostLeaves`].
     pub host_leaves: bool,
     pub saves_only_on_entry: bool,
+    /// See [`Client::allow_save_in_vote`].
+    may_save_in_vote: bool,
     pub must_list: bool,
     is_listing: bool,
     /// While the program saves a checkpoint of its own: the agent's last word on who is away.
@@ -45,6 +47,7 @@ impl Saves {
     /// The rank has entered an iteration or has applied one, so the job is not stalled.
     pub fn handle_progress(&mut self) {
         (self.waiting_since, self.is_overdue, self.must_hurry) = (None, false, false);
+        self.may_save_in_vote = false;
     }
 
     /// Whoever has asked is gone, or has forgotten.
@@ -76,11 +79,13 @@ impl<D: Driver> Client<D> {
     /// between iterations. Only `update` and `load` change the state, so it is that of the last commit.
     pub fn poll_save_in_wait(&mut self) -> Option<StateName> {
         let saves = &self.saves;
-        let is_whole =
-            self.blocks.attempt().is_none() || self.participant.stage() == Stage::Deciding;
+        let is_whole = match self.participant.stage() {
+            Stage::Deciding => !saves.saves_only_on_entry || saves.may_save_in_vote,
+            _ => !saves.saves_only_on_entry && self.blocks.attempt().is_none(),
+        };
         let is_due = saves.is_overdue && saves.writing.is_empty();
         let is_wanted = is_due || saves.must_hurry && saves.asked > 0;
-        (is_wanted && is_whole && !saves.saves_only_on_entry && !saves.is_copying).then_some(())?;
+        (is_wanted && is_whole && !saves.is_copying).then_some(())?;
         self.begin_copy(is_due)
     }
 
@@ -186,6 +191,11 @@ impl<D: Driver> Client<D> {
     /// In the program's `save`: whether the state goes to a file, and not to a live rank.
     pub fn saves_to_file(&self) -> bool {
         self.saves.is_copying
+    }
+
+    /// Such a program's `save` can leave the open attempt's body out, so it may run while the rank waits for its vote.
+    pub fn allow_save_in_vote(&mut self) {
+        self.saves.may_save_in_vote = true;
     }
 
     /// The driver has ended a [`Need::Save`](super::Need::Save).

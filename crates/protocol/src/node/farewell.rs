@@ -10,7 +10,7 @@ use crate::membership::Stance;
 use crate::ranks::{LocalRank, RankState, Safety, Situation, WAITING_LEASE};
 use crate::transport::QueuedMessage;
 use crate::view::{Replicas, View};
-use crate::wire::Message;
+use crate::wire::{Message, Word};
 use crate::{Leave, Memory, Rank, StateName, Time};
 
 /// How often a host that leaves asks the next rank that might keep a shard.
@@ -18,6 +18,9 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 
 /// How long it asks, before its own rank saves instead.
 const HEIR_WITHIN: Duration = Duration::from_secs(2);
+
+/// How often a host that has to leave tries a save again.
+const SAVE_EVERY: Duration = Duration::from_secs(5);
 
 /// What has been done about one local rank's copy of one state.
 #[derive(Default)]
@@ -29,7 +32,8 @@ pub(super) struct Rescue {
     ask_at: Time,
     questions: usize,
     has_given_up: bool,
-    has_asked: bool,
+    has_told_heirs: bool,
+    asked_to_save_at: Option<Time>,
 }
 
 pub(super) type Rescues = BTreeMap<Rank, Rescue>;
@@ -192,6 +196,10 @@ impl<M: Memory> Node<M> {
         let local = self.ranks.get(rank).expect("it holds a state");
         let is_stuck = self.is_stuck(now, local);
         let rescue = self.rescues.get_mut(&rank).expect("it has just been made");
+        // The disk may be back before the scheduler kills. But a rank never saves a state that it has only loaded.
+        let tries_again = self.farewell.is_forced()
+            && *self.farewell.leave() == Leave::Pending
+            && local.saving.has_made(state);
         let must_give_up = local.gate.is_in_attempt() || is_stuck;
         if must_give_up
             && local.state == RankState::Running
@@ -203,9 +211,10 @@ impl<M: Memory> Node<M> {
         } else if local.saving.has_saved(state) {
             return Safety::Safe;
         } else if local.saving.is_busy() {
-        } else if std::mem::replace(&mut rescue.has_asked, true) {
+        } else if rescue.asked_to_save_at.is_some() && !tries_again {
             return Safety::Unsafe(format!("rank {rank} could not save its shard. See its log"));
-        } else {
+        } else if rescue.asked_to_save_at.is_none_or(|at| at + SAVE_EVERY <= now) {
+            rescue.asked_to_save_at = Some(now);
             tracing::debug!(rank, "has a rank save what may be the last copy of its shard");
             self.ranks.ask_to_save(rank);
         }
@@ -222,10 +231,19 @@ impl<M: Memory> Node<M> {
         if rescue.heir.is_some_and(|(heir, state)| state == view.state && staying.contains(&heir)) {
             return Some(Safety::Safe);
         }
-        if rescue.ask_at <= now {
+        let state = rescue.state;
+        if self.ranks.get(rank).is_some_and(|it| it.saving.has_saved(state)) {
+            let is_due = !std::mem::replace(&mut rescue.has_told_heirs, true);
+            for &heir in staying.iter().filter(|_| is_due) {
+                let news = Message::Heir { heir, of: rank, state, word: Word::Stored };
+                self.transport.post_to(now, view.layout.home(heir), QueuedMessage::control(news));
+            }
+            return None;
+        } else if rescue.ask_at <= now {
             let heir = staying[rescue.questions % staying.len()];
             (rescue.ask_at, rescue.questions) = (now + ASK_EVERY, rescue.questions + 1);
-            let question = Message::Heir { heir, of: rank, state: view.state, is_answer: false };
+            let question =
+                Message::Heir { heir, of: rank, state: view.state, word: Word::Question };
             self.transport.post_to(now, view.layout.home(heir), QueuedMessage::control(question));
         }
         let limit = match settings.checkpoints {
@@ -242,12 +260,16 @@ impl<M: Memory> Node<M> {
         heir: Rank,
         of: Rank,
         state: StateName,
-        is_answer: bool,
+        word: Word,
     ) {
-        if is_answer {
-            self.rescues.entry(of).and_modify(|it| it.heir = Some((heir, state)));
-            return;
+        match word {
+            Word::Question => self.answer_as_heir(now, heir, of, state),
+            Word::Yes => _ = self.rescues.entry(of).and_modify(|it| it.heir = Some((heir, state))),
+            Word::Stored => self.ranks.handle_stored(heir, state),
         }
+    }
+
+    fn answer_as_heir(&mut self, now: Time, heir: Rank, of: Rank, state: StateName) {
         let is_fit = self.ranks.get(heir).is_some_and(|it| {
             let waits = it.is_open() && it.gate.is_waiting() && now < it.heard + WAITING_LEASE;
             (waits || it.waits_elsewhere(now)) && it.gate.holding().state == Some(state)
@@ -255,7 +277,7 @@ impl<M: Memory> Node<M> {
         if let Some(host) = self.view().and_then(|it| it.layout.find_home(of)).filter(|_| is_fit)
             && Some(host) != self.collectives.host()
         {
-            let answer = Message::Heir { heir, of, state, is_answer: true };
+            let answer = Message::Heir { heir, of, state, word: Word::Yes };
             self.transport.post_to(now, host, QueuedMessage::control(answer));
         }
     }

@@ -61,7 +61,9 @@ pub(crate) struct LocalRank<I> {
     pub gate: Gate,
     /// This agent has told it of a commit, and it has entered no attempt since.
     pub follows_commit: bool,
-    /// It is being sent the state or is loading that, and has yet to say how that has ended.
+    /// It has entered an attempt to be sent the state, and has yet to say how that has ended.
+    pub is_newcomer: bool,
+    /// And all calls of that transfer have succeeded so far, so it may have the whole state.
     pub is_loading: bool,
     /// When it last sent [`crate::local::Request::WaitingElsewhere`].
     pub waited_elsewhere: Option<Time>,
@@ -97,6 +99,7 @@ impl<I> LocalRank<I> {
             is_member: false,
             gate: Gate::new(holding),
             follows_commit: false,
+            is_newcomer: false,
             is_loading: false,
             waited_elsewhere: None,
             back_off: RejoinBackOff::default(),

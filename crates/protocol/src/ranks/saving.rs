@@ -16,11 +16,23 @@ pub(crate) struct Saving {
     /// How many [`Notice::Save`]s have no answer yet.
     unanswered: u32,
     saved: Option<StateName>,
+    /// The last state of which another host has said that it has saved this shard.
+    stored: Option<StateName>,
+    /// The last state that the rank's own vote has led to.
+    pub(super) made: Option<StateName>,
 }
 
 impl Saving {
     pub fn is_busy(&self) -> bool {
         self.unanswered > 0
+    }
+
+    pub fn has_made(&self, state: StateName) -> bool {
+        self.made == Some(state)
+    }
+
+    pub fn is_stored_by_another(&self, state: StateName) -> bool {
+        self.stored == Some(state)
     }
 
     /// Whether the rank has said that its shard of this state is on the disk.
@@ -58,6 +70,11 @@ impl<M: Memory> LocalRanks<M> {
             local.saving.unanswered += 1;
             self.notices.push_back((rank, Notice::Save));
         }
+    }
+
+    /// See [`crate::wire::Word::Stored`].
+    pub fn handle_stored(&mut self, rank: Rank, state: StateName) {
+        self.ranks.entry(rank).and_modify(|local| local.saving.stored = Some(state));
     }
 
     pub fn handle_saved(&mut self, rank: Rank, state: Option<StateName>) {

@@ -88,7 +88,9 @@ impl<M: Memory> Snapshot<'_, M> {
 
     /// Whether the rank holds a state, and no other rank that answers and passes the test is known to hold its shard.
     fn is_last_copy(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
-        let state = self.ranks.get(rank).and_then(|local| local.gate.holding().state);
+        let state = self.ranks.get(rank).and_then(|local| {
+            local.gate.holding().state.filter(|&it| !local.saving.is_stored_by_another(it))
+        });
         state.is_some_and(|state| !self.has_only_what_is_stored(rank, state))
             && !self.has_other_holder(now, rank, counts)
     }
