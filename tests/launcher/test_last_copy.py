@@ -42,6 +42,20 @@ WAITS = """
         print("has come", flush=True)
         wait_for(lambda: comm.rank == 0 or os.path.exists("go on"))
 """
+REPLICA = """
+    import torch, driftsum.torch
+    driftsum.torch.init_process_group(replica_size=1)
+    model = torch.nn.BatchNorm1d(2)
+    replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+
+    def body(number):
+        print("body", number)
+        model(torch.eye(2)).sum().backward()
+        assert number != int(os.environ.get("FAILS_AT", -1))
+
+    replica.run(8, body)
+    print("batches:", int(model.num_batches_tracked))
+"""
 
 
 def saved(folder) -> list[int]:
@@ -107,21 +121,64 @@ def test_sigterm_waits_for_a_rank_that_is_busy_between_iterations(tmp_path):
 
 def test_an_error_in_a_replicas_body_saves_the_state_without_that_body(tmp_path):
     pytest.importorskip("torch")
-    script = """
-    import torch, driftsum.torch
-    driftsum.torch.init_process_group(replica_size=1)
-    model = torch.nn.BatchNorm1d(2)
-    replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
-
-    def body(number):
-        print("body", number)
-        model(torch.eye(2)).sum().backward()
-        assert number != int(os.environ["FAILS_AT"])
-
-    replica.run(8, body)
-    print("batches:", int(model.num_batches_tracked))
-    """
     variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
-    assert run(tmp_path, "-n 2", script, FAILS_AT="5", **variables)[0] == 1
-    code, output = run(tmp_path, "-n 2", script, FAILS_AT="-1", **variables)
+    assert run(tmp_path, "-n 2", REPLICA, FAILS_AT="5", **variables)[0] == 1
+    code, output = run(tmp_path, "-n 2", REPLICA, **variables)
     assert code == 0 and "body 4" not in output and "batches: 8" in output, output
+
+
+def test_a_replica_saves_in_its_vote_without_that_body(hosts, tmp_path):  # noqa: F811
+    pytest.importorskip("torch")
+    before_the_vote = """
+    leave = driftsum.Iteration._exit
+
+    def leave_late(block, *outcome):
+        if block.number == 5:
+            print("has come", flush=True)
+            wait_for(lambda: os.environ["RANK"] == "0")
+        return leave(block, *outcome)
+
+    driftsum.Iteration._exit = leave_late
+    """
+    settings = {"patience": 5, "timeout": "1h", "checkpoints": tmp_path / "store"}
+    job = hosts(2, "--restart", program=program(before_the_vote, REPLICA), **settings)
+    for host in range(2):
+        job.until(host, "has come")
+    send(job.processes(1), signal.SIGSTOP)
+    job.launchers[0].terminate()
+    assert job.exit_codes(0) == [143] and saved(tmp_path / "store") == [5], job.logs()
+    job.destroy()
+    job.program[-1] = program(REPLICA)
+    for host in range(2):
+        job.boot(host)
+    assert job.exit_codes() == [0, 0], job.logs()
+    assert job.log(0).count("body 4") == 1 and "batches: 8" in job.log(0), job.logs()
+
+
+FINAL_SAVE = """
+    comm = driftsum.init(replica_size=1)
+    train(comm, 3)
+    print("writes the model", flush=True)
+    wait_for(lambda: os.path.exists("go on"))
+    print("has written", flush=True)
+"""
+
+
+def test_sigterm_waits_for_a_final_save(hosts, tmp_path):  # noqa: F811
+    job = hosts(2, "--restart", program=program(FINAL_SAVE), patience=2)
+    job.until(0, "writes the model")
+    job.launchers[0].terminate()
+    job.until(0, "is busy between iterations")
+    (tmp_path / "go on").touch()
+    assert job.exit_codes(0) == [143] and "has written" in job.log(0), job.logs()
+
+
+def test_a_lost_final_save_is_an_error_of_the_next_launcher(hosts, tmp_path):  # noqa: F811
+    job = hosts(3, "--restart", program=program(FINAL_SAVE), max_missing=1)
+    job.until(0, "writes the model")
+    send(job.processes(0), signal.SIGKILL)
+    job.launchers[0].wait()
+    job.boot(0)
+    until(lambda: "rank 0 joined" in job.logs() or "rank 0 was replaced" in job.logs())
+    (tmp_path / "go on").touch()
+    assert job.exit_codes() == [1, 0, 0], job.logs()

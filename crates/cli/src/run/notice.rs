@@ -45,11 +45,6 @@ impl Notice {
         matches!(self.stage, Stage::Held { .. })
     }
 
-    /// Whether the signal is held, and no rank has had it.
-    pub fn is_owed(&self) -> bool {
-        matches!(self.stage, Stage::Held { owes: true, .. })
-    }
-
     /// Holds the first SIGTERM back, and any that follows meanwhile. Says whether it does.
     pub fn hold(&mut self, is_owed: bool) -> bool {
         match &mut self.stage {

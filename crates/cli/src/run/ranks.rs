@@ -161,10 +161,6 @@ impl Ranks {
         self.ranks.iter().filter(|it| matches!(it.state, State::GivenUp)).find_map(Rank::failure)
     }
 
-    pub fn have_all_succeeded(&self) -> bool {
-        self.ranks.iter().all(Rank::has_succeeded)
-    }
-
     pub fn has_succeeded(&self) -> bool {
         self.ranks.iter().any(Rank::has_succeeded)
     }

@@ -52,6 +52,8 @@ class Healing:
 
     def _for_a_rank(self) -> list[Any]:
         assert self._position.has_state, "the library chooses a donor that has committed"
+        if self._attempts.undo:
+            self._attempts.sharded.reshard()
         are_spread = self._initial.are_spread or self._attempts.updates.value > 0
         # The script may still use what earlier `Replica`s have trained, and this one lacks.
         known = {id(it) for module in self._modules for _, it in _tensors_of(module)}

@@ -117,6 +117,9 @@ class Training:
                         attempts.at_commit(self._apply)
                         attempts.at_commit(attempts.keep_body)
                         is_whole = True
+                        # `Undo` covers neither a `stop()` nor the place of a framework's loop.
+                        if type(self) is Training and not position.history.wants_stop:
+                            attempts.comm._native.allow_save_in_vote()
         finally:
             if undo and not (is_whole and attempts.has_committed):
                 position.history.wants_stop = wanted_stop
