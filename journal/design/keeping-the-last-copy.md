@@ -21,6 +21,7 @@ A rank that holds a state is ended only with a **receipt**: its shard on the dis
 - **Catch timeouts in `Replica` and the adapters.** That leaves out the plain API, C and Rust, and is the same rule five times. It is in the client instead.
 - **Abort at each timeout.** Without a folder that gains nothing, and a sum that is merely slower than `timeout` would never end. A rank leaves its attempt only in order to save.
 - **Hold every timeout until the shard is on the disk.** That was the first version. A test showed a rank waiting needlessly, whose replica was out while the job trained on. Hence the notice `Passed`.
+  It did not help that test: a host with no present rank hears of later commits only with the next view. Until then its ranks save, or wait.
 - **Always save at a notice,** and ask nobody. It needs no message, but pauses thousands of ranks for a save whenever one host leaves, and a hung disk then stalls a job that has 63 other copies.
 - **Call any rank busy that is outside an attempt.** A new agent can't tell an evaluation from a body that hangs, and held SIGTERM for good in an existing test. Now only a commit that this agent has announced makes a rank busy.
   So an agent's death and then SIGTERM, both within one evaluation, can still end that evaluation.

@@ -52,7 +52,8 @@ def test_a_hung_rank_is_named_by_status_and_has_its_stack_printed(net: Network) 
 @on_a_network
 def test_ranks_that_time_out_on_a_hung_mate_use_up_no_restarts(net: Network) -> None:
     options = ("--restart", "--max-restarts=1", "--hang-timeout=25s")
-    net.build(4, *options, replica_size=2, max_missing=2, **IMPATIENT)
+    # A rank that holds a state gets its timeout only once it has saved.
+    net.build(4, *options, replica_size=2, max_missing=2, checkpoints="store", **IMPATIENT)
     net.launch()
     net.train()
     Path("hang 0").touch()
