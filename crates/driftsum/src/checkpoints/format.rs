@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::Snapshot;
 use crate::heal::prefer_huge_pages;
 
-pub(super) const VERSION: u32 = 1;
+pub(super) const VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"DRIFTSUM";
 const PREAMBLE_BYTES: usize = 24;
 /// Small enough to be in the cache still when its CRC is taken.

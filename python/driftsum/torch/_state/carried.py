@@ -144,7 +144,7 @@ class SharedState:
             # A sparse tensor travels in the tree.
             if tensor.layout != torch.strided:
                 return tensor
-            places.append((tensor.device.type, self.layout(tensor)))
+            places.append((tensor.device.type, self.layout(tensor), _part_of(tensor)))
             arrays.append(as_bytes(local(tensor).cpu().contiguous()))
             return torch.empty_like(local(tensor), device="meta")
 
@@ -164,7 +164,8 @@ class SharedState:
         def put_back(empty: Tensor) -> Tensor:
             if empty.layout != torch.strided:
                 return empty
-            (device, layout), array = next(contents)
+            # Files of format 1 don't say which part of the tensor they hold.
+            (device, layout, *held), array = next(contents)
             # PyTorch can't view an empty tensor as another type.
             flat = torch.from_numpy(array).view(empty.dtype) if array.size else None
             part = torch.empty_like(empty, device="cpu") if flat is None else flat.view(empty.shape)
@@ -172,7 +173,13 @@ class SharedState:
                 part = torch.empty_like(empty, device=gpu if device == "cuda" else device).copy_(
                     part
                 )
-            return self._distribute(part, *layout) if layout else part
+            tensor = self._distribute(part, *layout) if layout else part
+            if held and held[0] != _part_of(tensor):
+                raise ValueError(
+                    f"it has the part {held[0]} of a tensor, as (index, count) on each sharded "
+                    f"dimension of the mesh, and this rank holds {_part_of(tensor)}"
+                )
+            return tensor
 
         try:
             for part, state in zip(self._parts, unpickle(tree), strict=True):
@@ -218,6 +225,17 @@ class SharedState:
         return DTensor.from_local(
             part, self._meshes[mesh], placed, shape=torch.Size(shape), stride=stride
         )
+
+
+def _part_of(tensor: Tensor) -> list[tuple[int, int]]:
+    if not isinstance(tensor, DTensor) or not (place := tensor.device_mesh.get_coordinate()):
+        return []
+    dimensions = zip(place, tensor.device_mesh.shape, tensor.placements, strict=True)
+    return [
+        (index, count)
+        for index, count, placed in dimensions
+        if not (placed.is_replicate() or placed.is_partial())
+    ]
 
 
 Kind = tuple[torch.dtype, tuple[int, ...] | None]
