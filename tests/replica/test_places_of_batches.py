@@ -25,6 +25,17 @@ def test_two_loaders_shuffle_alike_only_if_the_script_seeds_them_alike():
     assert first_batch(loaders[2]) == first
 
 
+@pytest.mark.parametrize("earlier", [0, 1, 623, 624, 625])
+def test_wrapping_a_loader_changes_no_draw(earlier):
+    """Or a ported script would build another model than the original does."""
+    seed_all(79)
+    expected = torch.rand(2000)
+    seed_all(79)
+    first = torch.rand(earlier)
+    Batches(DataLoader(range(4), shuffle=True))
+    assert torch.equal(torch.cat([first, torch.rand(2000 - earlier)]), expected)
+
+
 class Stream(IterableDataset):
     def __iter__(self):
         yield from random.sample(range(20), 20)

@@ -5,6 +5,7 @@ import functools
 import hashlib
 import itertools
 import random
+import sys
 import weakref
 from collections.abc import Hashable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -38,6 +39,9 @@ def of_script() -> Seeds:
     return _before_loop or _current()
 
 
+# A Mersenne Twister never reads the low 31 bits of its first word again. So a change there, in
+# `torch.get_rng_state()`, alters no draw, and lasts until the next seeding or 624 draws.
+_IDLE_BYTE = 24 if sys.byteorder == "little" else 31
 # By PyTorch's seed, the states of its generator at which loaders were wrapped, and their numbers.
 _numbers: dict[int, dict[bytes, int]] = {}
 _number_of = weakref.WeakKeyDictionary[object, int]()
@@ -46,9 +50,8 @@ _number_of = weakref.WeakKeyDictionary[object, int]()
 def of_loader(loader: object) -> Seeds:
     """The script's seeds, with the loader's number among those that it has wrapped under them.
 
-    Like `iter(loader)`, this draws from PyTorch's generator. So two loaders shuffle alike only if
-    the script has seeded that again between them. The draw itself is not used, since a replacement
-    may have left out earlier ones. In a loop it can't even know how many loaders came before.
+    Two loaders shuffle alike only if the script has seeded PyTorch again between them. While a loop
+    runs they get no number, since a replacement can't know how many came before.
     """
     seeds = of_script()
     # Lists and the like, which draw nothing, can't be keys.
@@ -56,9 +59,11 @@ def of_loader(loader: object) -> Seeds:
         return seeds
     if loader not in _number_of and not _before_loop:
         numbers = _numbers.setdefault(seeds.of_torch, {})
-        state = hashlib.sha1(torch.get_rng_state().numpy().data, usedforsecurity=False).digest()
-        _number_of[loader] = numbers.setdefault(state, len(numbers))
-        torch.rand((), device="cpu")
+        state = torch.get_rng_state()
+        key = hashlib.sha1(state.numpy().data, usedforsecurity=False).digest()
+        _number_of[loader] = numbers.setdefault(key, len(numbers))
+        state[_IDLE_BYTE] += 1
+        torch.set_rng_state(state)
     number = _number_of.get(loader, 0)
     return Seeds(*(hash((it, number)) for it in seeds)) if number else seeds
 
