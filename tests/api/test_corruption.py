@@ -270,6 +270,7 @@ def test_a_state_that_changes_on_its_way_to_a_newcomer_is_not_loaded(launch):
             return [state]
 
         comm.share_state(save, lambda parts: loads.append(np.frombuffer(parts[0], np.int64)[-1]))
+        comm._sharing.needs_trial = False  # Each save that is counted must be for a heal.
         while True:
             with comm.iteration(lambda: None) as attempt:
                 comm.barrier()

@@ -12,7 +12,7 @@ from _job import CONTROL, Job, main, until
 PROGRAM = f"""
 weights = np.zeros(8 << 20)
 def save():
-    if not os.path.exists("was_short"):
+    if comm.committed >= 20 and not os.path.exists("was_short"):
         open("was_short", "w").close()
         leave_room({200 if CONTROL else 20})
         signal.alarm(5)
