@@ -3,8 +3,10 @@
 import signal
 import time
 
+import counting_job
 import pytest
-from launched import hosts, send  # noqa: F401
+from harness import until
+from launched import having, hosts, send  # noqa: F401
 from launching import free_ports
 
 DISAGREE = "disagree on the job's hosts"
@@ -58,3 +60,44 @@ def test_with_no_checkpoint_a_silent_last_copy_is_not_given_up_by_default(hosts)
     job.until_again(0, "run 0 has 3 ranks")
     job.finish()
     assert "run 1" not in job.logs()
+
+
+def test_what_a_host_saves_after_it_was_given_up_is_not_resumed(hosts, tmp_path):  # noqa: F811
+    def commits():
+        return [it["number"] for it in counting_job.events(tmp_path, "commit")]
+
+    def train(*booted):
+        for host in booted:
+            job.boot(host)
+        goal = len(commits()) + 20
+        until(lambda: len(commits()) > goal)
+
+    def pre_empt(*which):
+        send([job.launchers[host].pid for host in which], signal.SIGTERM)
+        job.exit_codes(*which)
+        until(lambda: not any(map(job.processes, which)))
+
+    options = "--restart-job", "--host-timeout=2s", "--give-up-after=2s"
+    settings = {"replica_size": 1, "max_missing": 1, "checkpoints": "saved"}
+    job = hosts(4, *options, program=counting_job.program(), **settings)
+    train()
+    pre_empt(0, 1, 2, 3)
+    first = set(tmp_path.glob("saved/iteration-*"))
+    train(0, 1, 2, 3)
+    # Each recovery raises the generation, which the folder doesn't show.
+    for _ in range(2):
+        ours = {pid for host in range(4) for pid in job.processes(host)}
+        send(ours.intersection(having("cmdline", b"\0agent")), signal.SIGKILL)
+        train()
+    pre_empt(0, 1, 2, 3)
+    # This stands for what host 3 holds while it is silent, and saves when it is pre-empted.
+    (late,) = set(tmp_path.glob("saved/iteration-*")) - first
+    hidden, given_up = late.rename(tmp_path / "hidden"), max(commits())
+    train(0, 1, 2)
+    until(lambda: max(commits()) > given_up + 5)
+    pre_empt(0, 1, 2)
+    hidden.rename(late)
+    before = commits()
+    train(0, 1, 2, 3)
+    job.finish()
+    assert commits()[len(before)] == max(before) + 1, job.logs()

@@ -8,6 +8,6 @@ Found by an independent check of the launcher.
 
 **Fix.** Numbers are compared only within a lineage, and a host changes its lineage only on proof that the other is newer. See [electors-and-lineages](../../design/electors-and-lineages.md).
 
-**Test.** In the simulator's `regressions/lineages.rs`, `a_host_that_was_given_up_does_not_take_the_job_back` and `a_formation_prefers_the_lineage_with_enough_hosts_to_greater_numbers`, each with a mutation. Both reproducers.
+**Test.** In the simulator's `regressions/lineages.rs`, `a_host_that_was_given_up_does_not_take_the_job_back` and `a_formation_prefers_the_lineage_with_enough_hosts_to_greater_numbers`, each with a mutation. `test_what_a_host_saves_after_it_was_given_up_is_not_resumed`, and both reproducers.
 
 **Cost.** The returning host's ranks may start again. If two lineages hold a state and neither has enough hosts left, the job waits for the operator.
