@@ -61,10 +61,12 @@ It has one host, one fault in a run, and no sharded model.
 | Lightning | plain use | `should_stop` amid accumulation skips the last validation, and its checkpoint |
 | Accelerate | a kill | An abort forgets `set_trigger()`, so the job doesn't stop |
 | `Replica` | a kill | An abort doesn't undo a body's change to `optimizer.state` |
+| `Replica` | a resume | After `load_checkpoint`, an epoch goes on with the rate and the frozen layers that the first epoch has set |
 | the Trainer | a dead agent | One checkpoint more than `save_total_limit` may be left |
 
 About half came from drawn seeds, and the others from a new fragment with a fault that was placed by `--fault`.
+It also showed each of five known bugs that were placed so: a save and a sum between loops, a save in `on_commit`, a gather after the step, and a broadcast at an epoch's start.
 
 Some pairs of fragments differ through no fault of Driftsum's, and so exclude each other. Plain Accelerate doesn't shuffle anew after a `break`.
 A resume in mid-epoch repeats the script's lines at the epoch's start. Lightning's checkpoint precedes `ReduceLROnPlateau`'s step, and lacks an average's buffers that aren't persistent.
-These causes come from reading, and were not tried on Gloo.
+PyTorch's `load_state_dict` casts an optimizer's state. These causes come from reading, and were not tried on Gloo.
