@@ -55,6 +55,12 @@ impl Deaths {
         self.0.get(&seat).is_some_and(|word| word.proof == Proof::LeftIn(term))
     }
 
+    /// Whether this very agent left as an elector of this term or an earlier one.
+    pub fn has_left(&self, seat: Seat, agent: AgentId, by: Term) -> bool {
+        let word = self.0.get(&seat);
+        word.is_some_and(|it| it.agent == Some(agent) && matches!(it.proof, Proof::LeftIn(term) if term.lineage == by.lineage && term <= by))
+    }
+
     /// The job has gone on, so evicted hosts may be launched again. Says whether there were any.
     pub fn end_evictions(&mut self) -> bool {
         let evicted = self.0.values_mut().filter(|word| word.proof == Proof::Evicted);

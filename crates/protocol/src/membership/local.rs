@@ -116,7 +116,11 @@ impl Local {
         if is_named && view.term() != self.electorate.term {
             self.has_news_of_deaths |= self.deaths.end_evictions();
         }
-        self.electorate.follow(view.term(), &view.electors.retired, is_named);
+        // A new term may have begun before any view could retire a spare that had left.
+        let (term, spares) = (view.term(), view.electors.spares.iter());
+        let left = spares.filter(|&(&seat, &agent)| self.deaths.has_left(seat, agent, term));
+        let retired = left.map(|(&seat, _)| seat).chain(view.electors.retired.iter()).collect();
+        self.electorate.follow(term, &retired, is_named);
     }
 
     /// Whether its launcher is among the newest electors that it knows of.

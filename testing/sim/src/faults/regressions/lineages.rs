@@ -71,6 +71,21 @@ fn no_run_forms_without_most_of_a_view_that_has_only_half_of_the_places() {
     .reach(&["a run forms without some place", "Cut during Drain"]);
 }
 
+/// Host 1's new agent begins a term before any view has retired the spare.
+#[test]
+fn a_spare_that_has_just_left_stalls_no_later_formation() {
+    run_regression_from(0, &WENT_BACK, |case| {
+        hosts(case, 2, 1, 1);
+        with_spares(case, 1);
+        case.schedule = vec![
+            at_once(Kind::Drain, 2, None),
+            then(10, Kind::KillRank, 0, ms(4000)),
+            then(500, Kind::KillHost, 1, ms(400)),
+        ];
+    })
+    .reach(&["a plain job starts again"]);
+}
+
 /// It has to be an elector by then, since the host that has left could commit alone.
 #[test]
 fn a_spare_that_has_booted_takes_over_from_the_only_host_that_is_left() {
