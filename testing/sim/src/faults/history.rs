@@ -385,7 +385,14 @@ fn may_start_again(Facts { world, log }: Facts, record: &Record) -> bool {
     let silence: Duration = silences.iter().map(|it| length(&since(it))).sum();
     if launchers.restarts_ranks && !launchers.restarts_job {
         // No rank with a result is killed unasked, so each must have failed, or lost its agent.
-        return record.worked.is_none() && is_lost
+        // A run is also lost if its author dies before any other host has the word to start it.
+        let is_in_it = |host| world.view_of(host).is_some_and(|it| it.run == last.run);
+        let is_unknown = !(0..world.cluster.host_count()).any(is_in_it);
+        return record.worked.is_none()
+            && (is_lost
+                || is_unknown
+                    && views.len() == 1
+                    && world.orders_restarts() == last.seating.restarts)
             || last.cuts[&GroupId::WORLD].lost
             || dead.count() == last.agents.iter().flatten().count();
     } else if launchers.restarts_ranks {
