@@ -18,6 +18,7 @@
 - That a retired host need not be waited for. It may have been dropped with the last copy, before any further commit. So retirement changes only the count, and never who may hold the state.
 - That the older lineage should always yield. After a mistaken `--new`, its holder has the only real work, and an existing test shows how the operator gets that back.
 - That a spare could be retired after `--host-timeout`. A healthy job then changed its view for every short cut of a spare, and a regression case failed. It is a minute now.
+- That a view would retire a spare soon enough after it left. In seed 9990 a new term came first, its word lapsed, and a plain job could not start again. A spare that never voted now stays excused.
 - That the folder would order lineages by tokens. It has none, so a formation that can't tell waits.
 
 **What is not proven.** Files are ordered by generation alone, and a host that was given up may still save. The run that passes it over skips 10,000 generations. That fails if the host's own run had skipped too, and had saved nothing since.
