@@ -1,0 +1,30 @@
+#!/usr/bin/env python
+"""Each epoch begins by resetting the optimizer's momentum, and a rank is killed in mid-epoch.
+
+Its replacement resets the healed momentum, and the job ends with `Diverged`.
+"""
+
+from _job import CONTROL, ROLE, Job, digest, fault, report, verdict
+
+if not ROLE:
+    due = Job().must_work()
+    got = Job(FAULT="" if CONTROL else "kill 1 step 10")
+    ends = [(it.code, it.last("weights")) for it in (due, got)]
+    verdict(ends[0] != ends[1], f"exit code and weights: {ends[1]} for {ends[0]}")
+
+import _toy
+import torch
+
+accelerator = _toy.accelerator()
+torch.manual_seed(0)
+model = _toy.net()
+optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
+model, optimizer, loader = accelerator.prepare(model, optimizer, _toy.loader(64, 0))
+for _ in accelerator.epochs(2, loader):
+    optimizer.state.clear()
+    for x, y in loader:
+        fault(f"step {accelerator.global_step}")
+        accelerator.backward(torch.nn.functional.cross_entropy(model(x), y))
+        optimizer.step()
+        optimizer.zero_grad()
+report(weights=digest(model.state_dict()))
