@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use driftsum_ipc::{HUGE_PAGE_BYTES, Stores, checksum};
 use driftsum_protocol::{Collective, DataType};
@@ -23,6 +23,7 @@ use crate::{BoxError, Error, ErrorKind, RawCall, Region, Result, SharedBuffer, c
 const PIECE_BYTES: usize = 8 << 20;
 /// Enough that the network stays busy while a piece is copied.
 const WINDOW: usize = 4;
+const RETRY_EVERY: Duration = Duration::from_millis(100);
 const WORD: usize = size_of::<u64>();
 /// Sent instead of the number of parts if the donor has registered no `save`.
 const NO_STATE: u64 = u64::MAX;
@@ -131,16 +132,33 @@ impl Transfer<'_> {
             })?;
             Ok(piece)
         };
+        let is_donor = self.member.index == self.root as usize;
         for start in (0..total).step_by(PIECE_BYTES) {
             let len = PIECE_BYTES.min(total - start);
-            let piece = match (window.len() == WINDOW).then(|| window.pop_front()).flatten() {
-                Some(oldest) => finish(oldest)?,
-                None => Arc::new(Mutex::new(self.session.shared.allocate(len)?)),
+            let piece = match (window.len() < WINDOW)
+                .then(|| self.allocate(len, is_donor && window.is_empty()))
+            {
+                Some(Ok(piece)) => piece,
+                Some(Err(error)) if window.is_empty() => return Err(error),
+                _ => finish(window.pop_front().expect("the window has a piece"))?,
             };
             fill(&mut piece.lock()[..len]);
             window.push_back((self.submit(&piece, len)?, piece));
         }
         window.into_iter().try_for_each(|oldest| finish(oldest).map(drop))
+    }
+
+    /// A rank that can't do without this piece waits for room, since the error might end the last copy of the state.
+    fn allocate(&self, len: usize, is_needed: bool) -> Result<Piece> {
+        loop {
+            match self.session.shared.allocate(len) {
+                Err(_) if is_needed && clock::now() < *self.deadline.lock() => {
+                    thread::sleep(RETRY_EVERY);
+                    self.session.check_interrupt()?;
+                }
+                buffer => return Ok(Arc::new(Mutex::new(buffer?))),
+            }
+        }
     }
 
     fn submit(&self, piece: &Piece, len: usize) -> Result<Arc<Call>> {

@@ -250,9 +250,10 @@ impl Iteration {
             session.with_client(|client| client.healed(block_id));
             return Ok(());
         };
-        // Newcomers run out of time one by one, and their aborts would add up to `TooManyAborts`. A crash isn't
+        // Newcomers run out of time or memory one by one, and their aborts would add up to `TooManyAborts`. A crash isn't
         // counted, and costs nothing to a rank without the state.
-        match error.is_timeout() && !self.had_state() {
+        let is_short = error.is_timeout() || error.kind() == ErrorKind::OutOfMemory;
+        match is_short && !self.had_state() {
             true => session.resign(block_id),
             false => self.abort(&error.to_string()),
         }

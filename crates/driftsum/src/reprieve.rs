@@ -4,6 +4,7 @@
 //! and the rank then dies as it would have. So this needs no thread, and works even if the program hangs.
 
 use std::ffi::{c_int, c_void};
+use std::mem::transmute;
 use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
@@ -29,6 +30,33 @@ pub(crate) fn arrange(launchers_key: &str) {
     if disposition() == libc::SIG_DFL {
         // SAFETY: the handler makes only system calls. It neither allocates nor takes a lock.
         unsafe { libc::signal(libc::SIGTERM, handler()) };
+    }
+}
+
+/// Has the handler that the program has installed by its first iteration run only when the launcher agrees. It may exit at once,
+/// and the state would be lost.
+pub(crate) fn defer_the_programs_handler() {
+    static PROGRAMS: OnceLock<libc::sigaction> = OnceLock::new();
+    type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+    extern "C" fn defer(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+        // A later handler that calls this one has run already, so there is nothing left to put off.
+        let is_early = disposition() == defer as Handler as libc::sighandler_t && is_reprieved();
+        let Some(action) = PROGRAMS.get().filter(|_| !is_early) else { return };
+        // SAFETY: it is the program's handler, which is called as its flags say.
+        unsafe {
+            match action.sa_flags & libc::SA_SIGINFO {
+                0 => transmute::<usize, extern "C" fn(c_int)>(action.sa_sigaction)(signal),
+                _ => transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context),
+            }
+        }
+    }
+    let mut action = present_action();
+    let is_programs = ![libc::SIG_DFL, libc::SIG_IGN, handler()].contains(&action.sa_sigaction);
+    if is_programs && LAUNCHER.get().is_some() && PROGRAMS.set(action).is_ok() {
+        action.sa_sigaction = defer as Handler as libc::sighandler_t;
+        action.sa_flags = (action.sa_flags | libc::SA_SIGINFO) & !libc::SA_RESETHAND;
+        // SAFETY: the handler has the signature that SA_SIGINFO asks for, and itself makes only system calls.
+        unsafe { libc::sigaction(libc::SIGTERM, &action, std::ptr::null_mut()) };
     }
 }
 
@@ -60,11 +88,15 @@ fn handler() -> libc::sighandler_t {
 }
 
 fn disposition() -> libc::sighandler_t {
+    present_action().sa_sigaction
+}
+
+fn present_action() -> libc::sigaction {
     // SAFETY: zeros are a valid `sigaction`, and with no new action the call only reads the present one.
     unsafe {
         let mut present: libc::sigaction = std::mem::zeroed();
         libc::sigaction(libc::SIGTERM, std::ptr::null(), &mut present);
-        present.sa_sigaction
+        present
     }
 }
 

@@ -92,6 +92,8 @@ pub enum FromLauncher {
     Dismissed,
     /// The ranks have ended, and the launcher exits. The end of the connection means the same.
     Leaving,
+    /// A rank keeps failing here. The host asks to leave as a drained one does, if that loses nothing.
+    Unfit,
 }
 
 /// From an agent to its launcher.

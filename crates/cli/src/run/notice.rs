@@ -61,7 +61,14 @@ impl Notice {
     pub fn is_due(&mut self, reports: &[&Report]) -> bool {
         let Stage::Held { noted_at, .. } = &mut self.stage else { return false };
         let leaves = || reports.iter().map(|it| &it.orders.leave);
+        let saves_itself =
+            |it: &&Report| it.orders.record.settings().is_some_and(|it| it.checkpoints.is_some());
         if leaves().any(|it| *it == Leave::Pending) {
+            *noted_at = Instant::now();
+        } else if noted_at.elapsed() >= NOTED_WITHIN && reports.iter().any(saves_itself) {
+            super::say(
+                "the agent does not answer, so the ranks have yet to save. Send SIGINT to end them even so",
+            );
             *noted_at = Instant::now();
         }
         !reports.is_empty() && leaves().all(|it| *it == Leave::Granted)

@@ -21,6 +21,9 @@ impl Session {
     pub(super) fn note_thread(self: &Arc<Self>, state: &mut Locked<'_>) {
         let id = thread::current().id();
         if state.iterates_on.replace(id) != Some(id) {
+            if self.saver.get().is_some() {
+                crate::reprieve::defer_the_programs_handler();
+            }
             JOBS.with_borrow_mut(|jobs| {
                 jobs.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(self));
                 jobs.push(Arc::downgrade(self));

@@ -12,7 +12,8 @@ use crate::{Fault, Listing, Rank, Ranks, StateName, Time};
 
 #[derive(Default)]
 pub(super) struct Saves {
-    /// The state that this process's last `update` made. One that it has only loaded may be of no use to it yet.
+    /// The state that this process's last `update` made. A program that saves only on entry may have yet to apply one that it
+    /// has only loaded.
     pub updated_to: Option<StateName>,
     /// How often the agent has asked for a copy that has yet to be taken.
     pub asked: u32,
@@ -160,7 +161,9 @@ impl<D: Driver> Client<D> {
     /// The state that the rank is able to save.
     pub(super) fn own_state(&self) -> Option<StateName> {
         self.settings.checkpoints?;
-        self.participant.holding().state.filter(|&it| Some(it) == self.saves.updated_to)
+        let may_be_loaded = !self.saves.saves_only_on_entry;
+        let state = self.participant.holding().state;
+        state.filter(|&it| Some(it) == self.saves.updated_to || may_be_loaded && it.count > 0)
     }
 
     fn begin_copy(&mut self, even_unasked: bool) -> Option<StateName> {

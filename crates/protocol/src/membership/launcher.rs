@@ -277,6 +277,10 @@ impl Membership {
         {
             post.hope_at = now;
         }
+        // Ranks that wait again after their timeouts may have outlasted the stall.
+        if self.run.as_ref().is_some_and(|run| run.votes() && is_well(run.condition)) {
+            post.verdict.take_if(|it| matches!(it, Verdict::NoJob(_)));
+        }
         if post.assignment.is_none() && (lacks_only_ranks || post.began + FIRST_LOOK <= now) {
             let assignment = post.first_assignment();
             self.local.assign(now, assignment, &mut self.out);

@@ -11,7 +11,7 @@ use crate::ranks::{LocalRank, RankState, Safety, Situation, WAITING_LEASE};
 use crate::transport::QueuedMessage;
 use crate::view::{Replicas, View};
 use crate::wire::{Message, Word};
-use crate::{Leave, Memory, Rank, StateName, Time};
+use crate::{Fault, Leave, Memory, Rank, StateName, Time};
 
 /// How often a host that leaves asks the next rank that might keep a shard.
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -95,8 +95,14 @@ impl<M: Memory> Node<M> {
         } else {
             self.rescues.clear();
         }
+        let waiting = self.ranks.numbered().filter(|(_, it)| it.is_open() && it.gate.is_waiting());
+        let dismissed = waiting.filter(|(_, it)| self.farewell.must_dismiss(it.heard));
+        for rank in Vec::from_iter(dismissed.map(|it| it.0)) {
+            let text = "this host has been drained, so its ranks train no more. The job goes on without them";
+            self.refuse(now, rank, Fault::Config(text.into()));
+        }
         let stance = self.farewell.stance();
-        self.ranks.set_barred(stance == Stance::Hurrying);
+        self.ranks.set_barred(stance == Stance::Hurrying || self.farewell.is_drained());
         self.membership.set_stance(stance);
     }
 

@@ -71,6 +71,9 @@ pub(crate) struct Farewell {
     leave: Leave,
     /// The host will be ended whatever that costs. An operator's request may be refused instead.
     is_forced: bool,
+    /// The operator's request was granted. The ranks never train on, since a program that took their signal for the job's
+    /// end would stop all others too.
+    is_drained: bool,
     pause: Option<Pause>,
     /// When the launcher passed the signal on.
     signalled: Option<Time>,
@@ -86,6 +89,15 @@ impl Farewell {
 
     pub fn is_forced(&self) -> bool {
         self.is_forced
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
+    }
+
+    /// Whether a drained host's rank that waited to enter at this time has outlived its signal.
+    pub fn must_dismiss(&self, waited: Time) -> bool {
+        self.is_drained && self.signalled.is_some_and(|at| at + SURVIVES_AFTER <= waited)
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -168,8 +180,11 @@ impl Farewell {
         let is_held = self.is_forced && self.leave == Leave::Pending;
         let danger = match safety {
             _ if is_held && job.busy.is_some() => return,
-            Safety::Saving if is_held || now < began.saturating_add(timeout) => return,
-            Safety::Saving => Some("its ranks have not saved their state within `timeout`".into()),
+            // The other ranks wait meanwhile, and must not time out.
+            Safety::Saving if is_held || now < began.saturating_add(timeout / 2) => return,
+            Safety::Saving => {
+                Some("its ranks have not saved their state within half of `timeout`".into())
+            }
             Safety::Unsafe(why) => Some(why),
             Safety::Safe => None,
         };
@@ -182,7 +197,8 @@ impl Farewell {
             None => {}
         }
         self.leave = Leave::Granted;
-        let trains_on = |at| job.is_at_rest && at + SURVIVES_AFTER <= job.heard;
+        self.is_drained |= !self.is_forced;
+        let trains_on = |at| !self.is_drained && job.is_at_rest && at + SURVIVES_AFTER <= job.heard;
         if self.signalled.is_some_and(|at| trains_on(at) || at + SURVIVES_AFTER + patience <= now) {
             tracing::debug!("ends a pause, since its ranks outlive the signal");
             self.pause = None;

@@ -89,6 +89,11 @@ pub struct Oath {
 }
 
 impl Record {
+    /// The job's settings, once it has run.
+    pub fn settings(&self) -> Option<&Settings> {
+        self.settings.as_ref()
+    }
+
     /// The record for a launcher's first agent. `is_first`: it is certain that no launcher of this job has run on its host.
     pub fn new(is_first: bool) -> Record {
         // Until a job's first plan, its electors are the first launchers of its hosts.
