@@ -27,6 +27,17 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A replacement that hung before `init` was never killed](K14-a-replacement-hangs-before-init.md)
 - [Pre-empting a process that is in two jobs saved only one](N4-a-pre-empted-process-saves-one-of-two-jobs.md)
 - [`driftsum drain` reported a failure, and drained](A5-drain-reports-a-failure-and-drains.md)
+- [A newcomer with no room for the state gave the healthy ranks `TooManyAborts`](B2-a-newcomer-without-memory-ends-the-job.md)
+- [A donor with no room for a piece died with the last copy](B3-a-donor-without-memory-dies.md)
+- [A healed rank that had the last copy refused to save it](B4-a-healed-rank-refuses-to-save.md)
+- [SIGTERM during an agent's pause saved nothing](B5-sigterm-while-an-agent-is-paused.md)
+- [After a handled SIGTERM, only `close()` saved the last commit](B7-only-close-saves-after-sigterm.md)
+- [Two launchers gave up together, and killed every copy](B9-two-launchers-give-up-together.md)
+- [An unfit host with the last copy stalled the job beside a free spare](B10-an-unfit-host-blocks-a-spare.md)
+- [After one long stall, launchers never restarted a rank again](B15-no-restarts-after-a-long-stall.md)
+- [A drain beside a stalled folder lost a healthy job](M2-a-drain-beside-a-stalled-folder.md)
+- [A scheduler's SIGTERM ran the program's handler before the save](M3-a-handler-runs-before-the-save.md)
+- [A drain ended the whole training, with 0 everywhere](M4-a-drain-ends-the-training.md)
 - [A host that wakes alone ends a plain job that spares have begun](a-host-that-wakes-alone-ends-a-plain-job.md)
 - [A checkpoint's writer that began alone and then hung ended a job that could have spared it](a-hung-lone-writer-ends-the-job.md)
 - [With `--restart-job` and spares, a job that finishes during a split may be trained again](a-job-that-finishes-during-a-split-runs-again.md)
