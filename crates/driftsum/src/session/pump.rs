@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use driftsum_protocol::client::{Failure, Misfit};
+use driftsum_protocol::iteration::Stage;
 use driftsum_protocol::local::{Completed, Notice};
 
 use super::{Locked, Session, State, lifecycle};
@@ -48,7 +49,17 @@ impl Session {
             }
             Err(cause) => {
                 let pid = state.client.agent_pid();
-                let failure = cause.downcast().unwrap_or_else(|cause| agent_lost(pid, &cause));
+                // Entering tries again after `AgentLost`, for ever. That is worth it only for a rank that holds a state.
+                let participant = state.client.participant();
+                let is_newcomer =
+                    participant.stage() == Stage::Healing && participant.holding().state.is_none();
+                let failure = match is_newcomer && cause.kind() == io::ErrorKind::OutOfMemory {
+                    true => Failure::new(
+                        ErrorKind::OutOfMemory,
+                        format!("no room to map the job's state: {cause}. Raise `ulimit -v`"),
+                    ),
+                    false => cause.downcast().unwrap_or_else(|cause| agent_lost(pid, &cause)),
+                };
                 state.to_agent.hang_up(Duration::ZERO);
                 state.client.handle_agent_lost(failure);
                 self.settle(state);
