@@ -425,3 +425,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [An ordinary user's agent ended when many shared arrays were in flight](O7-descriptors-in-flight-end-the-agent.md)
 - [A resume on a reordered mesh scrambled the weights](S11-a-reordered-mesh-scrambles-the-weights.md)
 - [The Trainer could not accumulate gradients on one rank](the-trainer-cannot-accumulate-on-one-rank.md)
+- [Under `--restart`, spares started a lost job from 0](M9-spares-start-a-lost-job-from-0.md)

@@ -68,7 +68,7 @@ impl Post {
     /// The assignment of a job that has just been launched.
     pub fn first_assignment(&self) -> Assignment {
         let Launch { seat, places, .. } = self.launch;
-        let seating = Seating { restarts: 0, seats: (0..places).collect() };
+        let seating = Seating { restarts: 0, only_from: None, seats: (0..places).collect() };
         Assignment::new((seat < places).then_some(seat), seating)
     }
 

@@ -61,6 +61,8 @@ pub struct Seating {
     pub restarts: u32,
     /// The seat that has each place, or had it last.
     pub seats: Vec<Seat>,
+    /// The ranks have been started only to resume from this folder. If it has no checkpoint, the job is lost.
+    pub only_from: Option<u64>,
 }
 
 /// What an agent leaves with its launcher, for the next agent of the same job.

@@ -22,7 +22,8 @@ pub fn list_every(settings: &Settings) -> Duration {
 impl Planner<'_> {
     /// The run for ranks that hold nothing. `view` is its first if there is no checkpoint.
     pub(super) fn begin_from_files(&self, mut view: View) -> Result<Aim, Need> {
-        let (Some(shards), Some(_)) = (self.settings.replica_size, self.settings.checkpoints)
+        let (Some(shards), Some(checkpoints)) =
+            (self.settings.replica_size, self.settings.checkpoints)
         else {
             return Ok(Aim::Run(Arc::new(view)));
         };
@@ -35,6 +36,8 @@ impl Planner<'_> {
             (view.origin.state, view.origin.has_founders) = (Some(state), true);
             view =
                 view.with_state(state, replicas.with_files(Bits::default(), Bits::below(shards)));
+        } else if self.cx.seating.is_some_and(|it| it.only_from == Some(checkpoints.folder)) {
+            return Ok(self.end(StateName::default(), shards));
         }
         Ok(Aim::Run(Arc::new(view)))
     }
@@ -52,7 +55,11 @@ impl Planner<'_> {
             // Only ranks see the folder, and a spare starts none until it has a place.
             let are_all_spares = self.entries.iter().all(|it| it.offer.place.is_none());
             if !has_ranks && (may_go_back || are_all_spares) {
-                return self.go_back().map(Some);
+                let mut aim = self.go_back()?;
+                if let (Aim::Seat(seating), false) = (&mut aim, may_go_back) {
+                    seating.only_from = self.settings.checkpoints.map(|it| it.folder);
+                }
+                return Ok(Some(aim));
             }
             require(may_go_back && self.has_been_calm_for(self.give_up_after()), Need::Listing)?;
             return Ok(None);

@@ -104,7 +104,8 @@ impl<'a> Planner<'a> {
             entry.offer.place == seated.get(&entry.addr).copied() && self.is_up_to_date(entry)
         };
         if self.cx.launch.is_some() && !self.entries.iter().all(|entry| is_as_told(entry)) {
-            return Ok(Aim::Seat(self.seating(&places, self.restarts)));
+            let only_from = self.cx.seating.and_then(|it| it.only_from);
+            return Ok(Aim::Seat(Seating { only_from, ..self.seating(&places, self.restarts) }));
         }
         let members = self.members(&places, |it| !shortfall.missing.contains(it.rank));
         let expected = self.settings.world_size - shortfall.missing.len();
@@ -338,7 +339,7 @@ impl<'a> Planner<'a> {
     }
 
     /// A run that commits nothing, and tells every rank why.
-    fn end(&self, newest: StateName, shards: u32) -> Aim {
+    pub(super) fn end(&self, newest: StateName, shards: u32) -> Aim {
         let has_finished = self.covers(shards, |offer| &offer.finished);
         let ending = if has_finished { Ending::Finished } else { Ending::StateLost };
         let places = self.seat_holders(Some(newest));
@@ -477,7 +478,7 @@ impl<'a> Planner<'a> {
         let seat = |(place, entry): (Host, &Option<&Entry>)| {
             entry.and_then(|entry| entry.offer.seat()).unwrap_or(self.seat_of(place))
         };
-        Seating { restarts, seats: (0..).zip(places).map(seat).collect() }
+        Seating { restarts, only_from: None, seats: (0..).zip(places).map(seat).collect() }
     }
 
     pub(super) fn shape(&self, shards: u32) -> (u32, u32, u32) {
