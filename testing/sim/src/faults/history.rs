@@ -299,7 +299,10 @@ impl History {
         let is_racing = why == Dismissal::Hung && deaths.iter().any(|it| it.start >= since);
         let was_the_last =
             self.lives(world, iterations, tip, true) && !self.lives(world, iterations, tip, false);
-        require(!was_the_last || tip.count == 0 || is_racing, Rule::Loss, || {
+        // A hung rank's copy is not the last if a file has that very shard of that very state.
+        let shard = rank % world.cluster.settings.replica_size.unwrap_or(1);
+        let is_stored = why == Dismissal::Hung && world.is_on_disk(tip, shard);
+        require(!was_the_last || tip.count == 0 || is_racing || is_stored, Rule::Loss, || {
             format!("rank {rank} is killed as {why:?}, with the last copy of its shard of {tip:?}")
         })
     }
