@@ -14,6 +14,7 @@ from _support import (
     Job,
     cannot_run,
     hosts,
+    kill_all,
     own_mounts,
     script,
     until,
@@ -44,6 +45,9 @@ if not CONTROL:
 time.sleep(10)
 for it in first:
     it.process.send_signal(signal.SIGTERM)
+# A host that can't save keeps trying until its scheduler kills it.
+if not CONTROL and not until(lambda: all(it.process.poll() is not None for it in first), 20):
+    kill_all()
 codes, last = [it.end() for it in first], max(it.committed() for it in first)
 said = [
     line
