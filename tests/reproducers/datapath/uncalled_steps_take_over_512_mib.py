@@ -1,25 +1,20 @@
 #!/usr/bin/env python3
-"""Rank 0 posts 16 messages of 64 MiB, and rank 1 is late. P73 says that steps which no local rank
-has called take at most 512 MiB of its agent's memory. It passes too if promises.md (in $CHECKOUT)
-no longer says so.
+"""Rank 0 posts 16 messages of 64 MiB, and rank 1 is late. P73 said that steps which no local rank
+has called take at most 512 MiB of its agent's memory.
 
 --control: 4 messages.
 """
 
-import os
 import pathlib
 import time
 
 from _job import CONTROL, IS_RANK, need, run, say, verdict
 
 if not IS_RANK:
-    promises = pathlib.Path(os.environ.get("CHECKOUT", "."), "docs/reference/promises.md")
-    need(promises.exists(), "set CHECKOUT")
     said = run("ab")[1]
     need(said["code"] == 0, said)
-    is_promised = "take at most 512 MiB" in promises.read_text()
     verdict(
-        is_promised and said["mib"] > 600,
+        said["mib"] > 600,
         f"the late rank's agent held {said['mib']} MiB of results before any call, and at most "
         "512 were due",
     )
