@@ -10,7 +10,8 @@ own_mounts()
 (HERE / "scratch").mkdir()
 (other_home := HERE / "home").mkdir()
 folder = HERE / "scratch" / "run"
-first = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none scratch && exec "$@"', "-"]
+boot = """python -c "import socket; socket.sethostname('first')" && mount -t tmpfs none scratch"""
+first = ["unshare", "--mount", "--uts", "sh", "-c", f'{boot} && exec "$@"', "-"]
 train_and_save(folder, replica_size=1, before=first, HOME=other_home if CONTROL else HERE)
 job = run("-n 1", 5, checkpoints=folder, replica_size=1, timeout=10)
 verdict(job.committed() != 5, f"{job.committed()} iterations {job.find('ConfigError.*')}")
