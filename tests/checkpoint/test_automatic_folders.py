@@ -44,6 +44,18 @@ def train_until_it_says(job, text):
     job.run(lambda comm: train(comm, 1, lambda: text in captured_stderr()))
 
 
+def fill_a_disk(folder, source):
+    """Puts a copy of `source` at `folder`, on a disk that takes no new file."""
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "nr_inodes=64", "none", folder.parent], check=True
+    )
+    shutil.copytree(source, folder)
+    (others := folder.with_name("others")).mkdir()
+    with pytest.raises(OSError, match="No space"):
+        for number in range(64):
+            (others / str(number)).touch()
+
+
 class Mounts:
     """Starts jobs of one rank, each with mounts of its own."""
 
@@ -145,6 +157,17 @@ def test_a_job_whose_folder_is_deleted_saves_again_and_takes_replacements(start,
     save(job, folder)[1].kill()
     job.restart(1)
     save(job, folder)
+
+
+def test_a_job_that_began_on_a_full_disk_saves_once_that_has_room(mounts, folder):
+    (job := mounts.mount(mounts.start())).init()
+    count = end(save(job, folder), real := mounts.real)
+    (job := mounts.start()).run(lambda _: fill_a_disk(folder, real))
+    job.init()
+    assert job.run(train) == [[count]]
+    job.run(lambda _: shutil.rmtree(folder.with_name("others")))
+    job.run(lambda _: until(lambda: len(list(folder.glob(".launch-*"))) == 2))
+    job.run(lambda comm: train(comm, 1, lambda: count_of(whole(folder)[-1]) > count))
 
 
 def test_a_backup_without_any_checkpoint_is_no_new_folder(start, folder):

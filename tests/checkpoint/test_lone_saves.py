@@ -292,6 +292,18 @@ def test_a_save_that_only_a_clock_shows_to_be_earlier_is_not_deleted(launch, tmp
     assert not theirs.exists()
 
 
+def test_short_reruns_leave_no_save_that_another_run_has_replaced(launch, tmp_path):
+    def script(_):
+        replica, train = counter()
+        train(1)
+        assert replica.save_checkpoint(tmp_path)
+
+    save_by_another_run(launch, tmp_path, 0)
+    for _ in range(2):
+        started(launch, [[0]]).run(script)
+    assert len(list(tmp_path.glob("save-*"))) == 1 and saved_weights(tmp_path) == [1]
+
+
 @pytest.mark.parametrize("ahead_s", [0, 86400, -86400])
 @pytest.mark.parametrize("has_saved", [False, True])
 def test_another_runs_save_stays_until_this_job_commits_again(launch, tmp_path, has_saved, ahead_s):

@@ -28,11 +28,15 @@ const OTHER_VARIABLES: &[&str] = &[
 ];
 
 /// Without these settings a job runs unsaved or unprotected. So if one is missing, any name with its stem was meant for it.
-const VITAL: [(&str, &str); 4] = [
+/// `TOKEN` alone is no stem, since language models have tokens too.
+const VITAL: [(&str, &str); 7] = [
     ("CHECKPOINT", "checkpoints"),
     ("CKPT", "checkpoints"),
     ("ENCRYPT", "encrypt"),
-    ("TOKEN", "token"),
+    ("TOKENFILE", "token"),
+    ("TOKENKEY", "token"),
+    ("TOKENPATH", "token"),
+    ("TOKENSECRET", "token"),
 ];
 
 /// Refuses a `DRIFTSUM_*` variable that is nearly one of ours. Any other that is unknown may be the user's own, so it
@@ -86,7 +90,8 @@ fn unknown_variables(
         let slips = |other: &&String| strsim::damerau_levenshtein(&name.to_uppercase(), other);
         // One slip is allowed for every four letters.
         let is_close = |other: &&String| slips(other) <= ((other.len() - PREFIX.len()) / 4).max(1);
-        let stem = VITAL.iter().find(|it| name[PREFIX.len()..].to_uppercase().starts_with(it.0));
+        let letters = name[PREFIX.len()..].to_uppercase().replace('_', "");
+        let stem = VITAL.iter().find(|it| letters.starts_with(it.0));
         let vital = stem.filter(|it| !is_given(it.1)).map(|it| variable_for(it.1));
         if let Some(meant) = known.iter().filter(is_close).min_by_key(slips).or(vital.as_ref()) {
             return Err(Error::config(format!(
@@ -137,6 +142,13 @@ mod tests {
         {
             assert!(check(name).is_err(), "{name}");
             assert!(unknown_variables([format!("{PREFIX}{name}")].into_iter(), |_| true).is_ok());
+        }
+    }
+
+    #[test]
+    fn a_language_models_tokens_are_no_secret() {
+        for name in ["TOKENIZER", "TOKENIZER_PATH", "TOKENS_PER_STEP", "TOKEN_BUDGET"] {
+            assert!(check(name).is_ok(), "{name}");
         }
     }
 

@@ -426,3 +426,15 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A resume on a reordered mesh scrambled the weights](S11-a-reordered-mesh-scrambles-the-weights.md)
 - [The Trainer could not accumulate gradients on one rank](the-trainer-cannot-accumulate-on-one-rank.md)
 - [Under `--restart`, spares started a lost job from 0](M9-spares-start-a-lost-job-from-0.md)
+- [A rerun's second save needed room for three checkpoints](J1-a-rerun-needs-room-for-three-saves.md)
+- [A host that serves the folder waited for a mount](J2-the-file-server-waits-for-a-mount.md)
+- [Another machine's scratch disk blocked a new job](J3-another-machines-note-blocks-a-job.md)
+- [An ousted launch locked its successor out](J4-an-ousted-launch-locks-its-successor-out.md)
+- [A disk that took no new file kept a job from resuming](J5-no-resuming-without-a-new-file.md)
+- [`--via` gave up a host that answered](J6-via-gives-up-a-host-that-answers.md)
+- [A token with a newline no longer matched](J7-a-token-with-a-newline-no-longer-matches.md)
+- [`DRIFTSUM_TOKENIZER` was taken for the token](J8-a-tokenizer-is-taken-for-the-token.md)
+- [A restarted rank saved below a bare mount point](J9-a-restarted-rank-saves-below-a-bare-mount-point.md)
+- [A lost home took the folder's note along](J10-a-lost-home-takes-the-note-along.md)
+- [A repair after the folder's deletion ended all saves](J11-a-repair-after-a-deletion-ends-all-saves.md)
+- [A named launch that was typed twice shared its folder](J12-a-named-launch-typed-twice-shares-the-folder.md)

@@ -44,7 +44,7 @@ impl Login {
     }
 
     fn has_no_answer(mut self) -> bool {
-        let (Ok(Some(_)), Some(errors)) = (self.0.try_wait(), &mut self.0.stderr) else {
+        let (Ok(Some(status)), Some(errors)) = (self.0.try_wait(), &mut self.0.stderr) else {
             return true;
         };
         let mut text = Vec::new();
@@ -52,7 +52,8 @@ impl Login {
         if rustix::io::ioctl_fionbio(&*errors, true).is_ok() {
             let _ = io::Read::read_to_end(errors, &mut text);
         }
-        UNREACHABLE.iter().any(|it| String::from_utf8_lossy(&text).contains(it))
+        !status.success()
+            && UNREACHABLE.iter().any(|it| String::from_utf8_lossy(&text).contains(it))
     }
 }
 

@@ -113,6 +113,8 @@ impl Claim {
         generation: impl FnOnce() -> Generation,
     ) -> io::Result<()> {
         self.renew()?;
+        // At the start, since a pause may come at any line.
+        let earlier = self.mark.other_launches(&self.folder.path)?;
         self.check_is_alone()?;
         programs::note(&self.folder, &self.program, state.run, false)?;
         let written = self.folder.write(state, copy);
@@ -122,15 +124,17 @@ impl Claim {
         written?;
         self.note(&listing);
         let newest = listing.whole(self.folder.shards).next();
-        let Some(newest) = newest.filter(|it| it.age() >= state.age()) else { return Ok(()) };
-        let is_twin = newest.generation == state.generation && newest.run != state.run;
-        if is_twin || newest.generation > generation().max(state.generation) {
+        let is_twin = |it: StateName| it.generation == state.generation && it.run != state.run;
+        if let Some(newest) = newest.filter(|it| it.age() >= state.age())
+            && (is_twin(newest) || newest.generation > generation().max(state.generation))
+        {
             return Err(io::Error::other(format!(
                 "another run has saved {}, from which the job would resume. If that run was a \
                  mistake, delete its checkpoints",
                 self.folder.subfolder(newest).display()
             )));
         }
+        self.guards.lock().1.iter().for_each(|it| it.renew_now(earlier.clone()));
         Ok(())
     }
 
@@ -159,11 +163,20 @@ impl Claim {
         if Mount::of(path) != self.mount {
             return Err(io::Error::other("its file system is no longer mounted there"));
         }
-        let has_saved = Note::read(path).is_none_or(|(note, _)| note.saved > 0);
+        let has_saved = Note::read(path, self.mark.launch).is_none_or(|(note, _)| note.saved > 0);
+        // A repaired host can't know that its launch is under way, and has taken the path for a new folder's.
+        if Mark::is_in(path)
+            && !self.mark.was_on(path)
+            && self.mark.is_only_launch_in(path)
+            && self.folder.newest().is_none()
+        {
+            has_saved.then(|| self.folder.sign()).transpose()?;
+            self.mark.overwrite(path)?;
+        }
         restore(&self.folder, &self.mark, has_saved)?;
         self.mark.insist(path)?;
         let (lock, lease) = &mut *self.guards.lock();
-        lease.iter().for_each(Lease::renew_now);
+        lease.iter().for_each(|it| it.renew_now(BTreeSet::new()));
         *lock = lock.take().map(drop).and_then(|()| Lock::open(&self.folder)).inspect(Lock::take);
         Ok(())
     }
@@ -175,14 +188,16 @@ impl Claim {
 
     fn note(&self, listing: &Listing) {
         let saved = listing.whole(self.folder.shards).next().map_or(0, |it| it.count);
-        Note { mark: self.mark.clone(), mount: self.mount.clone(), saved }.write(&self.folder.path);
+        Note::new(self.mark.clone(), self.mount.clone(), saved).write(&self.folder.path);
     }
 }
 
 /// Keeps a job from taking the path for that of a new folder, unless the old one has been deleted before its launch.
 fn heed_note(folder: &Folder, who: &Claimant) -> io::Result<()> {
-    let Some((Note { mark, mount, saved }, file)) = Note::read(&folder.path) else { return Ok(()) };
-    let (is_own, found) = (mark.launch == who.launch, folder.newest().map_or(0, |it| it.count));
+    let Some((Note { mark, mount, saved, .. }, file)) = Note::read(&folder.path, who.launch) else {
+        return Ok(());
+    };
+    let is_own = mark.launch == who.launch;
     let Some(Mount { point, kind }) = mount.clone().filter(Mount::is_missing) else {
         match Mark::is_gone_from(&folder.path) {
             true if is_own && who.is_restarted => restore(folder, &mark, saved > 0)?,
@@ -192,6 +207,9 @@ fn heed_note(folder: &Folder, who: &Claimant) -> io::Result<()> {
         }
         return Ok(());
     };
+    // Even a checkpoint that has lost a file shows that this is no old copy of the folder.
+    let listing = folder.list().unwrap_or_default();
+    let found = listing.entries().iter().map(|it| it.state.count).max().unwrap_or(0);
     let has_moved = mark.was_on(&folder.path) && found >= saved;
     if has_moved || saved == 0 && !is_own {
         return Ok(());

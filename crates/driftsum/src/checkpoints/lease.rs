@@ -4,7 +4,7 @@
 //! launch watches those. It may take a paused launch for dead, but that is safe: it makes its own files before it lists the
 //! checkpoints, and a writer looks for such files after its rename. So the save is seen, or else it is not confirmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -36,7 +36,7 @@ pub(super) fn is_keeper(rank: u32, world_size: u32) -> bool {
 
 /// One rank's file, which a thread renews until this is dropped.
 pub(super) struct Lease {
-    keep_going: mpsc::Sender<()>,
+    keep_going: mpsc::Sender<BTreeSet<String>>,
     ended: mpsc::Receiver<()>,
 }
 
@@ -53,11 +53,14 @@ impl Lease {
 
         let ((keep_going, stop), (running, ended)) = (mpsc::channel(), mpsc::channel());
         let (folder, mark, has_proc) = (folder.to_owned(), mark.clone(), !main_thread_has_ended());
+        let mut earlier = mark.other_launches(&folder)?;
         let keep = move || {
-            while stop.recv_timeout(RENEW_EVERY) != Err(RecvTimeoutError::Disconnected)
+            while let news @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
+                stop.recv_timeout(RENEW_EVERY)
                 && !(has_proc && main_thread_has_ended())
             {
-                let _ = renew(&folder, &path, &mark);
+                earlier = news.unwrap_or(earlier);
+                let _ = renew(&folder, &path, &mark, &earlier);
             }
             let _ = fs::remove_file(path);
             drop(running);
@@ -66,8 +69,9 @@ impl Lease {
         Ok(Lease { keep_going, ended })
     }
 
-    pub fn renew_now(&self) {
-        let _ = self.keep_going.send(());
+    /// For a launch that has found the folder to be its own, after these other launches had come.
+    pub fn renew_now(&self, earlier: BTreeSet<String>) {
+        let _ = self.keep_going.send(earlier);
     }
 
     /// Spares the next launch its wait.
@@ -77,9 +81,17 @@ impl Lease {
     }
 }
 
-/// A launch that has lost its lease to another must not keep that one's replacements out.
-fn renew(folder: &Path, path: &Path, mark: &Mark) -> io::Result<()> {
-    if path.exists() || mark.is_on(folder) && of_others(folder, mark.launch)?.is_empty() {
+/// A launch that has lost its lease to another must not keep that one's replacements out, even while that has no rank.
+fn renew(folder: &Path, path: &Path, mark: &Mark, earlier: &BTreeSet<String>) -> io::Result<()> {
+    // Once the disk has room, a replacement would draw a length that the job doesn't have.
+    if mark.had_no_room() && mark.is_on(folder) {
+        let _ = mark.insist(folder);
+    }
+    if path.exists()
+        || mark.is_on(folder)
+            && mark.other_launches(folder)?.is_subset(earlier)
+            && of_others(folder, mark.launch)?.is_empty()
+    {
         File::create(path)?.set_modified(SystemTime::now())?;
     }
     Ok(())

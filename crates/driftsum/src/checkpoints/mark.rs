@@ -1,5 +1,6 @@
 //! What a job knows its folder by. A path is not enough: without its mount, it leads to the host's own disk.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -9,15 +10,17 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::RETRY_EVERY;
-use super::folder::{names_in, sync_folder};
+use super::folder::{is_full, names_in, sync_folder};
 use super::format::{Flaw, VERSION};
 
 /// Holds the format's version and a random number.
 const MARK: &str = ".driftsum";
-/// Copies of a folder have its mark, so each launch adds a file of a random length. A full disk takes that too.
+/// Copies of a folder have its mark, so each launch adds a file of a random length. It needs no block of the disk.
 const LAUNCH: &str = ".launch-";
 /// An earlier launch may only be paused, so its file stays for a while.
 const LAUNCHES_KEPT: usize = 8;
+/// The length of a launch that began while the disk took no new file. None that is drawn is so great.
+const NO_ROOM: u64 = (1 << 16) + 1;
 /// How long the rank that has created one of these files may take to fill it.
 const FILLED_WITHIN: Duration = Duration::from_secs(10);
 
@@ -42,18 +45,22 @@ impl Mark {
 
     /// Makes whatever is missing of the folder and its mark.
     pub fn read_or_draw(folder: &Path, launch: u32) -> io::Result<Mark> {
-        forget_old_launches(folder, launch);
         let random = u64::from_le_bytes(driftsum_ipc::random());
         let text = format!("format {VERSION}\n{random:016x}\n").into_bytes();
-        Mark { text, launch, length: 1 + random % (1 << 16) }.offer(folder)
+        let mark = Mark { text, launch, length: 1 + random % (1 << 16) };
+        forget_old_launches(folder, &mark);
+        mark.offer(folder)
     }
 
     /// Puts each part of this mark where the folder has none. Gives the mark that it then has.
     pub fn offer(&self, folder: &Path) -> io::Result<Mark> {
         fs::create_dir_all(folder)?;
         let text = fill_once(&folder.join(MARK), |mut file| file.write_all(&self.text))?;
-        let zeros = fill_once(&self.launch_file(folder), |file| file.set_len(self.length))?;
-        Ok(Mark { text, launch: self.launch, length: zeros.len() as u64 })
+        let length = match fill_once(&self.launch_file(folder), |file| file.set_len(self.length)) {
+            Err(error) if is_full(&error) => NO_ROOM,
+            zeros => zeros?.len() as u64,
+        };
+        Ok(Mark { text, launch: self.launch, length })
     }
 
     /// Whether this folder has the mark, or is a copy of one that had it in any launch.
@@ -63,12 +70,39 @@ impl Mark {
 
     pub fn is_on(&self, folder: &Path) -> bool {
         let launch = File::open(self.launch_file(folder)).and_then(|file| file.metadata());
-        launch.is_ok_and(|it| it.len() == self.length) && self.was_on(folder)
+        (self.had_no_room() || launch.is_ok_and(|it| it.len() == self.length))
+            && self.was_on(folder)
     }
 
     /// For a rank that is in the job. One that is not may have drawn a length while the file was missing.
     pub fn insist(&self, folder: &Path) -> io::Result<()> {
-        File::options().write(true).open(self.launch_file(folder))?.set_len(self.length)
+        let path = self.launch_file(folder);
+        File::options().write(true).create(true).truncate(false).open(path)?.set_len(self.length)
+    }
+
+    pub fn had_no_room(&self) -> bool {
+        self.length == NO_ROOM
+    }
+
+    /// Whether this launch has come to the folder, and no other.
+    pub fn is_only_launch_in(&self, folder: &Path) -> bool {
+        self.launch_file(folder).exists()
+            && self.other_launches(folder).is_ok_and(|it| it.is_empty())
+    }
+
+    /// The files of the last few.
+    pub fn other_launches(&self, folder: &Path) -> io::Result<BTreeSet<String>> {
+        let is_other =
+            |it: &String| it.starts_with(LAUNCH) && folder.join(it) != self.launch_file(folder);
+        Ok(names_in(folder)?.into_iter().filter(is_other).collect())
+    }
+
+    /// In place, so that no rank finds the folder without a mark and draws a third.
+    pub fn overwrite(&self, folder: &Path) -> io::Result<()> {
+        let mut file = File::options().write(true).open(folder.join(MARK))?;
+        file.write_all(&self.text)?;
+        file.set_len(self.text.len() as u64)?;
+        file.sync_all()
     }
 
     fn launch_file(&self, folder: &Path) -> PathBuf {
@@ -77,10 +111,8 @@ impl Mark {
 }
 
 /// Other ranks do the same, so errors mean little.
-fn forget_old_launches(folder: &Path, launch: u32) {
-    let is_other =
-        |it: &String| it.strip_prefix(LAUNCH).is_some_and(|it| it != format!("{launch:08x}"));
-    let mut names = Vec::from_iter(names_in(folder).into_iter().flatten().filter(is_other));
+fn forget_old_launches(folder: &Path, mark: &Mark) {
+    let mut names = Vec::from_iter(mark.other_launches(folder).unwrap_or_default());
     if names.len() > LAUNCHES_KEPT {
         names.sort_by_cached_key(|it| folder.join(it).metadata().and_then(|it| it.modified()).ok());
         names.iter().rev().skip(LAUNCHES_KEPT).for_each(|it| _ = fs::remove_file(folder.join(it)));

@@ -6,7 +6,22 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-static AT_START: OnceLock<Vec<Mount>> = OnceLock::new();
+use super::note;
+
+/// The kinds that only one host can have mounted.
+const LOCAL: [&str; 9] =
+    ["btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"];
+/// The kind of note that says which launch has last saved on a mount.
+const USED: &str = "-used";
+
+static AT_START: OnceLock<Start> = OnceLock::new();
+
+/// What a process knew at its first `init`.
+struct Start {
+    mounts: Vec<Mount>,
+    launch: u32,
+    is_restarted: bool,
+}
 
 /// Devices and servers' addresses differ among hosts and boots, so they are no part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +43,10 @@ impl Mount {
         above.max_by_key(|it| it.point.len()).filter(|it| it.point != "/").cloned()
     }
 
+    pub fn is_local(&self) -> bool {
+        LOCAL.contains(&self.kind.as_str())
+    }
+
     pub fn is_missing(&self) -> bool {
         // This wakes an automounter.
         let _ = fs::read_dir(&self.point);
@@ -36,20 +55,34 @@ impl Mount {
 }
 
 /// Comes in `init`.
-pub(crate) fn note_mounts() {
-    AT_START.get_or_init(|| all().unwrap_or_default());
+pub(crate) fn note_mounts(launch: u32, is_restarted: bool) {
+    AT_START.get_or_init(|| Start { mounts: all().unwrap_or_default(), launch, is_restarted });
 }
 
-/// For a library's own checkpoints: fails if the folder's file system has been unmounted since the first `init`.
+/// For a library's own checkpoints: fails if the folder's file system has been unmounted since the first `init`, or
+/// since a restarted rank's predecessor saved there.
 #[doc(hidden)]
 pub fn check_mount(folder: &Path) -> io::Result<()> {
-    let mount = AT_START.get().and_then(|mounts| Mount::among(mounts, folder));
-    let lost = mount.filter(|it| it.kind != "autofs" && it.is_missing());
-    lost.map_or(Ok(()), |Mount { point, .. }| {
+    let Some(start) = AT_START.get() else { return Ok(()) };
+    let mut mounts = start.mounts.clone();
+    mounts.extend(start.is_restarted.then(|| used_by(start.launch, folder)).flatten());
+    let mount = Mount::among(&mounts, folder).filter(|it| it.kind != "autofs");
+    if let Some(mount) = &mount {
+        note::keep(&(start.launch, mount.clone()), note::on_host(mount.point.as_ref(), USED));
+    }
+    mount.filter(Mount::is_missing).map_or(Ok(()), |Mount { point, .. }| {
         Err(io::Error::other(format!(
             "{point} is no longer mounted, so {folder:?} is on this host's own disk"
         )))
     })
+}
+
+/// The nearest mount above the folder on which this launch has saved from this host.
+fn used_by(launch: u32, folder: &Path) -> Option<Mount> {
+    let folder = folder.ancestors().find_map(|it| it.canonicalize().ok())?;
+    let mut notes =
+        folder.ancestors().filter_map(|it| note::newest::<(u32, Mount)>(note::on_host(it, USED)));
+    notes.find_map(|((user, mount), _)| (user == launch).then_some(mount))
 }
 
 fn all() -> Option<Vec<Mount>> {

@@ -1,6 +1,7 @@
 //! How `init` gets from a setting to a claim.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,7 +18,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 impl Resolved {
     /// Opens the folder of checkpoints, whose identity then becomes one of the job's settings.
     pub fn claim_folder(&mut self, script: Option<&Path>) -> Result<()> {
-        mount::note_mounts();
+        let (launch, is_restarted) =
+            (self.launch(), self.has_unknown_past || self.job_restarts > 0);
+        mount::note_mounts(launch, is_restarted);
         let Some((given, every)) = self.checkpoints.clone() else { return Ok(()) };
         let (settings, token) = (&self.agent.settings, &self.agent.token);
         let shards = settings.replica_size.ok_or_else(|| {
@@ -37,8 +40,8 @@ impl Resolved {
         let who = Claimant {
             rank: self.rank,
             world_size: settings.world_size,
-            launch: digest(&(token.key("driftsum 2027-01 folders"), token.job())) as u32,
-            is_restarted: self.has_unknown_past || self.job_restarts > 0,
+            launch,
+            is_restarted,
             program: programs::name(script),
             patience: settings.patience,
         };
@@ -65,5 +68,12 @@ impl Resolved {
         self.agent.settings.checkpoints = Some(Checkpoints { folder: claim.id(), every });
         self.claim = Some(claim.into());
         Ok(())
+    }
+
+    /// Launches without a hostfile may have one name and token, and are then kept apart only by their ports.
+    fn launch(&self) -> u32 {
+        let driftsum_ipc::Options { token, host, seeds, port, .. } = &self.agent;
+        let port = port.filter(|_| host.is_none() && *seeds == [Ipv4Addr::LOCALHOST.to_string()]);
+        digest(&(token.key("driftsum 2027-01 folders"), token.job(), port)) as u32
     }
 }

@@ -114,6 +114,17 @@ def saves_in(files: AbstractFileSystem, folder: str) -> list[Found]:
     return list(saves.values())
 
 
+def published_among(files: AbstractFileSystem, folder: str, saves: list[Found]) -> Found | None:
+    """The save whose files the folder's `.metadata` names."""
+    try:
+        places = pickle.loads(files.cat_file(f"{folder}/.metadata")).storage_data.values()
+        name = next(iter(places)).relative_path.partition("/")[0]
+    except Exception:
+        # Whatever is wrong with the old checkpoint must not hinder a new one.
+        return None
+    return next((it for it in saves if it.name == name), None)
+
+
 def reader_of(folder: Folder) -> Any:
     """PyTorch's reader of a checkpoint, unless a later version of Driftsum has written that."""
     reader: Any = _storage_setup(None, absolute(folder), reader=True)
@@ -185,6 +196,11 @@ class Save:
             self._error, others = error, []
         self._others = {it.name: it.iteration for it in others}
         return others
+
+    def make_room(self, names: set[str]) -> None:
+        """Deletes these saves at once. They must have ended, and been replaced."""
+        for name in names:
+            self._remove(name)
 
     def spare(self, names: set[str]) -> None:
         """Leaves these saves alone. Two that cancelled each other would both fail."""

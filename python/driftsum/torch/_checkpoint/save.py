@@ -30,6 +30,7 @@ from driftsum.torch._checkpoint.folder import (
     names_in,
     opened,
     probe,
+    published_among,
     saves_in,
 )
 
@@ -192,13 +193,27 @@ class Call:
             is_out or not known.precedes(other.name, self._comm._hooks.voted_at)
         )
 
+    def _is_of_this_run(self, save: Found) -> bool:
+        return save.occasion is not None and save.occasion.run == self._occasion.run
+
     def _in_doubt(self, saves: list[Found]) -> set[str]:
         """Other runs' saves of more iterations, which only a clock shows to be earlier."""
         ours, known = self._occasion, order.of(self._name, saves)
         ended = [it for it in saves if not (it.has_ticket or it.has_failed)]
-        others = [it for it in ended if not it.occasion or it.occasion.run != ours.run]
+        others = [it for it in ended if not self._is_of_this_run(it)]
         longer = {it.name for it in others if it.iteration > ours.iteration}
         return {it for it in longer if not known.surely_precedes(it, self._comm._hooks.voted_at)}
+
+    def _replaced(self, saves: list[Found]) -> set[str]:
+        """Other runs' saves that an earlier save has spared. This one may need their room."""
+        ended = [it for it in saves if not (it.has_ticket or it.has_failed)]
+        others = {it.name for it in ended if not self._is_of_this_run(it)}
+        if self.keeps_the_old or not others or len(ended) < 2:
+            return set()
+        if not (current := published_among(self._files, self._folder, ended)):
+            return set()
+        kept = self._in_doubt(saves) if self._is_of_this_run(current) else set()
+        return others - kept - {current.name}
 
     def _wait_for(self, save: Found) -> None:
         if self._writing != save:
@@ -247,6 +262,7 @@ class Call:
             if self._has_later(found) or not save.may_begin(is_confirmed=True):
                 return
             rivals = {it.name for it in found if it.occasion == self._occasion}
+            save.make_room(self._replaced(found))
             save.spare(rivals - lost | self._in_doubt(found))
             self._post(save.name, "here-0", None)
             part = parts.Part(contents, 0, self._size)
