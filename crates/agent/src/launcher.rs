@@ -243,7 +243,7 @@ impl Launcher {
                 }
             }
             FromLauncher::Dismissed => self.must_give_way = true,
-            FromLauncher::Unfit => _ = node.drain(now),
+            FromLauncher::Unfit => node.handle_unfit(now),
             FromLauncher::Notice => node.handle_notice(now),
             FromLauncher::Stopping => node.handle_ranks_signalled(now),
             FromLauncher::Leaving => node.handle_launcher_left(now),

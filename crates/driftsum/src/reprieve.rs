@@ -7,7 +7,8 @@ use std::ffi::{c_int, c_void};
 use std::mem::transmute;
 use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use driftsum_ipc::launcher::reprieve_address;
 use rustix::io::Errno;
@@ -23,6 +24,10 @@ const CALLING: c_int = -2;
 /// The launcher's socket, and the rank's process. A forked child inherits the handler, but gets no reprieve.
 static LAUNCHER: OnceLock<(SocketAddrUnix, Pid)> = OnceLock::new();
 static CONNECTION: AtomicI32 = AtomicI32::new(NOT_CALLED);
+/// A signal has come that the program's own handler has yet to get.
+static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
+/// See [`limit_deferral`].
+static HAS_RUN_OUT: AtomicBool = AtomicBool::new(false);
 
 /// Installs the handler, unless the program handles or ignores SIGTERM itself.
 pub(crate) fn arrange(launchers_key: &str) {
@@ -40,7 +45,10 @@ pub(crate) fn defer_the_programs_handler() {
     type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
     extern "C" fn defer(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
         // A later handler that calls this one has run already, so there is nothing left to put off.
-        let is_early = disposition() == defer as Handler as libc::sighandler_t && is_reprieved();
+        let is_early = disposition() == defer as Handler as libc::sighandler_t
+            && !HAS_RUN_OUT.load(SeqCst)
+            && is_reprieved();
+        IS_DEFERRED.store(is_early, SeqCst);
         let Some(action) = PROGRAMS.get().filter(|_| !is_early) else { return };
         // SAFETY: it is the program's handler, which is called as its flags say.
         unsafe {
@@ -57,6 +65,26 @@ pub(crate) fn defer_the_programs_handler() {
         action.sa_flags = (action.sa_flags | libc::SA_SIGINFO) & !libc::SA_RESETHAND;
         // SAFETY: the handler has the signature that SA_SIGINFO asks for, and itself makes only system calls.
         unsafe { libc::sigaction(libc::SIGTERM, &action, std::ptr::null_mut()) };
+    }
+}
+
+/// Lets the program's handler run once the rank has spent `patience` between iterations since the signal. It may be waiting for
+/// that very handler, while the launcher waits for it. Each of the process's jobs calls this about once a second.
+pub(crate) fn limit_deferral(is_between_iterations: bool, patience: Duration) {
+    static SINCE_MS: AtomicU64 = AtomicU64::new(u64::MAX);
+    let connection = CONNECTION.load(SeqCst);
+    if !is_between_iterations || !IS_DEFERRED.load(SeqCst) || connection < 0 {
+        return SINCE_MS.store(u64::MAX, SeqCst);
+    }
+    let now = crate::running_time().as_millis() as u64;
+    let waited = Duration::from_millis(now.saturating_sub(SINCE_MS.fetch_min(now, SeqCst)));
+    if waited >= patience && IS_DEFERRED.swap(false, SeqCst) {
+        HAS_RUN_OUT.store(true, SeqCst);
+        // SAFETY: the connection is never closed. Without O_ASYNC its end sends no second signal.
+        unsafe {
+            libc::fcntl(connection, libc::F_SETFL, libc::O_NONBLOCK);
+            libc::kill(libc::getpid(), libc::SIGTERM);
+        }
     }
 }
 

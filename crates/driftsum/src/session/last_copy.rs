@@ -36,15 +36,8 @@ impl Session {
         self.save_if(|client| client.poll_last_save(false))
     }
 
-    /// See [`Client::poll_save_now`].
-    pub fn save_now(&self) -> Result<()> {
-        // A program that fails and tries again, over and over, must not pile copies up.
-        self.await_writes()?;
-        self.save_if(Client::poll_save_now)
-    }
-
     /// Leaves as a crash would, once the rank's shard is on the disk. The job must not hear of it before: if all ranks have
-    /// failed alike, it would go back to an older checkpoint, and their launchers would kill them.
+    /// timed out alike, it would go back to an older checkpoint, and their launchers would kill them.
     pub fn fail(&self) -> Result<()> {
         let saved = self.save_if(|client| client.poll_last_save(true));
         let saved = saved.and_then(|()| self.await_writes());

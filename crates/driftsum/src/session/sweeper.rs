@@ -42,6 +42,7 @@ impl Sweeper {
                 // Or the clock would take a long computation for a stop.
                 clock::now();
                 session.sweep();
+                session.limit_deferral();
                 sweeps_without_agent =
                     if session.lacks_an_agent() { sweeps_without_agent + 1 } else { 0 };
                 if sweeps_without_agent >= SWEEPS_WITHOUT_AGENT {
@@ -75,6 +76,13 @@ impl Session {
                 && state.client.participant().failure().is_none()
                 && (has_ended || state.client.lacks_agent())
         })
+    }
+
+    fn limit_deferral(&self) {
+        let is_between = self.state.try_lock().map(|it| it.client.is_between_iterations());
+        if let Some(is_between) = is_between {
+            crate::reprieve::limit_deferral(is_between, self.options.agent.settings.patience);
+        }
     }
 
     fn offer_state(&self) {

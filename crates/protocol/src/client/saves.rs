@@ -103,11 +103,12 @@ impl<D: Driver> Client<D> {
     }
 
     /// The state that the driver must save before the program leaves. One that handles SIGTERM may have committed again since
-    /// the agent last had it save. And all other ranks may be failing for the same reason as this one.
-    pub fn poll_last_save(&mut self, has_failed: bool) -> Option<StateName> {
+    /// the agent last had it save. And all other ranks may have timed out in the same attempt as this one.
+    pub fn poll_last_save(&mut self, has_timed_out: bool) -> Option<StateName> {
         let is_unfinished = self.participant.is_aborted()
             || matches!(self.participant.stage(), Stage::Entering | Stage::Failed);
-        let is_due = has_failed || is_unfinished || self.saves.host_leaves;
+        // After a commit the loop may be over, and the program may have put its state to another use.
+        let is_due = if has_timed_out { is_unfinished } else { self.saves.host_leaves };
         (is_due && !self.saves.saves_only_on_entry).then(|| self.poll_save_now())?
     }
 
@@ -208,6 +209,13 @@ impl<D: Driver> Client<D> {
         self.saves.receipt = is_on_disk.then_some(state).or(self.saves.receipt);
         self.saves.is_copying &= !self.saves.writing.is_empty();
         (0..owed).for_each(|_| self.request(Request::Saved(is_on_disk.then_some(state))));
+    }
+
+    /// Whether the program is in no iteration, waits for none, and has no copy to write.
+    pub fn is_between_iterations(&self) -> bool {
+        self.participant.stage() == Stage::Between
+            && self.blocks.attempt().is_none()
+            && !self.is_saving()
     }
 
     /// Whether some copy has yet to be written.

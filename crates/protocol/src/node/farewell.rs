@@ -77,6 +77,13 @@ impl<M: Memory> Node<M> {
         Ok(())
     }
 
+    /// Like [`Node::drain`], for a host whose launcher has given a rank up. The others may wait for that one for ever, so they
+    /// need not come to rest.
+    pub fn handle_unfit(&mut self, now: Time) {
+        self.farewell.is_unfit = true;
+        self.farewell.is_unfit &= self.drain(now).is_ok();
+    }
+
     /// Whether this host may end its ranks.
     pub fn leave_status(&self) -> &Leave {
         self.farewell.leave()
@@ -150,12 +157,19 @@ impl<M: Memory> Node<M> {
         Some((view, replicas))
     }
 
+    /// Whether no rank here is at work after a commit. In a pause, any attempt is lost already.
+    fn has_no_work_to_lose(&self) -> bool {
+        self.ranks.all().all(|it| !it.is_busy())
+            && self.membership.unconnected_survivors().next().is_none()
+    }
+
     /// Why the job would not go on without this host, whatever becomes of the state.
     fn objection(&self, now: Time, job: Situation) -> Option<String> {
         if self.ranks.all().any(|it| !it.is_open()) {
             return Some("its ranks are finishing, and it leaves once they have".into());
         }
-        let is_ready = job.is_paused && job.is_at_rest;
+        let is_ready = job.is_paused
+            && (job.is_at_rest || self.farewell.is_unfit && self.has_no_work_to_lose());
         let Some((view, replicas)) = self.view_of_leave().filter(|_| is_ready) else {
             return Some("the job has not come to a commit. See `driftsum status`".into());
         };

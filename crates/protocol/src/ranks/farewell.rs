@@ -74,6 +74,8 @@ pub(crate) struct Farewell {
     /// The operator's request was granted. The ranks never train on, since a program that took their signal for the job's
     /// end would stop all others too.
     is_drained: bool,
+    /// The request is the launcher's, which has given a rank up.
+    pub is_unfit: bool,
     pause: Option<Pause>,
     /// When the launcher passed the signal on.
     signalled: Option<Time>,
@@ -126,7 +128,7 @@ impl Farewell {
 
     /// Ends the wait with this answer, and lets the job go on.
     pub fn answer(&mut self, leave: Leave) {
-        (self.leave, self.pause) = (leave, None);
+        (self.leave, self.pause, self.is_unfit) = (leave, None, false);
     }
 
     pub fn handle_signalled(&mut self, now: Time) {

@@ -153,16 +153,6 @@ def leave_by(error: BaseException, attempts: Attempts) -> None:
     _meet_the_others(attempts, repr(error))
 
 
-def save_after(error: BaseException, attempts: Attempts) -> None:
-    """That body has been undone, so the state is as at an entry until the script gets the error.
-
-    All ranks may have the same error, as when the data's disk is away, and may end by it.
-    """
-    if attempts.position.has_state and not isinstance(error, KeyboardInterrupt):
-        attempts.sharded.reset()
-        attempts.comm._native.save_now()
-
-
 def _meet_the_others(attempts: Attempts, cause: str) -> None:
     """Aborts the attempt, unless all ranks leave their bodies. Then collectives still work."""
     try:

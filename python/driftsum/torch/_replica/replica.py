@@ -24,7 +24,7 @@ from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.registration import context
 from driftsum.torch._checkpoint.contents import Contents
 from driftsum.torch._checkpoint.folder import Folder
-from driftsum.torch._replica import layout, leaving
+from driftsum.torch._replica import layout
 from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
@@ -235,7 +235,6 @@ class Replica:
                     if not ((is_done or isinstance(error, Exception)) and self.aborted):
                         with contextlib.suppress(Raised):
                             loop.throw(Raised(error))
-                        leaving.save_after(error, self._attempts)
                         raise
                     self._attempts.drop(error)
 
