@@ -5,6 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
 from network import Network, on_a_network, send, until
 
 FOR_EVER = 10**6
@@ -49,11 +50,20 @@ def test_a_hung_rank_is_named_by_status_and_has_its_stack_printed(net: Network) 
     assert "starting it again" not in net.log(0) + net.log(2)
 
 
+WAITS_ON = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a holder gets its timeout only once it has saved"
+)
+
+
+@pytest.mark.parametrize(
+    "folder", [{"checkpoints": "store"}, pytest.param({}, marks=WAITS_ON)], ids=["folder", "none"]
+)
 @on_a_network
-def test_ranks_that_time_out_on_a_hung_mate_use_up_no_restarts(net: Network) -> None:
+def test_ranks_that_time_out_on_a_hung_mate_use_up_no_restarts(
+    net: Network, folder: dict[str, str]
+) -> None:
     options = ("--restart", "--max-restarts=1", "--hang-timeout=25s")
-    # A rank that holds a state gets its timeout only once it has saved.
-    net.build(4, *options, replica_size=2, max_missing=2, checkpoints="store", **IMPATIENT)
+    net.build(4, *options, replica_size=2, max_missing=2, **folder, **IMPATIENT)
     net.launch()
     net.train()
     Path("hang 0").touch()

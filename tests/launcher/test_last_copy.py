@@ -1,4 +1,4 @@
-"""Neither a timeout, an error nor a notice ends a rank that has yet to save its state."""
+"""Neither a timeout nor a notice ends a rank that has yet to save its state."""
 
 import signal
 
@@ -56,6 +56,10 @@ REPLICA = """
     replica.run(8, body)
     print("batches:", int(model.num_batches_tracked))
 """
+# Not strict: a rank that is still entering as the other fails gets a timeout, and saves.
+UNSAVED = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="an error of the program's own saves nothing"
+)
 
 
 def saved(folder) -> list[int]:
@@ -71,13 +75,27 @@ def beside_a_silent_host(hosts, place, **settings):  # noqa: F811
     return job
 
 
-@pytest.mark.parametrize(("place", "due"), [("body", [5]), ("between", [5]), ("update", [])])
+@pytest.mark.parametrize(
+    ("place", "due"),
+    [*(pytest.param(it, [5], marks=UNSAVED) for it in ("body", "between")), ("update", [])],
+)
 def test_ranks_that_all_fail_save_unless_their_state_is_torn(tmp_path, place, due):
     variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
     code, output = run(tmp_path, "-n 2", RAISES, COUNTER, PLACE=place, **variables)
     assert code == 1 and saved(tmp_path / "store") == due, output
     code, output = run(tmp_path, "-n 2", COUNTER, **variables)
     assert code == 0 and f"begins with {sum(due)} {sum(due)}" in output, output
+
+
+@pytest.mark.parametrize(
+    ("place", "end"),
+    [("body", "raise OSError"), ("between", "raise OSError"), ("body", "raise SystemExit(1)")],
+)
+def test_a_state_that_a_failing_program_has_changed_is_not_saved(tmp_path, place, end):
+    spoils = f"def happen():\n    state[0] = 1024\n    {end}\n"
+    variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
+    code, output = run(tmp_path, "-n 1", spoils, COUNTER, PLACE=place, **variables)
+    assert code == 1 and "begins with" in output and not saved(tmp_path / "store"), output
 
 
 @pytest.mark.parametrize("place", ["body", "between"])
@@ -119,6 +137,7 @@ def test_sigterm_waits_for_a_rank_that_is_busy_between_iterations(tmp_path):
     assert code == 143 and saved(tmp_path / "store") == [5], output
 
 
+@UNSAVED
 def test_an_error_in_a_replicas_body_saves_the_state_without_that_body(tmp_path):
     pytest.importorskip("torch")
     variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
