@@ -14,7 +14,7 @@ A rank that holds a state is ended only with a **receipt**: its shard on the dis
 | a timeout | `client/overdue.rs` | it saves, or else waits on and says so |
 | a drain | `node/farewell.rs` | refused |
 | SIGTERM | the same | held, while a save can still come |
-| an exception | `session/last_copy.rs` | it saves first, if its state is whole |
+| an attempt's timeout, raised under another launcher | `session/last_copy.rs` | it saves first |
 
 ## Options, and what failed
 
@@ -29,16 +29,21 @@ A rank that holds a state is ended only with a **receipt**: its shard on the dis
 - **Order a shard's writers by a timer in the agents.** No time fits every disk. Only the folder shows progress.
 - **Save after the loader's error,** instead of keeping its workers alive. PyTorch raises that error from a signal's handler, so it may tear an update. Ignoring SIGTERM in workers outright would hang the rank's exit, which ends them by that signal.
 - **Measure a stop by how late a poll returns.** That misses a stop during a copy or a computation. The sweeper's thread ticks anyway, so a gap between readings of the clock serves all cases.
+- **Save after any exception, and at the exit.** It was landed, and undone (Z1, Z2, Z3, Z6). We had taken a whole state for a good one. But a program often raises because its state is bad, and may change it after its loop.
+  A vote among the failing ranks would not catch a NaN that all share. A CRC at each commit would catch an export, but costs a pass over the state in every step. Going back to a checkpoint costs only time.
 
 ## When a state is whole
 
-With the plain API only `update` and `load` change it, and a rank gives it up if either raises. So it may be saved in any wait, and at the exit.
-A `Replica`'s script may change it between iterations, and in an `except` clause. So that saves at an entry, and at once after a body of `run` has been undone, and never at the exit.
+With the plain API only `update` and `load` change it, and a rank gives it up if either raises. So it may be saved in any wait.
+A `Replica`'s script may change it between iterations, and in an `except` clause. So that saves at an entry or in a vote.
 A C program may have freed its state before it closes, so its `save` is not called then.
 
 ## What is left
 
-- An error in a `for` loop's body, in `on_commit` or under a framework saves nothing. A generator can't tell the first from `break`, and the file would say that the loop had ended.
+- An error of the program's own saves nothing, and nor does its end without `close()` (B7).
+- With the plain API, a state that the program changes after its loop is still saved by `close()` after SIGTERM, or in a later call that waits for a silent host or outlasts `timeout`.
+- A host whose rank hangs can't be drained (Z7). The rule for unfit hosts should serve, but the simulator draws drains, so its cases and mutations must be checked with it.
+- With no folder, a holder waits for ever for a rank that its launcher has given up (Z8). No message tells it of that, and raising at every timeout would bring K4 back.
 - With no folder, a rank that fails does not stay as a donor. If all fail alike, each would wait for another to be replaced, so they need an order that the agents agree on.
 - With no folder, a rank whose job has finished out of its reach waits until its launcher is ended. Refused connections look the same as hosts that have rebooted and will be launched again, and it then has the last copy.
 - Stalls with ranks that catch no timeout are tested on real processes only. The simulator's ranks wait again by themselves.

@@ -11,3 +11,5 @@
 **Test.** Its reproducer.
 
 **Cost.** None.
+
+**Undone,** since it gave [a wrong answer](Z3-an-export-becomes-the-checkpoint.md). The bug is open again.

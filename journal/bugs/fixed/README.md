@@ -31,7 +31,13 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A donor with no room for a piece died with the last copy](B3-a-donor-without-memory-dies.md)
 - [A healed rank that had the last copy refused to save it](B4-a-healed-rank-refuses-to-save.md)
 - [SIGTERM during an agent's pause saved nothing](B5-sigterm-while-an-agent-is-paused.md)
-- [After a handled SIGTERM, only `close()` saved the last commit](B7-only-close-saves-after-sigterm.md)
+- [After a handled SIGTERM, only `close()` saved the last commit](B7-only-close-saves-after-sigterm.md) (undone, so open again)
+- [A corrupt rank that raised wrote the job's checkpoint](Z1-a-corrupt-rank-writes-the-checkpoint.md)
+- [A guard against NaN saved the NaN](Z2-a-guard-against-nan-saves-the-nan.md)
+- [Weights that an export had scaled became the last commit's checkpoint](Z3-an-export-becomes-the-checkpoint.md)
+- [An unfit host no longer gave way to a free spare](Z4-an-unfit-host-waits-for-its-ranks-to-rest.md)
+- [A rank that waited for its SIGTERM handler never got it](Z5-a-rank-waits-for-its-deferred-handler.md)
+- [One rank's exception beside a stalled folder stalled the job](Z6-an-exception-waits-for-a-stalled-folder.md)
 - [Two launchers gave up together, and killed every copy](B9-two-launchers-give-up-together.md)
 - [An unfit host with the last copy stalled the job beside a free spare](B10-an-unfit-host-blocks-a-spare.md)
 - [After one long stall, launchers never restarted a rank again](B15-no-restarts-after-a-long-stall.md)
