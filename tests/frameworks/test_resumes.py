@@ -12,7 +12,7 @@ training = functools.partial(script, "resumes_script")
 
 @pytest.mark.parametrize(
     "phases, place, steps_left",
-    [((3,), "epoch end 3", 6), ((3,), "gradients 4", 5), ((2, 2), "epoch end 9", 3)],
+    [((3,), "epoch end 3", 6), ((3,), "gradients 4", 5), ((1, 3), "epoch end 9", 3)],
     ids=["an epoch's draws", "a save amid a step", "a second phase"],
 )
 def test_accelerate_resumes_to_the_same_weights(launch, tmp_path, phases, place, steps_left):
