@@ -355,6 +355,21 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A second pass over the training loader was empty](F7-a-second-pass-is-empty.md)
 - [After `load_state`, a second phase trained nothing](F8-a-second-phase-trains-nothing.md)
 - [A stream lost rows, or never ended](F9-a-stream-loses-rows.md)
+- [`save_model` saved nothing beside the script's own configuration](W1-save-model-saves-nothing.md)
+- [A resumed script that trains in rounds skipped rounds](W2-resumed-rounds-are-skipped.md)
+- [TorchTitan tried to resume from its model-only export](W3-torchtitan-resumes-from-an-export.md)
+- [An upgraded TorchTitan job went back to its `load_step`](W4-an-upgraded-job-goes-back-to-load-step.md)
+- [An upgrade lost the place in a stream](W5-an-upgrade-loses-a-streams-place.md)
+- [A resume on other ranks with the same global batch skipped rows](W6-a-resize-with-one-global-batch-skips-rows.md)
+- [A replacement waited at a barrier of a job that had failed](W7-a-replacement-waits-in-a-failed-job.md)
+- [`evaluate(total) / len(loader)` was too small by the number of ranks](W8-a-mean-after-evaluate-shrinks.md)
+- [After training, rank 0 read half of the training loader](W9-rank-0-reads-half-of-the-training-loader.md)
+- [A kill in a pass over the training loader, between two phases, ended the job](W10-a-kill-between-phases-ends-the-job.md)
+- [A rollback by `load_state` began at epoch 0](W11-a-rollback-begins-at-epoch-0.md)
+- [The Trainer's `predict` ignored `set_seed`](W12-predict-ignores-the-scripts-seed.md)
+- [Accelerate's save hooks ran with no heal or save](W13-save-hooks-run-without-a-save.md)
+- [Each barrier of the set-up cost a file descriptor](W15-barriers-use-up-files.md)
+- [Under Lightning, a forked child ignored `terminate()`](W16-a-child-ignores-terminate.md)
 - [`even_batches=False` was ignored](F11-even-batches-is-ignored.md)
 - [After training, gathers and sums lacked ranks](F12-gathers-after-training-lack-ranks.md)
 - [A repeated evaluation drew other numbers](F13-an-evaluation-draws-other-numbers.md)

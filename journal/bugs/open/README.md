@@ -6,6 +6,10 @@
 - [With another library inside, an abort that only some of a replica's ranks saw hung the job](an-abort-parts-a-replicas-ranks.md)
 - [Where `/proc` is not mounted, an idle rank keeps the memory of old results](an-idle-rank-without-proc-keeps-freed-results.md)
 - [A rank that waits to come back aborts an attempt if a host without members is silent](an-outsiders-wait-aborts-an-attempt.md)
+- [Under Accelerate, a loader's length may not fit a pass](F6-a-loaders-length-may-not-fit-its-pass.md)
+- [Under Accelerate, calls of `epochs` with equal counts are not told apart](F8-equal-phases-are-not-told-apart.md)
+- [Under Accelerate, a kill in an epoch's second pass over the training loader ends the job](W10-a-kill-in-an-epochs-second-pass.md)
+- [Each `fit`, `train` or `epochs` keeps another copy of the weights](W14-each-loop-keeps-a-copy-of-the-model.md)
 - [Some simulated runs miss bounds on speed that they once met](bounds-on-speed-that-are-missed.md)
 - [A callback's call is refused if the ranks have attached its function unequally often, while an earlier callback of that function is pending](callback-counts-differ-while-a-twin-is-pending.md)
 - [With PyTorch 2.11, DDP's buckets don't come from shared memory](ddp-copies-its-buckets-on-the-oldest-pytorch.md)

@@ -13,6 +13,7 @@ import functools
 import json
 import os
 import sys
+import warnings
 import weakref
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -25,13 +26,12 @@ from torch import nn
 from driftsum import ConfigError
 from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.accelerate_loops import Counts, Run, number_of_checkpoint
-from driftsum.torch._frameworks.accelerator import Loader, TeamAccelerator
+from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
 from driftsum.torch._frameworks.patching import patched
 
 __all__ = ["Accelerator"]
 
 _Result = TypeVar("_Result")
-_PLACE_FILE = "driftsum_place.json"
 
 
 class Accelerator(TeamAccelerator):
@@ -41,12 +41,14 @@ class Accelerator(TeamAccelerator):
         self._counts = Counts()
         self._run: Run | None = None
         self._wrapped_models: dict[nn.Module, None] = {}
-        self._has_skipped_checkpoint = self._is_sharing = False
+        self._has_skipped_checkpoint = self._is_sharing = self._has_broken_off = False
         # Since the last training step: whether every rank is reading all of a loader, or has.
         self._reads_all = self._has_read_all = False
-        # The counts of this process's calls of `epochs`, and the loaders of those.
+        # The counts of this process's calls of `epochs`, and the loader of the last.
         self._loops: list[int] = []
-        self._trained_from, self._read_whole = weakref.WeakSet[Loader](), weakref.WeakSet[Loader]()
+        self._trained_from = weakref.WeakSet[Loader]()
+        # Whether a loader's last pass was over all of it.
+        self._was_whole = weakref.WeakKeyDictionary[Loader, bool]()
         super().__init__(*arguments, **options)
         is_numbered = self.project_configuration.automatic_checkpoint_naming and self.project_dir
         self._inherited = (
@@ -67,14 +69,26 @@ class Accelerator(TeamAccelerator):
         """
         self._settle()
         counts, number = self._counts, len(self._loops)
-        if len(counts.loops) < number:
-            counts.epoch = counts.batch = 0
+        known_as = int(min(count, sys.maxsize))
+        # The first call after `load_state` is the checkpoint's own, if it has the same count.
+        resumes = not self._run and counts.count == known_as
+        if len(counts.loops) < number and not (resumes and self._has_broken_off):
+            counts.epoch, counts.batch, counts.undealt = 0, 0, -1
         # A call that a checkpoint has behind it returns at once, unless the script leaves it out.
-        if list(counts.loops[number : number + 1]) != [count]:
-            counts.loops = tuple(self._loops)
+        may_be_past = list(counts.loops[number : number + 1]) == [known_as]
+        if resumes and may_be_past:
+            warnings.warn(
+                f"this call of epochs() goes on from the checkpoint, which is of call "
+                f"{len(counts.loops) + 1}. The script must leave the calls before that out",
+                stacklevel=2,
+            )
         self._run = Run(self, loader, number)
-        self._loops.append(int(min(count, sys.maxsize)))
-        self._trained_from.add(loader)
+        if resumes or not may_be_past:
+            rows = self._run.batch_size() * self.team.world_size
+            counts.batch = counts.batch * (counts.rows or rows) // rows
+            counts.loops, counts.count, counts.rows = tuple(self._loops), known_as, rows
+        self._loops.append(known_as)
+        self._trained_from, self._was_whole[loader] = weakref.WeakSet([loader]), False
         return self._run.epochs(count)
 
     def evaluate(self, function: Callable[[], _Result]) -> _Result:
@@ -138,13 +152,13 @@ class Accelerator(TeamAccelerator):
             output_dir = Path(self.project_dir, "checkpoints", f"checkpoint_{project.iteration}")
             self._refuse_to_replace(output_dir)
         counts = self._run.counts_to_resume() if self._run else self._counts
-        place = dataclasses.asdict(counts) | {"ranks": self.team.world_size}
+        place = dataclasses.asdict(counts)
 
         def write(draft: Path) -> None:
             unnamed = patched(project, automatic_checkpoint_naming=False, iteration=0)
             with self.as_only_process(), unnamed:
                 save(str(draft), *arguments, **options)
-            (draft / _PLACE_FILE).write_text(json.dumps(place))
+            (draft / PLACE_FILE).write_text(json.dumps(place))
 
         files.publish(self.team, output_dir, write)
         project.iteration += not self.team.is_aside
@@ -172,12 +186,14 @@ class Accelerator(TeamAccelerator):
         with patched(accelerate.checkpointing, RNG_STATE_NAME="unused"):
             super().load_state(input_dir, *arguments, **options)
         is_training = self._run and not self._run.driver.is_over
-        if (file := Path(os.path.expanduser(input_dir), _PLACE_FILE)).exists() and not is_training:
-            # Earlier releases have stored neither.
-            place = {"loops": self._loops.copy(), "ranks": self.team.world_size} | json.loads(
-                file.read_text()
-            )
-            place["batch"] = place["batch"] * place.pop("ranks") // self.team.world_size
+        if (file := Path(os.path.expanduser(input_dir), PLACE_FILE)).exists() and not is_training:
+            place = json.loads(file.read_text())
+            if "loops" not in place:
+                # An earlier release has written it.
+                place["loops"] = tuple(self._loops)
+                place["undealt"] = place["epoch"] if place["batch"] else -1
+            if self._run:
+                self._has_broken_off = not self._run.has_ended
             self._counts, self._run = Counts(**place), None
 
     def end_training(self) -> None:
@@ -217,21 +233,25 @@ class Accelerator(TeamAccelerator):
         if run and loader is run.loader and run.may_train() and not self._is_sharing:
             return run.batches()
         self._settle()
-        # Scripts take the training loader's length for one rank's share, so it always gives that.
-        is_shared = self._is_sharing or loader in self._trained_from
-        return super()._read(loader) if is_shared else self._read_all(loader)
+        # An epoch's figures are divided by the training loader's length, which is one rank's share.
+        if self._is_sharing or (self._is_in_epochs and loader in self._trained_from):
+            self._was_whole[loader] = False
+            return super()._read(loader)
+        return self._read_all(loader)
+
+    @property
+    def _is_in_epochs(self) -> bool:
+        return bool(self._run and not self._run.driver.is_over and not self._run.has_left)
 
     def _readers(self, loader: Loader) -> tuple[int, int]:
-        """Outside `epochs`, a loader that has never been read may be the next one to train from."""
-        is_training = self._run and not self._run.driver.is_over and not self._run.has_left
+        """As in its last pass. Outside `epochs`, one that has had none may be for training."""
         is_shared = self._is_sharing or loader in self._trained_from
-        if is_shared or not (is_training or loader in self._read_whole):
+        if is_shared or not self._was_whole.get(loader, self._is_in_epochs):
             return super()._readers(loader)
         return 1, self.team.world_size
 
     def _read_all(self, loader: Loader) -> Iterator[Any]:
-        was_whole = loader in self._read_whole
-        self._read_whole.add(loader)
+        was_whole, self._was_whole[loader] = self._was_whole.get(loader), True
         try:
             for batch in loader.share([self.team.rank], self.team):
                 if self._run and self._run.driver.is_in_body:
@@ -244,8 +264,10 @@ class Accelerator(TeamAccelerator):
             self._has_read_all, was_whole = self.team.world_size > 1, True
         finally:
             self._reads_all = False
-            if not was_whole:
-                self._read_whole.discard(loader)
+            if was_whole is None:
+                self._was_whole.pop(loader, None)
+            else:
+                self._was_whole[loader] = was_whole
 
     def _commit(self) -> bool:
         if not self._run or self._run.driver.is_over:

@@ -8,6 +8,7 @@ Import it before making any `TrainingArguments`, which then start Driftsum in pl
 import contextlib
 import copy
 import functools
+import json
 import os
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -22,7 +23,7 @@ from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, sort_checkpoints
 
 from driftsum import ConfigError
 from driftsum.torch._frameworks import files
-from driftsum.torch._frameworks.accelerator import Loader, TeamAccelerator
+from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
 from driftsum.torch._frameworks.driver import Driver, Place, Progress, Stage
 from driftsum.torch._frameworks.epochs import Epochs
 from driftsum.torch._frameworks.patching import patched
@@ -37,6 +38,7 @@ _COUNTERS = (
     "_initial_global_step",
     "_initial_num_input_tokens_seen",
     "current_flos",
+    "_undealt",
 )
 # A job that resumes may have other arguments, or another number of ranks.
 _OF_THE_PROCESS = (
@@ -57,6 +59,10 @@ class Trainer(transformers.Trainer):
     _has_skipped_checkpoint = False
     # A training step, and how many evaluations have followed it.
     _evaluations = (0, 0)
+    # PyTorch's generator, as the last `train` has left it.
+    _left_at: torch.Tensor | None = None
+    # See `Loader.for_training`.
+    _undealt = -1
 
     def create_accelerator_and_postprocess(self) -> None:
         with patched(trainer_module, Accelerator=TeamAccelerator):
@@ -77,7 +83,9 @@ class Trainer(transformers.Trainer):
             for folder in Path(self.args.output_dir).glob(f"{PREFIX_CHECKPOINT_DIR}-*"):
                 files.finish_moves(folder)
         with patched(self.callback_handler, call_event=self._call_event):
-            return super().train(checkpoint, trial, *rest, **options)
+            result = super().train(checkpoint, trial, *rest, **options)
+        self._left_at = torch.get_rng_state()
+        return result
 
     def evaluation_loop(self, dataloader: Any, *arguments: Any, **options: Any) -> Any:
         if type(dataloader) is not Loader:
@@ -90,14 +98,13 @@ class Trainer(transformers.Trainer):
             # `Seq2SeqTrainer` would keep the padding, whose size depends on who is present.
             gather = self.accelerator.gather_for_metrics
 
-        step = self.state.global_step
-        self._evaluations = step, 1 + (self._evaluations[1] if self._evaluations[0] == step else 0)
+        seed = self._seed_for_evaluation()
 
         def evaluate() -> Any:
             # The Trainer replaces this at the loop's end, where a second try needs the same.
             with (
                 patched(self, gather_function=gather),
-                patched(dataloader, forward_seed=hash((self.args.seed, *self._evaluations))),
+                patched(dataloader, forward_seed=seed),
                 # Or a batch's weight would depend on which others are read at the same time.
                 patched(self.args, average_tokens_across_devices=False),
             ):
@@ -121,6 +128,17 @@ class Trainer(transformers.Trainer):
 
     def store_flos(self) -> None:
         """Each training step has added them up already, since a rank's count is lost with it."""
+
+    def _seed_for_evaluation(self) -> int:
+        """By the place in the training, until the script has seeded or drawn after that."""
+        is_training = self._run and not self._run.driver.is_over
+        if is_training or (
+            self._left_at is not None and self._left_at.equal(torch.get_rng_state())
+        ):
+            step, (last, count) = self.state.global_step, self._evaluations
+            self._evaluations = step, 1 + (count if last == step else 0)
+            return hash((self.args.seed, *self._evaluations))
+        return self._team.broadcast(int(torch.randint(1 << 62, (), device="cpu")))
 
     def _refuse_what_cannot_be_healed(self, trial: Any) -> None:
         args = self.args
@@ -200,6 +218,8 @@ class Trainer(transformers.Trainer):
             ):
                 save(model, trial)
             state.save_to_json(draft / trainer_module.TRAINER_STATE_NAME)
+            if self._run and self._run.is_stream:
+                (draft / PLACE_FILE).write_text(json.dumps({"undealt": self._undealt}))
 
         def outdated() -> list[str]:
             found = [Path(it) for it in sort_checkpoints(folder, use_mtime=True)]
@@ -222,6 +242,8 @@ class _Run(Progress):
         self._trainer, self._run_epoch, self._loop = trainer, run_epoch, loop
         self._loader = loader = loop["train_dataloader"]
         self._begun: int | None = None
+        self.is_stream = type(loader) is Loader and loader._is_stream
+        trainer._undealt = self._undealt_in(loop["resume_from_checkpoint"])
         optimizer, scaler = trainer.optimizer.optimizer, trainer.accelerator.scaler
         self.driver = Driver(
             loop["model"],
@@ -277,6 +299,8 @@ class _Run(Progress):
         )
 
     def load(self, saved: Any, place: Place) -> None:
+        # Only earlier releases have stored none to take this one's place.
+        self._trainer._undealt = place.epoch if place.batch else -1
         if place.stage is Stage.STEP and place.epoch != self._begun:
             self._restore(copy.deepcopy(saved))
             self._trainer.state.epoch = place.epoch
@@ -304,6 +328,15 @@ class _Run(Progress):
             0 if trainer.args.ignore_data_skip else steps * trainer.args.gradient_accumulation_steps
         )
         return Place(Stage.STEP, epoch, batch)
+
+    def _undealt_in(self, checkpoint: str | None) -> int:
+        if not (checkpoint and self.is_stream):
+            return -1
+        if (file := Path(checkpoint, PLACE_FILE)).exists():
+            return int(json.loads(file.read_text())["undealt"])
+        # The plain Trainer deals a stream out too, and only it has a file for each rank.
+        is_plain, place = Path(checkpoint, "rng_state_1.pth").exists(), self._place_by_step()
+        return place.epoch if place.batch and not is_plain else -1
 
     def log_late(self, record: Any) -> None:
         trainer, logs = self._trainer, dict(record)
@@ -335,16 +368,17 @@ class _Run(Progress):
             it.control = it.callback_handler.on_epoch_begin(it.args, it.state, it.control)
 
     @functools.cached_property
-    def _data(self) -> Epochs:
+    def _data_of(self) -> Callable[[int], Epochs]:
         if type(self._loader) is Loader:
-            return self._loader.for_training(self.driver.seed)
-        return Epochs(self._loader)
+            return self._loader.for_training(self.driver.seed, lambda: self._trainer._undealt)
+        data = Epochs(self._loader)
+        return lambda _: data
 
     def _batches(self, epoch: int, index: int) -> Iterator[Any]:
-        while self._data.has(epoch, index):
+        while self._data_of(epoch).has(epoch, index):
             if begins_step := not self.driver.is_in_body:
                 self.driver.begin(Place(Stage.STEP, epoch, index))
-            batch = self._data.get(epoch, index, begins_step)
+            batch = self._data_of(epoch).get(epoch, index, begins_step)
             yield self._loader.on_device(batch) if type(self._loader) is Loader else batch
             index += 1
 

@@ -28,6 +28,12 @@ class Counts:
     """The next one that the loader gives."""
     loops: tuple[int, ...] = ()
     """The counts of the calls of `epochs` before the one that the place is in."""
+    count: int | None = None
+    """That of the call which it is in."""
+    rows: int = 0
+    """In one batch of every rank's, or 0 if that isn't known."""
+    undealt: int = -1
+    """See `Loader.for_training`."""
 
 
 class Run(Progress):
@@ -55,7 +61,7 @@ class Run(Progress):
         self._undo_vain: Callable[[], object] | None = None
         # The epoch that the script is in, and whether it has read that to its end.
         self._epoch: int | None = None
-        self._has_read_epoch = self._is_reading = self.has_left = False
+        self._has_read_epoch = self._is_reading = self.has_left = self.has_ended = False
         # The number of the last pass over the loader, and whether that has tried a training step.
         self._pass, self._has_stepped = 0, False
 
@@ -78,6 +84,7 @@ class Run(Progress):
                 if not self._undo_vain:
                     counts.epoch, counts.batch = counts.epoch + 1, 0
                 self._has_read_epoch = False
+            self.has_ended = True
             if len(counts.loops) > self._number:
                 driver._position.shortfall = ConfigError(
                     "nothing was trained, since the checkpoint is of a later call of epochs(). "
@@ -162,9 +169,18 @@ class Run(Progress):
     def save(self) -> Any:
         return *self._counters(), self._save_by_hooks()
 
+    def save_unseen(self) -> Any:
+        return self._counters()
+
+    def batch_size(self) -> int:
+        return int(self.loader.rows_per_rank(self._accelerator.team.world_size))
+
     def load(self, saved: Any, place: Place) -> None:
         self._restore(saved[:2])
-        # Earlier releases have stored no files.
+        if "loops" not in saved[0] and place.batch:
+            self._counts.undealt = place.epoch
+        if len(self._counts.loops) <= self._number:
+            self._counts.rows = self.batch_size() * self._accelerator.team.world_size
         if saved[2:] and saved[2]:
             self._load_by_hooks(saved[2])
         # If only rank 0 saves, the donor has not counted the checkpoints.
@@ -229,9 +245,14 @@ class Run(Progress):
         vars(self._counts).update(counts)
 
     @functools.cached_property
+    def _data_of(self) -> Callable[[int], Epochs]:
+        loader: Loader = self.loader
+        counts = self._counts
+        return loader.for_training(self.driver.seed, lambda: counts.undealt)
+
+    @property
     def _data(self) -> Epochs:
-        data: Epochs = self.loader.for_training(self.driver.seed)
-        return data
+        return self._data_of(self._counts.epoch)
 
     def _is_in_epoch(self) -> bool:
         has_ended = self.driver.is_over or self.driver.place.stage is Stage.END

@@ -17,7 +17,7 @@ from torch.utils.data import DataLoader, IterableDataset
 from driftsum import ConfigError
 from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.dealt import Dealt
-from driftsum.torch._frameworks.epochs import Epochs
+from driftsum.torch._frameworks.epochs import Epochs, batch_size_of
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team, join
 from driftsum.torch._replica.batch_seeds import Seeds, Stream
@@ -26,6 +26,7 @@ _Result = TypeVar("_Result")
 # An evaluation's loader draws the same in every run and on every rank, as for a language model's
 # masks. So its figures don't depend on which rank has read which batch.
 _SEEDS = Seeds(0, 0, 0)
+PLACE_FILE = "driftsum_place.json"
 
 
 class TeamAccelerator(accelerate.Accelerator):
@@ -177,11 +178,19 @@ class Loader(DataLoaderShard):
         generator = self.synchronized_generator
         return 0 if generator is None else int(generator.initial_seed())
 
-    def for_training(self, seed: int) -> Epochs:
-        """All ranks must shuffle alike. Accelerate would broadcast a generator in each epoch."""
+    def rows_per_rank(self, world: int) -> int:
+        return max(batch_size_of(self.whole) // (world if self.config.split_batches else 1), 1)
+
+    def for_training(self, seed: int, undealt: Callable[[], int]) -> Callable[[int], Epochs]:
+        """Gives each epoch's data. All ranks must shuffle alike, without Accelerate's broadcasts.
+
+        Earlier releases had no `Dealt`. The epoch that one has begun, `undealt`, ends in its way.
+        """
         if self.synchronized_generator is not None:
             self.synchronized_generator.manual_seed(seed)
-        return Epochs(self.base_dataloader) if self.dealt is None else Epochs(self.dealt, seed=seed)
+        shard = Epochs(self.base_dataloader)
+        usual = shard if self.dealt is None else Epochs(self.dealt, seed=seed)
+        return lambda epoch: shard if epoch == undealt() else usual
 
     def on_device(self, batch: Any) -> Any:
         if self.device is None:

@@ -12,6 +12,7 @@ import abc
 import contextlib
 import enum
 import io
+import math
 import sys
 import warnings
 from collections.abc import Callable, Iterator, Sequence
@@ -86,6 +87,14 @@ class Progress(abc.ABC):
 
         By `batch`, the present ranks would have read as many rows of the epoch.
         """
+
+    def save_unseen(self) -> Any:
+        """As `save`, where there is neither a heal nor a checkpoint for the script to hear of."""
+        return self.save()
+
+    def batch_size(self) -> int:
+        """The rows in one rank's batch, or 1 if that isn't known."""
+        return 1
 
     def meet(self, team: Team, purpose: str) -> None:
         """The last exchange before an attempt, and so before a heal copies one rank's progress."""
@@ -285,15 +294,19 @@ class Driver(Replica):
             warnings.warn(f"a lost rank has cut a hook short: {error!r}", stacklevel=1)
 
     def state_dict(self) -> bytes:
-        place = [int(self.place.stage), *self.place[1:], self.team.world_size]
+        return self._pack(self._progress.save())
+
+    def _pack(self, progress: Any) -> bytes:
+        sizes = self.team.world_size, self._progress.batch_size()
+        place = [int(self.place.stage), *self.place[1:], *sizes]
         own = place, self.seed, self._records, self._unlogged
-        torch.save([*own, self._progress.save()], file := io.BytesIO())
+        torch.save([*own, progress], file := io.BytesIO())
         return file.getvalue()
 
     def load_state_dict(self, data: bytes) -> None:
         loaded = unpickle(data, next(iter(gpus_of(self._model)), None))
-        # Earlier releases have not stored the number of ranks.
-        (stage, epoch, batch, *ranks), self.seed, self._records, self._unlogged, saved = loaded
+        # Earlier releases have not stored the number of ranks, or the batch size.
+        (stage, epoch, batch, *sizes), self.seed, self._records, self._unlogged, saved = loaded
         self._go_to(Place(Stage(stage), epoch, batch))
         self._was_healed, self._training.standing = True, Standing.SOUND
         phase, self._policy.phase = self._policy.phase, Phase.BEHIND
@@ -304,17 +317,18 @@ class Driver(Replica):
                     self._progress.log_late(record)
             self._own_records = self._records
             self._progress.load(saved, self.place)
-            if ranks and ranks[0] != self.team.world_size:
+            if sizes and sizes[0] != self.team.world_size:
                 self._was_resized = True
                 if self.place.stage in (Stage.STEP, Stage.VALIDATION):
-                    batch = batch * ranks[0] // self.team.world_size
+                    present = self.team.world_size, self._progress.batch_size()
+                    batch = batch * math.prod(sizes) // math.prod(present[: len(sizes)])
                     self._go_to(self._progress.resize(self.place, batch))
         finally:
             self._policy.phase = phase
 
     def _check_progress(self) -> None:
         try:
-            unpickle(self.state_dict())
+            unpickle(self._pack(self._progress.save_unseen()))
         except Exception as error:
             raise driftsum.ConfigError(
                 "a replacement could not take the callbacks' state. It may hold only tensors, "
@@ -368,7 +382,7 @@ class Driver(Replica):
         tensors = dict([*self._model.named_parameters(), *self._model.named_buffers()])
         if position.has_state:
             weights = {name: it.detach().cpu() for name, it in tensors.items()}
-            torch.save([weights, self.state_dict()], file := io.BytesIO())
+            torch.save([weights, self._pack(self._progress.save_unseen())], file := io.BytesIO())
             position.final = {number: file.getvalue()}
         elif data := position.history.finals.get(number):
             weights, progress = unpickle(data)

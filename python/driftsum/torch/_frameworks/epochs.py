@@ -11,6 +11,12 @@ from driftsum.torch._replica.batch_seeds import Seeds, Stream
 from driftsum.torch._replica.batches import Batches, _copy, _is_indexed
 
 
+def batch_size_of(loader: object) -> int:
+    """1 if it doesn't say."""
+    owners = loader, getattr(loader, "batch_sampler", None)
+    return int(next(filter(None, (getattr(it, "batch_size", None) for it in owners)), 1))
+
+
 class Epochs(Batches):
     """All that a loader draws follows from the script's seeds and the place, whenever it is read.
 

@@ -119,13 +119,16 @@ def _leave(team: Team, path: Path) -> None:
 def _is_outdated(team: Team, source: Path, target: Path) -> bool:
     """Whether another rank has written there since this one was last known to be in the job.
 
-    It compares only the file system's own times.
+    It compares only the file system's own times. The script may have put a configuration or a
+    tokenizer there itself, but another rank's save has every file, or at least the weights.
     """
     os.utime(ticket := source.with_name(_TICKET))
     since = ticket.stat().st_mtime - team.seconds_apart + _SLACK_S
-    pairs = _pairs(source, target)
-    times = {old.lstat().st_mtime for _, old in pairs if os.path.lexists(old)} - _own_times
-    return any(it > since for it in times)
+    pairs = sorted(_pairs(source, target), key=lambda it: it[0].lstat().st_size)
+    times = {old: old.lstat().st_mtime for _, old in pairs if os.path.lexists(old)}
+    newer = [old for old, it in times.items() if it > since and it not in _own_times]
+    has_weights = any(it == pairs[-1][1] or _WEIGHTS.fullmatch(it.name) for it in newer)
+    return has_weights and (len(newer) == len(pairs) or team.is_cut_off)
 
 
 def _pairs(source: Path, target: Path) -> list[tuple[Path, Path]]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
@@ -23,7 +24,7 @@ class Notice:
             return
         sigaction, action = ctypes.CDLL(None).sigaction, ctypes.create_string_buffer(_ACTION_BYTES)
         sigaction(signal.SIGTERM, None, action)
-        handler = signal.getsignal(signal.SIGTERM)
+        handler, pid = signal.getsignal(signal.SIGTERM), os.getpid()
 
         def pass_on() -> None:
             signal.signal(signal.SIGTERM, handler or signal.SIG_DFL)
@@ -41,7 +42,9 @@ class Notice:
 
         def handle(*_: object) -> None:
             self._is_due = True
-            if self._is_safe:
+            if os.getpid() != pid:
+                pass_on()
+            elif self._is_safe:
                 act()
 
         self._act = act

@@ -17,6 +17,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_map, tree_map_only
 
 from driftsum.torch._frameworks.driver import Place, Progress, Stage
+from driftsum.torch._frameworks.epochs import batch_size_of
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
 from driftsum.torch.lightning import _loggers
@@ -77,6 +78,10 @@ class FitProgress(Progress):
         counts = self._trainer.fit_loop.epoch_loop.batch_progress.current
         counts.load_state_dict(dict.fromkeys(counts.state_dict(), batch))
         return place._replace(batch=batch)
+
+    def batch_size(self) -> int:
+        loaders = self._trainer.fit_loop._combined_loader
+        return 1 if loaders is None else batch_size_of(loaders.flattened[0])
 
     def meet(self, team: Team, purpose: str) -> None:
         if not team.is_aside:

@@ -8,7 +8,7 @@ import logging
 from typing import Any
 
 import driftsum
-from driftsum.torch._checkpoint.folder import version_of
+from driftsum.torch._checkpoint.folder import reader_of, version_of
 from driftsum.torch._replica.replica import Replica
 from driftsum.torch._replica.training import Training
 
@@ -32,8 +32,8 @@ class Origin:
         asked = self._engine.config.checkpointer.load_step
         if asked not in (_NONE, self._load_step):
             return int(asked)
-        later = self._later().items()
-        return max((step for step, it in later if it not in self._abandoned), default=_NONE)
+        later = (step for step, it in self._later().items() if it not in self._abandoned)
+        return next(filter(self._can_resume, sorted(later, reverse=True)), _NONE)
 
     def note_load(self) -> None:
         asked = self._engine.config.checkpointer.load_step
@@ -49,9 +49,18 @@ class Origin:
         return self._load_step, self._abandoned
 
     def load_state_dict(self, state: Any) -> None:
-        """Earlier releases have stored None."""
+        """Earlier releases have stored None. Such a run is taken to have had this recipe."""
         self._load_step, self._abandoned = state or (_NONE, [])
         self.is_proven = False
+        if not state:
+            self.note_load()
+
+    def _can_resume(self, step: int) -> bool:
+        """By default a run's last save has only the model."""
+        reader = reader_of(self._engine.checkpointer._create_checkpoint_id(step))
+        return any(
+            it.startswith("train_state") for it in reader.read_metadata().state_dict_metadata
+        )
 
     def _later(self) -> dict[int, str]:
         """The version of each whole checkpoint after this step. Only a first shard looks."""

@@ -1,0 +1,41 @@
+#!/usr/bin/env python
+"""A script trains in rounds, each a call of `epochs`, and keeps the round in its checkpoint.
+
+Resumed at round 2 of 5, it must end as the first run did. With `--control` it resumes at round 0.
+"""
+
+import os
+
+from _job import CONTROL, OUT, ROLE, Job, digest, report, verdict
+
+if not ROLE:
+    job = Job(launches=2)
+    ends = job.all("end")
+    verdict(job.code or ends[1:] != ends[:1], f"exit {job.code}, ends {ends[1:]} for {ends[:1]}")
+
+import _loop
+import _toy
+
+
+class Rounds:
+    done = 0
+
+    def state_dict(self):
+        return {"done": self.done}
+
+    def load_state_dict(self, state):
+        self.done = state["done"]
+
+
+accelerator = _toy.accelerator()
+model, train, loader = _loop.prepare(accelerator, _toy.loader(24, 0))
+accelerator.register_for_checkpointing(rounds := Rounds())
+if os.environ["LAUNCH"] == "1":
+    accelerator.load_state(OUT / f"round-{0 if CONTROL else 2}-epoch-0")
+for number in range(rounds.done, 5):
+    rounds.done = number
+    for epoch in accelerator.epochs(2, loader):
+        for batch in loader:
+            train(*batch)
+        accelerator.save_state(OUT / f"round-{number}-epoch-{epoch}")
+report(end=[accelerator.global_step, digest(model.state_dict())])
