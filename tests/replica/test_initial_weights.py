@@ -54,3 +54,22 @@ def test_a_record_before_training_sees_the_first_replicas_weights(launch):
         return replica.record(lambda: model.weight.mean().item() if replica.index else None)
 
     assert started(launch, [[0], [1]]).run(script) == [0.25] * 2
+
+
+@pytest.mark.parametrize("order", ["changes first", "copies first", "converts"])
+def test_a_change_between_two_replicas_reaches_a_copy_once(launch, tmp_path, order):
+    def script():
+        MEMORY.comm._was_asked_if_late = False
+        first, replica = linear()
+        replica.run(2, lambda i: loss(first, i).backward())
+        before = copy.deepcopy(first)
+        first.weight.data *= 0.5
+        model = nn.Sequential(first, copy.deepcopy(first) if order == "changes first" else before)
+        if order == "converts":
+            model.double().register_forward_pre_hook(lambda _, inputs: inputs[0].double())
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1))
+        point("between")
+        replica.run(2, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    assert_same_with_kills(launch, tmp_path, script, [(0, "between")])

@@ -11,6 +11,7 @@ from test_batches import seed_all  # noqa: E402
 from torch.utils.data import DataLoader, IterableDataset  # noqa: E402
 
 from driftsum.torch import Batches  # noqa: E402
+from driftsum.torch._replica.batch_seeds import count_loaders_anew  # noqa: E402
 
 
 def test_two_loaders_shuffle_alike_only_if_the_script_seeds_them_alike():
@@ -80,3 +81,52 @@ def test_a_batch_of_the_scripts_own_class_is_given_again_as_it_was(rest):
         assert pack.targets.tolist() == [1, 1]
         pack.targets = pack.targets.div_(2) + 1
     assert batches[0].targets.untyped_storage().nbytes() == 8
+
+
+def test_an_object_that_a_batch_only_names_is_given_again_itself():
+    task = Pack([random.Random(), {"labels": ["yes", "no"]}])
+    task.itself = task
+    batches = Batches([Pack({"task": task})])
+    for _ in range(3):
+        pack = batches[0]
+        assert pack.rest["task"] is task and pack.targets.tolist() == [1, 1]
+        pack.targets += 1
+
+
+class Forwarding:
+    __slots__ = ("fields",)
+
+    def __init__(self, **fields):
+        self.fields = fields
+
+    def __getattr__(self, name):
+        if name in self.fields:
+            return self.fields[name]
+        raise AttributeError(name)
+
+
+def test_a_changed_object_deep_in_a_batch_is_given_again_as_it_was():
+    batches = Batches([{"rows": [Pack(Forwarding(tokens=[1]))]}])
+    for _ in range(3):
+        tokens = batches[0]["rows"][0].rest.tokens
+        assert tokens == [1]
+        tokens.append(2)
+
+
+def test_an_epochs_loaders_shuffle_alike_whatever_a_resumed_script_has_left_out():
+    def last_orders(epochs, has_loops):
+        def wrapped():
+            return Batches(DataLoader(range(50), 50, shuffle=True))
+
+        seed_all(80)
+        lasting = wrapped()
+        for _ in range(epochs):
+            pair = wrapped(), wrapped()
+            if has_loops:
+                count_loaders_anew()
+        count_loaders_anew()
+        return [tuple(it[0].tolist()) for it in (lasting, *pair)]
+
+    assert len(set(calm := last_orders(3, True))) == 3
+    assert last_orders(1, True) == calm
+    assert last_orders(3, False)[1:] == calm[1:]

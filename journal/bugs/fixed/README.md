@@ -459,3 +459,13 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A lost home took the folder's note along](J10-a-lost-home-takes-the-note-along.md)
 - [A repair after the folder's deletion ended all saves](J11-a-repair-after-a-deletion-ends-all-saves.md)
 - [A named launch that was typed twice shared its folder](J12-a-named-launch-typed-twice-shares-the-folder.md)
+- [A resume shuffled an epoch's own loader anew](Y1-a-loader-for-each-epoch-is-shuffled-anew.md)
+- [A save during an evaluation left layers frozen for good](Y2-a-save-in-an-evaluation-freezes-the-model.md)
+- [An object that a batch only named was a copy in a retry](Y3-a-batchs-task-is-a-copy-in-a-retry.md)
+- [A batch with a `__getattr__` ended the job](Y4-a-batch-with-getattr-ends-the-job.md)
+- [`p.grad += 0.01 * p` ended the job](Y5-a-gradient-cannot-be-changed-in-place.md)
+- [Nobody averaged a DDP in `state` outside a body](Y7-a-ddp-in-state-is-not-averaged-outside-a-body.md)
+- [An optimizer that another's hook stepped was stepped twice](Y8-a-chained-optimizer-is-stepped-twice.md)
+- [A save after a forward pass of FSDP2 could not be loaded](Y9-a-save-after-an-fsdp-forward-cannot-be-loaded.md)
+- [A replacement ran the lines between two `Replica`s on NaN](Y11-a-replacement-computes-with-nan.md)
+- [`Batches` started workers for every epoch that it skipped](Y12-seeking-starts-workers-for-every-epoch.md)

@@ -10,4 +10,4 @@
 
 **Test.** `test_two_loaders_shuffle_alike_only_if_the_script_seeds_them_alike` in `tests/replica/test_places_of_batches.py`, and the reproducer.
 
-**Cost.** Every loader but the first gets other numbers than before.
+**Cost.** Every loader but the first gets other numbers than before. This count broke a resume, and [has been changed](Y1-a-loader-for-each-epoch-is-shuffled-anew.md).

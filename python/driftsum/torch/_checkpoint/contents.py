@@ -109,6 +109,22 @@ class Contents:
     def note_modes(self) -> None:
         """Notes those of training. A script may well save between `eval()` and `train()`."""
         self._is_training = {path: it.training for path, it in self._modules.items()}
+        self._trained = {
+            id(it) for own in self._lasting.values() for it in own.values() if it.requires_grad
+        }
+
+    def _modes(self) -> dict[str, tuple[bool, dict[str, bool]]]:
+        """What is frozen in an evaluation will thaw with its end. Other changes are to last."""
+        modes = self._is_training
+        is_evaluating = any(modes[path] and not it.training for path, it in self._modules.items())
+        thawing = self._trained if is_evaluating else set()
+        return {
+            path: (
+                modes[path],
+                {name: it.requires_grad or id(it) in thawing for name, it in own.items()},
+            )
+            for path, own in self._lasting.items()
+        }
 
     def entries(self) -> dict[Key, Any]:
         """All that this rank has to save."""
@@ -212,13 +228,7 @@ class Contents:
             "buffers": changed,
             "built": {at: it for at, it in buffers.items() if at not in changed},
             "attributes": {path: {"changed": it} for path, it in attributes.items()},
-            "modes": {
-                path: (
-                    self._is_training[path],
-                    {name: it.requires_grad for name, it in own.items()},
-                )
-                for path, own in self._lasting.items()
-            },
+            "modes": self._modes(),
             # A tensor's type, too, is the script's to choose until training changes it.
             "kinds": {
                 (path, name): kind
@@ -321,7 +331,7 @@ class Contents:
         """The optimizer's, in its order, by the names that they have without wrappers."""
         names: dict[int, str] = {}
         for path, module in self._modules.items():
-            for name, parameter in _own(module):
+            for name, parameter in (*self._lasting[path].items(), *_own(module)):
                 names.setdefault(id(parameter), f"{path}.{name}".removeprefix("."))
         listed = [it for group in groups_of(self._optimizer) for it in group["params"]]
         return {names.get(id(it), f"unnamed{index}"): it for index, it in enumerate(listed)}

@@ -7,8 +7,9 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
+from driftsum.torch._replica.batch_copies import Kept
 from driftsum.torch._replica.batch_seeds import Seeds, Stream
-from driftsum.torch._replica.batches import Batches, _copy, _is_indexed
+from driftsum.torch._replica.batches import Batches, _is_indexed
 
 
 def batch_size_of(loader: object) -> int:
@@ -37,7 +38,7 @@ class Epochs(Batches):
         self._reader: Iterator[Any] = iter(())
         # The batches that have been read from this place on.
         self._first = (-1, 0)
-        self._kept: list[Any] = []
+        self._kept: list[Kept] = []
 
     def has(self, epoch: int, index: int) -> bool:
         if index >= self._limit:
@@ -51,14 +52,14 @@ class Epochs(Batches):
         if begins_step:
             del self._kept[: index - self._first[1]]
             self._first = epoch, index
-        return _copy(self._kept[index - self._first[1]])
+        return self._kept[index - self._first[1]].again()
 
     def _reach(self, epoch: int, index: int) -> bool:
         if epoch != self._first[0] or not 0 <= index - self._first[1] <= len(self._kept):
             self._first, self._kept = (epoch, index), []
             self._reader = self._read_from(epoch, index)
         if index - self._first[1] == len(self._kept):
-            self._kept += itertools.islice(self._reader, 1)
+            self._kept += map(Kept, itertools.islice(self._reader, 1))
         return index - self._first[1] < len(self._kept)
 
     def _read_from(self, epoch: int, index: int) -> Iterator[Any]:

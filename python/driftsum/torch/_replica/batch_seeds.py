@@ -7,7 +7,7 @@ import itertools
 import random
 import sys
 import weakref
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -42,30 +42,47 @@ def of_script() -> Seeds:
 # A Mersenne Twister never reads the low 31 bits of its first word again. So a change there, in
 # `torch.get_rng_state()`, alters no draw, and lasts until the next seeding or 624 draws.
 _IDLE_BYTE = 24 if sys.byteorder == "little" else 31
-# By PyTorch's seed, the states of its generator at which loaders were wrapped, and their numbers.
-_numbers: dict[int, dict[bytes, int]] = {}
-_number_of = weakref.WeakKeyDictionary[object, int]()
+# By PyTorch's seed and a dataset's length: the states of the generator at which loaders have been
+# wrapped since the last training loop, and the numbers that those have got so far.
+_wrapped: dict[tuple[int, int | None], tuple[list[bytes], dict[bytes, int]]] = {}
+_number_of = weakref.WeakKeyDictionary[object, Callable[[], int]]()
 
 
-def of_loader(loader: object) -> Seeds:
-    """The script's seeds, with the loader's number among those that it has wrapped under them.
+def number_for(loader: object) -> Callable[[], int] | None:
+    """Tells a loader from others that would shuffle alike, unless the script has seeded them so.
 
-    Two loaders shuffle alike only if the script has seeded PyTorch again between them. While a loop
-    runs they get no number, since a replacement can't know how many came before.
+    A resumed script may leave out the loaders of past epochs, or their loops. So the count goes
+    back from the next training loop, and is asked for at the first batch. While a loop runs they
+    get no number, since a replacement can't know how many came before.
     """
-    seeds = of_script()
     # Lists and the like, which draw nothing, can't be keys.
     if not (isinstance(loader, Hashable) and type(loader).__weakrefoffset__):
-        return seeds
+        return None
     if loader not in _number_of and not _before_loop:
-        numbers = _numbers.setdefault(seeds.of_torch, {})
+        keys, numbers = _wrapped.setdefault((torch.initial_seed(), _length(loader)), ([], {}))
         state = torch.get_rng_state()
-        key = hashlib.sha1(state.numpy().data, usedforsecurity=False).digest()
-        _number_of[loader] = numbers.setdefault(key, len(numbers))
+        keys.append(key := hashlib.sha1(state.numpy().data, usedforsecurity=False).digest())
         state[_IDLE_BYTE] += 1
         torch.set_rng_state(state)
-    number = _number_of.get(loader, 0)
-    return Seeds(*(hash((it, number)) for it in seeds)) if number else seeds
+        _number_of[loader] = functools.partial(_number, key, keys, numbers)
+    return _number_of.get(loader)
+
+
+def _number(key: bytes, keys: list[bytes], numbers: dict[bytes, int]) -> int:
+    for it in reversed(keys):
+        numbers.setdefault(it, len(numbers))
+    return numbers[key]
+
+
+def count_loaders_anew() -> None:
+    _wrapped.clear()
+
+
+def _length(loader: Any) -> int | None:
+    try:
+        return len(loader.dataset)
+    except Exception:  # A stream may refuse in any way.
+        return None
 
 
 # For each seed that a loader's or a sampler's own generator has had for an epoch, the script's.

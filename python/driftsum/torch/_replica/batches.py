@@ -2,19 +2,17 @@
 
 import contextlib
 import copy
-import dataclasses
+import functools
 import itertools
-from collections import UserDict
 from collections.abc import Iterable, Iterator, Sized
 from typing import Any
 
-import numpy as np
 import torch
-from torch.utils.data import DataLoader, Dataset, IterableDataset
+from torch.utils.data import DataLoader, IterableDataset
 
 import driftsum
 from driftsum.torch._replica import batch_seeds
-from driftsum.torch._state.undo import deep_copy
+from driftsum.torch._replica.batch_copies import Kept
 
 
 class Batches:
@@ -29,8 +27,8 @@ class Batches:
     Any other loader is read up to there, so it must give the same batches in every process.
 
     It calls the sampler's `set_epoch`, and seeds shuffling and random transforms from the seeds
-    that the script has set by now. Each loader gets other numbers, so every process of a rank must
-    wrap its loaders in the same order. The body may change its batch.
+    that the script has set by now. Loaders of one length that are wrapped before the same loop get
+    other numbers, so wrap those in the same order in every process. The body may change its batch.
 
     Args:
         per_iteration: makes `batches[i]` a list of so many batches, to accumulate gradients over.
@@ -43,9 +41,10 @@ class Batches:
 
     def __init__(self, loader: Iterable[Any], per_iteration: int | None = None) -> None:
         self._loader, self._per_iteration = loader, per_iteration
-        self._seeds = batch_seeds.of_loader(loader) if self._is_scripts else batch_seeds.of_script()
-        if generator := getattr(loader, "generator", None):
-            self._seeds = self._seeds._replace(of_torch=batch_seeds.of_generator(generator))
+        self._of_script = batch_seeds.of_script()
+        self._number = batch_seeds.number_for(loader) if self._is_scripts else None
+        generator = getattr(loader, "generator", None)
+        self._own_seed = batch_seeds.of_generator(generator) if generator else None
         found = (getattr(it, "generator", None) for it in (loader, *_samplers(loader)))
         self._generators = [
             (it, batch_seeds.of_generator(it)) for it in found if type(it) is torch.Generator
@@ -53,17 +52,24 @@ class Batches:
         self._source: Iterator[Any] | None = None
         # The open epoch, the position of its first batch, and that of the next.
         self._epoch = self._start = self._position = 0
-        self._last: tuple[int, list[Any]] | None = None
+        self._last: tuple[int, Kept] | None = None
+
+    @functools.cached_property
+    def _seeds(self) -> batch_seeds.Seeds:
+        seeds = self._of_script
+        if self._number and (number := self._number()):
+            seeds = batch_seeds.Seeds(*(hash((it, number)) for it in seeds))
+        return seeds if self._own_seed is None else seeds._replace(of_torch=self._own_seed)
 
     def __getitem__(self, iteration: int) -> Any:
         Batches._requests += 1
         if self._last and self._last[0] == iteration:
-            batches = _copy(self._last[1])
+            batches = self._last[1].again()
         else:
             count = self._per_iteration or 1
             self._seek(iteration * count)
             batches = [self._read() for _ in range(count)]
-            self._last = iteration, _copy(batches)
+            self._last = iteration, Kept(batches)
         return batches if self._per_iteration else batches[0]
 
     def _seek(self, position: int) -> None:
@@ -135,11 +141,15 @@ class Batches:
             rest = map(batch_seeds.SeedingIndices, rest, itertools.count(self._start + skipped))
         loader = copy.copy(loader)
         vars(loader).update(batch_sampler=rest, _iterator=None, in_order=True)
-        with self._seeded(-1 - epoch):
-            self._source = iter(loader)
-        # It skips only now, since the loader draws first from a generator that they may share.
-        next(ahead, None)
+        if shared := loader.generator:
+            # A loader draws its workers' seed before its sampler draws.
+            loader.generator = torch.Generator(shared.device).set_state(shared.get_state())
+            torch.empty((), dtype=torch.int64, device=shared.device).random_(generator=shared)
+        # An epoch that is skipped whole needs no workers.
+        has_more = bool(list(itertools.islice(ahead, 1)))
         self._position += passed
+        with self._seeded(-1 - epoch):
+            self._source = iter(loader if has_more else ())
 
     def _seeded(self, place: int) -> contextlib.AbstractContextManager[None]:
         """Batches have the places from 0 up, and epochs those below."""
@@ -161,39 +171,6 @@ def _samplers(loader: object) -> list[object]:
             if inner is not None and all(inner is not it for it in found):
                 found.append(inner)
     return found[1:]
-
-
-def _copy(item: Any) -> Any:
-    """Unlike `deepcopy`, it copies only a view's own part of a dataset."""
-    if isinstance(item, torch.Tensor):
-        return item.clone()
-    if isinstance(item, np.ndarray):
-        return item.copy("K")
-    if type(item) in (tuple, list):
-        return type(item)(map(_copy, item))
-    if isinstance(item, tuple) and hasattr(item, "_make"):
-        return item._make(map(_copy, item))
-    if isinstance(item, dict | UserDict):
-        result = copy.copy(item)
-        for key, value in item.items():
-            result[key] = _copy(value)
-        return result
-    if dataclasses.is_dataclass(item) and not isinstance(item, type):
-        record = copy.copy(item)
-        for field in dataclasses.fields(item):
-            if hasattr(item, field.name):
-                object.__setattr__(record, field.name, _copy(getattr(item, field.name)))
-        return record
-    if isinstance(item, str | int | float | Dataset | torch.nn.Module | None):
-        return item
-    try:
-        return deep_copy(item, clones_all=True)
-    except TypeError:
-        # It is, or holds, something such as an open file, which all attempts must share.
-        with contextlib.suppress(TypeError):
-            vars(other := copy.copy(item)).update(_copy(vars(item)))
-            return other
-        return item
 
 
 def _has_equal_epochs(loader: DataLoader[Any]) -> bool:

@@ -54,7 +54,7 @@ class Body:
         ]
         listed = dict.fromkeys([*likely, *(it for root in roots for it in root.parameters())])
         self._parameters = parameters = list(filter(_may_get_gradients, listed))
-        self._reducers = Reducers(modules, parameters, size, self.no_sync)
+        self._reducers = Reducers(model, modules, parameters, size, self.no_sync)
         self._norms = [it for it in modules if isinstance(it, _NormBase) and len(peers) > 1]
         averaged = [it for it in parameters if not layout.spans_replicas(it, size)]
         self._clearing, self._replays = Clearing(parameters), Replays(averaged)

@@ -199,7 +199,8 @@ class Gradients:
                 elif parameter in sparse and parameter not in dense:
                     parameter.grad = _as_sparse(part, bucket.rows.get(parameter), combine)
                 else:
-                    parameter.grad = part
+                    # Autograd restricts what a script may do to a view in place.
+                    parameter.grad = part.detach()
 
     def _census(self, combine: _Combine, is_in_body: bool) -> list[set[torch.Tensor]]:
         """The parameters that have a dense gradient in any replica, and those with a sparse one."""

@@ -57,6 +57,10 @@ class Healing:
         are_spread = self._initial.are_spread or self._attempts.updates.value > 0
         # The script may still use what earlier `Replica`s have trained, and this one lacks.
         known = {id(it) for module in self._modules for _, it in _tensors_of(module)}
+        if not are_spread:
+            # The first replica's replacement needs them all before it has built this model.
+            past = self._position.models[: self._attempts.number - 1]
+            known -= {id(it) for model in past for _, it in model.named_tensors()}
         earlier = {
             key: as_bytes(local(it).cpu().contiguous())
             for key, it in self._of_all_models()
@@ -87,12 +91,15 @@ class Healing:
         is_earlier = (position.job or position.here).replica > self._attempts.number
         is_awaited = is_earlier and not are_spread and self._attempts.comm.replica == 0
         for key, tensor in self._of_all_models():
-            if (data := earlier.get(key)) is not None and data.size:
-                part = local(tensor)
+            data, part = earlier.get(key), local(tensor)
+            # The script may have resized or converted it since, for the `Replica` that is to start.
+            if data is not None and data.size and (are_spread or _has_bytes(part, data.size)):
                 write(tensor, torch.from_numpy(data).view(part.dtype).view(part.shape))
-            elif is_awaited and tensor.requires_grad and has_values(local(tensor)):
+            elif is_awaited and tensor.requires_grad and has_values(part):
                 # A copy of these untrained weights must not pass for ones that it has read.
-                local(tensor).fill_(torch.nan)
+                part.fill_(torch.nan)
+        if is_awaited:
+            self._initial.note_earlier_models()
         if (position.job or position.here).replica == self._attempts.number:
             if self.framework:
                 self.framework.load_state_dict(progress)
@@ -104,6 +111,10 @@ class Healing:
         for number, model in enumerate(self._position.models):
             for name, tensor in model.named_tensors():
                 yield f"{number} {name}", tensor
+
+
+def _has_bytes(tensor: Tensor, count: int) -> bool:
+    return has_values(tensor) and tensor.nbytes == count
 
 
 def _tensors_of(model: nn.Module) -> list[tuple[str, Tensor]]:

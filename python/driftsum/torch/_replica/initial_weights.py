@@ -4,6 +4,7 @@ A script may read pretrained weights on that replica alone. So the job waits for
 leaves its weights alone.
 """
 
+import hashlib
 import time
 import warnings
 from collections.abc import Callable
@@ -14,8 +15,9 @@ from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
 
 import driftsum
+from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._replica.attempts import Attempts
-from driftsum.torch._state.carried import local
+from driftsum.torch._state.carried import has_values, local
 
 _IN_DOUBT = (
     "the first replica was restarted before it had spread its initial weights. It has built others "
@@ -29,10 +31,32 @@ class InitialWeights:
         is_alone = self._comm.world_size == self._comm.replica_size
         earlier = {it for own in attempts.position.models for _, it in own.named_tensors()}
         self._inherited = {name for name, it in self._tensors().items() if it in earlier}
+        if changed := self._changed_again():
+            self._inherited |= {
+                name for name, it in self._tensors().items() if _hash(it) in changed
+            }
         self.are_spread = is_alone or earlier.issuperset(model.parameters())
         """Whether this rank has the weights to start from, as an earlier `Replica`'s are."""
         self._deadline: float | None = None
         self._are_in_doubt = self._are_lost = self._are_overdue = False
+
+    def note_earlier_models(self) -> None:
+        """After a heal from a job that waits for this process to build its next model."""
+        for model in self._attempts.position.models:
+            model.as_healed = {name: _hash(it) for name, it in model.named_tensors()}
+
+    def _changed_again(self) -> set[bytes]:
+        """The hashes, before and after, of the tensors that the script has changed since then.
+
+        The donor had made that change already, so a copy of either is not what the script means.
+        """
+        found = set[bytes]()
+        for model in self._attempts.position.models:
+            before, model.as_healed = model.as_healed, {}
+            for name, tensor in model.named_tensors():
+                if before.get(name) and (now := _hash(tensor)) not in (before[name], b""):
+                    found |= {before[name], now}
+        return found
 
     def heal(self, load: Callable[[], None], are_spread: bool) -> None:
         """`load` takes the state of a donor, of which `are_spread` speaks."""
@@ -92,3 +116,9 @@ class InitialWeights:
 
     def _tensors(self) -> dict[str, Tensor]:
         return dict([*self._model.named_parameters(), *self._model.named_buffers()])
+
+
+def _hash(tensor: Tensor) -> bytes:
+    if not has_values(part := local(tensor)):
+        return b""
+    return hashlib.sha1(as_bytes(part.cpu().contiguous()).data, usedforsecurity=False).digest()

@@ -1,6 +1,7 @@
 """Only `Replica` may average the gradients that it owns. Any other reducer is off, or refused."""
 
 import contextlib
+import functools
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -18,6 +19,7 @@ from driftsum.torch._replica import layout
 class Reducers:
     def __init__(
         self,
+        model: nn.Module,
         modules: Sequence[nn.Module],
         parameters: Sequence[Tensor],
         replica_size: int,
@@ -31,13 +33,17 @@ class Reducers:
             )
         self._parameters = set(parameters)
         self._wrappers = [it for it in modules if isinstance(it, DistributedDataParallel)]
+        own = set(model.modules())
+        self._in_state = [it for it in self._wrappers if it not in own]
         for ddp in self._wrappers:
             layout.check_ddp(ddp, replica_size)
             hooks: list[tuple[Any, object]] = getattr(ddp, "_comm_hooks", [])
             if any(hook is not average_hook for hook, _ in hooks):
                 warnings.warn("Replica averages without DDP's communication hook", stacklevel=4)
-            ddp.no_sync = no_sync  # type: ignore[method-assign]
-        self._turn_off()
+            both = functools.partial(_without_sync, ddp, no_sync)
+            ddp.no_sync = no_sync if ddp in own else both  # type: ignore[method-assign]
+        with self._borrowing():
+            self._turn_off()
 
     def shared_buffers(self) -> list[Tensor]:
         """Those that DDP would have broadcast."""
@@ -54,11 +60,23 @@ class Reducers:
             return pre_forward(ddp, *inputs, **options)
 
         kind._pre_forward = torch.compiler.disable(admitted)  # type: ignore[no-untyped-call]
+        with self._borrowing():
+            try:
+                self._turn_off()
+                yield
+            finally:
+                kind._pre_forward = pre_forward
+                self._turn_off()
+
+    @contextlib.contextmanager
+    def _borrowing(self) -> Iterator[None]:
+        """Outside a body, a wrapper in `state` averages its own gradients."""
+        flags = [(it, it.require_backward_grad_sync) for it in self._in_state]
         try:
             yield
         finally:
-            kind._pre_forward = pre_forward
-            self._turn_off()
+            for ddp, flag in flags:
+                ddp.require_backward_grad_sync = flag
 
     def _admit(self, ddp: DistributedDataParallel) -> None:
         if ddp not in self._wrappers and not self._parameters.isdisjoint(ddp.parameters()):
@@ -71,3 +89,9 @@ class Reducers:
     def _turn_off(self) -> None:
         for ddp in self._wrappers:
             ddp.require_backward_grad_sync = ddp.require_forward_param_sync = False
+
+
+@contextlib.contextmanager
+def _without_sync(ddp: Any, no_sync: Callable[[], Any]) -> Iterator[None]:
+    with no_sync(), type(ddp).no_sync(ddp):
+        yield

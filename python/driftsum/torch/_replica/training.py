@@ -11,7 +11,7 @@ from torch.optim import Optimizer
 
 import driftsum
 from driftsum.torch._backend.policy import Phase
-from driftsum.torch._replica import direct_calls, leaving
+from driftsum.torch._replica import batch_seeds, direct_calls, leaving
 from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
@@ -66,6 +66,7 @@ class Training:
     def loop(self, count: int, name: str, function: object) -> Generator[int, None, None]:
         """`function` is the body that `run` calls, or None for a `for` loop."""
         attempts, policy = self.attempts, self.attempts.policy
+        batch_seeds.count_loaders_anew()
         with (
             attempts.loop(TRAIN, name, count, function),
             self.checks.habits.loop(lambda: attempts.updates.value),

@@ -26,6 +26,10 @@ class DefaultUpdate:
                 "two optimizers have a parameter in common, and Replica would step both. Pass an "
                 "update= that steps those which it should"
             )
+        # One may also step another from a hook, or through any object of its own.
+        self._stepped = stepped = set[int]()
+        for it in self.optimizers[1:]:
+            it.register_step_pre_hook(lambda own, *_: stepped.add(id(own)))
         # ReduceLROnPlateau needs a metric, so only the user's own `update` can step it.
         self.schedulers = [
             part
@@ -36,8 +40,10 @@ class DefaultUpdate:
     def __call__(self) -> None:
         # A scaler refuses an optimizer that has no gradient, as when two take turns.
         fed = [it for it in self.optimizers if _has_gradients(it) or not self._scalers]
+        self._stepped.clear()
         for optimizer in fed or self.optimizers:
-            self._scalers[0].step(optimizer) if self._scalers else optimizer.step()
+            if id(optimizer) not in self._stepped:
+                self._scalers[0].step(optimizer) if self._scalers else optimizer.step()
         if self._scalers:
             self._scalers[0].update()
         for scheduler in self.schedulers:

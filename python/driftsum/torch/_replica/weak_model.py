@@ -13,6 +13,8 @@ class WeakModel:
 
     def __init__(self, model: nn.Module) -> None:
         self._modules = weakref.WeakValueDictionary(dict(model.named_modules()))
+        self.as_healed: dict[str, bytes] = {}
+        """Hashes of what a heal gave a process that the job waits for: see `initial_weights`."""
 
     def parameters(self) -> Iterator[nn.Parameter]:
         for module in list(self._modules.values()):
