@@ -175,6 +175,10 @@ impl Handle {
         is_done
     }
 
+    fn give_up(&self, py: Python<'_>) {
+        py.detach(|| self.0.give_up());
+    }
+
     fn is_ready(&self, py: Python<'_>) -> bool {
         py.detach(|| self.0.is_ready())
     }

@@ -39,7 +39,7 @@ class Line:
         self._last_place: tuple[int, ...] = ()
         self._turn: Task | None = None
         self._queued: collections.deque[Task] = collections.deque()
-        self._is_going_on = False
+        self._is_going_on = self._has_timed_out = False
         self._unfinished: dict[Task, None] = {}
 
     @property
@@ -55,6 +55,7 @@ class Line:
             thread.is_busy = True
             with self.ledger.lock:
                 self._take_place(place)
+                self._refuse_a_repeat(task)
                 task.number = self.latest = place[-1]
                 self.started += 1
                 self._unfinished[task] = self.ledger.unfinished[task] = None
@@ -136,6 +137,7 @@ class Line:
     def note_timeout(self) -> None:
         """An operation has timed out, so those behind it no longer wait for it."""
         with self.ledger.lock:
+            self._has_timed_out = True
             self._end_finished()
         self.go_on()
 
@@ -197,6 +199,13 @@ class Line:
         if cause := self.ledger.stopped.get(self):
             return after(cause, "this rank's calls may no longer match the others'")
         return None
+
+    def _refuse_a_repeat(self, task: Task) -> None:
+        if self._has_timed_out and any(it.is_repeated_by(task) for it in self._unfinished):
+            raise driftsum.ConfigError(
+                "this call was not made, and has used no step. An earlier one with this tensor has "
+                "timed out, but still counts in its step. Wait for that one again"
+            )
 
     def _take_place(self, place: tuple[int, ...]) -> None:
         """Messages are exempt: their order differs between ranks anyway."""

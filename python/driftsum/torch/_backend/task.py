@@ -136,6 +136,10 @@ class Task:
         """Whether somebody has got `error`, or is waiting and will."""
         return self._has_told or bool(self._listeners)
 
+    @property
+    def has_ended(self) -> bool:
+        return self.state is ENDED
+
     # The program's side.
 
     def observe(self, observer: Listener) -> None:
@@ -224,6 +228,12 @@ class Task:
         state, handles = self.state, self._handles
         return state is ENDED or (state is PAUSED and all(it.is_ready() for it in handles[-1:]))
 
+    def is_repeated_by(self, later: "Task") -> bool:
+        """The library can't tell that if it is given packed or staged copies of the tensors."""
+        if self.state is not PAUSED or not self._has_told:
+            return False
+        return not _starts(self._outputs).isdisjoint(_starts(later._outputs))
+
     def give_up(self) -> None:
         """Ends the operation as soon as the library has let go of its outputs."""
         with self._ledger.lock:
@@ -232,6 +242,8 @@ class Task:
             if self.state is not PAUSED:
                 return
             self.state = RUNNING
+        for handle in self._handles:
+            handle.give_up()
         self.end(driftsum.Closed(_GIVEN_UP) if self.may_resume else self.error)
 
     def _dismiss(self, listener: Listener, error: BaseException) -> None:
@@ -470,6 +482,7 @@ class _Handle(driftsum.Handle):
         task = self._task
         if (is_done := task.is_done()) and task.state is PAUSED and task.is_heard:
             task.wait(limit_s=0)  # This puts the result in the outputs.
+            return task.has_ended
         return is_done
 
     def add_done_callback(self, callback: Callable[[driftsum.Handle], object]) -> None:
@@ -494,6 +507,10 @@ def is_main_thread() -> bool:
 def _may_block() -> bool:
     """Inside the library, other threads would not see Ctrl-C."""
     return is_main_thread() or _native.is_background()
+
+
+def _starts(tensors: Sequence[torch.Tensor]) -> set[int]:
+    return {it.data_ptr() if it.layout == torch.strided else id(it) for it in tensors if it.numel()}
 
 
 def _addresses(tensors: Sequence[torch.Tensor]) -> list[tuple[int, int]]:
