@@ -469,3 +469,9 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A save after a forward pass of FSDP2 could not be loaded](Y9-a-save-after-an-fsdp-forward-cannot-be-loaded.md)
 - [A replacement ran the lines between two `Replica`s on NaN](Y11-a-replacement-computes-with-nan.md)
 - [`Batches` started workers for every epoch that it skipped](Y12-seeking-starts-workers-for-every-epoch.md)
+- [After one failed `monitored_barrier`, none passed again](X1-a-monitored-barrier-never-passes-again.md)
+- [An asynchronous retry of a strided tensor gave the peer a wrong sum](X2-a-retry-of-a-packed-copy.md)
+- [A sparse sum was `done()` without its result](X5-a-sparse-sum-is-done-too-soon.md)
+- [A buffer of `char` in the state ended a healthy job](X6-a-char-buffer-is-refused.md)
+- [A `Fraction` that had grown ended every donor in turn](X7-a-long-fraction-ends-every-donor.md)
+- [A wait behind a timed-out sum took the job's timeout, not its own](X10-a-wait-outlasts-its-own-limit.md)

@@ -107,8 +107,8 @@ struct Record<D: Driver> {
     is_forgotten: bool,
     /// The program has said that it goes on without the result.
     is_given_up: bool,
-    /// The program has given the present wait less time than the client's `timeout`.
-    has_short_limit: bool,
+    /// How long the present wait may last.
+    limit: Duration,
 }
 
 /// The calls that have yet to end, or to be answered.
@@ -149,7 +149,7 @@ impl<D: Driver> Calls<D> {
             is_awaited: true,
             is_forgotten: false,
             is_given_up: false,
-            has_short_limit: false,
+            limit: self.timeout,
         };
         self.records.insert(binding.id, Box::new(record));
     }
@@ -266,7 +266,8 @@ impl<D: Driver> Calls<D> {
 
     /// Gives a waiting call at least its whole timeout from now.
     pub fn postpone(&mut self, now: Time, id: CallId) {
-        self.prolong(id, now.saturating_add(self.timeout));
+        let limit = self.records.get(&id).map_or(self.timeout, |it| it.limit);
+        self.prolong(id, now.saturating_add(limit));
     }
 
     /// Lets a waiting call wait at least until then.
@@ -279,7 +280,8 @@ impl<D: Driver> Calls<D> {
     }
 
     pub fn has_short_limit(&self, id: CallId) -> bool {
-        self.records.get(&id).is_some_and(|it| it.has_short_limit)
+        // A binding may pass the whole `timeout` on, as a rounded number of seconds.
+        self.records.get(&id).is_some_and(|it| it.limit < self.timeout - self.timeout / 1000)
     }
 
     /// Records that the program learns this much, if the call is parked.
@@ -311,10 +313,8 @@ impl<D: Driver> Calls<D> {
         if matches!(record.status, Status::Ended) {
             return;
         }
-        let deadline = now.saturating_add(timeout.unwrap_or(self.timeout));
-        record.status = Status::Waiting { deadline };
-        // A binding may pass the whole `timeout` on, as a rounded number of seconds.
-        record.has_short_limit = timeout.is_some_and(|it| it < self.timeout - self.timeout / 1000);
+        record.limit = timeout.unwrap_or(self.timeout);
+        record.status = Status::Waiting { deadline: now.saturating_add(record.limit) };
         if let Some(answer) = record.held.take() {
             self.handle_answer(id, answer);
         }
