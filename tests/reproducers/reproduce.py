@@ -49,7 +49,8 @@ def run(path):
         env |= {"PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
         env |= {"CHECKOUT": str(HERE.parents[1]), "REPRODUCER_FOLDER": folder}
         child = subprocess.Popen(
-            [*OWN_NETWORK, HERE / path, *["--control"] * IS_CONTROL],
+            # Under nohup, the signals that it sends would be ignored.
+            ["env", "--default-signal", *OWN_NETWORK, HERE / path, *["--control"] * IS_CONTROL],
             cwd=folder,
             env=env,
             stdin=subprocess.DEVNULL,
