@@ -21,3 +21,4 @@ Status: fixed
 - Keeping `done()` false for a held answer would hang `while not handle.done()`.
 - The error is no `Timeout`, since a loop that waits again after those would never end.
 - Inside an iteration the rule is off. An attempt with an unclaimed call can't commit, and an error there would end a process that holds the state.
+- At first every refusal was a `ConfigError`. Eight fault tests then failed, rightly: a second call no longer named the rank that had left. So `TooManyMissing` and `NoQuorum` keep their kind while the step stands.

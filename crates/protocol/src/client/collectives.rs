@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use super::calls::{Status, Told};
 use super::{
-    Binding, CallId, Cause, Client, Driver, Failure, GroupToken, Need, PROBE_EVERY, Poll, Progress,
-    Reuse, Wait,
+    Binding, CallId, Cause, Client, Driver, ErrorKind, Failure, GroupToken, Need, PROBE_EVERY,
+    Poll, Progress, Reuse, Wait,
 };
 use crate::iteration::Attempt;
 use crate::local::{MAX_CALLS_IN_FLIGHT, Request};
@@ -14,6 +14,7 @@ use crate::{Group, GroupId, Step, Time};
 
 /// How long a call bears with an unclaimed one ahead of it, for which another thread may be about to wait again.
 const CLAIM_WITHIN: Duration = Duration::from_secs(2);
+const NOT_MADE: &str = "this call was not made, and has used no step";
 const HELD_BACK: &str = "this call's result is held back";
 
 /// How the program makes a call. That tells one which goes on from an unclaimed call from one which repeats it.
@@ -136,10 +137,18 @@ impl<D: Driver> Client<D> {
         if let Some(unclaimed) = self.calls.forbidding(group, submission.intent) {
             let since = *submission.forbidden_since.get_or_insert(now);
             let until = submission.wait.deadline.min(since + CLAIM_WITHIN);
-            return match now < until && !unclaimed.is_forgotten {
-                true => Ok(Progress::Needs(Need::Sleep(until))),
-                false => Err(unclaimed.obstacle("this call was not made, and has used no step")),
-            };
+            if now < until {
+                return Ok(Progress::Needs(Need::Sleep(until)));
+            }
+            let stuck = self.groups.find(group, unclaimed.step).and_then(|id| self.parked_with(id));
+            return Err(match stuck {
+                // A program that ends or restarts ranks for want of them must still hear of that.
+                Some(it) if matches!(it.kind, ErrorKind::TooManyMissing | ErrorKind::NoQuorum) => {
+                    it.clone()
+                        .prefixed(&format!("{NOT_MADE}, since an earlier one is still bound: "))
+                }
+                _ => unclaimed.obstacle(NOT_MADE),
+            });
         }
         let (depth, incarnation) = (self.groups.depth(group), self.standing.incarnation());
         if depth < MAX_CALLS_IN_FLIGHT {
