@@ -23,3 +23,4 @@
 | [promise-check](promise-check.md) | What was the verdict on each promise? |
 | [checking-saves-and-loans](checking-saves-and-loans.md) | Do results in place, checkpoints, notices and drains keep their promises on real processes? |
 | [the-last-check](the-last-check.md) | Did each promise hold after the last changes to the library? |
+| [the-checks-of-0.2.0](the-checks-of-0.2.0.md) | What did new checks find, what did the fixes break, and what did they cost? |

@@ -1,0 +1,62 @@
+# The checks of 0.2.0
+
+Independent checks, made by models that had not written the code, listed 153 bugs of d2df974d. Further checks looked for more, and others tried to break each group of fixes.
+Each find is a program in `tests/reproducers/`, whose `bugs.txt` gives its id.
+
+| check of | ids | finds | caused by a fix | what held |
+|---|---|---|---|---|
+| the core's record, Rust and memory limits | B | 15 | | 108,769 results and 140 heals, through 428 faults. It left out PyTorch, security and most of the operator's promises |
+| the launchers | M | 11 | | 3,645 steps of plain jobs through 94 faults; torchft's LocalSGD and DiLoCo |
+| [generated scripts](generated-scripts.md) | U | 15 | | 8 scripts under 40 faults, with the open bugs left out |
+| fixes to the checkpoints' folder | J | 12 | 8 | 20 launches with kills and unmounts lost nothing that was saved |
+| fixes to formations | Q | 8 | 6 | 20 random jobs: none split or began again from 0 |
+| fixes that keep a last copy | Z | 10 | 8 | |
+| fixes to `Replica` | Y | 12 | 11 | d2df974d's checkpoints of both kinds resumed bit for bit |
+| fixes to the adapters | W | 16 | 16 | so did its checkpoints under all three, with indexed data |
+| fixes to the clients | X | 10 | 5 | 200 forks beside a summing thread |
+
+**The wrong guess** was that a fix is done once its reproducer and the old tests pass. Those fixes brought 54 new bugs, which showed within half an hour of running ordinary scripts beside d2df974d.
+Most came from a rule that was wider than its bug: saving after any error, copying any batch, stepping any optimizer. The repairs of those 54 have had no independent check yet.
+
+No GPU could be had, so nothing here ran on one. `Replica`'s gradients were rewritten meanwhile: run `tests/replica/test_gradients.py` there first.
+
+## The reproducers as tests
+
+A fixed bug's reproducer runs once, and must be right. An open one has three chances to show its bug, since a fault can miss its moment. A hang, a crash or a run with no verdict fails either kind.
+CI doesn't run the controls, which `CONTROL=1` does. So an open reproducer that came to fail for another reason would go unnoticed.
+
+## Tests that are weaker
+
+Second readers compared the changed tests and promises of the first fixes with their earlier forms. These demand less:
+
+| change | why |
+|---|---|
+| P6: a rank under `--restart` waits until its state is saved | Ending at `timeout` lost the last copy |
+| P22: `done()` may write the result | Otherwise it says yes to an array with no sum |
+| P73 names no limit of 512 MiB | There never was one. The bug stays open |
+| 73636bca: the checkers demand a new run in fewer cases | The old count could split a job. They now share its formula with the product |
+| 017d4d1e, c0da4cee, ab336397: three excuses in the simulator | Each follows a new rule, and was added after a seed failed |
+| three cases of `test_last_copy.py` are expected failures that may pass | Saving after a program's own error was undone |
+
+Those that [gave way earlier](checks-that-gave-way.md) have not been restored, but for the test of wrong clocks.
+
+## What the fixes cost
+
+d2df974d and 865fb118 took turns on a quiet machine with 32 cores of an AMD EPYC, three runs each:
+
+```sh
+python benchmarks/table.py fast-moving:15
+python benchmarks/beside_gloo.py all_reduce iteration --sizes 4096 4194304
+```
+
+| | d2df974d | 865fb118 |
+|---|---|---|
+| `fast-moving`, ms | 179, 179, 173 | 172, 176, 176 |
+| `all_reduce` of 4 KiB, over Gloo's time | 0.20, 0.22, 0.22 | 0.22, 0.22, 0.22 |
+| of 4 MiB | 0.68, 0.73, 0.72 | 0.77, 0.78, 0.76 |
+| the same in ms | 7.3, 8.6, 8.1 | 7.6, 8.3, 7.8 |
+| a tiny model's iteration under DDP, over Gloo's | 0.73, 0.85, 0.89 | 0.86, 0.80, 0.80 |
+| under `Replica` | 0.79, 1.10, 0.97 | 1.19, 1.18, 1.28 |
+| the same in ms | 7.4, 11.7, 10.2 | 12.0, 10.8, 12.8 |
+
+Sums take as long as before. `Replica`'s step has one more small sum, which says who has gradients, and its median rose by 1.7 ms. `shards-moving` was not timed.
