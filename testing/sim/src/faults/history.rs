@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::view::{Ending, View};
-use driftsum_protocol::{GroupId, Host, Rank, StateName, Step, Time};
+use driftsum_protocol::{AgentId, GroupId, Host, Rank, StateName, Step, Time};
 
 use driftsum_simnet::Impairment;
 
@@ -29,6 +29,8 @@ const REACTION: Duration = Duration::from_secs(4);
 pub struct Record {
     pub first: Arc<View>,
     formed: Time,
+    /// The agent that was the first to install its view.
+    author: Option<(Host, AgentId)>,
     /// The latest moment at which a rank began a sum of the world that succeeded, or cast a vote that committed.
     worked: Option<Time>,
     pub views: Views,
@@ -107,7 +109,10 @@ impl History {
             checkpoints::check_first_view(facts, view)?;
         }
         check_holders(world, view, &folds)?;
+        let is_in_it = |&host: &Host| world.view_of(host).is_some_and(|it| it.run == view.run);
+        let author = (0..world.cluster.host_count()).find(is_in_it);
         self.records.push(Record {
+            author: author.and_then(|host| Some((host, world.agent(host)?))),
             first: view.clone(),
             formed: world.now(),
             worked: None,
@@ -391,9 +396,11 @@ fn may_start_again(Facts { world, log }: Facts, record: &Record) -> bool {
         // A run is also lost if its author dies before any other host has the word to start it.
         let is_in_it = |host| world.view_of(host).is_some_and(|it| it.run == last.run);
         let is_unknown = !(0..world.cluster.host_count()).any(is_in_it);
+        let has_died = record.author.is_some_and(|(host, id)| world.agent(host) != Some(id));
         return record.worked.is_none()
             && (is_lost
-                || is_unknown
+                || has_died
+                    && is_unknown
                     && views.len() == 1
                     && world.orders_restarts() == last.seating.restarts)
             || last.cuts[&GroupId::WORLD].lost
