@@ -213,3 +213,11 @@ def test_a_paused_launch_that_has_lost_its_folder_confirms_and_deletes_nothing(s
     theirs = {it for it in whole(folder) if "-g2-" in it.name}
     train_until_it_says(first, "another run has saved")
     assert theirs and theirs <= set(whole(folder))
+
+
+def test_a_launch_outranks_earlier_ones_that_never_saved(start, folder):
+    for _ in range(3):
+        start().destroy()
+    save(start(), folder)
+    assert "-g4-" in whole(folder)[-1].name
+    assert {it.name for it in folder.glob(".generation-*")} == {".generation-3", ".generation-4"}

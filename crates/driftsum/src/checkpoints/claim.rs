@@ -15,7 +15,7 @@ use super::lock::{LOCK, Lock};
 use super::mark::{self, Mark};
 use super::mount::Mount;
 use super::note::Note;
-use super::{Folder, RETRY_EVERY, Snapshot, programs};
+use super::{Folder, RETRY_EVERY, Snapshot, generations, programs};
 
 /// The folders of the jobs that this process has trained and closed.
 static FINISHED: Mutex<BTreeSet<Vec<u8>>> = Mutex::new(BTreeSet::new());
@@ -102,7 +102,15 @@ impl Claim {
         if self.is_keeper {
             self.folder.refresh();
         }
-        self.read()
+        let foreseen = generations::foreseen(&self.folder.path)?;
+        Ok(self.read()?.entries().iter().cloned().chain(foreseen).collect())
+    }
+
+    /// This rank is in a run of that generation. A job must be able to go on beside a full disk, so this may do nothing.
+    pub fn note_generation(&self, generation: Generation) {
+        if self.mark.is_on(&self.folder.path) {
+            let _ = generations::note(&self.folder.path, generation);
+        }
     }
 
     /// Succeeds only if a job that resumes would find the file. `generation` gives that of the rank's present run.

@@ -5,6 +5,7 @@
 //! | `claim` | that all ranks have one folder, and that no other job uses it |
 //! | `folder` | the files' names, and the order of writes, syncs and renames |
 //! | `format` | the bytes of one file |
+//! | `generations` | that a run outranks earlier ones which have yet to save |
 //! | `lease`, `lock` | two ways to see that another job is alive |
 //! | `mark`, `mount`, `note` | how a job tells its folder from whatever else is at that path |
 //! | `opening` | `init`'s wait for the folder |
@@ -17,6 +18,7 @@
 mod claim;
 mod folder;
 mod format;
+mod generations;
 mod lease;
 mod lock;
 mod mark;

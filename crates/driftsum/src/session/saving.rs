@@ -1,12 +1,12 @@
 //! Does the work on the folder of checkpoints that the client asks for. Only copying and reading hold the program up.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use driftsum_protocol::StateName;
+use driftsum_protocol::{Generation, StateName};
 use parking_lot::Mutex;
 
 use super::sweeper::with_signals_blocked;
@@ -23,6 +23,8 @@ pub(super) struct Saver {
     /// The thread of the latest write. Each waits for the one before.
     writer: Mutex<Option<JoinHandle<()>>>,
     has_failed_to_list: AtomicBool,
+    /// The newest generation that this rank has set out to note in the folder.
+    noted: AtomicU32,
     /// What the program's `save` has just vouched for.
     digest: Mutex<Option<u64>>,
     /// The state, the CRC and the digest of the latest copy.
@@ -40,6 +42,7 @@ impl Saver {
             spare,
             writer,
             has_failed_to_list,
+            noted: AtomicU32::new(0),
             digest,
             vouched,
             agreed,
@@ -57,8 +60,7 @@ impl Saver {
     }
 
     fn write(&self, state: StateName, mut copy: Snapshot) {
-        let generation = |client: &mut Client| client.participant().holding().known.generation;
-        let generation = || self.session.upgrade().map_or(0, |it| it.with_client(generation));
+        let generation = || self.session.upgrade().map_or(0, |it| it.generation());
         let outcome = self.claim.write(state, &copy, generation);
         copy.release();
         *self.spare.lock() = copy;
@@ -180,12 +182,30 @@ impl Session {
         ));
     }
 
+    fn generation(&self) -> Generation {
+        self.with_client(|client| client.participant().holding().known.generation)
+    }
+
+    /// The work of noting this rank's generation in the folder, if that is new.
+    fn generation_to_note(&self) -> Option<impl FnOnce() + Send + use<>> {
+        let (saver, generation) = (self.saver.get()?, self.generation());
+        let is_new = saver.noted.fetch_max(generation, Ordering::Relaxed) < generation;
+        let claim = is_new.then(|| saver.claim.clone())?;
+        Some(move || claim.note_generation(generation))
+    }
+
+    /// Follows each entry, which may be into a new run. A disk that hangs must not hold up a job that has its state.
+    pub(super) fn note_generation(&self) {
+        let _ = self.generation_to_note().map(in_background);
+    }
+
     /// Follows `init`.
     pub(super) fn take_folder(&self) {
         let Some((saver, run)) = self.saver.get().zip(self.with_client(|it| it.run())) else {
             return;
         };
         saver.claim.enter(run, !self.joined_late());
+        self.generation_to_note().into_iter().for_each(|note| note());
         if self.options.rank == 0 && !self.joined_late() {
             let path = saver.claim.folder.path.display();
             self.say(&format!("finds no whole checkpoint in {path}, so the job starts afresh"));
