@@ -475,3 +475,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A buffer of `char` in the state ended a healthy job](X6-a-char-buffer-is-refused.md)
 - [A `Fraction` that had grown ended every donor in turn](X7-a-long-fraction-ends-every-donor.md)
 - [A wait behind a timed-out sum took the job's timeout, not its own](X10-a-wait-outlasts-its-own-limit.md)
+- [A replaced machine's save outranked the next launch](Q7-a-replaced-machines-save-outranks-the-job.md)
+- [An evicted host's save outranked the job](Q8-a-given-up-hosts-save-outranks-the-job.md)
+- [A pre-emption before the first commit ended the job](Q3-an-early-preemption-ends-the-job.md)
+- [A returning host let spares start a lost job from 0](Q4-a-returning-host-lets-spares-start-from-0.md)

@@ -36,6 +36,17 @@ pub(super) enum Proof {
     LeftIn(Term),
     #[default]
     Nothing,
+    /// As `LeftIn`, and its host had been in a run from nothing, and had released no commit.
+    LeftUntrainedIn(Term),
+}
+
+impl Proof {
+    fn term(self) -> Option<Term> {
+        match self {
+            Proof::LeftIn(term) | Proof::LeftUntrainedIn(term) => Some(term),
+            Proof::Evicted | Proof::Nothing => None,
+        }
+    }
 }
 
 impl Deaths {
@@ -52,13 +63,18 @@ impl Deaths {
     }
 
     pub fn has_left_in(&self, seat: Seat, term: Term) -> bool {
-        self.0.get(&seat).is_some_and(|word| word.proof == Proof::LeftIn(term))
+        self.0.get(&seat).is_some_and(|word| word.proof.term() == Some(term))
+    }
+
+    pub fn has_left_untrained_in(&self, seat: Seat, term: Term) -> bool {
+        self.contains(seat) && self.0[&seat].proof == Proof::LeftUntrainedIn(term)
     }
 
     /// Whether this very agent left as an elector of this term or an earlier one.
     pub fn has_left(&self, seat: Seat, agent: AgentId, by: Term) -> bool {
         let word = self.0.get(&seat);
-        word.is_some_and(|it| it.agent == Some(agent) && matches!(it.proof, Proof::LeftIn(term) if term.lineage == by.lineage && term <= by))
+        let term = word.filter(|it| it.agent == Some(agent)).and_then(|it| it.proof.term());
+        term.is_some_and(|term| term.lineage == by.lineage && term <= by)
     }
 
     /// The job has gone on, so evicted hosts may be launched again. Says whether there were any.

@@ -7,7 +7,8 @@ use super::local::Local;
 use super::message::Body;
 use super::run::{Condition, Run};
 use super::start::{
-    self, Aim, Context, Entry, Hello, Hostfile, Offer, Offered, Outcome, Plan, Standing, Start,
+    self, Aim, Context, Entry, GoesBack, Hello, Hostfile, Offer, Offered, Outcome, Plan, Standing,
+    Start,
 };
 use super::{Action, Membership, watch};
 use crate::types::Term;
@@ -147,6 +148,9 @@ impl Membership {
         let condition = run.as_ref().map_or(Condition::Well, |run| run.condition);
         let finished = post.map_or(&local.ranks.finished, |post| &post.finished);
         let unheard_of = (!finished.is_empty()).then_some(crate::Step::MAX);
+        let only_from = post.and_then(|post| post.assignment.as_ref()?.seating.only_from);
+        let has_run = run.as_ref().is_some_and(|run| run.admitted)
+            || post.is_some_and(|post| !post.elders.is_empty());
         let offer = Offer {
             ranks: local.ranks.incarnations.iter().map(offered).collect(),
             settings: local.knows_settings.then(|| local.settings.clone()),
@@ -163,9 +167,11 @@ impl Membership {
             is_unsettled: local.is_unsettled(),
             is_over: condition >= Condition::Over,
             is_broken: condition == Condition::Broken,
-            must_not_go_back: !local.may_go_back()
-                && (run.as_ref().is_some_and(|run| run.admitted)
-                    || post.is_some_and(|post| !post.elders.is_empty())),
+            goes_back: match local.settings.checkpoints {
+                Some(it) if only_from == Some(it.folder) => GoesBack::OnlyToACheckpoint,
+                _ if has_run && !local.may_go_back() => GoesBack::Never,
+                _ => GoesBack::Freely,
+            },
             finished: finished.iter().copied().collect(),
             failed_after_closing: post
                 .iter()

@@ -141,9 +141,16 @@ impl Membership {
             }
         }
         let electorate = self.lasting_electorate();
-        let proof =
-            if electorate.is_listed { Proof::LeftIn(electorate.term) } else { Proof::Nothing };
         let Some(post) = &mut self.local.post else { return };
+        // An earlier agent may have released a commit that its record lacks.
+        let is_untrained = self.local.remembers
+            && post.launch.record.known.generation == 0
+            && self.local.known.state.is_some_and(|it| it.generation > 0 && it.count == 0);
+        let proof = match (electorate.is_listed, is_untrained) {
+            (true, true) => Proof::LeftUntrainedIn(electorate.term),
+            (true, false) => Proof::LeftIn(electorate.term),
+            (false, _) => Proof::Nothing,
+        };
         let is_through = post.is_done()
             || matches!(post.verdict, Some(Verdict::Finished { .. } | Verdict::Lost(_)));
         post.has_left = true;

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use super::plan::Aim;
 use super::planner::{Planner, require};
+use super::roster::{GoesBack, Offer};
+use crate::membership::deaths::Deaths;
 use crate::view::{Replicas, View};
 use crate::{Bits, Head, Need, Settings, StateName};
 
@@ -36,10 +38,27 @@ impl Planner<'_> {
             (view.origin.state, view.origin.has_founders) = (Some(state), true);
             view =
                 view.with_state(state, replicas.with_files(Bits::default(), Bits::below(shards)));
-        } else if self.cx.seating.is_some_and(|it| it.only_from == Some(checkpoints.folder)) {
+        } else if self.only_from() == Some(checkpoints.folder) {
             return Ok(self.end(StateName::default(), shards));
         }
         Ok(Aim::Run(Arc::new(view)))
+    }
+
+    /// See [`crate::Seating::only_from`]. The root's own launcher may be newer than that seating, so the offers say it.
+    pub(super) fn only_from(&self) -> Option<u64> {
+        let is_bound = self.current().any(|it| it.offer.goes_back == GoesBack::OnlyToACheckpoint);
+        self.settings.checkpoints.filter(|_| is_bound).map(|it| it.folder)
+    }
+
+    /// Whether each seat is an elector that is here, or has said as it left that it had seen no commit. Spares hear of
+    /// no commits, so their own count shows nothing.
+    fn have_all_left_untrained(&self) -> bool {
+        let offers = || self.entries.iter().map(|entry| &entry.offer);
+        let mut deaths = Deaths::default();
+        offers().for_each(|offer| _ = deaths.merge(&offer.deaths));
+        let term = offers().map(|offer| offer.electorate.term).max().unwrap_or_default();
+        offers().all(Offer::is_listed)
+            && self.away.iter().all(|seat| deaths.has_left_untrained_in(seat, term))
     }
 
     /// The plan for a job that may have lost its newest state, if the files change that.
@@ -56,7 +75,8 @@ impl Planner<'_> {
             let are_all_spares = self.entries.iter().all(|it| it.offer.place.is_none());
             if !has_ranks && (may_go_back || are_all_spares) {
                 let mut aim = self.go_back()?;
-                if let (Aim::Seat(seating), false) = (&mut aim, may_go_back) {
+                let may_begin = may_go_back || newest.count == 0 && self.have_all_left_untrained();
+                if let (Aim::Seat(seating), false) = (&mut aim, may_begin) {
                     seating.only_from = self.settings.checkpoints.map(|it| it.folder);
                 }
                 return Ok(Some(aim));

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use super::count::Count;
 use super::plan::{Aim, Clocks, Context};
-use super::roster::{Entry, Offer, Offered};
+use super::roster::{Entry, GoesBack, Offer, Offered};
 use crate::view::{Ending, Layout, Origin, Replicas, View};
 use crate::{
     Bits, Generation, Head, Host, Lineage, Listing, Need, Rank, Ranks, Seat, Seating, Settings,
@@ -104,7 +104,7 @@ impl<'a> Planner<'a> {
             entry.offer.place == seated.get(&entry.addr).copied() && self.is_up_to_date(entry)
         };
         if self.cx.launch.is_some() && !self.entries.iter().all(|entry| is_as_told(entry)) {
-            let only_from = self.cx.seating.and_then(|it| it.only_from);
+            let only_from = self.only_from();
             return Ok(Aim::Seat(Seating { only_from, ..self.seating(&places, self.restarts) }));
         }
         let members = self.members(&places, |it| !shortfall.missing.contains(it.rank));
@@ -145,7 +145,7 @@ impl<'a> Planner<'a> {
             require(!could_recover, Need::Time)?;
             // The surviving ranks hold the program's progress. They get errors, and may save it. This comes before any wait
             // for time, since that puts off the moment at which launchers give up.
-            let has_survivors = self.current().any(|it| it.offer.must_not_go_back);
+            let has_survivors = self.current().any(|it| it.offer.goes_back == GoesBack::Never);
             require(launch.restarts_job || !has_survivors, Need::Quorum)?;
             require(self.has_been_calm_for(RECOVERY), Need::Time)?;
         }
@@ -498,7 +498,7 @@ impl<'a> Planner<'a> {
     }
 
     /// The agents that know of the newest run.
-    fn current(&self) -> impl Iterator<Item = &'a Entry> {
+    pub(super) fn current(&self) -> impl Iterator<Item = &'a Entry> {
         let is_current = |entry: &&Entry| {
             self.is_up_to_date(entry)
                 && (entry.offer.known.generation == self.head.generation || !entry.offer.is_broken)

@@ -52,8 +52,7 @@ pub struct Offer {
     pub is_over: bool,
     /// It knows that the ranks can't go on either, and have to start again.
     pub is_broken: bool,
-    /// It or a living rank of its host has been in the run of a plain job that nobody has asked to start again.
-    pub must_not_go_back: bool,
+    pub goes_back: GoesBack,
     /// Its own ranks that have left for good, and how many commits it knew of when it last heard that any rank had.
     pub finished: Ranks,
     pub departed_at: Option<Step>,
@@ -74,6 +73,17 @@ pub struct Offered {
     pub rank: Rank,
     pub incarnation: Incarnation,
     pub holding: Holding,
+}
+
+/// How far an agent lets its job go back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GoesBack {
+    #[default]
+    Freely,
+    /// It or a living rank of its host has been in the run of a plain job that nobody has asked to start again.
+    Never,
+    /// Its seating has [`crate::Seating::only_from`], for this job's folder.
+    OnlyToACheckpoint,
 }
 
 /// The word of a voter that it has accepted no successor to its newest view.
