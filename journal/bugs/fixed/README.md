@@ -479,3 +479,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [An evicted host's save outranked the job](Q8-a-given-up-hosts-save-outranks-the-job.md)
 - [A pre-emption before the first commit ended the job](Q3-an-early-preemption-ends-the-job.md)
 - [A returning host let spares start a lost job from 0](Q4-a-returning-host-lets-spares-start-from-0.md)
+- [A host that woke from a pause vouched for a silent one](a-woken-host-vouches-for-a-silent-one.md)

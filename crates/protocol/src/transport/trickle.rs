@@ -36,7 +36,7 @@ pub(super) struct Trickle {
     sample: Option<(Time, u64)>,
     /// When this host last found a trickle.
     found_here: Option<Time>,
-    /// When either end first and last did, since the last quick ack.
+    /// When either end first and last did, since the last quick ack. A stop of this host moves the first to its end.
     found: Option<(Time, Time)>,
 }
 
@@ -65,7 +65,7 @@ impl Trickle {
     /// it has held them up, the longer TCP waits before it sends them again.
     fn is_recent(&self, now: Time, least: Duration) -> bool {
         let lasts = |span: Duration| (2 * span).min(STALL_TIMEOUT).max(least);
-        self.found.is_some_and(|(first, last)| now < last + lasts(last - first))
+        self.found.is_some_and(|(first, last)| now < last + lasts(last.max(first) - first))
     }
 
     /// Says whether bytes have come since the last look, though the last whole packet was `heard` before that.
@@ -115,9 +115,9 @@ impl<V> Transport<V> {
     /// Whether it is time for [`Transport::find_clogged`]. It never is in a job that can lack nobody, and so evicts nobody.
     pub fn is_look_due(&mut self, now: Time, settings: &Settings) -> bool {
         if self.look_at.take_if(|at| *at <= now).is_some_and(|at| at + STOPPED <= now) {
-            // The acks that it has just read were late by its own fault, so they show no clog that has lasted.
+            // The acks that it has just read, or is about to, were late by its own fault. They show no clog that has lasted.
             for Trickle { found, .. } in self.peers.values_mut().map(|peer| &mut peer.trickle) {
-                *found = found.map(|(_, last)| (last, last));
+                *found = found.map(|(_, last)| (now, last));
             }
         }
         self.look_at.is_none() && settings.max_missing > 0
