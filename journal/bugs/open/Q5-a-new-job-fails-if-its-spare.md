@@ -1,0 +1,11 @@
+# A new job fails if its spare never comes
+
+Status: open
+
+**Found by** an independent check of the fixes to formations.
+
+**How it shows.** A new job has --restart-job and an empty folder of checkpoints. Its spare never comes. It used to start after half of `timeout`, and now fails. With --control --give-up-after is spelt out.
+
+**Cause,** from reading: planner.rs:212. launchers.md's table says so. The changelog names only jobs "with no `DRIFTSUM_CHECKPOINTS`".
+
+**Test.** `tests/reproducers/histories/new_job_never_gives_up_its_spare.py`, expected to fail.

@@ -1,0 +1,11 @@
+# A stop amid accumulation skips the last validation and its checkpoint
+
+Status: open
+
+**Found by** an independent check of generated scripts.
+
+**How it shows.** `should_stop` is set while gradients accumulate, as `max_time` does. No fault. Plain Lightning then validates, and saves the best model. The port does neither.
+
+**Cause,** from reading: `lightning/_fit.py`: `_should_validate` puts it off to a step that never comes, and `_finish_epoch` commits without making it.
+
+**Test.** `tests/reproducers/scripts/lightning_stop_amid_accumulation_skips_the_validation.py`, expected to fail.
