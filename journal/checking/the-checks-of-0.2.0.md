@@ -27,7 +27,7 @@ CI doesn't run the controls, which `CONTROL=1` does. So an open reproducer that 
 
 ## Tests that are weaker
 
-Second readers compared the changed tests and promises of the first fixes with their earlier forms. These demand less:
+Second readers compared the changed tests and promises with their earlier forms. These demand less:
 
 | change | why |
 |---|---|
@@ -37,6 +37,11 @@ Second readers compared the changed tests and promises of the first fixes with t
 | 73636bca: the checkers demand a new run in fewer cases | The old count could split a job. They now share its formula with the product |
 | 017d4d1e, c0da4cee, ab336397: three excuses in the simulator | Each follows a new rule, and was added after a seed failed |
 | three cases of `test_last_copy.py` are expected failures that may pass | Saving after a program's own error was undone |
+| P86: a later wait starts afresh only once the stuck call was waited for | No call succeeds behind an unclaimed one |
+| J3's reproducer gives its machines two names, and a lost mount is noticed only under the same name | With one name, another machine can't be told from a lost mount |
+| B14's reproducer counts launchers that never end as its bug | A host that can't save now keeps trying |
+| `test_resumes.py` has phases of 1 and 3 epochs, not 2 and 2 | Equal ones are an open bug's reproducer, which checks steps and not weights |
+| generated scripts leave some pairs of fragments out | They differ from Gloo by the frameworks' own doing, as far as we can reason |
 
 Those that [gave way earlier](checks-that-gave-way.md) have not been restored, but for the test of wrong clocks.
 
@@ -70,3 +75,4 @@ Three of the gate's 41 simulated rows rose by more than its margin, and were rec
 | `sites-3`, free | 2.019 | 2.040 |
 
 The likely cause is that longer messages of membership shift what a seed draws. `ranks-256` times two steps of seed 1, and seeds 2 to 4 give 1.113, 1.089 and 1.098 both before and after.
+Those rows' worst steps were recorded anew too, and rose by up to 8%. In the other direction, none of the first 12 draws in `uneven.rs` shows its open bug any more, so that test looks through 60.

@@ -1,7 +1,5 @@
 //! Clusters whose hosts differ, and NICs that come and go. The bounds are loose: `./x gate` has the exact figures.
 
-use std::sync::LazyLock;
-
 use driftsum_lab::scenario::Scenario;
 use driftsum_sim::speed::{Machines, Report, run_scenario};
 
@@ -43,28 +41,26 @@ fn a_nic_that_is_back_is_used_before_tcp_tries_again() {
     assert!(intakes[1] > 0.9, "{intakes:.2?}");
 }
 
-/// The last step's wait in floors, for each of 12 draws of the jitter, while 23 peers send to a host with a slow NIC.
-static WITH_A_SLOW_NIC: LazyLock<Vec<f64>> = LazyLock::new(|| {
+/// The last step's wait in floors, for one draw of the jitter, while 23 peers send to a host with a slow NIC.
+fn with_a_slow_nic(seed: u64) -> f64 {
     // Its queue holds 256 KiB, which is 11 frames.
     let cluster = "hosts = 24\nrails = 2\nrail_mbit = 100\nbytes = 6000000";
     let fault =
         "{ step = 1, kind = 'slow_rail', host = 1, rail = 0, factor = 0.1, direction = 'in' }";
-    let last_steps = (0..12).map(|seed| run_seed(cluster, fault, seed).steps.remove(4));
-    last_steps.map(|step| step.wait_s / step.floors.physical).collect()
-});
+    let step = run_seed(cluster, fault, seed).steps.remove(4);
+    step.wait_s / step.floors.physical
+}
 
 #[test]
 fn a_slow_nic_is_not_flooded_by_a_frame_from_every_peer() {
-    let floors = &*WITH_A_SLOW_NIC;
+    let floors = Vec::from_iter((0..12).map(with_a_slow_nic));
     assert!(floors.iter().sum::<f64>() < 1.22 * floors.len() as f64, "{floors:.2?}");
 }
 
 /// No draw should take 1.25 floors. This passes for as long as one does.
 #[test]
 fn still_open_a_slow_nic_among_many_peers_can_cost_a_quarter_of_a_floor() {
-    let floors = &*WITH_A_SLOW_NIC;
-    println!("{floors:.2?} floors");
-    assert!(floors.iter().any(|&it| it >= 1.25));
+    assert!((0..60).any(|seed| with_a_slow_nic(seed) >= 1.25));
 }
 
 #[test]
