@@ -41,11 +41,10 @@ try:
 except driftsum.Timeout as error:
     open(f"timed-out-{comm.rank}", "w").close()
     if comm.rank == 1:
-        wait_for("has-looked")
+        time.sleep(5)  # The sum needs this rank's next call, so rank 0 can't be done meanwhile.
     while not error.handle.done():
         time.sleep(0.05)
     say(done=tensor.to_dense()[0].item())
-    open("has-looked", "w").close()
     error.handle.wait(30)
     say(waited=tensor.to_dense()[0].item())
 dist.destroy_process_group()
