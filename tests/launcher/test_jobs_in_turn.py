@@ -40,8 +40,10 @@ def test_a_rank_is_restarted_into_two_jobs_that_run_at_once(tmp_path):
             if (jobs[1].rank, jobs[1].committed, life) == (1, 5, 0):
                 die()
             for comm in jobs:
-                with comm.iteration(lambda: None):
-                    comm.barrier()
+                it = None
+                while not (it and it.committed):
+                    with comm.iteration(lambda: None) as it:
+                        comm.barrier()
         print("reached", [comm.committed for comm in jobs])
     """
     code, output = run(tmp_path, "-n2 --restart", script)
