@@ -15,8 +15,10 @@ while jobs[1].committed < 10:
     for comm in jobs:
         if (RANK, comm, comm.committed, RESTARTS) == (1, jobs[1], 5, 0) and not {CONTROL}:
             os.kill(os.getpid(), signal.SIGKILL)
-        with comm.iteration(lambda: None):
-            comm.barrier()
+        it = None
+        while not (it and it.committed):
+            with comm.iteration(lambda: None) as it:
+                comm.barrier()
 note("trained", counts=[comm.committed for comm in jobs])
 """
 
