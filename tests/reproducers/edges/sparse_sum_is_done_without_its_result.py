@@ -35,16 +35,22 @@ tensor = torch.full((4,), comm.rank + 1.0)
 tensor = tensor if CONTROL else tensor.to_sparse()
 if comm.rank == 2:
     wait_for("timed-out-0", "timed-out-1")
+    open("calling", "w").close()
 dist.group.WORLD.set_timeout(timedelta(seconds=30 if comm.rank == 2 else 1))
 try:
     dist.all_reduce(tensor)
 except driftsum.Timeout as error:
     open(f"timed-out-{comm.rank}", "w").close()
     if comm.rank == 1:
-        time.sleep(5)  # The sum needs this rank's next call, so rank 0 can't be done meanwhile.
+        wait_for("polled")  # The sum needs this rank's next call, so rank 0 can't be done before.
+    polls = 0
     while not error.handle.done():
+        polls += os.path.exists("calling")
+        if polls == 100:
+            open("polled", "w").close()
         time.sleep(0.05)
     say(done=tensor.to_dense()[0].item())
+    open("polled", "w").close()
     error.handle.wait(30)
     say(waited=tensor.to_dense()[0].item())
 dist.destroy_process_group()
