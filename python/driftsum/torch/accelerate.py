@@ -8,7 +8,6 @@ for epoch in accelerator.epochs(3, loader):  # in place of range(3)
 """
 
 import contextlib
-import dataclasses
 import functools
 import json
 import os
@@ -27,6 +26,7 @@ from driftsum import ConfigError
 from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.accelerate_loops import Counts, Run, number_of_checkpoint
 from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
+from driftsum.torch._frameworks.notice import handlers_put_off
 from driftsum.torch._frameworks.patching import patched
 
 __all__ = ["Accelerator"]
@@ -152,15 +152,16 @@ class Accelerator(TeamAccelerator):
             output_dir = Path(self.project_dir, "checkpoints", f"checkpoint_{project.iteration}")
             self._refuse_to_replace(output_dir)
         counts = self._run.counts_to_resume() if self._run else self._counts
-        place = dataclasses.asdict(counts)
 
         def write(draft: Path) -> None:
             unnamed = patched(project, automatic_checkpoint_naming=False, iteration=0)
             with self.as_only_process(), unnamed:
                 save(str(draft), *arguments, **options)
-            (draft / PLACE_FILE).write_text(json.dumps(place))
+            counts.write(draft / PLACE_FILE)
 
         files.publish(self.team, output_dir, write)
+        if self._run:
+            self._run.note_save(Path(output_dir))
         project.iteration += not self.team.is_aside
         if project.automatic_checkpoint_naming and project.total_limit:
             files.remove(
@@ -290,7 +291,9 @@ class _Optimizer(AcceleratedOptimizer):
     def step(self, closure: object = None) -> None:
         if closure is not None:
             raise ConfigError("a closure would compute gradients after the commit. Call it first")
-        if self.gradient_state.sync_gradients:
-            self._is_overflow = not self.commit()
-            self.gradient_state._set_sync_gradients(not self._is_overflow)
-        super().step()
+        # A handler may save, and must find the weights and the place of one step.
+        with handlers_put_off():
+            if self.gradient_state.sync_gradients:
+                self._is_overflow = not self.commit()
+                self.gradient_state._set_sync_gradients(not self._is_overflow)
+            super().step()

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import json
 import sys
 import tempfile
 from collections.abc import Callable, Iterator
@@ -14,10 +15,12 @@ import torch
 from torch import Tensor, nn
 
 from driftsum import ConfigError
-from driftsum.torch._frameworks.accelerator import Loader, TeamAccelerator
+from driftsum.torch._frameworks import files
+from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
 from driftsum.torch._frameworks.driver import Driver, Place, Progress, Rewind, Stage
 from driftsum.torch._frameworks.epochs import Epochs
 from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.team import Team
 
 
 @dataclasses.dataclass
@@ -34,6 +37,12 @@ class Counts:
     """In one batch of every rank's, or 0 if that isn't known."""
     undealt: int = -1
     """See `Loader.for_training`."""
+
+    def in_next_epoch(self) -> "Counts":
+        return dataclasses.replace(self, epoch=self.epoch + 1, batch=0)
+
+    def write(self, file: Path) -> None:
+        file.write_text(json.dumps(dataclasses.asdict(self)))
 
 
 class Run(Progress):
@@ -64,6 +73,9 @@ class Run(Progress):
         self._has_read_epoch = self._is_reading = self.has_left = self.has_ended = False
         # The number of the last pass over the loader, and whether that has tried a training step.
         self._pass, self._has_stepped = 0, False
+        # The saves since a `break` out of the loader, and where one has last ended an epoch.
+        self._after_break: dict[Path, Counts] = {}
+        self._ended_at: int | None = None
 
     def epochs(self, count: int) -> Iterator[int]:
         driver, counts = self.driver, self._counts
@@ -82,6 +94,7 @@ class Run(Progress):
                 self._is_reading = False
                 self.settle()
                 if not self._undo_vain:
+                    self._end_epoch_in_saves()
                     counts.epoch, counts.batch = counts.epoch + 1, 0
                 self._has_read_epoch = False
             self.has_ended = True
@@ -120,6 +133,7 @@ class Run(Progress):
                     self._accelerator.sync_gradients = True
                 batch = self._data.get(counts.epoch, counts.batch, begins_step)
                 counts.batch += 1
+                self._accelerator._has_read_all = False
                 loader.end_of_dataloader = not self._data.has(counts.epoch, counts.batch)
                 yield loader.on_device(batch)
             self._has_read_epoch = self._has_stepped or not self._take_back_unused()
@@ -160,14 +174,26 @@ class Run(Progress):
     def counts_to_resume(self) -> Counts:
         """In a body, as from a signal's handler, its batches have yet to be trained on."""
         counts, driver = self._counts, self.driver
-        if self._has_read_epoch:
-            return dataclasses.replace(counts, epoch=counts.epoch + 1, batch=0)
+        if self._has_read_epoch or (self._has_broken and counts.batch == self._ended_at):
+            return counts.in_next_epoch()
         return (
             dataclasses.replace(counts, batch=driver.place.batch) if driver.is_in_body else counts
         )
 
+    def note_save(self, folder: Path) -> None:
+        """Only the script's next move shows whether its `break` has ended or paused the epoch."""
+        if self._has_broken and not self.driver.team.is_aside:
+            self._after_break[folder.absolute() / PLACE_FILE] = dataclasses.replace(self._counts)
+
+    def meet(self, team: Team, purpose: str) -> None:
+        """Any rank's trigger counts for all, so all keep it."""
+        if any(team.exchange(purpose, b"!" * self._is_triggered())):
+            self._accelerator.set_trigger()
+
     def save(self) -> Any:
-        return *self._counters(), self._save_by_hooks()
+        # A trigger that answers a pre-emption ends the launch, and not the training.
+        is_triggered = self._is_triggered() and not self.driver._attempts.may_be_told_to_end
+        return *self._counters(), self._save_by_hooks(), is_triggered
 
     def save_unseen(self) -> Any:
         return self._counters()
@@ -176,7 +202,7 @@ class Run(Progress):
         return int(self.loader.rows_per_rank(self._accelerator.team.world_size))
 
     def load(self, saved: Any, place: Place) -> None:
-        self._restore(saved[:2])
+        self._restore(saved[:2], is_triggered=any(saved[3:]))
         if "loops" not in saved[0] and place.batch:
             self._counts.undealt = place.epoch
         if len(self._counts.loops) <= self._number:
@@ -192,7 +218,7 @@ class Run(Progress):
             project.iteration = max([project.iteration, *taken])
 
     def note(self, place: Place) -> Callable[[], object]:
-        return functools.partial(self._restore, self._counters())
+        return functools.partial(self._restore, self._counters(), self._is_triggered())
 
     def resize(self, place: Place, batch: int) -> Place:
         self._counts.batch = batch
@@ -200,6 +226,31 @@ class Run(Progress):
 
     def log_late(self, record: Any) -> None:
         TeamAccelerator.log(self._accelerator, *record)
+
+    @property
+    def _has_broken(self) -> bool:
+        return self._has_stepped and not (self._is_reading or self._has_read_epoch or self.has_left)
+
+    def _end_epoch_in_saves(self) -> None:
+        team, counts = self.driver.team, self._counts
+        places = [file for file, saved in self._after_break.items() if saved == counts]
+        self._after_break, self._ended_at = {}, counts.batch
+
+        def amend() -> None:
+            for file in filter(Path.exists, places):
+                files.publish(team, file, counts.in_next_epoch().write)
+
+        if places:
+            team.by_first(amend)
+
+    def _is_triggered(self) -> bool:
+        return bool(self._accelerator.flag_tensor)
+
+    def _set_trigger(self, is_set: bool) -> None:
+        if is_set:
+            self._accelerator.set_trigger()
+        elif not self.driver._attempts.may_be_told_to_end:
+            self._accelerator.flag_tensor = None
 
     def _counters(self) -> tuple[Any, int]:
         return dataclasses.asdict(self._counts), self._accelerator.project_configuration.iteration
@@ -240,7 +291,8 @@ class Run(Progress):
         ):
             yield folder
 
-    def _restore(self, saved: Any) -> None:
+    def _restore(self, saved: Any, is_triggered: bool) -> None:
+        self._set_trigger(is_triggered)
         counts, self._accelerator.project_configuration.iteration = saved
         vars(self._counts).update(counts)
 
@@ -268,7 +320,10 @@ class Run(Progress):
         try:
             action()
         except Rewind:
-            self._undo_vain = self.driver.run_in_vain()
+            undo = contextlib.ExitStack()
+            undo.callback(self._set_trigger, self._is_triggered())
+            undo.callback(self.driver.run_in_vain())
+            self._undo_vain = undo.close
         return not self._undo_vain
 
     def _refuse_what_cannot_be_healed(self) -> None:

@@ -18,6 +18,14 @@ def batch_size_of(loader: object) -> int:
     return int(next(filter(None, (getattr(it, "batch_size", None) for it in owners)), 1))
 
 
+def restart_workers(loader: object) -> None:
+    """Persistent ones draw their seed only once, and go on from where the last pass left them."""
+    # Lightning's `CombinedLoader` has several.
+    for it in getattr(loader, "flattened", [loader]):
+        if isinstance(it, DataLoader):
+            it._iterator = None
+
+
 class Epochs(Batches):
     """All that a loader draws follows from the script's seeds and the place, whenever it is read.
 
@@ -70,11 +78,7 @@ class Epochs(Batches):
                     batch = self._read()
                 yield batch
             return
-        # Lightning's `CombinedLoader` has several.
-        for loader in getattr(self._loader, "flattened", [self._loader]):
-            if isinstance(loader, DataLoader):
-                # Persistent workers would go on drawing from where the last epoch has left them.
-                loader._iterator = None
+        restart_workers(self._loader)
         with (stream := Stream(self._seeds, -1 - epoch)).drawing():
             self._open(epoch)
         assert self._source is not None

@@ -6,9 +6,42 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
+from typing import Any
+
+from driftsum.torch._replica.attempts import _NOTICES
 
 # More than any `struct sigaction`. Python can't put a handler back that it didn't install.
 _ACTION_BYTES = 512
+
+
+@contextlib.contextmanager
+def handlers_put_off() -> Iterator[None]:
+    """The script's handlers for the signals that announce a job's end run after this block."""
+    is_main = threading.current_thread() is threading.main_thread()
+    handlers = {
+        number: it
+        for number in (*_NOTICES, signal.SIGINT, signal.SIGHUP)
+        if is_main and callable(it := signal.getsignal(number))
+        if it is not signal.default_int_handler
+    }
+    due: dict[Any, Any] = {}
+    try:
+        for number in handlers:
+            _swap(number, due.__setitem__)
+        yield
+    finally:
+        for number, handler in handlers.items():
+            _swap(number, handler)
+        for number, frame in due.items():
+            handlers[number](number, frame)
+
+
+def _swap(number: int, handler: Any) -> None:
+    """A library's own handler, which passes the signal on to Python's, stays in front."""
+    sigaction, action = ctypes.CDLL(None).sigaction, ctypes.create_string_buffer(_ACTION_BYTES)
+    sigaction(number, None, action)
+    signal.signal(number, handler)
+    sigaction(number, action, None)
 
 
 class Notice:

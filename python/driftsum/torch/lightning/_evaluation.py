@@ -13,11 +13,13 @@ from typing import Any
 
 from lightning.fabric.utilities.data import _set_sampler_epoch
 from lightning.pytorch.trainer import call
+from torch.nn.parallel import DistributedDataParallel
 from torch.utils.data import DataLoader, DistributedSampler
 
 import driftsum
 from driftsum.torch._backend.registration import communicator
 from driftsum.torch._frameworks.driver import Driver, Stage
+from driftsum.torch._frameworks.epochs import restart_workers
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
 from driftsum.torch._replica.batches import _samplers
@@ -124,8 +126,10 @@ class Evaluation:
             log(metrics)
 
         self._figures = figures
+        restart_workers(loop._combined_loader)
         try:
             with (
+                self._with_own_buffers(),
                 self._shared_out(loop),
                 patched(loop, _store_dataloader_outputs=pool_and_store, setup_data=lambda: None),
                 patched(call, _call_lightning_module_hook=call_and_pool),
@@ -134,6 +138,13 @@ class Evaluation:
                 return run()
         finally:
             self._figures, self._absent, self._weight = None, [], 1.0
+
+    def _with_own_buffers(self) -> contextlib.AbstractContextManager[None]:
+        """The set-up needs no rank. All get rank 0's buffers with its weights, as they train."""
+        model = self._trainer.strategy.model
+        if self._trainer.sanity_checking and isinstance(model, DistributedDataParallel):
+            return patched(model, will_sync_module_buffers=lambda: False)
+        return contextlib.nullcontext()
 
     @contextlib.contextmanager
     def _shared_out(self, loop: Any) -> Iterator[None]:

@@ -58,8 +58,7 @@ class Fit:
 
     def _run(self) -> None:
         trainer, loop = self._trainer, self._loop
-        with self._team.alone():
-            loop.setup_data()
+        loop.setup_data()
         # A replacement may have read a later checkpoint than the job began with.
         if loop.skip and not (self._team.is_aside and trainer.ckpt_path):
             return
@@ -69,7 +68,7 @@ class Fit:
         state = [it.scheduler for it in trainer.lr_scheduler_configs] + [scaler] * bool(scaler)
         model, optimizer = trainer.strategy.model, trainer.optimizers[0]
         self._driver = Driver(model, optimizer, state, self._progress, steps=trainer.global_step)
-        self._evaluation.driver = self._driver
+        self._evaluation.driver, self._keeper = self._driver, _Keeper(self._driver)
         self._evaluation.begin_validation = self._begin_validation
         with contextlib.ExitStack() as patches:
             for owner, name, wrapper in self._wrappers():
@@ -100,10 +99,17 @@ class Fit:
         yield trainer._logger_connector, "epoch_end_reached", self._end_batches
         yield call, "_call_lightning_module_hook", self._call_module
         yield trainer.profiler, "profile", self._round_callback
+        for logger in trainer.loggers:
+            yield logger, "log_metrics", functools.partial(_log_and_save, logger)
+        for it in trainer.callbacks:
+            if isinstance(it, callbacks.LearningRateMonitor):
+                yield it, "on_train_batch_start", self._log_rates
+                yield it, "on_train_epoch_start", self._log_rates
 
     def _go_on(self, place: Place) -> None:
         loop, epoch_loop = self._loop, self._epoch_loop
         self._is_validation_due = place.stage is Stage.VALIDATION
+        self._keeper.uncommitted.clear()
         if place.stage is not Stage.START:
             if self._is_validation_due:
                 epoch_loop.on_advance_end(loop._data_fetcher)
@@ -118,7 +124,7 @@ class Fit:
         self._loop.advance()
         if self._driver.is_in_body:
             # A hook has ended the epoch while gradients were accumulating.
-            self._driver.commit()
+            self._commit()
         self._loop.on_advance_end()
         self._loop.on_iteration_done()
         self._figures.forget()
@@ -129,8 +135,7 @@ class Fit:
 
     def _set_data_up(self, set_up: Callable[[], None]) -> None:
         loop = self._loop
-        with self._team.alone():
-            set_up()
+        set_up()
         if not isinstance(loop._data_fetcher, _Fetcher):
             loop._data_fetcher.teardown()
             place = functools.partial(self._place, Stage.STEP)
@@ -141,13 +146,20 @@ class Fit:
         self._figures.pool()
         self._evaluation.metrics.share()
         self._check_monitors()
+        self._commit()
+
+    def _commit(self) -> None:
         self._driver.commit()
+        self._keeper.save()
 
     def _should_validate(self, ask: Callable[[Any], bool], fetcher: Any) -> bool:
-        """One that falls due while gradients accumulate is put off until the optimizer's step."""
+        """One that falls due while gradients accumulate waits for a step, if any is to come."""
         is_due = self._is_validation_due or ask(fetcher)
         if self._trainer._val_check_time_interval is not None:
             is_due = self._team.broadcast(is_due)
+        is_last = self._trainer.should_stop and self._loop._can_stop_early
+        if is_due and is_last and self._driver.is_in_body:
+            self._commit()
         self._is_validation_due = is_due and self._driver.is_in_body
         return is_due and not self._driver.is_in_body
 
@@ -159,8 +171,13 @@ class Fit:
 
     def _log(self, log: Callable[..., None], *arguments: Any, **options: Any) -> None:
         if loggers := self._trainer.loggers:
-            with patched(self._trainer, _loggers=[*loggers, _Keeper(self._driver)]):
+            with patched(self._trainer, _loggers=[*loggers, self._keeper]):
                 log(*arguments, **options)
+
+    def _log_rates(self, hook: Callable[..., None], *arguments: Any, **options: Any) -> None:
+        """A replacement begins its epoch before it has the job's rates."""
+        if not self._team.is_aside:
+            self._log(hook, *arguments, **options)
 
     def _call_module(
         self, call_hook: Callable[..., Any], trainer: Any, name: str, *rest: Any, **options: Any
@@ -228,6 +245,12 @@ class Fit:
                 raise ConfigError(f"driftsum.torch.lightning.Strategy can't train with {refusal}")
 
 
+def _log_and_save(logger: Any, log: Callable[..., None], *arguments: Any, **options: Any) -> None:
+    """Lightning flushes only what has come from `self.log`."""
+    log(*arguments, **options)
+    logger.save()
+
+
 def _saves_on_exception(callback: Any) -> bool:
     if isinstance(callback, callbacks.ModelCheckpoint):
         return bool(callback.save_on_exception)
@@ -273,9 +296,12 @@ class _Keeper:
 
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
+        self.uncommitted: list[Any] = []
 
     def log_metrics(self, metrics: dict[str, float], step: int) -> None:
-        self._driver.log((metrics, step))
+        self.uncommitted.append((metrics, step))
+        self.save()
 
     def save(self) -> None:
-        pass
+        while self.uncommitted and not self._driver.is_in_body:
+            self._driver.log(self.uncommitted.pop(0))

@@ -85,6 +85,8 @@ class Strategy(DDPStrategy):
         for patch in (
             # It would make a Gloo group, to wait for `prepare_data`.
             patched(data_connector, _InfiniteBarrier=lambda: team.taking_time(_PREPARED)),
+            # It compares the loaders' lengths, as early as in `estimated_stepping_batches`.
+            patched(trainer.fit_loop, setup_data=team.alone()(trainer.fit_loop.setup_data)),
             # Its handlers make collectives. The launcher sees to SIGTERM.
             patched(trainer._signal_connector, register_signal_handlers=lambda: None),
             patched(
