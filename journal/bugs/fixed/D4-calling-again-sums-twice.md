@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** As there.
 
 **What is left.** An asynchronous call with a *copy* of the array, made while the first handle lives, looks like the next bucket. It takes its step. Its wait raises on that rank.
+A right program, which gives one bucket a short wait and then starts the next with equal bytes, makes exactly the same calls. So no refusal can tell the two apart as the call is made.
+Still to try: keep such a call from the agent until the earlier one is claimed. `tests/reproducers/datapath/asynchronous_retry_with_a_copy_is_summed_again.py` is expected to fail.

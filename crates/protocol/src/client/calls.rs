@@ -94,6 +94,8 @@ struct Record<D: Driver> {
     status: Status,
     /// The agent's answer, while the call is parked or stands behind an unclaimed one.
     held: Option<Result<Completed<D::Output>, Failure>>,
+    /// When a poll first found that answer behind an unclaimed call, in the present wait.
+    polled_since: Option<Time>,
     expects_answer: bool,
     /// How many of its chores have yet to be reported as done. Until all are, the program hears nothing new of it.
     chores: u32,
@@ -142,6 +144,7 @@ impl<D: Driver> Calls<D> {
             array: intent.array,
             status: Status::Waiting { deadline },
             held: None,
+            polled_since: None,
             expects_answer: true,
             chores: 0,
             is_watched: false,
@@ -184,6 +187,14 @@ impl<D: Driver> Calls<D> {
     pub fn held_behind(&self, id: CallId) -> Option<&UnclaimedCall> {
         let record = self.records.get(&id).filter(|it| it.held.is_some())?;
         self.unclaimed.ahead_of(record.line, id).last()
+    }
+
+    /// The same for a waiting call that the program polls. It also gives when a poll first found the answer kept back.
+    pub fn poll_held(&mut self, now: Time, id: CallId) -> Option<(UnclaimedCall, Time)> {
+        let unclaimed = *self.held_behind(id)?;
+        let record = self.records.get_mut(&id)?;
+        let is_waiting = matches!(record.status, Status::Waiting { .. });
+        is_waiting.then(|| (unclaimed, *record.polled_since.get_or_insert(now)))
     }
 
     /// An unclaimed call that forbids a new one, which could never succeed or would repeat it.
@@ -313,7 +324,7 @@ impl<D: Driver> Calls<D> {
         if matches!(record.status, Status::Ended) {
             return;
         }
-        record.limit = timeout.unwrap_or(self.timeout);
+        (record.limit, record.polled_since) = (timeout.unwrap_or(self.timeout), None);
         record.status = Status::Waiting { deadline: now.saturating_add(record.limit) };
         if let Some(answer) = record.held.take() {
             self.handle_answer(id, answer);

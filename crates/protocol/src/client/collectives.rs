@@ -308,6 +308,11 @@ impl<D: Driver> Client<D> {
     /// The program asks whether a wait would return at once. Polling is a way to wait.
     pub fn is_done(&mut self, now: Time, id: CallId) -> bool {
         self.say_waiting(now);
+        if let Some((unclaimed, since)) = self.calls.poll_held(now, id)
+            && now >= since + CLAIM_WITHIN
+        {
+            self.park(id, unclaimed.obstacle(HELD_BACK), Told::Nothing);
+        }
         let is_done = |id| match self.calls.status(id) {
             _ if self.calls.is_busy(id) => false,
             Status::Waiting { .. } => false,
