@@ -66,6 +66,7 @@ while comm.committed < 20:
             open(mark, "w").close()
             os.kill(os.getpid(), 9)
         time.sleep(0.4)
-        gradient[:] = 1
-        comm.group(range(3), name="peers").all_reduce(gradient)
+        # The mean is 3 also in the iterations that go on without the killed rank.
+        gradient[:] = 3
+        comm.group(range(3), name="peers").all_reduce(gradient, op="avg")
 print("finished with", state[0])
