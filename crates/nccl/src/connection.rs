@@ -118,6 +118,15 @@ impl Connection {
         self.send_notes(now());
     }
 
+    /// Whether it has failed or has requests, so that NCCL would close it only in an abort.
+    pub fn is_unfinished(&self) -> bool {
+        self.has_failed
+            || match &self.machine {
+                Machine::Sender(it) => it.has_requests(),
+                Machine::Receiver(it) => it.has_requests(),
+            }
+    }
+
     /// Whether a lane takes messages.
     pub fn is_open(&self) -> bool {
         match &self.machine {

@@ -83,6 +83,10 @@ struct Context {
 static ONLY_CONTEXT: OnceLock<Result<Context>> = OnceLock::new();
 /// For the functions that are given no context.
 static STARTED: Mutex<Vec<Weak<Inner>>> = Mutex::new(Vec::new());
+/// How many contexts have yet to be finalized.
+static CONTEXTS: AtomicUsize = AtomicUsize::new(0);
+/// NCCL has closed an unfinished connection since it last finalized a context.
+static IS_ABORTING: AtomicBool = AtomicBool::new(false);
 
 struct Listener {
     id: EndId,
@@ -160,7 +164,9 @@ unsafe extern "C" fn init(
     profiler: Pointer,
 ) -> Code {
     let config = config.as_ref().copied().unwrap_or_default();
-    context.set(start(communicator, config, [logger, profiler]).map(Pointer::boxed))
+    let started = start(communicator, config, [logger, profiler]);
+    CONTEXTS.fetch_add(started.is_ok().into(), Relaxed);
+    context.set(started.map(Pointer::boxed))
 }
 
 unsafe extern "C" fn init_10(logger: Pointer, profiler: Pointer) -> Code {
@@ -169,6 +175,10 @@ unsafe extern "C" fn init_10(logger: Pointer, profiler: Pointer) -> Code {
 }
 
 unsafe extern "C" fn finalize(context: Pointer) -> Code {
+    let is_abort = IS_ABORTING.swap(false, Relaxed);
+    if CONTEXTS.fetch_sub(1, Relaxed) == 1 && !is_abort {
+        crate::plugin::finish_if_forked();
+    }
     drop(context.unbox::<Context>());
     0
 }
@@ -354,6 +364,7 @@ unsafe extern "C" fn test(request: Pointer, is_done: Out<c_int>, size: Out<c_int
 
 unsafe extern "C" fn close(end: Pointer) -> Code {
     let end = end.unbox::<End>();
+    IS_ABORTING.fetch_or(end.connection().is_unfinished(), Relaxed);
     end.connection().close();
     end.wait_for_closing_lanes();
     0

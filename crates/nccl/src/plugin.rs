@@ -325,16 +325,40 @@ extern "C" fn finish_at_exit(code: c_int, _: *mut c_void) {
     if plugin.process != std::process::id() {
         return;
     }
-    wait_until(EXIT_WITHIN[0], || {
-        let connections = plugin.connections();
-        let holds_up = |it: &&Shared| it.try_lock().map_or(true, |mut it| it.holds_up_exit());
-        connections.iter().filter(holds_up).count() == 0
-    });
+    serve_peers(plugin);
     // A rank that has failed must end, or nothing would restart it.
     if code == 0 {
         deliver_what_is_owed(&plugin.connections());
     }
     wait_until(EXIT_WITHIN[1], opening::stop_threads);
+}
+
+/// The same as the last communicator ends in order, for a forked worker, which ends by `_exit` and so runs no handler.
+///
+/// Any other process goes on at once: it may be giving up on a dead peer, for which this would wait for ever.
+pub fn finish_if_forked() {
+    let plugin = Plugin::get();
+    if plugin.process == std::process::id() && is_forked() {
+        let connections = plugin.connections();
+        serve_peers(plugin);
+        deliver_what_is_owed(&connections);
+    }
+}
+
+/// Whether this process has run no program of its own since it was forked.
+fn is_forked() -> bool {
+    const PF_FORKNOEXEC: u32 = 0x40;
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let flags = stat.rsplit(')').next().and_then(|it| it.split_whitespace().nth(6)?.parse().ok());
+    flags.is_some_and(|flags: u32| flags & PF_FORKNOEXEC != 0)
+}
+
+fn serve_peers(plugin: &Plugin) {
+    wait_until(EXIT_WITHIN[0], || {
+        let connections = plugin.connections();
+        let holds_up = |it: &&Shared| it.try_lock().map_or(true, |mut it| it.holds_up_exit());
+        connections.iter().filter(holds_up).count() == 0
+    });
 }
 
 /// Waits until each send that NCCL takes for done has arrived, or its receiver has gone.
