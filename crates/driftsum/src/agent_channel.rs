@@ -16,7 +16,7 @@ use driftsum_ipc::{
 use driftsum_protocol::local::{Notice, Request};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Pid, PidfdFlags, Resource, getrlimit, pidfd_open};
 
 use crate::fork::{self, NotInherited, Process};
 use crate::staging::Exported;
@@ -38,6 +38,9 @@ const MAX_READ_AHEAD: usize = 4096;
 
 /// How long a rank waits for its agent to end after a bad result, so that it doesn't rejoin that same agent.
 const BAD_RESULT_GRACE: Duration = Duration::from_secs(2);
+
+/// How long after its socket has closed a killed agent's process may take to end.
+const DEATH_WITHIN: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// Held by each call that wants `Partial` notices. The agent sends them for all calls while any such handle exists.
 #[derive(Clone, Debug, Default)]
@@ -73,18 +76,20 @@ impl Drop for Export {
 struct Lease {
     /// The spans of dropped loans that have not been reported to the agent yet.
     returns: Mutex<Vec<Span>>,
-    /// The writing end of the pipe of [`ToAgent::Lease`].
-    _pipe: OwnedFd,
+    /// Of the file of [`ToAgent::Lease`].
+    _mapping: memmap2::MmapRaw,
     process: Process,
 }
 
 pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentReceiver)> {
-    let Connection { mut sender, receiver, .. } = connection;
-    let ((reader, writer), busy_poll) = (io::pipe()?, BusyPoll::default());
+    let Connection { mut sender, receiver, agent_pid } = connection;
+    let agent =
+        Pid::from_raw(agent_pid as i32).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
+    let ((file, _mapping), busy_poll) = (fork::mapped_file()?, BusyPoll::default());
     let (returns, process) = (Mutex::default(), Process::current());
-    let lease = Arc::new(Lease { returns, _pipe: writer.into(), process });
+    let lease = Arc::new(Lease { returns, _mapping, process });
     // Every result is a loan, also one that is only copied, and that copy may run after the connection has ended.
-    sender.push_descriptor(&ToAgent::Lease, Arc::new(reader.into()));
+    sender.push_descriptor(&ToAgent::Lease, Arc::new(file.into()));
     let to_agent = AgentSender {
         _not_inherited: NotInherited::new(receiver.as_fd()),
         sender,
@@ -99,6 +104,7 @@ pub(crate) fn open(connection: Connection) -> io::Result<(AgentSender, AgentRece
         to_agent,
         AgentReceiver {
             receiver,
+            agent,
             ahead: VecDeque::new(),
             segments: HashMap::new(),
             reservations: None,
@@ -233,6 +239,8 @@ impl AgentSender {
 #[derive(Debug)]
 pub(crate) struct AgentReceiver {
     receiver: Receiver,
+    /// A pidfd.
+    agent: Option<OwnedFd>,
     /// What [`AgentReceiver::read_ahead`] has left for [`AgentReceiver::next`], oldest first. An error comes last.
     ahead: VecDeque<io::Result<ToRank>>,
     segments: HashMap<SegmentId, Arc<Segment>>,
@@ -263,6 +271,12 @@ impl AgentReceiver {
                 outcome => return outcome == Err(rustix::io::Errno::INTR),
             }
         }
+    }
+
+    /// Whether the agent's process has ended, now that the connection has. An agent may also hang up and live on.
+    pub fn has_agent_died(&self) -> bool {
+        let ended = |it| poll(&mut [PollFd::new(it, PollFlags::IN)], Some(&DEATH_WITHIN));
+        self.agent.as_ref().is_some_and(|it| ended(it) == Ok(1))
     }
 
     /// Reads one datagram, if there is one.

@@ -49,6 +49,9 @@ impl LentArray for Array {
 
     fn take_back(&mut self) {
         self.pages.take_back();
+        if self.is_shared() {
+            return;
+        }
         let Exported { export, offset, len, .. } = &self.bytes;
         // SAFETY: the program leaves these bytes alone until the call has given them back.
         unsafe { export.segment.copy_pages(*offset..offset + len) }

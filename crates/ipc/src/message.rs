@@ -38,8 +38,8 @@ pub enum ToAgent {
     Release(Span),
     /// For the node.
     Request(Request<Span>),
-    /// Carries the reading end of a pipe. Spans that are on loan when the connection ends stay valid until the writing
-    /// end is closed, since the application may still be reading them.
+    /// Carries a `memfd`. Spans that are on loan when the connection ends stay valid while any process has that mapped
+    /// for writing, since the application or its forked children may still be reading them.
     Lease,
     /// Whether the rank wants `Partial` notices, as it does at first. Each one wakes it.
     Partials(bool),

@@ -12,7 +12,7 @@ use driftsum_ipc::{
 };
 use driftsum_protocol::local::{Completed, Notice, Request};
 use driftsum_protocol::{GroupId, Step};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{SealFlags, fcntl_add_seals};
 
 use crate::memory::corruption::{self, Damage};
 use crate::memory::{Buffer, Input, InputChecks, free_idle_blocks};
@@ -50,15 +50,14 @@ struct Unanswered {
 
 /// Keeps a closed connection's results alive while the rank may still read them: see [`ToAgent::Lease`].
 pub struct Lease {
-    pipe: OwnedFd,
+    file: OwnedFd,
     _loans: BTreeMap<Span, Vec<Buffer>>,
 }
 
 impl Lease {
     /// Whether the rank may still be reading them.
     pub fn is_held(&self) -> bool {
-        let closed = &mut [PollFd::new(&self.pipe, PollFlags::IN)];
-        !matches!(poll(closed, Some(&Timespec::default())), Ok(1))
+        fcntl_add_seals(&self.file, SealFlags::WRITE) == Err(rustix::io::Errno::BUSY)
     }
 }
 
@@ -86,8 +85,8 @@ impl RankConnection {
 
     /// Ends the connection. Its loans last for as long as the returned value.
     pub fn end(self) -> Option<Lease> {
-        let pipe = self.lease.filter(|_| !self.loans.is_empty())?;
-        Some(Lease { pipe, _loans: self.loans })
+        let file = self.lease.filter(|_| !self.loans.is_empty())?;
+        Some(Lease { file, _loans: self.loans })
     }
 
     /// The next request among the messages that have been read. An error means that the rank broke the rules.

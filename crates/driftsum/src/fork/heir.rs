@@ -9,10 +9,17 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
 use crate::agent_channel::Loan;
 
-/// A child and its descendants.
+/// A file and a writable mapping of it, which children inherit. The file can't be sealed until the last process with the
+/// mapping has dropped it, exited or run another program.
 ///
-/// They inherit a writable mapping of a file, which can't be sealed until the last has exited or run another program.
 /// A pipe would tell that too, but a child may close all its descriptors and go on reading.
+pub(crate) fn mapped_file() -> io::Result<(File, MmapRaw)> {
+    let file = File::from(memfd_create("heir", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    file.set_len(1)?;
+    MmapRaw::map_raw(&file).map(|mapping| (file, mapping))
+}
+
+/// A child and its descendants, which hold a [`mapped_file`].
 pub(super) struct Heir {
     witness: File,
     mapping: Option<MmapRaw>,
@@ -21,10 +28,8 @@ pub(super) struct Heir {
 
 impl Heir {
     pub fn new(loans: Vec<Arc<Loan>>) -> io::Result<Heir> {
-        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
-        let witness = File::from(memfd_create("heir", flags)?);
-        witness.set_len(1)?;
-        Ok(Heir { mapping: Some(MmapRaw::map_raw(&witness)?), witness, _loans: loans })
+        let (witness, mapping) = mapped_file()?;
+        Ok(Heir { mapping: Some(mapping), witness, _loans: loans })
     }
 
     /// For the parent, after the fork.

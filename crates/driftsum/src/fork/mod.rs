@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 use driftsum_ipc::SegmentId;
 
 use self::heir::Heir;
+pub(crate) use self::heir::mapped_file;
 use self::snapshot::Snapshot;
 use crate::agent_channel::{Export, Loan};
 

@@ -1,11 +1,13 @@
 //! Reads the agent's notices and acts on them.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use driftsum_protocol::client::{Failure, Misfit};
 use driftsum_protocol::iteration::Stage;
 use driftsum_protocol::local::{Completed, Notice};
+use driftsum_protocol::{Fault, Rank, Settings};
 
 use super::{Locked, Session, State, lifecycle};
 use crate::ErrorKind;
@@ -49,6 +51,11 @@ impl Session {
             }
             Err(cause) => {
                 let pid = state.client.agent_pid();
+                let has_hung_up = matches!(
+                    cause.kind(),
+                    io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset
+                );
+                self.shared.set_agent_dead(has_hung_up && from_agent.has_agent_died());
                 // Entering tries again after `AgentLost`, for ever. That is worth it only for a rank that holds a state.
                 let participant = state.client.participant();
                 let is_newcomer =
@@ -100,7 +107,16 @@ impl Session {
         }
     }
 
-    fn act_on(&self, state: &mut State, notice: Notice<Loan>) -> io::Result<()> {
+    fn act_on(&self, state: &mut State, mut notice: Notice<Loan>) -> io::Result<()> {
+        // Only the host that is short of memory raises that. If all did, they would end with every copy of the state.
+        if let Notice::Done { group, step, outcome: Err(fault) } = &mut notice
+            && let Fault::OutOfMemory { rank, .. } = *fault
+            && let Some(call) = state.client.find_call(*group, *step)
+            && let Some(attempt) = call.binding.made_in
+            && self.can_go_on_without_host_of(state, rank)
+        {
+            *fault = Fault::Aborted { iteration: attempt.number };
+        }
         match &notice {
             Notice::Done { group, step, outcome: Ok(Completed { result, offset, .. }) } => {
                 let fits = state.client.find_call(*group, *step).is_none_or(|call| {
@@ -124,6 +140,20 @@ impl Session {
         state.client.handle_notice(self.now(), notice).map_err(io::Error::other)?;
         self.list_if_asked(&mut state.client);
         Ok(())
+    }
+
+    /// Whether that is another host, and the open attempt could lack its replicas too.
+    fn can_go_on_without_host_of(&self, state: &State, rank: Rank) -> bool {
+        let Settings { world_size, max_missing, replica_size, .. } = self.options.agent.settings;
+        let host = state.layout.iter().find(|host| host.contains(&rank));
+        let (Some(host), Some(size), Some(entry)) =
+            (host, replica_size, state.client.participant().entry())
+        else {
+            return false;
+        };
+        let replicas = BTreeSet::from_iter(host.iter().chain(&entry.missing.0).map(|it| it / size));
+        let missing = replicas.len() as u32 * size;
+        !host.contains(&self.options.rank) && missing <= max_missing && missing < world_size
     }
 }
 
