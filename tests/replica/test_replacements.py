@@ -90,6 +90,48 @@ def test_a_pipeline_takes_a_replacement_for_one_stage(launch):
     assert_as_undisturbed(started(launch, PAIRS, replica_size=2), 3, script)
 
 
+@pytest.mark.parametrize("kind", ["1F1B", "Interleaved1F1B", "InterleavedZeroBubble"])
+def test_a_pipeline_goes_on_after_an_error_in_an_aborted_step(launch, kind):
+    def script(victim):
+        from torch.distributed import pipelining
+
+        mesh = init_device_mesh("cpu", (2, 2, 1), mesh_dim_names=("replicate", "pp", "shard"))
+        count, group = 2 if kind == "1F1B" else 4, mesh.get_group("pp")
+        places = range(shard := MEMORY.comm.shard, count, 2)
+        model = nn.ModuleList(fully_shard(linear(it), mesh=mesh["shard"]) for it in places)
+        stages = [
+            pipelining.PipelineStage(it, place, count, torch.device("cpu"), group=group)
+            for it, place in zip(model, places, strict=True)
+        ]
+        schedule = getattr(pipelining, f"Schedule{kind}")(
+            stages if count > 2 else stages[0], 2, loss_fn=nn.functional.mse_loss
+        )
+        replica, passes = Replica(model, optim.SGD(model.parameters(), lr=0.1)), []
+
+        def watch(module, inputs, output):
+            passes.append(None)
+            if replica.iteration == 2 and len(passes) == 2:
+                die(victim)
+            if output.requires_grad:
+                output.register_hook(check_gradient)
+
+        def check_gradient(_):
+            if replica.aborted:
+                raise ValueError("a stand-in")
+
+        def body(iteration):
+            passes.clear()
+            inputs = batch(iteration, replica.index)
+            with replica.no_sync():
+                schedule.step(target=inputs.sin()) if shard else schedule.step(inputs)
+
+        model[-1].register_forward_hook(watch)
+        replica.run(5, body)
+        return [it.to_local().tolist() for it in model.parameters()]
+
+    assert_as_undisturbed(started(launch, PAIRS, replica_size=2), 3, script)
+
+
 def test_a_replacement_passes_the_replicas_that_the_job_has_finished(launch):
     def script(victim):
         model = linear()

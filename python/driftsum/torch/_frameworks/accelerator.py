@@ -20,7 +20,7 @@ from driftsum.torch._frameworks.dealt import Dealt
 from driftsum.torch._frameworks.epochs import Epochs, batch_size_of
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team, join
-from driftsum.torch._replica.batch_seeds import Seeds, Stream
+from driftsum.torch._replica.batch_seeds import Seeds, Stream, of_generator
 
 _Result = TypeVar("_Result")
 # An evaluation's loader draws the same in every run and on every rank, as for a language model's
@@ -176,7 +176,7 @@ class Loader(DataLoaderShard):
         if self.dealt is not None:
             return torch.initial_seed()
         generator = self.synchronized_generator
-        return 0 if generator is None else int(generator.initial_seed())
+        return 0 if generator is None else of_generator(generator)
 
     def rows_per_rank(self, world: int) -> int:
         return max(batch_size_of(self.whole) // (world if self.config.split_batches else 1), 1)

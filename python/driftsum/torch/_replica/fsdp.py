@@ -10,6 +10,7 @@ from torch.distributed._composable_state import _module_state_mapping
 from torch.distributed.fsdp import FSDPModule
 
 from driftsum.torch._backend.policy import Policy
+from driftsum.torch._replica import pipelines
 
 
 class ShardedModules:
@@ -34,6 +35,7 @@ class ShardedModules:
 
     def reset(self) -> None:
         """Also drops gradients, reduced or not, and whatever a pass that was cut short left."""
+        pipelines.reset()
         self.reshard()
         for module in _all_modules():
             # `_is_root` is None until the module's first forward pass.
