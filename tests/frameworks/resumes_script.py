@@ -53,5 +53,11 @@ def train(
                 optimizer.step()
                 optimizer.zero_grad()
                 seen.append(batch.flatten().tolist())
+                if habit == "pauses" and accelerator.global_step == 4:
+                    break
             reach("epoch end")
+            if habit == "pauses" and accelerator.global_step == 4:
+                break
+    if habit == "pauses":
+        accelerator.wait_for_everyone()
     return {"weights": hash_of(model), "seen": seen}

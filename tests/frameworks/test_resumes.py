@@ -22,6 +22,12 @@ def test_accelerate_resumes_to_the_same_weights(launch, tmp_path, phases, place,
     assert resumed["weights"] == first.results[0]["weights"] and len(resumed["seen"]) == steps_left
 
 
+def test_a_save_between_two_breaks_resumes_inside_its_epoch(launch, tmp_path):
+    scripts.run(launch, tmp_path / "first", training(habit="pauses", saves_at="epoch end 4"))
+    again = training(resume=str(tmp_path / "first/checkpoints/checkpoint_0"))
+    assert len(scripts.run(launch, tmp_path / "again", again).results[0]["seen"]) == 5
+
+
 def test_a_fresh_start_leaves_numbered_checkpoints_alone(launch, tmp_path):
     saves = functools.partial(training, folder=str(tmp_path))
     scripts.run(launch, tmp_path / "first", saves(saves_at="epoch end 9"))

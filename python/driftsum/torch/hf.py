@@ -19,15 +19,17 @@ import torch
 import transformers
 from transformers import trainer as trainer_module
 from transformers.trainer_callback import CallbackHandler, ExportableState
-from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, sort_checkpoints
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, get_last_checkpoint, sort_checkpoints
 
 from driftsum import ConfigError
 from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
 from driftsum.torch._frameworks.driver import Driver, Place, Progress, Stage
 from driftsum.torch._frameworks.epochs import Epochs
+from driftsum.torch._frameworks.numbers import Numbers, is_scripts
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team, join
+from driftsum.torch._replica.saving import tell_of_two_checkpoints
 
 __all__ = ["Trainer"]
 
@@ -56,13 +58,14 @@ class Trainer(transformers.Trainer):
     """
 
     _run: "_Run | None" = None
-    _has_skipped_checkpoint = False
+    _skipped_checkpoint: Any = None
     # A training step, and how many evaluations have followed it.
     _evaluations = (0, 0)
     # PyTorch's generator, as the last `train` has left it.
     _left_at: torch.Tensor | None = None
     # See `Loader.for_training`.
     _undealt = -1
+    _tr_loss: torch.Tensor
 
     def create_accelerator_and_postprocess(self) -> None:
         with patched(trainer_module, Accelerator=TeamAccelerator):
@@ -74,14 +77,10 @@ class Trainer(transformers.Trainer):
     ) -> Any:
         self._refuse_what_cannot_be_healed(trial)
         # A replacement takes the job's state, and the checkpoint may have been deleted since.
-        self._has_skipped_checkpoint = bool(resume_from_checkpoint) and self._team.is_aside
-        checkpoint = None if self._has_skipped_checkpoint else resume_from_checkpoint
+        self._skipped_checkpoint = self._team.is_aside and resume_from_checkpoint
+        checkpoint = None if self._skipped_checkpoint else resume_from_checkpoint
         self._run = None
-        if isinstance(checkpoint, str | os.PathLike):
-            files.finish_moves(checkpoint)
-        elif checkpoint:
-            for folder in Path(self.args.output_dir).glob(f"{PREFIX_CHECKPOINT_DIR}-*"):
-                files.finish_moves(folder)
+        self._finish_moves(checkpoint)
         with patched(self.callback_handler, call_event=self._call_event):
             result = super().train(checkpoint, trial, *rest, **options)
         self._left_at = torch.get_rng_state()
@@ -128,6 +127,34 @@ class Trainer(transformers.Trainer):
 
     def store_flos(self) -> None:
         """Each training step has added them up already, since a rank's count is lost with it."""
+
+    def _finish_moves(self, checkpoint: Any) -> None:
+        if isinstance(checkpoint, str | os.PathLike):
+            files.finish_moves(checkpoint)
+        elif checkpoint:
+            for folder in Path(self.args.output_dir).glob(f"{PREFIX_CHECKPOINT_DIR}-*"):
+                files.finish_moves(folder)
+
+    def _load_if_later(self) -> str | None:
+        """Gives the folder that `train` was to resume from, if that is ahead of the state."""
+        self._finish_moves(folder := self._skipped_checkpoint)
+        if folder is True:
+            folder = os.path.isdir(root := self.args.output_dir) and get_last_checkpoint(root)
+        if not (folder and (file := Path(folder, trainer_module.TRAINER_STATE_NAME)).exists()):
+            return None
+        own, named = self.state, transformers.TrainerState.load_from_json(file)
+        if self._team.rank == 0 and named.global_step != own.global_step:
+            tell_of_two_checkpoints(folder, named.global_step, own.global_step)
+        if named.global_step <= own.global_step:
+            return None
+        self._load_from_checkpoint(folder)
+        self._init_training_state(own.max_steps, 1, own.num_train_epochs, folder, None)
+        self._load_optimizer_and_scheduler(folder)
+        self._load_scaler(folder)
+        self._initial_global_step = self._globalstep_last_logged = named.global_step
+        self._initial_num_input_tokens_seen = named.num_input_tokens_seen
+        self._tr_loss, self._total_loss_scalar = torch.zeros_like(self._tr_loss), 0.0
+        return str(folder)
 
     def _seed_for_evaluation(self) -> int:
         """By the place in the training, until the script has seeded or drawn after that."""
@@ -245,6 +272,11 @@ class _Run(Progress):
         self.is_stream = type(loader) is Loader and loader._is_stream
         trainer._undealt = self._undealt_in(loop["resume_from_checkpoint"])
         optimizer, scaler = trainer.optimizer.optimizer, trainer.accelerator.scaler
+        callbacks = trainer.callback_handler.callbacks
+        owners = (it for it in callbacks if is_scripts(it, transformers.TrainerCallback))
+        self._numbers = Numbers(owners, trainer._team, trainer.args.device)
+        # The `max_steps` of the run whose state this one has taken.
+        self._planned = trainer.state.max_steps
         self.driver = Driver(
             loop["model"],
             optimizer,
@@ -252,7 +284,7 @@ class _Run(Progress):
             self,
             steps=trainer.state.global_step,
             seed=loader.seed if type(loader) is Loader else 0,
-            has_skipped_checkpoint=trainer._has_skipped_checkpoint,
+            has_skipped_checkpoint=bool(trainer._skipped_checkpoint),
         )
 
     def go_on(self, place: Place) -> None:
@@ -290,6 +322,24 @@ class _Run(Progress):
         self.driver.commit()
 
     def save(self) -> Any:
+        return *self._fields(), self._numbers.save(), self._trainer.state.max_steps
+
+    def meet(self, team: Team, purpose: str) -> None:
+        if not team.is_aside:
+            self._numbers.share()
+        super().meet(team, purpose)
+
+    def resume_anew(self, place: Place) -> int | None:
+        trainer = self._trainer
+        asks_for_more = self._planned <= trainer.state.global_step < trainer.state.max_steps
+        if folder := trainer._load_if_later():
+            trainer._undealt = self._undealt_in(folder)
+        elif not (place.stage is Stage.END and asks_for_more):
+            return None
+        self._begun, trainer.control.should_training_stop = None, False
+        return int(trainer.state.global_step)
+
+    def _fields(self) -> Any:
         trainer = self._trainer
         return (
             {name: it for name, it in vars(trainer.state).items() if name not in _OF_THE_PROCESS},
@@ -299,6 +349,7 @@ class _Run(Progress):
         )
 
     def load(self, saved: Any, place: Place) -> None:
+        saved, rest = saved[:4], saved[4:]
         # Only earlier releases have stored none to take this one's place.
         self._trainer._undealt = place.epoch if place.batch else -1
         if place.stage is Stage.STEP and place.epoch != self._begun:
@@ -306,12 +357,17 @@ class _Run(Progress):
             self._trainer.state.epoch = place.epoch
             self._begin_epoch(place.epoch)
         self._restore(saved)
+        self._planned = rest[1] if rest else saved[0].get("max_steps", self._planned)
+        if rest:
+            self._numbers.load(rest[0])
 
     def note(self, place: Place) -> Callable[[], object]:
-        saved, records = self.save(), len(self._trainer.state.log_history)
+        saved, records = self._fields(), len(self._trainer.state.log_history)
+        undo_numbers = self._numbers.note()
 
         def undo() -> None:
-            self._restore(saved)
+            self._restore((*saved[:2], *copy.deepcopy(saved[2:])))
+            undo_numbers()
             del self._trainer.state.log_history[records:]
 
         return undo
@@ -365,6 +421,7 @@ class _Run(Progress):
     def _begin_epoch(self, epoch: int) -> None:
         if epoch != self._begun:
             self._begun, it = epoch, self._trainer
+            self.driver.seed_epoch(epoch)
             it.control = it.callback_handler.on_epoch_begin(it.args, it.state, it.control)
 
     @functools.cached_property

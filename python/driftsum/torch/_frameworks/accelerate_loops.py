@@ -1,6 +1,7 @@
 """The two loops of a plain Accelerate script, over its epochs and over its loader."""
 
 import contextlib
+import copy
 import dataclasses
 import functools
 import json
@@ -220,6 +221,15 @@ class Run(Progress):
     def note(self, place: Place) -> Callable[[], object]:
         return functools.partial(self._restore, self._counters(), self._is_triggered())
 
+    def resume_anew(self, place: Place) -> int | None:
+        counts, count = self._counts, self._accelerator._loops[self._number]
+        if len(counts.loops) != self._number or counts.count is None:
+            return None
+        planned, counts.count = counts.count, count
+        return (
+            counts.steps if place.stage is Stage.END and planned <= counts.epoch < count else None
+        )
+
     def resize(self, place: Place, batch: int) -> Place:
         self._counts.batch = batch
         return place._replace(batch=batch)
@@ -322,6 +332,10 @@ class Run(Progress):
         except Rewind:
             undo = contextlib.ExitStack()
             undo.callback(self._set_trigger, self._is_triggered())
+            if self.driver.place.stage is Stage.STEP and self._epoch != self._counts.epoch:
+                # The script has yet to run that epoch's first lines, which the job has behind it.
+                shared = self.driver._healing._shared
+                undo.callback(shared.load, copy.deepcopy(shared.save()))
             undo.callback(self.driver.run_in_vain())
             self._undo_vain = undo.close
         return not self._undo_vain

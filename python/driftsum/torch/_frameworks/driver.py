@@ -29,6 +29,7 @@ from driftsum.torch._frameworks.notice import Notice
 from driftsum.torch._frameworks.steered import ABORTED, COMMITTED, Standing, Steered
 from driftsum.torch._frameworks.team import Team, join
 from driftsum.torch._replica.attempts import Raised
+from driftsum.torch._replica.position import THE_JOBS_FILE
 from driftsum.torch._replica.replica import Replica
 from driftsum.torch._replica.seeding import BODIES, RECORDS
 from driftsum.torch._replica.training import is_fault
@@ -87,6 +88,14 @@ class Progress(abc.ABC):
 
         By `batch`, the present ranks would have read as many rows of the epoch.
         """
+
+    def resume_anew(self, place: Place) -> int | None:
+        """Follows the load of an automatic checkpoint, whose place the script may overrule.
+
+        It may have named a later checkpoint, or ask for more than the training that had ended. Then
+        this gives the number of steps from which training starts, as at the framework's own resume.
+        """
+        return None
 
     def save_unseen(self) -> Any:
         """As `save`, where there is neither a heal nor a checkpoint for the script to hear of."""
@@ -325,6 +334,18 @@ class Driver(Replica):
                     self._go_to(self._progress.resize(self.place, batch))
         finally:
             self._policy.phase = phase
+
+    def _heal(self, saved: list[Any]) -> None:
+        super()._heal(saved)
+        position, number = self._position, self._attempts.number
+        is_resuming = position.source == THE_JOBS_FILE and not position.has_committed
+        if not is_resuming or (position.job or position.here).replica != number:
+            return
+        if (steps := self._progress.resume_anew(self.place)) is not None:
+            position.forget(number)
+            position.history.starts[number] = self._attempts.updates.value = steps
+            position.source = number_of([steps])
+            self._go_to(Place(Stage.START))
 
     def _check_progress(self) -> None:
         try:

@@ -21,6 +21,14 @@ _LOADED = -1
 _log = logging.getLogger("driftsum")
 
 
+def tell_of_two_checkpoints(folder: Folder, named: int, own: int) -> None:
+    _log.warning(
+        "%s has iteration %d, and the job's own checkpoint has come to %d. It resumes from "
+        "the later. To go back, give DRIFTSUM_CHECKPOINTS an empty folder",
+        *(folder, named, own),
+    )
+
+
 class Saving:
     def __init__(
         self,
@@ -100,11 +108,7 @@ class Saving:
             _log.warning("resumes from its own checkpoint, and can't read %s: %r", folder, error)
             return
         if attempts.comm.rank == 0 and named != own:
-            _log.warning(
-                "%s has iteration %d, and the job's own checkpoint has come to %d. It resumes from "
-                "the later. To go back, give DRIFTSUM_CHECKPOINTS an empty folder",
-                *(folder, named, own),
-            )
+            tell_of_two_checkpoints(folder, named, own)
         if named > own:
             position.forget(attempts.number)
             self.load(folder)

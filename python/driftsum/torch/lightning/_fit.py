@@ -48,7 +48,6 @@ class Fit:
         self._loop, self._epoch_loop = trainer.fit_loop, trainer.fit_loop.epoch_loop
         results = self._epoch_loop._results
         self._figures = Figures(trainer, results, self._team, evaluation.metrics)
-        self._progress = FitProgress(trainer, self._figures)
         self._is_validation_due = False
         self._refuse_what_cannot_be_healed()
         patches.enter_context(patched(self._loop, run=self._run))
@@ -67,6 +66,7 @@ class Fit:
         scaler = getattr(trainer.precision_plugin, "scaler", None)
         state = [it.scheduler for it in trainer.lr_scheduler_configs] + [scaler] * bool(scaler)
         model, optimizer = trainer.strategy.model, trainer.optimizers[0]
+        self._progress = FitProgress(trainer, self._figures, self._team)
         self._driver = Driver(model, optimizer, state, self._progress, steps=trainer.global_step)
         self._evaluation.driver, self._keeper = self._driver, _Keeper(self._driver)
         self._evaluation.begin_validation = self._begin_validation
@@ -92,6 +92,7 @@ class Fit:
         """Each gets the function that it wraps as its first argument."""
         trainer = self._trainer
         yield self._loop, "setup_data", self._set_data_up
+        yield self._loop, "on_advance_start", self._begin_epoch
         yield self._epoch_loop, "_broadcast_sigterm_tensor", lambda _: None
         yield self._epoch_loop, "_should_check_val_fx", self._should_validate
         yield trainer.precision_plugin, "_after_closure", self._clip_and_commit
@@ -119,6 +120,10 @@ class Fit:
             self._progress.begun = self._trainer.current_epoch
             loop.on_advance_start()
             self._finish_epoch()
+
+    def _begin_epoch(self, begin: Callable[[], None]) -> None:
+        self._driver.seed_epoch(self._trainer.current_epoch)
+        begin()
 
     def _finish_epoch(self) -> None:
         self._loop.advance()

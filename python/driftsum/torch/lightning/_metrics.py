@@ -7,11 +7,15 @@ its own back, and the survivors can compute a metric without it.
 import contextlib
 import functools
 import io
+import itertools
+import operator
+import pickle
 import warnings
 from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_flatten, tree_map_only
 from torchmetrics import Metric
 from torchmetrics.utilities.distributed import gather_all_tensors
 
@@ -30,15 +34,27 @@ def metrics_of(module: nn.Module) -> dict[str, Any]:
 class Metrics:
     def __init__(self, module: nn.Module, team: Team) -> None:
         self._module, self._team = module, team
-        self.copies: dict[int, bytes] = {}
-        """By rank: for each metric in use, its states, or None if they are too large."""
+        self.copies: dict[int, dict[str, tuple[bytes, ...]]] = {}
+        """By rank and metric in use: the last news of it, after any that have added to its lists."""
+        # This rank's entry there, with the states that it was made from.
+        self._sent: tuple[object, dict[str, Any]] = None, {}
 
     def share(self) -> None:
-        if metrics := metrics_of(self._module):
-            own = {name: _states(it) for name, it in metrics.items() if it._update_count}
-            torch.save(own, file := io.BytesIO())
-            answers = self._team.exchange("the metrics", file.getvalue())
-            self.copies = dict(zip(self._team.ranks, answers, strict=True))
+        if not (metrics := metrics_of(self._module)):
+            return
+        team, earlier = self._team, self.copies
+        sent = self._sent[1] if self._sent[0] is earlier.get(team.rank) else {}
+        own = {name: _states(it) for name, it in metrics.items() if it._update_count}
+        news = {name: _news(it, sent.get(name)) for name, it in own.items()}
+        answers = team.exchange("the metrics", pickle.dumps(news))
+        self.copies = {
+            rank: {
+                name: (*earlier[rank][name], data) if adds else (data,)
+                for name, (adds, data) in pickle.loads(answer).items()
+            }
+            for rank, answer in zip(team.ranks, answers, strict=True)
+        }
+        self._sent = self.copies[team.rank], own
 
     def gathering(self) -> contextlib.AbstractContextManager[None]:
         """Has metrics gather on the team. It leaves the instances alone, which scripts pickle."""
@@ -57,7 +73,7 @@ class Metrics:
         name = next((name for name, it in metrics_of(self._module).items() if it is metric), "")
         if not (team.lost and name in self._copy(team.rank)):
             return team.for_script(parts)
-        if not self._is_copied(name):
+        if not self._is_copied(name) or _lists(self._copy(team.rank)[name]):
             _warn(name)
             return parts
         state = next(it for it in self._copy(team.rank)[name] if getattr(metric, it) is tensor)
@@ -71,40 +87,74 @@ class Metrics:
 
     def load(self, saved: Any) -> None:
         self.copies, is_copied = saved
+        for rank, it in saved[0].items():
+            # As earlier releases have stored them.
+            if isinstance(it, bytes):
+                self.copies[rank] = {name: _news(own)[1:] for name, own in unpickle(it).items()}
         own = self._copy(self._team.rank)
         for name, metric in metrics_of(self._module).items():
             metric.reset()
             if is_copied.get(name) and own.get(name):
                 for state, it in own[name].items():
-                    setattr(metric, state, it.to(metric.device) if isinstance(it, Tensor) else it)
+                    stays = isinstance(it, list) and metric.compute_on_cpu
+                    move = operator.methodcaller("to", "cpu" if stays else metric.device)
+                    setattr(metric, state, tree_map_only(Tensor, move, it))
             elif name in is_copied:
                 _warn(name)
 
     def _copy(self, rank: int) -> Any:
-        return unpickle(self.copies[rank]) if rank in self.copies else {}
+        return {name: _joined(it) for name, it in self.copies.get(rank, {}).items()}
 
     def _is_copied(self, name: str) -> bool:
         """A hook may have reset or updated it since the commit."""
         then, now = self._copy(self._team.rank).get(name), _states(self._module.get_submodule(name))
-        return bool(then and now) and all(
-            torch.equal(torch.as_tensor(it), torch.as_tensor(now[state]))
-            for state, it in then.items()
+        (old, shape), (new, new_shape) = tree_flatten(then), tree_flatten(now)
+        return bool(then and shape == new_shape) and all(
+            torch.equal(torch.as_tensor(a), torch.as_tensor(b).cpu())
+            for a, b in zip(old, new, strict=True)
         )
 
 
 def _states(metric: Any) -> Any:
+    """None unless they are lists of tensors, or tensors that are small enough to send whole."""
     states = {name: getattr(metric, name) for name in metric._defaults}
-    if not all(isinstance(it, Tensor) for it in states.values()):
+    lists = _lists(states)
+    whole = [it for name, it in states.items() if name not in lists]
+    if not all(isinstance(it, Tensor) for it in itertools.chain(whole, *lists.values())):
         return None
-    if sum(it.nbytes for it in states.values()) > _MOST_BYTES:
+    if sum(it.nbytes for it in whole) > _MOST_BYTES:
         return None
-    copies = {name: it.detach().to("cpu", copy=True) for name, it in states.items()}
-    return copies | {"_update_count": metric._update_count}
+    return states | lists | {"_update_count": metric._update_count}
+
+
+def _lists(states: Any) -> dict[str, list[Any]]:
+    return {name: list(it) for name, it in (states or {}).items() if isinstance(it, list)}
+
+
+def _news(states: Any, sent: Any = None) -> tuple[bool, bytes]:
+    """Whether the lists have only grown since `sent`. Then the bytes have only their new items."""
+    now, before = _lists(states), _lists(sent)
+    adds = bool(now and now.keys() == before.keys()) and all(
+        len(it) <= len(now[name]) and all(map(operator.is_, it, now[name]))
+        for name, it in before.items()
+    )
+    if adds:
+        states = states | {name: now[name][len(it) :] for name, it in before.items()}
+    on_cpu = tree_map_only(Tensor, lambda it: it.detach().to("cpu", copy=True), states)
+    torch.save(on_cpu, file := io.BytesIO())
+    return adds, file.getvalue()
+
+
+def _joined(news: tuple[bytes, ...]) -> Any:
+    parts = [unpickle(it) for it in news]
+    for name in _lists(last := parts[-1]):
+        last[name] = [item for it in parts for item in it[name]]
+    return last
 
 
 def _warn(name: str) -> None:
     warnings.warn(
-        f'the metric "{name}" lacks a lost rank\'s part until it is reset. It keeps lists or over '
+        f'the metric "{name}" lacks a lost rank\'s part until it is reset. Its tensors have over '
         f"{_MOST_BYTES} bytes, or is updated after the optimizer's step, or the rank was out",
         stacklevel=1,
     )

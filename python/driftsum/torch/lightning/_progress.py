@@ -1,25 +1,30 @@
 """What a heal carries under Lightning: all that its checkpoint holds, and the logged figures."""
 
 import copy
+import functools
 import time
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
+from lightning.pytorch import Callback, LightningModule
 from lightning.pytorch.callbacks import ModelCheckpoint, Timer
 from lightning.pytorch.loops import _Loop
 from lightning.pytorch.loops.progress import _BaseProgress
 from lightning.pytorch.trainer import call
 from lightning.pytorch.trainer.states import RunningStage
 from lightning.pytorch.utilities import rank_zero_only
+from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
-from torch.utils._pytree import tree_map, tree_map_only
+from torch.utils._pytree import tree_map_only
 
 from driftsum.torch._frameworks.driver import Place, Progress, Stage
 from driftsum.torch._frameworks.epochs import batch_size_of
+from driftsum.torch._frameworks.numbers import Numbers, is_scripts
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
+from driftsum.torch._state.undo import deep_copy
 from driftsum.torch.lightning import _loggers
 from driftsum.torch.lightning._figures import Figures
 from driftsum.torch.lightning._voids import TABLES
@@ -39,16 +44,19 @@ _WEIGHT = "driftsum: the model's own "
 
 
 class FitProgress(Progress):
-    def __init__(self, trainer: Any, figures: Figures) -> None:
+    def __init__(self, trainer: Any, figures: Figures, team: Team) -> None:
         self._trainer, self._figures = trainer, figures
+        owners = [it for it in (trainer.lightning_module, trainer.datamodule) if it is not None]
+        owners += [it for it in trainer.callbacks if is_scripts(it, Callback)]
+        self._numbers = Numbers(owners, team, trainer.strategy.root_device)
         self.begun: int | None = None
         """The last epoch whose start this process's hooks have seen."""
 
     def save(self) -> Any:
-        return self._fields(), self._figures.save(), self._checkpoint()
+        return self._fields(), self._figures.save(), self._checkpoint(), self._numbers.save()
 
     def load(self, saved: Any, place: Place) -> None:
-        trainer, (fields, figures, checkpoint) = self._trainer, saved
+        trainer, (fields, figures, checkpoint, *numbers) = self._trainer, saved
         if place.stage in (Stage.STEP, Stage.VALIDATION) and place.epoch != self.begun:
             self.begun = place.epoch
             self._set_fields(copy.deepcopy(fields))
@@ -59,14 +67,29 @@ class FitProgress(Progress):
         self._load_checkpoint(checkpoint)
         trainer.fit_loop.epoch_loop.val_loop._results.clear()
         self._figures.load(figures)
+        if numbers:
+            self._numbers.load(*numbers)
+
+    def resume_anew(self, place: Place) -> int | None:
+        trainer = self._trainer
+        return (
+            trainer.global_step if place.stage is Stage.END and not trainer.fit_loop.done else None
+        )
 
     def note(self, place: Place) -> Callable[[], object]:
         trainer, fields, undo_figures = self._trainer, self._fields(), self._figures.note()
         is_validation = place.stage is Stage.VALIDATION
-        undo_callbacks = self._note_all() if is_validation else self._note_callbacks()
+        # A callback may swap averaged weights in for a validation.
+        weights = [
+            (it, it.to("cpu", copy=True)) for it in self._weights().values() if is_validation
+        ]
+        undo_numbers, undo_checkpoint = self._numbers.note(), self._note_checkpoint(is_validation)
 
         def undo() -> None:
-            undo_callbacks()
+            for tensor, before in weights:
+                tensor.copy_(before)
+            undo_checkpoint()
+            undo_numbers()
             self._set_fields(fields)
             trainer.fit_loop.epoch_loop.val_loop._results.clear()
             undo_figures()
@@ -85,6 +108,7 @@ class FitProgress(Progress):
 
     def meet(self, team: Team, purpose: str) -> None:
         if not team.is_aside:
+            self._numbers.share()
             self._figures.pool(purpose=purpose)
 
     def log_late(self, record: Any) -> None:
@@ -94,29 +118,29 @@ class FitProgress(Progress):
                 logger.log_metrics(*record)
                 logger.save()
 
-    def _note_callbacks(self) -> Callable[[], object]:
-        """Only while gradients accumulate does a body hold the hooks in which tensors change."""
-        trainer, states = self._trainer, call._call_callbacks_state_dict(self._trainer)
-        accumulates = trainer.accumulate_grad_batches > 1
-        states = copy.deepcopy(states) if accumulates else tree_map(lambda it: it, states)
+    def _note_checkpoint(self, is_whole: bool) -> Callable[[], object]:
+        """A hook that only saves may be slow or write files, and holds nothing to put back."""
+        trainer = self._trainer
+        if is_whole or self._saves_by_hooks:
+            checkpoint = deep_copy(self._checkpoint())
+            return lambda: self._load_checkpoint(deep_copy(checkpoint))
+        states = deep_copy({"callbacks": call._call_callbacks_state_dict(trainer)})
+        of_data = trainer.datamodule is not None and deep_copy(trainer.datamodule.state_dict())
 
         def undo() -> None:
-            call._call_callbacks_load_state_dict(trainer, {"callbacks": states})
+            if of_data:
+                trainer.datamodule.load_state_dict(deep_copy(of_data))
+            call._call_callbacks_load_state_dict(trainer, deep_copy(states))
             self._restart_timers()
 
         return undo
 
-    def _note_all(self) -> Callable[[], object]:
-        """A callback may swap averaged weights in for a validation."""
-        weights = [(it, it.to("cpu", copy=True)) for it in self._weights().values()]
-        checkpoint = copy.deepcopy(self._checkpoint())
-
-        def undo() -> None:
-            for tensor, before in weights:
-                tensor.copy_(before)
-            self._load_checkpoint(checkpoint)
-
-        return undo
+    @functools.cached_property
+    def _saves_by_hooks(self) -> bool:
+        owners: list[tuple[Any, type]] = [(self._trainer.lightning_module, LightningModule)]
+        owners += [(it, Callback) for it in self._trainer.callbacks]
+        hooks = "on_save_checkpoint", "on_load_checkpoint"
+        return any(all(is_overridden(hook, *it) for hook in hooks) for it in owners)
 
     def _owners(self) -> Iterator[tuple[Any, tuple[str, ...]]]:
         trainer, loop = self._trainer, self._trainer.fit_loop
