@@ -43,7 +43,7 @@ class Numbers:
         """All ranks call it, since only some may have callbacks."""
         own = self._news()
         answers = self._team.exchange("the script's counters", pickle.dumps(own) if own else b"")
-        tables = {it: pickle.loads(it) if it else {} for it in set(answers)}
+        tables: dict[bytes, Any] = {it: pickle.loads(it) if it else {} for it in set(answers)}
         self._copies = self._copies | {
             rank: tables[it] for rank, it in zip(self._team.ranks, answers, strict=True)
         }

@@ -35,7 +35,7 @@ class Metrics:
     def __init__(self, module: nn.Module, team: Team) -> None:
         self._module, self._team = module, team
         self.copies: dict[int, dict[str, tuple[bytes, ...]]] = {}
-        """By rank and metric in use: the last news of it, after any that have added to its lists."""
+        """By rank and metric in use: its last news, after any that have added to its lists."""
         # This rank's entry there, with the states that it was made from.
         self._sent: tuple[object, dict[str, Any]] = None, {}
 

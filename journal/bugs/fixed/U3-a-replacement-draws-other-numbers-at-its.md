@@ -1,6 +1,6 @@
 # A replacement draws other numbers at its epoch's start
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: only bodies are seeded (`_frameworks/driver.py`, `begin`), so the hook draws on from the last body's generators, which a replacement lacks (`lightning/_progress.py:56`, `hf.py:260`, `accelerate.py:270`). Fix: seed by the epoch before its start.
 
-**Test.** `tests/reproducers/scripts/replacement_draws_otherwise_at_its_epochs_start.py`, expected to fail.
+**Fix.** The Trainer and Lightning seed the generators by the epoch before its start, as Accelerate did.
+
+**Cost, and what is left.** What those hooks draw changes once.
+
+**Test.** `tests/reproducers/scripts/replacement_draws_otherwise_at_its_epochs_start.py`.

@@ -1,6 +1,6 @@
 # An abort doesn't undo what `on_save_checkpoint` or a data module saves
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `lightning/_progress.py:65`: a training step notes only callbacks, and the survivor then donates the doubled count. Fix: note both in each step.
 
-**Test.** `tests/reproducers/scripts/lightning_saved_counter_counts_an_aborted_step.py`, expected to fail.
+**Fix.** Each step notes the data module's state, and the whole checkpoint if any owner has both `on_save_checkpoint` and `on_load_checkpoint`.
+
+**Cost, and what is left.** Those hooks then run, and their state is copied, before every step.
+
+**Test.** `tests/reproducers/scripts/lightning_saved_counter_counts_an_aborted_step.py`.

@@ -1,6 +1,6 @@
 # An abort doesn't undo a callback's tensor
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `lightning/_progress.py:86-90` copies tensors only while gradients accumulate.
 
-**Test.** `tests/reproducers/scripts/lightning_callbacks_tensor_is_not_undone.py`, expected to fail.
+**Fix.** Each step takes a deep copy of the callbacks' state.
+
+**Cost, and what is left.** That copy, which for averaged weights is one of the model.
+
+**Test.** `tests/reproducers/scripts/lightning_callbacks_tensor_is_not_undone.py`.

@@ -1,6 +1,6 @@
 # An abort forgets `set_trigger()`
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `check_trigger` clears `flag_tensor`, which `_Run.save` (`accelerate.py:319`) leaves out of the undo and the heal.
 
-**Test.** `tests/reproducers/scripts/accelerate_abort_forgets_the_trigger.py`, expected to fail.
+**Fix.** The ranks pool their triggers as they meet before each step. The undo and the heal have the result. During a pre-emption no undo clears it, and no checkpoint has it.
+
+**Cost, and what is left.** None.
+
+**Test.** `tests/reproducers/scripts/accelerate_abort_forgets_the_trigger.py`.

@@ -1,6 +1,6 @@
 # `LearningRateMonitor` loses records
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `lightning/_fit.py:148` keeps only what passes the logger connector. A direct `logger.log_metrics` is neither kept nor flushed.
 
-**Test.** `tests/reproducers/scripts/lightning_rate_monitor_loses_records.py`, expected to fail.
+**Fix.** Every record that a logger gets during training is flushed at once. The other ranks keep the monitor's records for rank 0, from the commit on.
+
+**Cost, and what is left.** One flush for each direct record.
+
+**Test.** `tests/reproducers/scripts/lightning_rate_monitor_loses_records.py`.

@@ -1,6 +1,6 @@
 # A metric lacks a lost rank's part
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of what the project admitted.
 
@@ -10,4 +10,8 @@ Status: open
 
 **Fix to try.** Share each step's new list items with one neighbour. Else make the figure void, as `self.log` is.
 
-**Test.** `tests/reproducers/known/metric_lacks_a_lost_ranks_part.py`, expected to fail.
+**Fix.** Each step shares the items that a metric's lists have gained, so a replacement gets its rank's lists back.
+
+**Cost, and what is left.** Every rank keeps all ranks' lists until the reset, as `compute` would gather them. **A metric with over 32 KiB besides its lists still lacks the lost part,** with a warning.
+
+**Test.** `tests/reproducers/known/metric_lacks_a_lost_ranks_part.py`.

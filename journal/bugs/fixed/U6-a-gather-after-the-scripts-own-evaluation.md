@@ -1,6 +1,6 @@
 # A `gather` after the script's own evaluation ends the job
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `accelerate.py:179,213`: `_has_read_all` is cleared at the commit, not when a training batch is read.
 
-**Test.** `tests/reproducers/scripts/accelerate_gather_after_an_own_evaluation_ends_the_job.py`, expected to fail.
+**Fix.** The mark is cleared whenever a training batch is read.
+
+**Cost, and what is left.** None.
+
+**Test.** `tests/reproducers/scripts/accelerate_gather_after_an_own_evaluation_ends_the_job.py`.

@@ -1,6 +1,6 @@
 # A stop amid accumulation skips the last validation and its checkpoint
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `lightning/_fit.py`: `_should_validate` puts it off to a step that never comes, and `_finish_epoch` commits without making it.
 
-**Test.** `tests/reproducers/scripts/lightning_stop_amid_accumulation_skips_the_validation.py`, expected to fail.
+**Fix.** If the loop is about to stop, the open body commits without a step, and the validation runs at once.
+
+**Cost, and what is left.** None.
+
+**Test.** `tests/reproducers/scripts/lightning_stop_amid_accumulation_skips_the_validation.py`.

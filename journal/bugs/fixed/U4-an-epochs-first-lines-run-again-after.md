@@ -1,6 +1,6 @@
 # An epoch's first lines run again after a fault
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of generated scripts.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `_frameworks/driver.py:194`: `run_in_vain` puts back neither weights nor the optimizer's tensors. F14 inferred this; its proposed fix (copy the parameters that the optimizer lacks) doesn't cover it. Fix: load the heal again after those lines.
 
-**Test.** `tests/reproducers/scripts/accelerate_preemption_repeats_an_epochs_first_lines.py`, `tests/reproducers/scripts/accelerate_replacement_repeats_an_epochs_first_lines.py`, expected to fail.
+**Fix.** A rank that is healed into an epoch whose first lines it has yet to run copies the state, and loads it again at its first batch.
+
+**Cost, and what is left.** One copy of the state in host memory, for that time.
+
+**Test.** `tests/reproducers/scripts/accelerate_preemption_repeats_an_epochs_first_lines.py`, `tests/reproducers/scripts/accelerate_replacement_repeats_an_epochs_first_lines.py`.

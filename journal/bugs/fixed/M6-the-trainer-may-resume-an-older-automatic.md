@@ -1,6 +1,6 @@
 # The Trainer may resume an older automatic checkpoint, and delete the one that it was given
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the launchers.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: `torch/hf.py:63` skips the load for a rank that resumes, and line 182 rotates by mtime.
 
-**Test.** `tests/reproducers/launchers/trainer_deletes_the_checkpoint_it_was_to_resume.py`, expected to fail.
+**Fix.** After an automatic checkpoint has been loaded, `Progress.resume_anew` lets the script overrule it. The Trainer then loads its own checkpoint if that is later, as `Replica.load` does.
+
+**Cost, and what is left.** The hooks of the automatic checkpoint's epoch start once in vain. Lightning's `ckpt_path` and Accelerate's `load_state` are not yet compared in this way.
+
+**Test.** `tests/reproducers/launchers/trainer_deletes_the_checkpoint_it_was_to_resume.py`.
