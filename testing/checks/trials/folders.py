@@ -24,6 +24,7 @@ from testing.checks.trials.stepper import Stepper
 
 HOSTS, SIZE = [0, 1, 2, 3], 2
 RIVALS = [4, 5]
+FULL_SECONDS = 12
 
 
 def draw(seed: int) -> dict:
@@ -114,7 +115,13 @@ class Folders(stories.Stories):
         if ending == "notice":
             for launcher in launchers:
                 launcher.terminate()
+            # The ranks have the last copy of the state, so they must outwait the full disk.
+            until = time.time() + FULL_SECONDS
+            self.wait_until(lambda: self.fill() or time.time() > until)
+            (self.disk / "filler").unlink()
             self.saw("codes after a notice", stories.exit_codes(launchers))
+            last = max(it["key"] for it in self.notes("result", launch=self.launches))
+            self.saw("kept", [last + 1, self.saved()])
         self.kill(HOSTS)
         self.saw("kept", [before, self.saved()])
         self.fill()
