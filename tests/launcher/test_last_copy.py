@@ -56,9 +56,9 @@ REPLICA = """
     replica.run(8, body)
     print("batches:", int(model.num_batches_tracked))
 """
-# Not strict: a rank that is still entering as the other fails gets a timeout, and saves.
+# These have one rank, since one that is still entering as another fails gets a timeout, and saves.
 UNSAVED = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="an error of the program's own saves nothing"
+    strict=True, raises=AssertionError, reason="an error of the program's own saves nothing"
 )
 
 
@@ -81,7 +81,9 @@ def beside_a_silent_host(hosts, place, **settings):  # noqa: F811
 )
 def test_ranks_that_all_fail_save_unless_their_state_is_torn(tmp_path, place, due):
     variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
-    code, output = run(tmp_path, "-n 2", RAISES, COUNTER, PLACE=place, **variables)
+    code, output = run(
+        tmp_path, "-n 1" if due else "-n 2", RAISES, COUNTER, PLACE=place, **variables
+    )
     assert code == 1 and saved(tmp_path / "store") == due, output
     code, output = run(tmp_path, "-n 2", COUNTER, **variables)
     assert code == 0 and f"begins with {sum(due)} {sum(due)}" in output, output
@@ -141,7 +143,7 @@ def test_sigterm_waits_for_a_rank_that_is_busy_between_iterations(tmp_path):
 def test_an_error_in_a_replicas_body_saves_the_state_without_that_body(tmp_path):
     pytest.importorskip("torch")
     variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
-    assert run(tmp_path, "-n 2", REPLICA, FAILS_AT="5", **variables)[0] == 1
+    assert run(tmp_path, "-n 1", REPLICA, FAILS_AT="5", **variables)[0] == 1
     code, output = run(tmp_path, "-n 2", REPLICA, **variables)
     assert code == 0 and "body 4" not in output and "batches: 8" in output, output
 
