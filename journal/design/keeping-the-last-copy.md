@@ -31,6 +31,7 @@ A rank that holds a state is ended only with a **receipt**: its shard on the dis
 - **Measure a stop by how late a poll returns.** That misses a stop during a copy or a computation. The sweeper's thread ticks anyway, so a gap between readings of the clock serves all cases.
 - **Save after any exception, and at the exit.** It was landed, and undone (Z1, Z2, Z3, Z6). We had taken a whole state for a good one. But a program often raises because its state is bad, and may change it after its loop.
   A vote among the failing ranks would not catch a NaN that all share. A CRC at each commit would catch an export, but costs a pass over the state in every step. Going back to a checkpoint costs only time.
+- **Write at each commit after a notice,** so that any end is safe. A script that counts its steps after the block would resume with a count that is one short. So the commit only gives a CRC, and the end saves if that still fits (B7).
 
 ## When a state is whole
 
@@ -40,8 +41,8 @@ A C program may have freed its state before it closes, so its `save` is not call
 
 ## What is left
 
-- An error of the program's own saves nothing, and nor does its end without `close()` (B7).
-- With the plain API, a state that the program changes after its loop is still saved by `close()` after SIGTERM, or in a later call that waits for a silent host or outlasts `timeout`.
+- An error of the program's own saves nothing.
+- With the plain API, a state that the program changes after its loop is still saved by `close()` if SIGTERM follows the last commit, or in a later call that waits for a silent host or outlasts `timeout`.
 - A host whose rank hangs can't be drained (Z7). The rule for unfit hosts should serve, but the simulator draws drains, so its cases and mutations must be checked with it.
 - With no folder, a holder waits for ever for a rank that its launcher has given up (Z8). No message tells it of that, and raising at every timeout would bring K4 back.
 - With no folder, a rank that fails does not stay as a donor. If all fail alike, each would wait for another to be replaced, so they need an order that the agents agree on.

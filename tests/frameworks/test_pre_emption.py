@@ -1,12 +1,13 @@
 """Under `driftsum run`, SIGTERM costs the Trainer, Accelerate and Lightning no step."""
 
+import signal
 from pathlib import Path
 
 import pytest
 import scripts
 import torch  # noqa: F401
 from adapters import script, warm_frameworks  # noqa: F401
-from launched import hosts  # noqa: F401
+from launched import hosts, send  # noqa: F401
 
 PROGRAM = """
 import os, signal, sys, time
@@ -23,16 +24,14 @@ scripts.point = point
 scripts.MEMORY.comm = driftsum.torch.init_process_group()
 print("weights", adapters.script("{module}")()["weights"])
 """
+POINTS = [
+    ("accelerate_script", "batch 3"),
+    ("lightning_script", "second batch 4"),
+    ("trainer_script", "substep_end 4"),
+]
 
 
-@pytest.mark.parametrize(
-    ("module", "point"),
-    [
-        ("accelerate_script", "batch 3"),
-        ("lightning_script", "second batch 4"),
-        ("trainer_script", "substep_end 4"),
-    ],
-)
+@pytest.mark.parametrize(("module", "point"), POINTS)
 def test_a_pre_empted_job_goes_on_where_it_was(launch, hosts, tmp_path, module, point):  # noqa: F811
     calm = scripts.run(launch, tmp_path / "calm", script(module), 3).results[0]
     folders = [str(Path(it).parent) for it in (__file__, scripts.__file__)]
@@ -45,3 +44,43 @@ def test_a_pre_empted_job_goes_on_where_it_was(launch, hosts, tmp_path, module, 
     assert job.exit_codes() == [0] * 3, job.logs()
     for log in map(job.log, range(3)):
         assert log.count(f"passes {point}.") == log.count(f"weights {calm['weights']}") == 1, log
+
+
+# Ranks other than 0 stop just before their vote on the step that has passed the point.
+IN_A_VOTE = """
+import os, sys, time
+sys.path += {folders}
+import adapters, scripts, driftsum.torch
+passed, leave = [], driftsum.Iteration._exit
+
+def leave_late(block, *outcome):
+    if "{point}" in passed and not os.path.exists("go on"):
+        print("has come", flush=True)
+        while os.environ["RANK"] != "0" and not os.path.exists("go on"):
+            time.sleep(0.02)
+    return leave(block, *outcome)
+
+scripts.point, driftsum.Iteration._exit = passed.append, leave_late
+scripts.MEMORY.comm = driftsum.torch.init_process_group()
+print("weights", adapters.script("{module}")()["weights"])
+"""
+
+
+@pytest.mark.parametrize(("module", "point"), POINTS)
+def test_a_rank_saves_in_its_vote_beside_a_silent_host(launch, hosts, tmp_path, module, point):  # noqa: F811
+    calm = scripts.run(launch, tmp_path / "calm", script(module), 3).results[0]
+    folders = [str(Path(it).parent) for it in (__file__, scripts.__file__)]
+    program = IN_A_VOTE.format(folders=folders, module=module, point=point)
+    job = hosts(3, "--restart", program=program, replica_size=1, checkpoints=tmp_path / "store")
+    for host in range(3):
+        job.until(host, "has come")
+    send(job.processes(1) + job.processes(2), signal.SIGSTOP)
+    job.launchers[0].terminate()
+    assert job.exit_codes(0) == [143] and any(tmp_path.glob("store/*/shard-*")), job.logs()
+    job.destroy()
+    (tmp_path / "go on").touch()
+    job.env["DRIFTSUM_JOB"] = "requeued"
+    for host in range(3):
+        job.boot(host)
+    assert job.exit_codes() == [0] * 3, job.logs()
+    assert "resumes after" in job.log(0) and f"weights {calm['weights']}" in job.log(0), job.logs()

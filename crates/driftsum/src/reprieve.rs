@@ -38,8 +38,8 @@ pub(crate) fn arrange(launchers_key: &str) {
     }
 }
 
-/// Has the handler that the program has installed by its first iteration run only when the launcher agrees. It may exit at once,
-/// and the state would be lost.
+/// Has the handler that the program has installed run only when the launcher agrees. It may exit at once, and the state would
+/// be lost. Only one function is ever put off, or handlers could form a cycle. All of Python's handlers are one function.
 pub(crate) fn defer_the_programs_handler() {
     static PROGRAMS: OnceLock<libc::sigaction> = OnceLock::new();
     type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
@@ -60,7 +60,10 @@ pub(crate) fn defer_the_programs_handler() {
     }
     let mut action = present_action();
     let is_programs = ![libc::SIG_DFL, libc::SIG_IGN, handler()].contains(&action.sa_sigaction);
-    if is_programs && LAUNCHER.get().is_some() && PROGRAMS.set(action).is_ok() {
+    if is_programs
+        && LAUNCHER.get().is_some()
+        && PROGRAMS.get_or_init(|| action).sa_sigaction == action.sa_sigaction
+    {
         action.sa_sigaction = defer as Handler as libc::sighandler_t;
         action.sa_flags = (action.sa_flags | libc::SA_SIGINFO) & !libc::SA_RESETHAND;
         // SAFETY: the handler has the signature that SA_SIGINFO asks for, and itself makes only system calls.

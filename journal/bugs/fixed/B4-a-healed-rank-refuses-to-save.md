@@ -11,3 +11,5 @@
 **Test.** Its reproducer.
 
 **Cost.** None.
+
+**Second fix.** A `Replica` says when its `load` has applied all of a live rank's state, and may then save it. An adapter that has yet to enter its loop again saves the progress that it was sent. The test is in `tests/launcher/test_notice_saves.py`.

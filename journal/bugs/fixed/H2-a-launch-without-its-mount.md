@@ -11,3 +11,5 @@
 **Test.** `test_a_launch_waits_for_the_mount_that_has_its_checkpoints` in tests/checkpoint/test_automatic_folders.py, beside tests that a folder may be moved or emptied.
 
 **Cost.** One small file for each folder. With a new home and new hosts, nothing can tell.
+
+**Second fix.** A host also waits if its `/etc/fstab` puts the folder on a network file system that isn't mounted: `folders/new_host_takes_a_bare_mount_point_for_a_new_folder.py`. Without that line (`--unlisted`) the launch sees exactly what a first launch does, so no fix is possible.

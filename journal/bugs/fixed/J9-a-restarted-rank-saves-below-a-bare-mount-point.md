@@ -11,3 +11,5 @@
 **Test.** The reproducer.
 
 **Cost.** One small local file is read for each save. A host that has lost the mount before its rank starts, and has never tried to save in this launch, still can't tell. Nor can one whose launcher was started again.
+
+**Second fix.** Any rank that joins late heeds that note, also under a new launcher: `folders/new_launchers_rank_saves_below_a_bare_mount_point.py`. Each save also reads `/etc/fstab`, as for H2. A new launch or host with no such line still can't tell.

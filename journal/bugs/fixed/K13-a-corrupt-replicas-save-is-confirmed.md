@@ -11,3 +11,7 @@
 **Test.** The reproducer, and tests/checkpoint/test_outvoted_saves.py.
 
 **Cost.** With three or more replicas, up to five each take one digest for each save. A quick save waits up to 2 s for them, unless the last one got none. A save that fewer than three replicas call in time, or that is made in a body, is still not compared.
+
+**Second fix.** Two replicas are now compared after each automatic save too, at the cost of one digest each. If they differ, the file is set aside, and the job resumes from the one before (`tests/launcher/test_notice_saves.py`).
+
+**What is left.** With two replicas, `save_checkpoint` and a pre-emption's save: `copies/corrupt_one_of_two_replicas_saves.py`, expected to fail. Nothing says which of the two is sound, and to refuse both would lose the last copy.

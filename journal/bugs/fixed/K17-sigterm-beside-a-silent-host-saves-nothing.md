@@ -11,3 +11,7 @@
 **Test.** Its reproducer, and the test of SIGTERM in a wait in `tests/launcher/test_last_copy.py`.
 
 **Cost.** None in a healthy job.
+
+**Second fix.** In a training step's vote, an adapter undoes its framework's progress as for an abort, saves, and puts it back. `tests/frameworks/test_pre_emption.py` shows that all three resume to an undisturbed run's weights.
+
+**What is left.** The vote of a validation, whose undo can't be taken back, of a body that has called `stop()`, and of TorchTitan's step.

@@ -11,3 +11,5 @@
 **Test.** Its reproducer, and the tests of errors in `tests/launcher/test_last_copy.py`.
 
 **Cost.** With a folder, a rank that raises takes one save longer to exit. We replace two private functions of PyTorch's workers.
+
+**The save after an error was undone** (Z1 to Z3), and no sound one is known. A guard that refuses a NaN and a loader that loses its disk make the same calls and raise at the same place. The first must not save, and the second should. Its three tests are strict expected failures.

@@ -11,3 +11,5 @@
 **Test.** Its reproducer.
 
 **Cost.** The second job pauses only after `patience`.
+
+**What is left.** `copies/preemption_saves_one_of_two_replica_jobs.py`, expected to fail. A `Replica`'s file names the loop that it is about to enter, and the second job's is unknown until the script comes to it.

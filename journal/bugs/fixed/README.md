@@ -31,7 +31,10 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A donor with no room for a piece died with the last copy](B3-a-donor-without-memory-dies.md)
 - [A healed rank that had the last copy refused to save it](B4-a-healed-rank-refuses-to-save.md)
 - [SIGTERM during an agent's pause saved nothing](B5-sigterm-while-an-agent-is-paused.md)
-- [After a handled SIGTERM, only `close()` saved the last commit](B7-only-close-saves-after-sigterm.md) (undone, so open again)
+- [After a handled SIGTERM, only `close()` saved the last commit](B7-only-close-saves-after-sigterm.md)
+- [Pre-emption saves nothing without room for a copy](B14-preemption-saves-nothing-without-room-for-a.md)
+- [SIGTERM to a fork server's or `StatefulDataLoader`'s workers saves nothing](Z9-sigterm-to-a-fork-servers-or-statefuldataloaders.md)
+- [A script with other arguments resumes another experiment's checkpoint](K21-a-script-with-other-arguments-resumes-another.md)
 - [A corrupt rank that raised wrote the job's checkpoint](Z1-a-corrupt-rank-writes-the-checkpoint.md)
 - [A guard against NaN saved the NaN](Z2-a-guard-against-nan-saves-the-nan.md)
 - [Weights that an export had scaled became the last commit's checkpoint](Z3-an-export-becomes-the-checkpoint.md)

@@ -10,4 +10,8 @@
 
 **Test.** Both reproducers.
 
-**Cost.** [B7](B7-only-close-saves-after-sigterm.md) is open again. It loses a commit that can be computed again.
+**Cost.** [B7](B7-only-close-saves-after-sigterm.md) was open again, until its second fix.
+
+**Second fix.** If the notice came before the last commit, `close()` compares the state with that commit's CRC, and leaves a changed one unsaved (`tests/launcher/test_notice_saves.py`).
+
+**What is left.** If it comes later there is no CRC: `copies/close_after_an_export_saves_the_exported_state.py`, expected to fail. That program makes the same calls as one that leaves its state alone, whose last copy must be saved. Only a pass over the state at every commit could tell them apart.

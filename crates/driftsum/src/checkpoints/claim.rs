@@ -15,7 +15,7 @@ use super::lock::{LOCK, Lock};
 use super::mark::{self, Mark};
 use super::mount::Mount;
 use super::note::Note;
-use super::{Folder, RETRY_EVERY, Snapshot, generations, programs};
+use super::{Folder, RETRY_EVERY, Snapshot, arguments, generations, programs};
 
 /// The folders of the jobs that this process has trained and closed.
 static FINISHED: Mutex<BTreeSet<Vec<u8>>> = Mutex::new(BTreeSet::new());
@@ -30,6 +30,8 @@ pub(crate) struct Claimant {
     /// Its launcher has started this rank, or the whole job, before.
     pub is_restarted: bool,
     pub program: String,
+    /// Their digest.
+    pub arguments: String,
     /// How long another job that is using the folder gets to end.
     pub patience: Duration,
 }
@@ -38,6 +40,7 @@ pub(crate) struct Claimant {
 pub(crate) struct Claim {
     pub folder: Folder,
     program: String,
+    arguments: String,
     is_keeper: bool,
     mark: Mark,
     mount: Option<Mount>,
@@ -50,6 +53,12 @@ impl Claim {
     pub fn new(folder: Folder, who: Claimant) -> io::Result<Claim> {
         heed_note(&folder, &who)?;
         let path = &folder.path;
+        if let Some(Mount { point, kind }) = Mount::awaited(path) {
+            let text = format!(
+                "/etc/fstab puts it on the {kind} file system at {point}, which is not mounted"
+            );
+            return Err(io::Error::new(ErrorKind::NotConnected, text));
+        }
         fs::create_dir_all(path)?;
         rustix::fs::access(path, Access::WRITE_OK)?;
         mark::check_format(path)?;
@@ -62,6 +71,9 @@ impl Claim {
         }
         if folder.list()?.whole(folder.shards).next().is_some() {
             programs::check(&folder, &who.program)?;
+            // No other launch is alive, so any lease that a stranger would see is this one's.
+            let is_running = || Rivals::new(path, !who.launch).is_any_alive();
+            arguments::check(path, &who.arguments, who.is_restarted, is_running)?;
         }
         let mark = Mark::read_or_draw(path, who.launch)?;
         if FINISHED.lock().contains(&mark.text) {
@@ -78,7 +90,8 @@ impl Claim {
             return Err(in_use(is_locked()));
         }
         let (mount, rivals, guards) = (Mount::of(path), rivals.into(), (lock, lease).into());
-        Ok(Claim { folder, program: who.program, is_keeper, mark, mount, rivals, guards })
+        let Claimant { program, arguments, .. } = who;
+        Ok(Claim { folder, program, arguments, is_keeper, mark, mount, rivals, guards })
     }
 
     /// Makes the checkpoints of this run, which has admitted the rank, its program's. `is_afresh`: it begins from nothing.
@@ -86,6 +99,7 @@ impl Claim {
         if let Ok(listing) = self.read() {
             // Each write tries again, and reports a failure.
             let _ = programs::note(&self.folder, &self.program, run, is_afresh);
+            let _ = arguments::note(&self.folder.path, &self.arguments, run);
             self.note(&listing);
         }
     }

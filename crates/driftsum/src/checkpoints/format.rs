@@ -75,7 +75,7 @@ pub(super) fn write(file: &mut File, label: Label, job: &str, copy: &Snapshot) -
     let length = u32::try_from(header.len()).map_err(io::Error::other)?;
     let words = [checksum::crc(&start), length, checksum::crc(&header)].map(u32::to_le_bytes);
     file.write_all(&[&start, words.as_flattened(), &header].concat())?;
-    file.write_all(copy.bytes())
+    copy.bytes().into_iter().try_for_each(|it| file.write_all(it))
 }
 
 fn ensure(condition: bool, damage: &'static str) -> Result<(), Flaw> {

@@ -2,6 +2,7 @@
 //!
 //! | part | owns |
 //! |---|---|
+//! | `arguments` | which experiment may resume from the folder |
 //! | `claim` | that all ranks have one folder, and that no other job uses it |
 //! | `folder` | the files' names, and the order of writes, syncs and renames |
 //! | `format` | the bytes of one file |
@@ -15,6 +16,7 @@
 //! | `votes` | whether most replicas have the state that a file has |
 //! | `turns` | which of a shard's holders writes its file |
 
+mod arguments;
 mod claim;
 mod folder;
 mod format;
@@ -36,6 +38,6 @@ mod votes;
 pub(crate) use self::claim::Claim;
 pub(crate) use self::folder::{Folder, Unread};
 pub(crate) use self::format::Header;
-pub(crate) use self::snapshot::Snapshot;
+pub(crate) use self::snapshot::{Snapshot, crc_of};
 
 const RETRY_EVERY: std::time::Duration = std::time::Duration::from_millis(50);

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,8 @@ use super::note;
 /// The kinds that only one host can have mounted.
 const LOCAL: [&str; 9] =
     ["btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"];
+const SHARED: [&str; 8] =
+    ["beegfs", "ceph", "cifs", "glusterfs", "gpfs", "lustre", "nfs", "wekafs"];
 /// The kind of note that says which launch has last saved on a mount.
 const USED: &str = "-used";
 
@@ -20,7 +23,7 @@ static AT_START: OnceLock<Start> = OnceLock::new();
 struct Start {
     mounts: Vec<Mount>,
     launch: u32,
-    is_restarted: bool,
+    is_replacement: AtomicBool,
 }
 
 /// Devices and servers' addresses differ among hosts and boots, so they are no part of it.
@@ -43,6 +46,19 @@ impl Mount {
         above.max_by_key(|it| it.point.len()).filter(|it| it.point != "/").cloned()
     }
 
+    /// The network file system that this host's `/etc/fstab` puts the folder on, if that isn't mounted. It needs no earlier
+    /// job's note. A host's own disks may well be listed and never fitted.
+    pub fn awaited(folder: &Path) -> Option<Mount> {
+        let table = fs::read_to_string("/etc/fstab").ok()?;
+        let mount = Mount::among(&Vec::from_iter(table.lines().filter_map(parse_planned)), folder)?;
+        // FUSE may give it another kind than the table does.
+        let is_bare = || {
+            Mount::of(folder)
+                .is_none_or(|it| it.kind == "autofs" || it.point.len() < mount.point.len())
+        };
+        (mount.is_missing() && is_bare()).then_some(mount)
+    }
+
     pub fn is_local(&self) -> bool {
         LOCAL.contains(&self.kind.as_str())
     }
@@ -56,21 +72,33 @@ impl Mount {
 
 /// Comes in `init`.
 pub(crate) fn note_mounts(launch: u32, is_restarted: bool) {
-    AT_START.get_or_init(|| Start { mounts: all().unwrap_or_default(), launch, is_restarted });
+    AT_START.get_or_init(|| Start {
+        mounts: all().unwrap_or_default(),
+        launch,
+        is_replacement: is_restarted.into(),
+    });
+}
+
+/// This process has joined a job that began without it, though its launcher may be new.
+pub(crate) fn note_late_start() {
+    AT_START.get().inspect(|it| it.is_replacement.store(true, Relaxed));
 }
 
 /// For a library's own checkpoints: fails if the folder's file system has been unmounted since the first `init`, or
-/// since a restarted rank's predecessor saved there.
+/// since a replacement's predecessor saved there, or has yet to be mounted.
 #[doc(hidden)]
 pub fn check_mount(folder: &Path) -> io::Result<()> {
     let Some(start) = AT_START.get() else { return Ok(()) };
     let mut mounts = start.mounts.clone();
-    mounts.extend(start.is_restarted.then(|| used_by(start.launch, folder)).flatten());
+    mounts.extend(
+        start.is_replacement.load(Relaxed).then(|| used_by(start.launch, folder)).flatten(),
+    );
     let mount = Mount::among(&mounts, folder).filter(|it| it.kind != "autofs");
     if let Some(mount) = &mount {
         note::keep(&(start.launch, mount.clone()), note::on_host(mount.point.as_ref(), USED));
     }
-    mount.filter(Mount::is_missing).map_or(Ok(()), |Mount { point, .. }| {
+    let missing = mount.filter(Mount::is_missing).or_else(|| Mount::awaited(folder));
+    missing.map_or(Ok(()), |Mount { point, .. }| {
         Err(io::Error::other(format!(
             "{point} is no longer mounted, so {folder:?} is on this host's own disk"
         )))
@@ -88,6 +116,14 @@ fn used_by(launch: u32, folder: &Path) -> Option<Mount> {
 fn all() -> Option<Vec<Mount>> {
     let table = fs::read("/proc/thread-self/mounts").ok()?;
     Some(String::from_utf8_lossy(&table).lines().filter_map(parse).collect())
+}
+
+fn parse_planned(line: &str) -> Option<Mount> {
+    let fields = Vec::from_iter(line.split_whitespace());
+    let has = |option| fields.get(3).is_some_and(|it| it.split(',').any(|it| it == option));
+    let mount = parse(&fields.join(" ")).filter(|_| !fields[0].starts_with('#'))?;
+    let is_shared = SHARED.contains(&mount.kind.as_str()) || has("_netdev");
+    (is_shared && !has("noauto")).then_some(mount)
 }
 
 fn parse(line: &str) -> Option<Mount> {

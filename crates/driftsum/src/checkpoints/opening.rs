@@ -1,15 +1,15 @@
 //! How `init` gets from a setting to a claim.
 
+use std::ffi::OsString;
 use std::io;
 use std::net::Ipv4Addr;
-use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use driftsum_protocol::{Checkpoints, digest};
 
 use super::claim::{Claimant, is_away};
-use super::{Claim, Folder, mount, path, programs};
+use super::{Claim, Folder, arguments, mount, path, programs};
 use crate::options::Resolved;
 use crate::{Error, Result};
 
@@ -17,7 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 impl Resolved {
     /// Opens the folder of checkpoints, whose identity then becomes one of the job's settings.
-    pub fn claim_folder(&mut self, script: Option<&Path>) -> Result<()> {
+    pub fn claim_folder(&mut self, command: &[OsString]) -> Result<()> {
         let (launch, is_restarted) =
             (self.launch(), self.has_unknown_past || self.job_restarts > 0);
         mount::note_mounts(launch, is_restarted);
@@ -42,7 +42,8 @@ impl Resolved {
             world_size: settings.world_size,
             launch,
             is_restarted,
-            program: programs::name(script),
+            program: programs::name(command.first().cloned().unwrap_or_default().as_ref()),
+            arguments: arguments::digest(command.get(1..).unwrap_or_default()),
             patience: settings.patience,
         };
         let (deadline, mut has_told) = (Instant::now() + self.start_timeout, false);

@@ -1,6 +1,6 @@
 //! Which programs a folder's checkpoints belong to. Any other would go on from a state that isn't its own, if that fits.
 //!
-//! A program is known by its file's name. Its path, its arguments and its job's name may all differ after a requeue. A job's
+//! A program is known by its file's name. Its path and its job's name may differ after a requeue. A job's
 //! ranks may run several programs, so each has an empty file in the folder, `.program-RUN-NAME`.
 
 use std::collections::BTreeSet;
@@ -21,10 +21,8 @@ struct Note {
     program: String,
 }
 
-/// The name of the program at `path`, or else of this process's executable.
-pub(crate) fn name(path: Option<&Path>) -> String {
-    let path = path.map_or_else(|| std::env::args_os().next().unwrap_or_default(), Into::into);
-    let name = Path::new(&path).file_name().unwrap_or_default().to_string_lossy();
+pub(crate) fn name(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
     name.chars().take(MOST_CHARACTERS).collect()
 }
 

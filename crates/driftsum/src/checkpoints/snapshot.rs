@@ -6,6 +6,8 @@ use std::{io, thread};
 use driftsum_ipc::{HUGE_PAGE_BYTES, Stores, checksum, headroom};
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 
+use crate::Part;
+
 /// What one thread copies at a time.
 const PIECE_BYTES: usize = 8 << 20;
 /// More would gain little, since these already use most of a socket's memory bandwidth.
@@ -13,8 +15,10 @@ const MOST_THREADS: usize = 8;
 
 /// The parts of a state, one after the other.
 #[derive(Default)]
-pub(crate) struct Snapshot {
+pub(crate) struct Snapshot<'a> {
     memory: Option<MmapMut>,
+    /// In place of a copy.
+    lent: Vec<&'a [u8]>,
     pub lengths: Vec<u64>,
     /// The CRC of all bytes, as they were read from the program's own memory.
     pub crc: u32,
@@ -22,7 +26,11 @@ pub(crate) struct Snapshot {
     pub vote: Option<(u32, u64)>,
 }
 
-impl Snapshot {
+pub(crate) fn crc_of(parts: &[Part]) -> u32 {
+    parts.iter().fold(0, |crc, it| checksum::extend(crc, (**it).as_ref()))
+}
+
+impl<'a> Snapshot<'a> {
     /// Copies `parts` over whatever it held.
     pub fn take(&mut self, parts: &[&[u8]]) -> io::Result<()> {
         let total = parts.iter().map(|part| part.len()).sum::<usize>();
@@ -53,9 +61,17 @@ impl Snapshot {
         Ok(())
     }
 
-    pub fn bytes(&self) -> &[u8] {
+    /// Copies nothing, so the program must wait until it has been written.
+    pub fn in_place(parts: &'a [Part]) -> Self {
+        let lent = Vec::from_iter(parts.iter().map(|it| (**it).as_ref()));
+        let lengths = lent.iter().map(|it| it.len() as u64).collect();
+        Snapshot { lengths, crc: crc_of(parts), lent, ..Snapshot::default() }
+    }
+
+    pub fn bytes(&self) -> Vec<&[u8]> {
         let total = self.lengths.iter().sum::<u64>() as usize;
-        self.memory.as_ref().map_or(&[], |memory| &memory[..total])
+        let copy = self.memory.iter().map(|memory| &memory[..total]);
+        copy.chain(self.lent.iter().copied()).collect()
     }
 
     /// Lets the kernel take the pages if it needs them. If it doesn't, the next copy has no page faults.

@@ -42,8 +42,8 @@ fn threads_copy_a_large_state_into_memory_that_has_been_used_before() {
         let large = Vec::from_iter((0..bytes + 3).map(|at: u32| (at * round % 251) as u8));
         let parts = [&b"odd"[..], &large, &[], &large[7..9 << 20]];
         copy.take(&parts).unwrap();
-        assert!(copy.bytes() == parts.concat());
-        assert_eq!(copy.crc, driftsum_ipc::checksum::crc(copy.bytes()));
+        assert!(copy.bytes().concat() == parts.concat());
+        assert_eq!(copy.crc, driftsum_ipc::checksum::crc(&parts.concat()));
         copy.release();
     }
 }

@@ -1,6 +1,7 @@
 //! The saves that can't wait until the program next enters an iteration, since it may never do so.
 
 use std::cell::RefCell;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::thread;
 
@@ -10,6 +11,7 @@ use driftsum_protocol::client::REPORT_EVERY;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::Result;
+use crate::checkpoints::crc_of;
 
 thread_local! {
     /// The jobs in which this thread has entered an iteration.
@@ -20,10 +22,10 @@ impl Session {
     /// This thread is about to enter an iteration.
     pub(super) fn note_thread(self: &Arc<Self>, state: &mut Locked<'_>) {
         let id = thread::current().id();
+        if self.saver.get().is_some() {
+            crate::reprieve::defer_the_programs_handler();
+        }
         if state.iterates_on.replace(id) != Some(id) {
-            if self.saver.get().is_some() {
-                crate::reprieve::defer_the_programs_handler();
-            }
             JOBS.with_borrow_mut(|jobs| {
                 jobs.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(self));
                 jobs.push(Arc::downgrade(self));
@@ -33,7 +35,65 @@ impl Session {
 
     /// See [`Client::poll_last_save`].
     pub fn save_before_closing(&self) -> Result<()> {
+        if self.is_as_noted()? == Some(false) {
+            return Ok(());
+        }
         self.save_if(|client| client.poll_last_save(false))
+    }
+
+    /// See [`crate::Communicator::note_state`]. The loop may end here, and the program may then put its state to another use.
+    pub fn note_state(&self) -> Result<()> {
+        if let Some(saver) = self.saver.get()
+            && let Some(state) = self.with_client(|client| client.parting_state())
+        {
+            let noted = (state, crc_of(&self.parts()?));
+            *saver.as_committed.lock() = Some(noted);
+        }
+        Ok(())
+    }
+
+    /// Nothing if the state needs no save, or its commit came before the notice.
+    fn is_as_noted(&self) -> Result<Option<bool>> {
+        let saver = self.saver.get().filter(|_| !self.is_forked() && !self.sharing.is_locked());
+        let noted = saver.and_then(|it| *it.as_committed.lock());
+        let is_present = |it: &(_, _)| Some(it.0) == self.with_client(|it| it.parting_state());
+        let Some((state, crc)) = noted.filter(is_present) else { return Ok(None) };
+        let is_same = crc_of(&self.parts()?) == crc;
+        if !is_same {
+            self.say(&format!(
+                "leaves its last commit unsaved, since save() gives another state than it did \
+                 after {} iterations",
+                state.count
+            ));
+        }
+        Ok(Some(is_same))
+    }
+
+    /// See [`crate::Communicator::save_if_unchanged`]. Says whether it has tried to.
+    pub fn save_if_unchanged(&self) -> Result<bool> {
+        let is_unchanged = self.is_as_noted()? == Some(true);
+        if is_unchanged {
+            self.save_if(|client| client.poll_last_save(false))?;
+            self.await_writes()?;
+        }
+        Ok(is_unchanged)
+    }
+
+    /// The program ends, and its exit code has yet to show whether it has failed.
+    pub fn save_at_exit(&self) {
+        if let (Some(saver), Ok(true)) = (self.saver.get(), self.save_if_unchanged()) {
+            saver.has_saved_at_exit.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// The program may have failed because its state is bad, as by a guard against NaN.
+    pub(super) fn take_back_save_at_exit(&self) {
+        if let Some(saver) = self.saver.get().filter(|_| !self.is_forked())
+            && saver.has_saved_at_exit.load(Ordering::Relaxed)
+            && let Some((state, crc)) = *saver.as_committed.lock()
+        {
+            saver.claim.folder.take_back(state, crc);
+        }
     }
 
     /// Leaves as a crash would, once the rank's shard is on the disk. The job must not hear of it before: if all ranks have
@@ -94,7 +154,7 @@ impl Session {
                     if report_at <= self.now() {
                         report_at += REPORT_EVERY;
                         self.say(
-                            "has failed, and is still writing its shard. Check the disk of \
+                            "is ending, and is still writing its shard. Check the disk of \
                              DRIFTSUM_CHECKPOINTS, or kill the rank to give that up",
                         );
                     }

@@ -13,13 +13,13 @@ use super::sweeper::with_signals_blocked;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::checkpoints::{Claim, Folder, Header, Snapshot, Unread};
-use crate::{Error, Result};
+use crate::{Error, Part, Result};
 
 pub(super) struct Saver {
     pub claim: Arc<Claim>,
     session: Weak<Session>,
     /// The memory of the last copy, once that has been written.
-    spare: Mutex<Snapshot>,
+    spare: Mutex<Snapshot<'static>>,
     /// The thread of the latest write. Each waits for the one before.
     writer: Mutex<Option<JoinHandle<()>>>,
     has_failed_to_list: AtomicBool,
@@ -31,6 +31,9 @@ pub(super) struct Saver {
     vouched: Mutex<Option<(StateName, u32, u64)>>,
     /// The checkpoint that this rank's replica has agreed on, until the rank reads one as it enters.
     pub agreed: Mutex<Option<StateName>>,
+    /// The last commit since a notice, and the CRC that its state had then.
+    pub as_committed: Mutex<Option<(StateName, u32)>>,
+    pub has_saved_at_exit: AtomicBool,
 }
 
 impl Saver {
@@ -46,6 +49,8 @@ impl Saver {
             digest,
             vouched,
             agreed,
+            as_committed: Mutex::default(),
+            has_saved_at_exit: AtomicBool::default(),
         })
     }
 
@@ -59,9 +64,13 @@ impl Saver {
         Ok(())
     }
 
-    fn write(&self, state: StateName, mut copy: Snapshot) {
+    fn store(&self, state: StateName, copy: &Snapshot) -> io::Result<()> {
         let generation = || self.session.upgrade().map_or(0, |it| it.generation());
-        let outcome = self.claim.write(state, &copy, generation);
+        self.claim.write(state, copy, generation)
+    }
+
+    fn write(&self, state: StateName, mut copy: Snapshot<'static>) {
+        let outcome = self.store(state, &copy);
         copy.release();
         *self.spare.lock() = copy;
         self.report(state, outcome);
@@ -100,23 +109,34 @@ impl Session {
     /// Copies the program's state, and starts to write it. Only the program's own `save` can make this fail.
     pub(super) fn save(&self, state: StateName) -> Result<()> {
         let saver = self.saver.get().expect("only a job with a folder saves itself");
+        let parts = self
+            .parts()
+            .inspect_err(|_| self.with_client(|client| client.handle_saved(state, false)))?;
         let mut copy = std::mem::take(&mut *saver.spare.lock());
-        let copied = match self.sharing.lock().as_mut().map(|it| (it.save)()).transpose() {
-            Ok(parts) => {
-                copy.take(&Vec::from_iter(parts.iter().flatten().map(|it| (**it).as_ref())))
-            }
-            Err(error) => {
-                self.with_client(|client| client.handle_saved(state, false));
-                return Err(Error::interrupted(error));
-            }
-        };
+        let copied = copy.take(&Vec::from_iter(parts.iter().map(|it| (**it).as_ref())));
         let digest = saver.digest.lock().take();
-        copy.vote = digest.map(|it| (self.options.rank, it));
-        *saver.vouched.lock() = digest.map(|it| (state, copy.crc, it));
+        let vouch = |copy: &mut Snapshot| {
+            copy.vote = digest.map(|it| (self.options.rank, it));
+            *saver.vouched.lock() = digest.map(|it| (state, copy.crc, it));
+        };
+        if copied.is_err() && self.with_client(|client| client.may_be_last_save()) {
+            let (mut lent, last) = (Snapshot::in_place(&parts), saver.writer.lock().take());
+            vouch(&mut lent);
+            let _ = last.map(JoinHandle::join);
+            saver.report(state, saver.store(state, &lent));
+            return Ok(());
+        }
+        vouch(&mut copy);
         if let Err(error) = copied.and_then(|()| saver.queue(move |own| own.write(state, copy))) {
             saver.report(state, Err(error));
         }
         Ok(())
+    }
+
+    /// Runs the program's `save`.
+    pub(super) fn parts(&self) -> Result<Vec<Part>> {
+        let parts = self.sharing.lock().as_mut().map(|it| (it.save)()).transpose();
+        Ok(parts.map_err(Error::interrupted)?.unwrap_or_default())
     }
 
     /// See [`crate::Communicator::vouch`].
@@ -201,6 +221,9 @@ impl Session {
 
     /// Follows `init`.
     pub(super) fn take_folder(&self) {
+        if self.joined_late() {
+            crate::checkpoints::mount::note_late_start();
+        }
         let Some((saver, run)) = self.saver.get().zip(self.with_client(|it| it.run())) else {
             return;
         };

@@ -41,7 +41,7 @@ struct OpenBlock {
 #[derive(Default)]
 pub(super) struct Blocks {
     open: Option<OpenBlock>,
-    latest: BlockId,
+    pub latest: BlockId,
     /// The commit count that the program sees. Until the job has finished, it covers only the commits in this rank's own
     /// state. Otherwise a replacement could leave its training loop before it had loaded any state.
     reached: Step,
@@ -294,10 +294,13 @@ impl<D: Driver> Client<D> {
 
     /// The rank has given or taken the state, so it has the one that the attempt begins from.
     pub fn healed(&mut self, block: BlockId) {
-        if let Some(block) = self.blocks.get(block) {
-            self.blocks.reached = block.attempt.number;
+        if let Some(open) = self.blocks.get(block) {
+            self.blocks.reached = open.attempt.number;
             self.participant.loaded();
             self.participant.healed();
+            if self.saves.applied_in == Some(block) {
+                self.saves.updated_to = self.participant.holding().state;
+            }
         }
     }
 

@@ -5,16 +5,18 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::{Client, Driver, ErrorKind, Failure, Told};
+use super::{BlockId, Client, Driver, ErrorKind, Failure, Told};
 use crate::iteration::Stage;
 use crate::local::Request;
 use crate::{Fault, Listing, Rank, Ranks, StateName, Time};
 
 #[derive(Default)]
 pub(super) struct Saves {
-    /// The state that this process's last `update` made. A program that saves only on entry may have yet to apply one that it
-    /// has only loaded.
+    /// The last state that this process has applied. A program that saves only on entry may have yet to apply one that it has
+    /// only loaded.
     pub updated_to: Option<StateName>,
+    /// See [`Client::allow_save_of_loaded`].
+    pub applied_in: Option<BlockId>,
     /// How often the agent has asked for a copy that has yet to be taken.
     pub asked: u32,
     /// The copies that are being written, oldest first, each with how many answers the agent is owed for it.
@@ -24,6 +26,8 @@ pub(super) struct Saves {
     pub receipt: Option<StateName>,
     /// A wait has run out, so the rank saves unasked as soon as it can.
     pub is_overdue: bool,
+    /// So it was as the latest copy began.
+    was_overdue: bool,
     /// The agent can't wait until the rank next enters.
     must_hurry: bool,
     /// The program's `save` is running.
@@ -112,6 +116,17 @@ impl<D: Driver> Client<D> {
         (is_due && !self.saves.saves_only_on_entry).then(|| self.poll_save_now())?
     }
 
+    /// The state that a program would lose if it left now, on a host that is about to be ended.
+    pub fn parting_state(&self) -> Option<StateName> {
+        let is_whole = !self.saves.saves_only_on_entry && self.blocks.attempt().is_none();
+        self.unsaved_state().filter(|_| self.expects_resume() && is_whole)
+    }
+
+    /// Whether no other save may follow the one that is being copied. It is then worth holding the program up for.
+    pub fn may_be_last_save(&self) -> bool {
+        self.saves.host_leaves || self.saves.was_overdue
+    }
+
     /// The state that the driver must save, given that the program could resume from it as it is now.
     pub fn poll_save_now(&mut self) -> Option<StateName> {
         let is_over = matches!(
@@ -175,7 +190,8 @@ impl<D: Driver> Client<D> {
         match state {
             Some(state) => {
                 saves.writing.push_back((state, asked));
-                (saves.copied, saves.is_overdue) = (Some(state), false);
+                (saves.copied, saves.was_overdue) =
+                    (Some(state), std::mem::take(&mut saves.is_overdue));
             }
             None => (0..asked).for_each(|_| self.request(Request::Saved(None))),
         }
@@ -200,6 +216,11 @@ impl<D: Driver> Client<D> {
     /// Such a program's `save` can leave the open attempt's body out, so it may run while the rank waits for its vote.
     pub fn allow_save_in_vote(&mut self) {
         self.saves.may_save_in_vote = true;
+    }
+
+    /// Such a program's `load` has applied all of the state, so it can save that before any commit.
+    pub fn allow_save_of_loaded(&mut self) {
+        self.saves.applied_in = Some(self.blocks.latest);
     }
 
     /// The driver has ended a [`Need::Save`](super::Need::Save).

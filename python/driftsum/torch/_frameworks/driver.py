@@ -139,6 +139,8 @@ class Driver(Replica):
         # A training step that has needed a rank that is out.
         self._step_for_all: Place | None = None
         self.notice = Notice()
+        # What a heal has brought, until the framework's loop has been entered with it.
+        self._loaded = b""
         # The records that rank 0 may lack, and how many there have been in the job and here.
         self._unlogged: list[Any] = []
         self._records = self._own_records = 0
@@ -201,7 +203,7 @@ class Driver(Replica):
             with self.notice.safe():
                 self._advance()
         if self._was_healed or self.is_over:
-            self._was_healed = False
+            self._was_healed, self._loaded = False, b""
             raise Rewind
         if self._was_resized and place != self.place:
             # With today's ranks the epoch, or the training, has ended before that place.
@@ -303,7 +305,17 @@ class Driver(Replica):
             warnings.warn(f"a lost rank has cut a hook short: {error!r}", stacklevel=1)
 
     def state_dict(self) -> bytes:
-        return self._pack(self._progress.save())
+        if self._was_healed:
+            return self._loaded
+        if not (self._attempts.undo and self._attempts.comm._native.saves_to_file()):
+            return self._pack(self._progress.save())
+        # The rank waits for the outcome of its vote, which may yet be a commit.
+        redo = self._progress.note(self.place)
+        self._undo()
+        try:
+            return self._pack(self._progress.save())
+        finally:
+            redo()
 
     def _pack(self, progress: Any) -> bytes:
         sizes = self.team.world_size, self._progress.batch_size()
@@ -318,6 +330,7 @@ class Driver(Replica):
         (stage, epoch, batch, *sizes), self.seed, self._records, self._unlogged, saved = loaded
         self._go_to(Place(Stage(stage), epoch, batch))
         self._was_healed, self._training.standing = True, Standing.SOUND
+        self._loaded = data
         phase, self._policy.phase = self._policy.phase, Phase.BEHIND
         try:
             first = self._records - len(self._unlogged)

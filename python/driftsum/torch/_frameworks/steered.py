@@ -62,6 +62,9 @@ class Steered(Training):
                 raise _Collected from None
         return has_updated
 
+    def _can_hide_body(self) -> bool:
+        return self.trains
+
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
         attempts = self.attempts
         bounds = attempts.join(

@@ -38,7 +38,7 @@ class Comparison:
     def vote(self) -> int | None:
         """This rank's digest, by which other replicas may outvote a state that it saves."""
         attempts = self._attempts
-        has_vote = attempts.position.heals == self._confirmed_heals and self._peers.world_size > 2
+        has_vote = attempts.position.heals == self._confirmed_heals and self._peers.world_size > 1
         if has_vote and attempts.updates.value and not attempts.undo:
             # A state that can't be compared, as after changes between loops, must still be saved.
             with contextlib.suppress(Exception):
@@ -72,7 +72,8 @@ class Comparison:
         facts = self._guard.facts(is_start=attempts.updates.value == 0)
         text, is_final, outvoted = attempts.together(lambda: self._compare(facts))
         self.has_saved = False
-        if self._world.rank in outvoted:
+        # Of two that differ, either may be the faulty one.
+        if self._world.rank in outvoted or (text and len(attempts.present) == 2):
             attempts.comm._native.withdraw(number_of(facts))
         if not text:
             self._confirmed_heals = attempts.position.heals

@@ -11,6 +11,7 @@ from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.initial_weights import InitialWeights
+from driftsum.torch._replica.position import THE_JOB
 from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write
 
 
@@ -106,6 +107,8 @@ class Healing:
             with position.changing_state():
                 self._initial.heal(lambda: self._shared.load(state), are_spread)
         position.has_state = position.job is None
+        if position.has_state and position.source == THE_JOB:
+            self._attempts.comm._native.allow_save_of_loaded()
 
     def _of_all_models(self) -> Iterator[tuple[str, Tensor]]:
         for number, model in enumerate(self._position.models):

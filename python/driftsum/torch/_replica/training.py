@@ -118,8 +118,8 @@ class Training:
                         attempts.at_commit(self._apply)
                         attempts.at_commit(attempts.keep_body)
                         is_whole = True
-                        # `Undo` covers neither a `stop()` nor the place of a framework's loop.
-                        if type(self) is Training and not position.history.wants_stop:
+                        # `Undo` doesn't cover a `stop()`.
+                        if self._can_hide_body() and not position.history.wants_stop:
                             attempts.comm._native.allow_save_in_vote()
         finally:
             if undo and not (is_whole and attempts.has_committed):
@@ -146,6 +146,10 @@ class Training:
             contextlib.nullcontext() if self.drops_errors else stand_ins,
         ):
             yield
+
+    def _can_hide_body(self) -> bool:
+        """Whether a save can leave out all that the open body has done."""
+        return type(self) is Training
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
         """A subclass may add votes of its own, and give None to leave the attempt empty."""
