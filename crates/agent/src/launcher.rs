@@ -244,6 +244,8 @@ impl Launcher {
             }
             FromLauncher::Dismissed => self.must_give_way = true,
             FromLauncher::Unfit => node.handle_unfit(now),
+            FromLauncher::GivenUp(rank) => node.handle_rank_given_up(rank),
+            FromLauncher::SeesCheckpoint(sees) => node.set_sees_checkpoint(sees),
             FromLauncher::Notice => node.handle_notice(now),
             FromLauncher::Stopping => node.handle_ranks_signalled(now),
             FromLauncher::Leaving => node.handle_launcher_left(now),

@@ -50,7 +50,7 @@ mod shared;
 mod staging;
 
 pub use borrowed::Borrowed;
-pub use checkpoints::mount::check_mount;
+pub use checkpoints::mount::{check_mount, has_whole_checkpoint};
 pub use clock::running_time;
 pub use communicator::Communicator;
 pub use driftsum_protocol::client::ErrorKind;

@@ -94,6 +94,10 @@ pub enum FromLauncher {
     Leaving,
     /// A rank keeps failing here. The host asks to leave as a drained one does, if that loses nothing.
     Unfit,
+    /// This rank has used up its restarts.
+    GivenUp(Rank),
+    /// A spare has looked into the job's folder, which otherwise only ranks do. Says whether it has a whole checkpoint.
+    SeesCheckpoint(bool),
 }
 
 /// From an agent to its launcher.

@@ -116,7 +116,8 @@ pub enum Notice<B> {
     Sought(Rank),
     /// Answers the [`Request::Peek`] with this ticket.
     Peeked { ticket: u64, groups: Vec<GroupId> },
-    /// The job has committed past this state of the rank's, so it has no use for it. It may come before `Stuck`.
+    /// The job has no use for this state of the rank's: it has committed past it, or can never go on. It may come before
+    /// `Stuck`.
     Passed(StateName),
 }
 

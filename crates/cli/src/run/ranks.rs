@@ -161,6 +161,10 @@ impl Ranks {
         self.ranks.iter().filter(|it| matches!(it.state, State::GivenUp)).find_map(Rank::failure)
     }
 
+    pub fn has_given_up(&self, number: Number) -> bool {
+        self.ranks.iter().any(|it| it.number == number && matches!(it.state, State::GivenUp))
+    }
+
     pub fn has_succeeded(&self) -> bool {
         self.ranks.iter().any(Rank::has_succeeded)
     }

@@ -38,6 +38,17 @@ impl Mark {
         folder.join(MARK).is_file()
     }
 
+    /// The marks of the launches that have lately used a folder. It writes nothing.
+    pub fn all_in(folder: &Path) -> io::Result<Vec<Mark>> {
+        let text = fs::read(folder.join(MARK))?;
+        let mark = |name: &String| {
+            let launch = u32::from_str_radix(name.strip_prefix(LAUNCH)?, 16).ok()?;
+            let length = folder.join(name).metadata().ok()?.len();
+            Some(Mark { text: text.clone(), launch, length })
+        };
+        Ok(names_in(folder)?.iter().filter_map(mark).collect())
+    }
+
     /// An error of the disk proves nothing.
     pub fn is_gone_from(folder: &Path) -> bool {
         folder.join(MARK).try_exists().is_ok_and(|exists| !exists)

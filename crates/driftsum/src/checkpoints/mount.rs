@@ -134,6 +134,16 @@ fn parse(line: &str) -> Option<Mount> {
     Some(Mount { point, kind: fields.next()?.replace("nfs4", "nfs") })
 }
 
+/// For a launcher: whether `path` leads to the folder with this id, and that has a whole checkpoint.
+#[doc(hidden)]
+pub fn has_whole_checkpoint(path: &str, id: u64, shards: u32) -> bool {
+    let Ok(path) = super::path::resolve(path) else { return false };
+    let marks = super::mark::Mark::all_in(&path).unwrap_or_default();
+    let folder = super::Folder { path, shard: 0, shards, job: String::new() };
+    marks.iter().any(|it| driftsum_protocol::digest(it) == id)
+        && folder.list().is_ok_and(|it| it.whole(shards).next().is_some())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -124,6 +124,7 @@ impl Membership {
             view: run.as_ref().map(|run| &**run.view()),
             seating: assignment.map(|it| &it.seating),
             guess: &local.settings,
+            sees_checkpoint: local.sees_checkpoint,
             timeout,
         };
         let outcome = start.poll(now, seeds, cx, pledges, out);
@@ -164,6 +165,7 @@ impl Membership {
             remembers: local.remembers,
             may_have_forgotten: local.may_have_forgotten(),
             is_behind_nat: local.is_behind_nat,
+            is_later_job: local.ranks.incarnations.keys().any(|it| local.in_later_job.contains(it)),
             is_unsettled: local.is_unsettled(),
             is_over: condition >= Condition::Over,
             is_broken: condition == Condition::Broken,

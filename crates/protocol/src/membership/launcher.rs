@@ -83,6 +83,12 @@ impl Membership {
         Ok(())
     }
 
+    /// See [`crate::Past::has_closed_one`].
+    pub fn set_has_closed_one(&mut self, rank: Rank, has_closed_one: bool) {
+        self.local.in_later_job.remove(&rank);
+        self.local.in_later_job.extend(has_closed_one.then_some(rank));
+    }
+
     /// The launcher has seen a rank's process end.
     pub fn handle_exit(&mut self, now: Time, rank: Rank, exit: Exit) -> Fate {
         self.review_at = now;
@@ -223,6 +229,23 @@ impl Membership {
     /// The number of the newest run that this agent knows of.
     pub fn run_number(&self) -> Option<u64> {
         self.run.as_ref().map(|run| run.view().run)
+    }
+
+    /// This host's launcher has looked for a whole checkpoint, which counts while no rank lists the folder.
+    pub fn set_sees_checkpoint(&mut self, sees: bool) {
+        self.local.sees_checkpoint = sees;
+    }
+
+    /// Why a new process must stay out of this view's run, if it is in an earlier part of its program than the others.
+    pub fn check_turn(&self, rank: Rank, view: &View) -> Result<(), Fault> {
+        if view.origin.is_later_job && !self.local.in_later_job.contains(&rank) {
+            return Err(Fault::Config(format!(
+                "the other ranks have closed an earlier job of this name, and this process of rank \
+                 {rank} has not, so it may be running that job's code. Give each job of the program \
+                 its own `job=`, and have a restarted rank skip those that are done"
+            )));
+        }
+        Ok(())
     }
 
     /// The spares that answer and have no place, as far as this agent knows.

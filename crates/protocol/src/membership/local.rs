@@ -14,6 +14,10 @@ use crate::{Assignment, Config, Fault, Head, PeerAddress, Rank, Seat, Settings, 
 pub(super) struct Local {
     pub me: PeerAddress,
     pub is_behind_nat: bool,
+    /// See [`super::Membership::set_sees_checkpoint`].
+    pub sees_checkpoint: bool,
+    /// The ranks whose last process has [`crate::Past::has_closed_one`].
+    pub in_later_job: std::collections::BTreeSet<Rank>,
     pub settings: Settings,
     /// Whether a rank or the job has said what they are. An agent that a launcher has started only guesses at first.
     pub knows_settings: bool,
@@ -41,6 +45,8 @@ impl Local {
         let mut local = Local {
             me: config.me.clone(),
             is_behind_nat: false,
+            sees_checkpoint: false,
+            in_later_job: Default::default(),
             knows_settings: record.is_none() || recorded.is_some(),
             settings: recorded.unwrap_or_else(|| config.settings.clone()),
             ranks: Locals::default(),

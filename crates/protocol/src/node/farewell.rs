@@ -136,13 +136,21 @@ impl<M: Memory> Node<M> {
                 && !self.is_stuck(now, it)
                 && !it.waits_elsewhere(now)
         };
+        // The job has trained on without such a rank, which may hang for ever.
+        let is_left_behind =
+            |rank, it: &LocalRank<_>| !it.is_member && self.membership.has_passed(rank);
+        let rests = |(rank, it): (Rank, &LocalRank<_>)| {
+            it.waits_for_view()
+                || it.waits_elsewhere(now)
+                || is_left_behind(rank, it) && it.writing_since.is_none()
+        };
         let open = || self.ranks.all().filter(|it| it.is_open());
         let me = self.collectives.host();
         let pausing = self.view_of_leave().map(|(_, it)| &it.farewells().pausing);
         Situation {
             is_paused: pausing.zip(me).is_some_and(|(pausing, me)| pausing.contains(me)),
             awaits_commit: self.membership.awaits_commit() && !self.collectives.is_wedged(),
-            is_at_rest: open().all(|it| it.waits_for_view() || it.waits_elsewhere(now))
+            is_at_rest: self.ranks.numbered().filter(|it| it.1.is_open()).all(rests)
                 && self.membership.unconnected_survivors().next().is_none(),
             is_in_attempt: open().any(|it| it.gate.is_in_attempt()),
             busy: self.ranks.numbered().find(|it| is_busy(it.1)).map(|it| it.0),

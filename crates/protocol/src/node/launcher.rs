@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::membership::Exit;
+use crate::view::Replicas;
 use crate::{Fate, Memory, Orders, Rank, Seat, Stall, Time};
 
 /// Only a node with [`crate::Config::launch`] has a launcher.
@@ -51,6 +52,28 @@ impl<M: Memory> Node<M> {
         self.handle_ranks_signalled(now);
         self.membership.handle_launcher_left(now);
         self.follow_membership();
+    }
+
+    /// The launcher has given a rank up, and won't start it again.
+    pub fn handle_rank_given_up(&mut self, rank: Rank) {
+        self.given_up.insert(rank);
+    }
+
+    /// Whether no wait can keep the state. A rank of the job's only host needs a new launcher, which would end all others,
+    /// and they have nowhere to save.
+    pub(super) fn is_past_repair(&self) -> bool {
+        !self.given_up.is_empty()
+            && self.config.settings.checkpoints.is_none()
+            && self.view().is_some_and(|view| {
+                let cost = |it: &Replicas| it.widen(&self.given_up).len();
+                view.agents.len() == 1
+                    && view.replicas.as_ref().map_or(0, cost) > self.config.settings.max_missing
+            })
+    }
+
+    /// The launcher of a spare has seen a whole checkpoint in the job's folder, or has looked in vain.
+    pub fn set_sees_checkpoint(&mut self, sees: bool) {
+        self.membership.set_sees_checkpoint(sees);
     }
 
     /// The number of the newest run that this agent knows of. A spare knows one, though it has no [`Node::view`].

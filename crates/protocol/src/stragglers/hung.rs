@@ -52,14 +52,16 @@ impl StragglerDetector {
         }
         // No step waits for a rank whose replica is out, nor for one that has asked to come in. The job's end does.
         let told = job.membership.finished_without(rank);
+        let late = self.late_since.get(&rank).copied().filter(|&since| local.heard <= since);
         if !local.is_member {
-            return local.dropped_at.filter(|_| !local.is_waiting()).or(told);
+            return late.or(local.dropped_at).filter(|_| !local.is_waiting()).or(told);
         }
         let held_up = self.waits.iter().filter(|&(&group, wait)| {
             let members = job.collectives.active_view(group).map_or(&[][..], |it| &it.local);
             members.iter().any(|it| it.1 == rank) && !local.has_arrived(group, wait.step)
         });
-        Some(held_up.filter_map(|(_, wait)| wait.half_wait).min().or(told)?.max(local.free_since))
+        let since = held_up.filter_map(|(_, wait)| wait.half_wait).chain(late).min();
+        Some(since.or(told)?.max(local.free_since))
     }
 
     /// The ranks that are known to have called some step which this host takes part in, and which is still open.

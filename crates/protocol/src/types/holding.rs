@@ -135,4 +135,7 @@ pub struct Past {
     pub holding: Holding,
     /// Its `DRIFTSUM_RUN`. An agent with a launcher refuses a process that is left over from before the job went back.
     pub restarts: u32,
+    /// Something restarts its ranks, and it has closed an earlier job of this name. A replacement runs the program from the
+    /// top, so it would come to this job with the earlier one's code.
+    pub has_closed_one: bool,
 }

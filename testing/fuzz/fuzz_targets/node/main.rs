@@ -175,7 +175,7 @@ fn restart_agents(job: &mut Job, mask: u8, survived: bool, voted: u8) {
             }
         }
         if hosts.contains(&job.home(rank)) {
-            job.start(rank, Past { holding, restarts: 0 });
+            job.start(rank, Past { holding, ..Past::default() });
         }
     }
 }

@@ -181,7 +181,7 @@ impl<M: Simulated> World<M> {
         (slot.number, slot.agent, slot.restarts) = (slot.number + 1, agent, restarts);
         let (number, process) = (slot.number, slot.process.as_ref().expect("it runs"));
         let (incarnation, past) =
-            (process.incarnation, Past { holding: process.holding(), restarts });
+            (process.incarnation, Past { holding: process.holding(), restarts, ..Past::default() });
         tracing::debug!(host, "connects as {:02x}", incarnation.0 as u8);
         self.tell_agent(site, AgentEvent::Joined(rank, number, incarnation, past));
         if self.cluster.launchers.as_ref().is_some_and(|it| !it.restarts_ranks) {

@@ -117,6 +117,8 @@ pub struct Context<'a> {
     pub guess: &'a Settings,
     /// Its own `timeout`, which is only the environment's if it has no ranks.
     pub timeout: Duration,
+    /// Its own launcher has seen a whole checkpoint.
+    pub sees_checkpoint: bool,
 }
 
 /// The plan for these offers, or else what has to happen first. `promised` is the author's newest consent.

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::count::Count;
+use super::count::{Count, fewest_open};
 use super::plan::{Aim, Clocks, Context};
 use super::roster::{Entry, GoesBack, Offer, Offered};
 use crate::view::{Ending, Layout, Origin, Replicas, View};
@@ -210,8 +210,13 @@ impl<'a> Planner<'a> {
         let Some(launch) = self.cx.launch.filter(|it| it.restarts_job) else { return false };
         let shards = self.settings.replica_size.unwrap_or(1);
         let has_checkpoint =
-            self.files.as_ref().is_some_and(|it| it.whole(shards).next().is_some());
-        (launch.give_up_after.is_some() || has_checkpoint)
+            self.files.as_ref().is_some_and(|it| it.whole(shards).next().is_some())
+                || self.cx.sees_checkpoint
+                    && self.entries.iter().all(|it| it.offer.place.is_none());
+        // Every run leaves its generation in the folder as it begins.
+        let has_never_run = self.head.generation == 0
+            && self.files.as_ref().is_some_and(|it| it.entries().is_empty());
+        (launch.give_up_after.is_some() || has_checkpoint || has_never_run)
             && self.have_lacked_all_for(self.give_up_after())
     }
 
@@ -329,7 +334,9 @@ impl<'a> Planner<'a> {
         };
         let dead = vacant.iter().filter(|&it| is_gone(self.seat_of(it)));
         let housed = world_size - hostless.len();
-        let closed: Bits = dead.filter(|_| 2 * housed <= world_size).flat_map(ranks_of).collect();
+        let closed = dead.filter(|_| 2 * housed <= world_size).flat_map(ranks_of);
+        let closed: Bits =
+            closed.take((world_size - fewest_open(self.settings)) as usize).collect();
         let can_commit = missing.len() <= max_missing && missing.len() < world_size;
         (can_commit && 2 * housed > world_size - closed.len()).then_some(Shortfall {
             places: vacant,
@@ -471,6 +478,7 @@ impl<'a> Planner<'a> {
             went_back,
             has_founders: false,
             is_short: false,
+            is_later_job: self.current().any(|it| it.offer.is_later_job),
         }
     }
 

@@ -46,6 +46,8 @@ pub struct Offer {
     pub may_have_forgotten: bool,
     /// Its address doesn't say which machine it is on.
     pub is_behind_nat: bool,
+    /// One of its ranks has [`crate::Past::has_closed_one`].
+    pub is_later_job: bool,
     /// Its launcher has a rank that may hold a state or have finished, and it has yet to learn which.
     pub is_unsettled: bool,
     /// It knows that its run can't go on, whoever returns.
