@@ -12,6 +12,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use driftsum_protocol::{Bits, MAX_RANKS};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
@@ -144,6 +146,25 @@ impl Rivals {
         refresh(&self.folder);
         self.is_any_alive()
     }
+}
+
+/// The ranks of this launch whose leases may be live. It doesn't wait: a lease counts until this process has seen it expire.
+pub(super) fn live_ranks(folder: &Path, launch: u32) -> io::Result<Bits> {
+    static SEEN: Mutex<BTreeMap<PathBuf, (SystemTime, Instant)>> = Mutex::new(BTreeMap::new());
+    let own = format!("{PREFIX}{launch:08x}-");
+    let live = |name: &String| {
+        let rank = name.strip_prefix(&own)?.split('-').next()?.parse().ok();
+        let rank = rank.filter(|&it| it < MAX_RANKS && has_ended(name) != Some(true))?;
+        let (path, now) = (folder.join(name), Instant::now());
+        let time = File::open(&path).and_then(|it| it.metadata()?.modified()).ok()?;
+        let mut seen = SEEN.lock();
+        let last = seen.entry(path).or_insert((time, Instant::now()));
+        if last.0 != time {
+            *last = (time, Instant::now());
+        }
+        (now < last.1 + EXPIRES_AFTER).then_some(rank)
+    };
+    Ok(names_in(folder)?.iter().filter_map(live).collect())
 }
 
 fn of_others(folder: &Path, launch: u32) -> io::Result<Vec<String>> {

@@ -53,7 +53,7 @@ pub struct Stored {
 
 /// What a rank has seen in the folder, newest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing(Vec<Stored>);
+pub struct Listing(Vec<Stored>, Bits);
 
 /// Entries for one state are merged.
 impl FromIterator<Stored> for Listing {
@@ -67,7 +67,7 @@ impl FromIterator<Stored> for Listing {
             }
             next.state == kept.state
         });
-        Listing(entries)
+        Listing(entries, Bits::default())
     }
 }
 
@@ -123,7 +123,18 @@ impl Listing {
                 && (1..=MAX_STEPS).contains(&it.state.count)
                 && it.state.generation < Generation::MAX / 2
         };
-        self.0.into_iter().filter(is_sound).filter(is_kept).collect()
+        let live = Some(self.1).filter(|it| it.fits(crate::MAX_RANKS)).unwrap_or_default();
+        Listing::from_iter(self.0.into_iter().filter(is_sound).filter(is_kept)).with_live(live)
+    }
+
+    /// The same, with these as [`Listing::live`].
+    pub fn with_live(self, ranks: Bits) -> Listing {
+        Listing(self.0, ranks)
+    }
+
+    /// The ranks of this launch that the folder shows to be alive. Only a few ranks of a large job leave such a sign.
+    pub fn live(&self) -> &Bits {
+        &self.1
     }
 
     /// Every checkpoint, whole or not.

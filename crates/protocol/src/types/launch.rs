@@ -232,6 +232,8 @@ pub enum Need {
     /// Too many hosts are absent: they may be cut off, and go on by themselves. They must return, or be evicted.
     #[default]
     AbsentHosts,
+    /// The folder of checkpoints contradicts the operator's word that some hosts are dead.
+    EvictedHosts,
     /// Too few hosts are left for the job's ranks.
     MoreHosts,
     /// The absent hosts have `patience` to return, or `--host-timeout` if spares have to take their places.
@@ -259,6 +261,11 @@ impl fmt::Display for Stall {
         let absent = Ranks(self.absent.clone()).to_string().replace("rank", "host");
         let evict = "If a host is dead for sure, say so with `driftsum evict`";
         match self.need {
+            Need::EvictedHosts => write!(
+                f,
+                "the job waits until the evicted hosts stop using its folder of checkpoints, since \
+                 they may only be cut off. End their launchers, or repair the network"
+            ),
             Need::AbsentHosts => write!(
                 f,
                 "the job waits for {absent}, which may be cut off and go on alone. Repair the \

@@ -74,11 +74,22 @@ impl<'a> Planner<'a> {
     pub fn aim(&self) -> Result<Aim, Need> {
         let count = Count::new(&self.layout, self.settings);
         require(self.retired.is_some() || count.outnumbers(self.absent.len()), Need::AbsentHosts)?;
+        let rests_on_word = self.retired.is_none() && !count.outnumbers(self.away.len() as usize);
+        require(!(rests_on_word && self.has_live_rank_elsewhere()), Need::EvictedHosts)?;
         match (self.head.state, self.settings.replica_size) {
             (None, _) => self.begin(),
             (Some(_), None) => self.end_plain_run(&count),
             (Some(newest), Some(shards)) => self.go_on(newest, shards, &count),
         }
+    }
+
+    /// Whether the folder shows a live rank that no agent here runs. The operator may then have evicted a host that is only
+    /// cut off.
+    fn has_live_rank_elsewhere(&self) -> bool {
+        let here = Bits::from_iter(self.entries.iter().filter_map(|it| it.place_in(&self.layout)));
+        let listings = self.entries.iter().filter_map(|it| it.offer.files.as_ref());
+        let mut live = listings.flat_map(|it| it.live().iter());
+        live.any(|rank| self.layout.find_home(rank).is_some_and(|it| !here.contains(it)))
     }
 
     /// A run from nothing needs every rank, but for the replicas that it may do without and that lack a host.
