@@ -145,7 +145,8 @@ def test_status_names_a_hung_rank(launch, replica_size, max_missing):
     env, ask = environment(token=job[0].settings["token"]), f"127.0.0.1:{job.ports[0]}"
     work = iterate if replica_size else step
     job.start(work, [0, 1])
-    code, text = first_status(env, ask, "hung ranks")
+    first_status(env, ask, "hung ranks")
+    code, text = command(env, "status", ask)
     assert code == 3 and re.search(r"hung ranks +rank 2 on host 2 .*: no call for", text), text
     assert re.search("wrong +.*ranks hung", text) and "rank 1 on" not in text, text
 
