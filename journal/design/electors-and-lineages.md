@@ -23,9 +23,9 @@
 
 **What is not proven.** Files are ordered by generation alone, and a host that was given up may still save. The run that passes it over skips 10,000 generations. That fails if the host's own run had skipped too, and had saved nothing since. Real jobs showed that, so [the folder now notes each generation](../bugs/fixed/Q7-a-replaced-machines-save-outranks-the-job.md).
 
-**Two stalls that stay, and the fixes that were turned down on paper.**
+**Two stalls, and the fixes that were turned down on paper.**
 
 - Q1: host 2 is drained, and host 1 is launched again. Host 1's parting word seems to show that host 0 has the newest state. But 1 and 2 may have been launched beyond a cut, evicted 0 and trained, before 1 booted and met 0. The offers are the same, and a host that was given up would take the job back. A fix needs a memory that outlasts a launcher.
-- Q2: spares can't see that a checkpoint exists. They could start ranks to look, but that seating makes them forget the run and counts as going back. With an empty folder it would give up a silent host's last copy unasked. A fix needs a listing without ranks, or a seating that keeps the run.
+- Q2: spares can't see that a checkpoint exists. They could start ranks to look, but that seating makes them forget the run and counts as going back. With an empty folder it would give up a silent host's last copy unasked. So the spare's launcher now lists the folder itself.
 
 **Numbers.** In 1,500 seeds of each of the simulator's families `outages`, `consents`, `checkpoints` and `notices`, 5,329 jobs finished without going back before the change, and 5,332 after. Views rose from 30,628 to 32,458.

@@ -10,4 +10,6 @@ Status: open
 
 **Fix to try.** End the wait at `timeout` as Ctrl-C does, if every peer refuses connections. Or leave the verdict where a late host finds it.
 
+**Why that fix was turned down.** Every peer also refuses connections if all of them have been killed, or a firewall resets. This rank then has the last copy, and an error would end it. So the wait may end only on a verdict, which needs a store that outlives the job. The folder could keep one, and that is not tried yet.
+
 **Test.** `tests/reproducers/known/voted_rank_outwaits_its_finished_job.py`, expected to fail.

@@ -1,6 +1,6 @@
 # `status` forgets a hung rank
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of what the project admitted.
 
@@ -8,6 +8,8 @@ Status: open
 
 **When.** `status` stops naming a hung rank for a whole `patience` once it is dropped.
 
-**Fix to try.** Keep the rank's clock through the drop.
+**Fix.** The time from which a rank held a step up outlasts its drop, until the rank is heard.
 
-**Test.** `tests/reproducers/known/status_forgets_a_hung_rank.py`, expected to fail.
+**Cost.** `--hang-timeout` counts from the start of the hang, so a dropped rank is killed one `patience` sooner.
+
+**Test.** `tests/reproducers/known/status_forgets_a_hung_rank.py`.

@@ -1,6 +1,6 @@
 # With no checkpoints, a job waits for ever once a rank is given up
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes that keep a last copy.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: client/overdue.rs:63 knows only `Fault::Departed`.
 
-**Test.** `tests/reproducers/copies/job_outlives_a_rank_that_was_given_up.py`, expected to fail.
+**Fix.** The launcher tells its agent of a rank that it gives up. If the job has one host and no folder, and `max_missing` doesn't cover that rank, waits end at `timeout`: a repair would end the other ranks anyway.
+
+**Cost.** None. On several hosts the holders still wait, since a new launcher can bring the rank back.
+
+**Test.** `tests/reproducers/copies/job_outlives_a_rank_that_was_given_up.py`.

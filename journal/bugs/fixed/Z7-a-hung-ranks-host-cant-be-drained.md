@@ -1,6 +1,6 @@
 # A hung rank's host can't be drained
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes that keep a last copy.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause,** from reading: node/farewell.rs:158, where `is_at_rest` also counts ranks that are no members.
 
-**Test.** `tests/reproducers/copies/drain_of_a_hung_host_is_refused.py`, expected to fail.
+**Fix.** A drain doesn't wait for a rank that is no member, and whose state the job has committed past, unless that is saving.
+
+**Cost.** A drain ends such a rank's own work, as a notice does.
+
+**Test.** `tests/reproducers/copies/drain_of_a_hung_host_is_refused.py`.
