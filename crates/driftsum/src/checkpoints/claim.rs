@@ -117,7 +117,8 @@ impl Claim {
             self.folder.refresh();
         }
         let foreseen = generations::foreseen(&self.folder.path)?;
-        Ok(self.read()?.entries().iter().cloned().chain(foreseen).collect())
+        let listing = Listing::from_iter(self.read()?.entries().iter().cloned().chain(foreseen));
+        Ok(listing.with_live(lease::live_ranks(&self.folder.path, self.mark.launch)?))
     }
 
     /// This rank is in a run of that generation. A job must be able to go on beside a full disk, so this may do nothing.
