@@ -483,3 +483,12 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A pre-emption before the first commit ended the job](Q3-an-early-preemption-ends-the-job.md)
 - [A returning host let spares start a lost job from 0](Q4-a-returning-host-lets-spares-start-from-0.md)
 - [A host that woke from a pause vouched for a silent one](a-woken-host-vouches-for-a-silent-one.md)
+- [A call that was given up overwrote its array later](PA1-a-given-up-call-overwrites-its-array.md)
+- [An iteration committed what it had made of a missing sum](PA2-an-iteration-commits-without-a-sum.md)
+- [A save in a vote spoilt the update](PA3-a-save-in-a-vote-spoils-the-update.md)
+- [`done()` after `rejoin()` wrote an old sum](PA4-done-after-rejoin-writes-an-old-sum.md)
+- [A blocking retry on a worker thread was summed twice](PA5-a-blocking-retry-on-a-thread-sums-twice.md)
+- [A retry with a strided input was gathered twice](PA6-a-retry-of-a-strided-input-is-gathered-twice.md)
+- [A repeated barrier opened the peers' next one](PA7-a-repeated-barrier-opens-the-next.md)
+- [`close()` waited for a held call's timeout](PA8-close-waits-for-a-held-call.md)
+- [Freeing an unfinished request ended the job](PA9-a-freed-request-ends-the-job.md)

@@ -204,6 +204,23 @@ impl<D: Driver> Calls<D> {
         ahead.filter(|it| intent.blocks || it.is_forgotten || is_repeated(it)).last()
     }
 
+    /// The calls that have their buffers, but can't succeed before an unclaimed one does.
+    pub fn stuck(&self) -> Vec<(CallId, UnclaimedCall)> {
+        let waiting =
+            self.records.iter().filter(|it| matches!(it.1.status, Status::Waiting { .. }));
+        waiting
+            .filter_map(|(&id, it)| Some((id, *self.unclaimed.ahead_of(it.line, id).last()?)))
+            .collect()
+    }
+
+    /// The program gives up all its calls, so no answer is held for it any longer.
+    pub fn abandon_held(&mut self, failure: &Failure) {
+        let held = self.records.iter_mut().filter_map(|(&id, it)| it.held.take().map(|_| id));
+        for id in Vec::from_iter(held) {
+            self.abandon(id, failure.clone());
+        }
+    }
+
     /// The calls from now on stand behind none of those so far.
     pub fn begin_era(&mut self) {
         self.era += 1;
@@ -220,11 +237,9 @@ impl<D: Driver> Calls<D> {
     /// Follows a change of the call's status. If it no longer stands in the way, the calls behind it get their answers.
     fn review_claim(&mut self, id: CallId) {
         let Some(record) = self.records.get(&id) else { return };
-        let Record { line, array, is_forgotten, binding: Binding { step, made_in, .. }, .. } =
-            **record;
+        let Record { line, array, is_forgotten, binding: Binding { step, .. }, .. } = **record;
         let is_told = matches!(record.status, Status::Parked { told, .. } if told > Told::Nothing);
-        // An attempt that lacks a result aborts, so there no sum comes to count.
-        if is_told && made_in.is_none() && !record.is_given_up {
+        if is_told && !record.is_given_up {
             self.unclaimed.insert(line, id, UnclaimedCall { step, array, is_forgotten });
         } else if self.unclaimed.remove(line, id) {
             let behind = self.records.range_mut(id..).skip(1).filter(|(_, it)| it.line == line);
@@ -351,7 +366,11 @@ impl<D: Driver> Calls<D> {
         let record = self.records.get_mut(&id).expect("a call is kept until its answer");
         record.expects_answer = false;
         let is_behind = answer.is_ok() && self.unclaimed.ahead_of(record.line, id).next().is_some();
+        let is_lost = || self.unclaimed.ahead_of(record.line, id).any(|it| it.is_forgotten);
         match record.status {
+            Status::Parked { .. } if record.is_forgotten && is_lost() => {
+                self.end(id, Chore::Release)
+            }
             Status::Parked { told, .. } if told > Told::Nothing => match record.is_forgotten {
                 true => self.end(id, Chore::Release),
                 false => record.held = Some(answer),
@@ -374,7 +393,14 @@ impl<D: Driver> Calls<D> {
         }
     }
 
-    /// An unanswered call will get no answer.
+    /// Lets go of a held answer that nobody can claim any more.
+    pub fn review_answer(&mut self, id: CallId) {
+        if let Some(answer) = self.records.get_mut(&id).and_then(|it| it.held.take()) {
+            self.handle_answer(id, answer);
+        }
+    }
+
+    /// The call will get no answer, or none that counts.
     pub fn abandon(&mut self, id: CallId, failure: Failure) {
         let record = self.records.get_mut(&id).expect("a call is kept until its answer");
         record.expects_answer = false;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::calls::{Status, Told};
+use super::unclaimed::UnclaimedCall;
 use super::{
     Binding, CallId, Cause, Client, Driver, ErrorKind, Failure, GroupToken, Need, PROBE_EVERY,
     Poll, Progress, Reuse, Wait,
@@ -22,7 +23,7 @@ const HELD_BACK: &str = "this call's result is held back";
 pub struct Intent {
     /// Its thread does nothing else until the call has ended.
     pub blocks: bool,
-    /// The address of its input, or of its output if it gives nothing.
+    /// The address of its input, or of its output if it gives nothing. Calls with neither, such as barriers, all have 0.
     pub array: Option<usize>,
 }
 
@@ -134,7 +135,8 @@ impl<D: Driver> Client<D> {
     pub fn poll_room(&mut self, now: Time, submission: &mut Submission) -> Poll<usize> {
         self.check_running()?;
         let group = sequence(submission.group, submission.made_in);
-        if let Some(unclaimed) = self.calls.forbidding(group, submission.intent) {
+        let may_count = submission.made_in.is_none_or(|it| self.participant.is_live(it));
+        if may_count && let Some(&unclaimed) = self.calls.forbidding(group, submission.intent) {
             let since = *submission.forbidden_since.get_or_insert(now);
             let until = submission.wait.deadline.min(since + CLAIM_WITHIN);
             if now < until {
@@ -147,7 +149,7 @@ impl<D: Driver> Client<D> {
                     it.clone()
                         .prefixed(&format!("{NOT_MADE}, since an earlier one is still bound: "))
                 }
-                _ => unclaimed.obstacle(NOT_MADE),
+                _ => self.refuse(submission.made_in, unclaimed.obstacle(NOT_MADE)),
             });
         }
         let (depth, incarnation) = (self.groups.depth(group), self.standing.incarnation());
@@ -234,12 +236,12 @@ impl<D: Driver> Client<D> {
                 return Ok(Progress::Needs(Need::Sleep(now + PROBE_EVERY)));
             }
             Status::Ended => return Ok(Progress::Ready(())),
-            Status::Waiting { deadline } if let Some(unclaimed) = self.calls.held_behind(id) => {
+            Status::Waiting { deadline } if let Some(&unclaimed) = self.calls.held_behind(id) => {
                 let until = deadline.min(*call.held_back_since.get_or_insert(now) + CLAIM_WITHIN);
                 if now < until {
                     return Ok(Progress::Needs(Need::Sleep(until)));
                 }
-                self.park(id, unclaimed.obstacle(HELD_BACK), Told::Nothing);
+                self.hold_back(id, unclaimed);
             }
             Status::Waiting { deadline } => {
                 let wait = call.wait.get_or_insert_with(|| Wait::new(now, deadline));
@@ -277,6 +279,12 @@ impl<D: Driver> Client<D> {
 
     /// The program goes on without this call's result, on purpose. So later calls don't stand behind it.
     pub fn give_call_up(&mut self, id: CallId) {
+        // After a failed wait, giving up may be mere tidying, and `update` may still count on the result.
+        if let (Status::Waiting { .. }, Some(call)) =
+            (self.calls.status(id), self.calls.binding(id))
+        {
+            self.blocks.handle_outcome(call, Ok(()));
+        }
         self.calls.give_up(id);
     }
 
@@ -311,7 +319,7 @@ impl<D: Driver> Client<D> {
         if let Some((unclaimed, since)) = self.calls.poll_held(now, id)
             && now >= since + CLAIM_WITHIN
         {
-            self.park(id, unclaimed.obstacle(HELD_BACK), Told::Nothing);
+            self.hold_back(id, unclaimed);
         }
         let is_done = |id| match self.calls.status(id) {
             _ if self.calls.is_busy(id) => false,
@@ -335,6 +343,32 @@ impl<D: Driver> Client<D> {
             self.blocks.handle_outcome(binding, outcome);
         }
         self.calls.handle_chore_done(id)
+    }
+
+    /// The program goes on to an iteration. So the calls behind an unclaimed one give their buffers back now, and not at
+    /// their deadlines, when those may be in use again.
+    pub(super) fn leave_calls_behind(&mut self) {
+        for (id, unclaimed) in self.calls.stuck() {
+            self.hold_back(id, unclaimed);
+        }
+        self.calls.begin_era();
+    }
+
+    /// Ends the present wait for a call that stands behind an unclaimed one.
+    fn hold_back(&mut self, id: CallId, unclaimed: UnclaimedCall) {
+        let made_in = self.calls.binding(id).and_then(|it| it.made_in);
+        let failure = self.refuse(made_in, unclaimed.obstacle(HELD_BACK));
+        self.park(id, failure, Told::Nothing);
+        self.calls.review_answer(id);
+    }
+
+    /// An attempt can be made again, so there a refusal is an abort, which ends no process.
+    fn refuse(&mut self, made_in: Option<Attempt>, failure: Failure) -> Failure {
+        if made_in.is_none() {
+            return failure;
+        }
+        self.handle_failed_call(made_in, &failure.message);
+        Failure { kind: ErrorKind::Aborted, ..failure }
     }
 
     pub(super) fn park(&mut self, id: CallId, failure: Failure, told: Told) {
@@ -414,7 +448,10 @@ impl<D: Driver> Client<D> {
         for (Binding { id, group, .. }, deadline) in Vec::from_iter(self.calls.deadlines()) {
             let checked = match self.calls.held_behind(id) {
                 Some(_) if now < deadline => Ok(deadline),
-                Some(unclaimed) => Err(unclaimed.obstacle(HELD_BACK)),
+                Some(&unclaimed) => {
+                    self.hold_back(id, unclaimed);
+                    continue;
+                }
                 None => self.check_deadline(now, group, deadline),
             };
             match checked {

@@ -103,7 +103,7 @@ impl<D: Driver> Client<D> {
             Phase::Running if !self.standing.has_called() => return Ok(None),
             Phase::Running | Phase::Stranded(_) => self.ask_to_rejoin(),
             // An earlier rejoin ran out of time, and its request still stands; or else there is no agent to ask.
-            _ => {}
+            _ => self.calls.abandon_held(&self.ended_with_its_incarnation()),
         }
         Ok(Some(Wait::new(now, now.saturating_add(self.timeout))))
     }
@@ -200,6 +200,10 @@ impl<D: Driver> Client<D> {
 
     /// Fails every unanswered call, and leaves their inputs to the agent.
     fn end_incarnation(&mut self, next: Phase, failure: &Failure) {
+        // An agent's death is no decision of the program's, which may still claim the results that have come.
+        if !matches!(next, Phase::Lost(_)) {
+            self.calls.abandon_held(failure);
+        }
         self.standing.end_incarnation(next);
         self.saves.end_incarnation();
         for id in self.groups.end_incarnation() {

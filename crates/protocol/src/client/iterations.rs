@@ -11,7 +11,8 @@ use std::time::Duration;
 use super::calls::Told;
 use super::standing::Phase;
 use super::{
-    Binding, CallId, CallWait, Client, Driver, ErrorKind, Failure, Need, Poll, Progress, Wait,
+    Binding, CallId, CallWait, Client, Driver, ErrorKind, Failure, Need, PROBE_EVERY, Poll,
+    Progress, Wait,
 };
 use crate::iteration::{Attempt, Entry, MAX_ATTEMPTS, Stage};
 use crate::local::Request;
@@ -246,7 +247,7 @@ impl<D: Driver> Client<D> {
             self.forget_sequence(last);
         }
         self.blocks.latest.0 += 1;
-        self.calls.begin_era();
+        self.leave_calls_behind();
         self.saves.waiting_since = None;
         self.saves.handle_progress();
         let (attempt, opened_in) = (entry.attempt, entry.to.epoch);
@@ -373,7 +374,8 @@ impl<D: Driver> Client<D> {
         if self.blocks.is_open(block) && self.has_voted() {
             return Err(Failure::misuse("this iteration is being committed already"));
         }
-        Ok(Exit { block, wait: Wait::new(now, now), part: ExitPart::Calls(None) })
+        let wait = Wait::new(now, now.saturating_add(self.timeout));
+        Ok(Exit { block, wait, part: ExitPart::Calls(None) })
     }
 
     /// The program leaves without a vote. If another thread has voted, this only asks for an abort, which may be too late.
@@ -402,18 +404,20 @@ impl<D: Driver> Client<D> {
     pub fn poll_exit(&mut self, now: Time, exit: &mut Exit) -> Poll<bool> {
         loop {
             let progress = match &mut exit.part {
-                ExitPart::Calls(wait) => match self.poll_calls(now, exit.block, wait) {
-                    Ok(Progress::Ready(())) => {
-                        self.vote(now, exit);
-                        continue;
+                ExitPart::Calls(wait) => {
+                    match self.poll_calls(now, exit.block, wait, &mut exit.wait) {
+                        Ok(Progress::Ready(())) => {
+                            self.vote(now, exit);
+                            continue;
+                        }
+                        Ok(Progress::Needs(need)) => Progress::Needs(need),
+                        Err(failure) => {
+                            let error = Some(failure.clone()).filter(Failure::ends_only_the_wait);
+                            *exit = self.abort(now, exit.block, &failure.message, error);
+                            continue;
+                        }
                     }
-                    Ok(Progress::Needs(need)) => Progress::Needs(need),
-                    Err(failure) => {
-                        let error = Some(failure.clone()).filter(Failure::ends_only_the_wait);
-                        *exit = self.abort(now, exit.block, &failure.message, error);
-                        continue;
-                    }
-                },
+                }
                 ExitPart::Outcome => match self.poll_outcome(now, exit.block, &mut exit.wait) {
                     Ok(Progress::Ready(false)) => {
                         *exit = self.abort(now, exit.block, "", None);
@@ -459,7 +463,13 @@ impl<D: Driver> Client<D> {
     }
 
     /// It fails as an abort, unless its own wait for a call runs out.
-    fn poll_calls(&mut self, now: Time, block: BlockId, wait: &mut Option<CallWait>) -> Poll<()> {
+    fn poll_calls(
+        &mut self,
+        now: Time,
+        block: BlockId,
+        wait: &mut Option<CallWait>,
+        rest: &mut Wait,
+    ) -> Poll<()> {
         loop {
             if let Some(wait) = wait
                 && let Progress::Needs(need) = self.poll_call(now, wait)?
@@ -468,7 +478,7 @@ impl<D: Driver> Client<D> {
             }
             let failure = match self.blocks.get(block).and_then(|it| it.calls.values().next_back())
             {
-                None => return Ok(Progress::Ready(())),
+                None => return self.poll_unwanted(now, block, rest),
                 Some(Err(failure)) => failure,
                 // A call whose wait has failed has given its buffer back, so `update` would not find the result there.
                 Some(&Ok(id)) => match self.parked_with(id) {
@@ -480,6 +490,17 @@ impl<D: Driver> Client<D> {
                 },
             };
             return Err(Failure { kind: ErrorKind::Aborted, ..failure.clone() });
+        }
+    }
+
+    /// The calls whose results the program has given up still count, so the vote follows their answers too.
+    fn poll_unwanted(&mut self, now: Time, block: BlockId, wait: &mut Wait) -> Poll<()> {
+        let unanswered = self.calls.bindings().find(|it| it.made_in == self.blocks.attempt());
+        match unanswered.filter(|_| self.is_live(block)) {
+            Some(call) => self
+                .wait_on(now, wait, call.group)
+                .map_err(|failure| Failure { kind: ErrorKind::Aborted, ..failure }),
+            None => Ok(Progress::Ready(())),
         }
     }
 
@@ -500,6 +521,14 @@ impl<D: Driver> Client<D> {
             && (wait.is_new || !matches!(self.standing.phase(), Phase::Joined))
         {
             let has_committed = stage == Some(Stage::Updating);
+            if has_committed && self.saves.has_spoilt_body {
+                // A rank without a state is ended at once, so its file must be whole by then.
+                if self.is_saving() {
+                    return Ok(Progress::Needs(Need::Sleep(now + PROBE_EVERY)));
+                }
+                self.resign();
+                return Ok(Progress::Ready(false));
+            }
             self.blocks.lost_votes = if has_committed { 0 } else { self.blocks.lost_votes + 1 };
             if has_committed {
                 self.blocks.reached = self.participant.committed();

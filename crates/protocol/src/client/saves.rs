@@ -41,6 +41,8 @@ pub(super) struct Saves {
     pub saves_only_on_entry: bool,
     /// See [`Client::allow_save_in_vote`].
     may_save_in_vote: bool,
+    /// `save` has run in the open attempt's vote without that leave, and may have overwritten what `update` would read.
+    pub has_spoilt_body: bool,
     pub must_list: bool,
     is_listing: bool,
     /// While the program saves a checkpoint of its own: the agent's last word on who is away.
@@ -52,7 +54,7 @@ impl Saves {
     /// The rank has entered an iteration or has applied one, so the job is not stalled.
     pub fn handle_progress(&mut self) {
         (self.waiting_since, self.is_overdue, self.must_hurry) = (None, false, false);
-        self.may_save_in_vote = false;
+        (self.may_save_in_vote, self.has_spoilt_body) = (false, false);
     }
 
     /// Whoever has asked is gone, or has forgotten.
@@ -82,16 +84,21 @@ impl<D: Driver> Client<D> {
 
     /// The state that the driver must save in the middle of a wait that may never end: for the outcome of a vote, or for a call
     /// between iterations. Only `update` and `load` change the state, so it is that of the last commit.
+    ///
+    /// But `save` may share the body's buffers and locks, so no `update` follows it unless the program has allowed that. Only a
+    /// rank that is about to be ended pays this price. No timeout ends a vote, so any other keeps its state by waiting.
     pub fn poll_save_in_wait(&mut self) -> Option<StateName> {
         let saves = &self.saves;
         let is_whole = match self.participant.stage() {
             Stage::Deciding => !saves.saves_only_on_entry || saves.may_save_in_vote,
             _ => !saves.saves_only_on_entry && self.blocks.attempt().is_none(),
         };
-        let is_due = saves.is_overdue && saves.writing.is_empty();
+        let spoils_body = self.participant.stage() == Stage::Deciding && !saves.may_save_in_vote;
+        let is_due =
+            saves.is_overdue && saves.writing.is_empty() && (!spoils_body || saves.host_leaves);
         let is_wanted = is_due || saves.must_hurry && saves.asked > 0;
         (is_wanted && is_whole && !saves.is_copying).then_some(())?;
-        self.begin_copy(is_due)
+        self.begin_copy(is_due).inspect(|_| self.saves.has_spoilt_body |= spoils_body)
     }
 
     /// Whether the rank waits to enter an iteration, on a host that is about to be ended. It may never get further.

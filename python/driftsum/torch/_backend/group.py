@@ -270,7 +270,7 @@ class ProcessGroup(dist.ProcessGroup):
             )
         if past is None:
             return Work(self._stand_in, results, self._context.pid)
-        task = Task(line, operation, outputs, placement, opts, past)
+        task = Task(line, operation, outputs, placement, opts, past, inputs)
         work, name = Work(task, results, self._context.pid), operation.__name__  # type: ignore[attr-defined]
         if is_profiled:
             task.is_profiled = True

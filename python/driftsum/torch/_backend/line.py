@@ -14,6 +14,10 @@ _KEEP_IN_STEP = (
     *(driftsum.Aborted, driftsum.AgentLost, driftsum.Incomplete),
     *(driftsum.Mismatch, driftsum.FellBehind, driftsum.GroupLost, driftsum.Closed),
 )
+_NOT_MADE = (
+    "this call was not made, and has used no step. An earlier one has timed out, but still counts "
+    "in its step. Wait for that one again"
+)
 
 
 class Line:
@@ -89,6 +93,16 @@ class Line:
             self.ledger.wait_until(lambda: self._turn.error if self._turn else not self._queued)
             if refusal := self._refusal(number):
                 raise refusal
+
+    def check_may_block(self) -> None:
+        """The library refuses a blocking call behind an unclaimed one, if it can tell."""
+        with self.ledger.lock:
+            earlier = self._unfinished if self._has_timed_out else ()
+            error = next((it.error for it in earlier if it.is_unclaimed), None)
+        if isinstance(error, driftsum.TooManyMissing | driftsum.NoQuorum):
+            raise after(error, "is still bound, so this one was not made")
+        if error:
+            raise driftsum.ConfigError(_NOT_MADE)
 
     def pass_turn(self, task: Task) -> None:
         with self.ledger.lock:
@@ -202,10 +216,7 @@ class Line:
 
     def _refuse_a_repeat(self, task: Task) -> None:
         if self._has_timed_out and any(it.is_repeated_by(task) for it in self._unfinished):
-            raise driftsum.ConfigError(
-                "this call was not made, and has used no step. An earlier one with this tensor has "
-                "timed out, but still counts in its step. Wait for that one again"
-            )
+            raise driftsum.ConfigError(_NOT_MADE)
 
     def _take_place(self, place: tuple[int, ...]) -> None:
         """Messages are exempt: their order differs between ranks anyway."""

@@ -88,7 +88,7 @@ class Task:
     _listeners: tuple[Listener, ...] = ()
     _first_error: BaseException | None = None
     _limit_of_wait_s: float | None = None
-    _has_told = _is_given_up = False
+    _has_told = _is_given_up = _was_left = False
 
     def __init__(
         self,
@@ -98,6 +98,7 @@ class Task:
         placement: Placement,
         opts: Any,
         past: list[object],
+        inputs: Sequence[torch.Tensor] = (),
     ) -> None:
         """`opts` are PyTorch's, if any.
 
@@ -106,7 +107,7 @@ class Task:
         """
         self._past, self.has_called = past, len(past) > 1
         self.line, self._ledger, self._outputs = line, line.ledger, outputs
-        self.placement = placement
+        self.placement, self._inputs = placement, inputs
         self._operation = self.placement.finishing(operation) if self.placement.gpu else operation
         self._own_timeout_s = own_timeout_s(opts)
         self.is_synchronous = not getattr(opts, "asyncOp", True)
@@ -135,6 +136,11 @@ class Task:
     def is_heard(self) -> bool:
         """Whether somebody has got `error`, or is waiting and will."""
         return self._has_told or bool(self._listeners)
+
+    @property
+    def is_unclaimed(self) -> bool:
+        """Whether the program knows of its timeout, and has yet to wait again."""
+        return self.state is PAUSED and self._has_told
 
     @property
     def has_ended(self) -> bool:
@@ -203,6 +209,8 @@ class Task:
         except BaseException as cause:
             self._dismiss(told.put, cause)
             if isinstance(cause, queue.Empty):
+                self._was_left = True
+                self.line.note_timeout()
                 text = f"the operation has not completed in {leave_after_s:g} s, and goes on"
                 raise driftsum.Timeout(text) from None
             raise
@@ -230,9 +238,10 @@ class Task:
 
     def is_repeated_by(self, later: "Task") -> bool:
         """The library can't tell that if it is given packed or staged copies of the tensors."""
-        if self.state is not PAUSED or not self._has_told:
+        if not (self.is_unclaimed or self._was_left):
             return False
-        return not _starts(self._outputs).isdisjoint(_starts(later._outputs))
+        ours, theirs = (_starts([*it._outputs, *it._inputs]) for it in (self, later))
+        return not ours.isdisjoint(theirs)
 
     def give_up(self) -> None:
         """Ends the operation as soon as the library has let go of its outputs."""
@@ -273,7 +282,7 @@ class Task:
             self.end(driftsum.Error(f"the operation was cut short by {error!r}"))
 
     def end(self, error: BaseException | None) -> None:
-        self._handles, self._outputs = (), ()
+        self._handles, self._outputs, self._inputs = (), (), ()
         if error:
             self._operation.close()
             self.line.note_failure(self, error)
@@ -367,6 +376,8 @@ class Task:
             return self._advance([])
         handles, had_called, self.has_called = [], self.has_called, True
         try:
+            if self.is_synchronous and not had_called:
+                self.line.check_may_block()
             for call in calls:
                 handles.append(call.group.submit(call.arguments, self._origin))
         except driftsum.Error as error:
