@@ -35,7 +35,7 @@ A rank that holds a state is ended only with a **receipt**: its shard on the dis
 
 ## When a state is whole
 
-With the plain API only `update` and `load` change it, and a rank gives it up if either raises. So it may be saved in any wait.
+With the plain API only `update` and `load` change it, and a rank gives it up if either raises. So it may be saved in any wait. But `save` may overwrite what `update` reads, so it runs in a vote only after SIGTERM, and no `update` follows (PA3).
 A `Replica`'s script may change it between iterations, and in an `except` clause. So that saves at an entry or in a vote.
 A C program may have freed its state before it closes, so its `save` is not called then.
 

@@ -11,3 +11,5 @@
 **Test.** The reproducers of PA3 in `tests/reproducers/bugs.txt`.
 
 **Cost.** A rank that is killed without notice in an overdue vote has not saved. A save after SIGTERM still deadlocks if the body holds a lock that `save` needs.
+
+**What is left.** By reading, `save` still runs in an overdue call between iterations, which the three APIs' documents don't say. No test shows that, the deadlock, or a commit that follows a save after SIGTERM.
