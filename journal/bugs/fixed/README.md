@@ -5,6 +5,8 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [An unsaved buffer that was set to None came back in a load or a heal](a-buffer-set-to-none-comes-back.md)
 - [A right script is refused if its call is made by a later item of the `with` that catches the error](a-call-in-the-head-of-a-with-is-refused.md)
 - [`Replica` raised `AttributeError` for a `ChainedScheduler`](a-chained-scheduler-crashes-the-loop.md)
+- [With another library inside, a pre-emption saves nothing](OP1-a-pre-emption-with-gloo-inside-saves-nothing.md)
+- [With another library inside, confirmed drains lose the state](OP2-drains-with-gloo-inside-lose-the-state.md)
 - [A checkpoint was reported as written, and did not resume the run](a-checkpoint-does-not-resume-the-run.md)
 - [After a timeout from leaving a block, a checkpoint may get a count that is ahead of its state](a-checkpoint-passes-for-the-loops-test.md)
 - [An unsaved buffer that was removed with `del` came back in a load or a heal](a-deleted-buffer-comes-back.md)

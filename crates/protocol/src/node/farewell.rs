@@ -1,9 +1,12 @@
 //! Wires up a host's way out of its job: [`Farewell`](crate::ranks::Farewell) says when, and this finds the ranks that
 //! have to save first.
 
+mod mates;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::mates::Parting;
 use super::Node;
 use crate::local::Notice;
 use crate::membership::Stance;
@@ -22,7 +25,7 @@ const HEIR_WITHIN: Duration = Duration::from_secs(2);
 /// How often a host that has to leave tries a save again.
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 
-/// What has been done about one local rank's copy of one state.
+/// What has been done about one rank's copy of one state.
 #[derive(Default)]
 pub(super) struct Rescue {
     state: StateName,
@@ -34,6 +37,10 @@ pub(super) struct Rescue {
     has_given_up: bool,
     has_told_heirs: bool,
     asked_to_save_at: Option<Time>,
+    /// The rank is local, and will end with another host of its replica.
+    parting: Option<Parting>,
+    /// The rank is on such another host, which has last said this.
+    answer: Option<Safety>,
 }
 
 pub(super) type Rescues = BTreeMap<Rank, Rescue>;
@@ -100,7 +107,7 @@ impl<M: Memory> Node<M> {
             let safety = objection.map_or_else(|| self.rescue_state(now), Safety::Unsafe);
             self.farewell.conclude(now, job, safety, (patience, self.config.timeout));
         } else {
-            self.rescues.clear();
+            self.forget_rescues(now);
         }
         let waiting = self.ranks.numbered().filter(|(_, it)| it.is_open() && it.gate.is_waiting());
         let dismissed = waiting.filter(|(_, it)| self.farewell.must_dismiss(it.heard));
@@ -198,18 +205,25 @@ impl<M: Memory> Node<M> {
         })
     }
 
-    /// Has each rank save that may hold the last copy of its shard.
+    /// Has each rank save that would end with this host, and may hold the last copy of its shard.
     fn rescue_state(&mut self, now: Time) -> Safety {
+        let mates = self.ask_mates(now);
+        let each = self.holders().into_iter().map(|(rank, state)| self.rescue(now, rank, state));
+        each.fold(mates, Safety::max)
+    }
+
+    fn holders(&self) -> Vec<(Rank, StateName)> {
         let open = self.ranks.numbered().filter(|(_, it)| it.is_open());
-        let holders = open.filter_map(|(rank, it)| Some((rank, it.gate.holding().state?)));
-        let holders = Vec::from_iter(holders);
-        let each = holders.into_iter().map(|(rank, state)| self.rescue(now, rank, state));
-        each.max().unwrap_or(Safety::Safe)
+        open.filter_map(|(rank, it)| Some((rank, it.gate.holding().state?))).collect()
+    }
+
+    fn rescue_of(&mut self, rank: Rank, state: StateName) -> &mut Rescue {
+        self.rescues.retain(|&of, it| of != rank || it.state == state);
+        self.rescues.entry(rank).or_insert(Rescue { state, ..Rescue::default() })
     }
 
     fn rescue(&mut self, now: Time, rank: Rank, state: StateName) -> Safety {
-        self.rescues.retain(|&of, it| of != rank || it.state == state);
-        self.rescues.entry(rank).or_insert(Rescue { state, ..Rescue::default() });
+        self.rescue_of(rank, state);
         if self.membership.has_passed(rank) {
             return Safety::Safe;
         } else if let Some(safety) = self.find_heir(now, rank) {
@@ -225,8 +239,7 @@ impl<M: Memory> Node<M> {
         let is_stuck = self.is_stuck(now, local);
         let rescue = self.rescues.get_mut(&rank).expect("it has just been made");
         // The disk may be back before the scheduler kills. But a rank never saves a state that it has only loaded.
-        let tries_again = self.farewell.is_forced()
-            && *self.farewell.leave() == Leave::Pending
+        let tries_again = (self.farewell.is_held() || rescue.parting.is_some_and(|it| it.is_held))
             && local.saving.has_made(state);
         let must_give_up = local.gate.is_in_attempt() || is_stuck;
         if must_give_up
@@ -294,6 +307,7 @@ impl<M: Memory> Node<M> {
             Word::Question => self.answer_as_heir(now, heir, of, state),
             Word::Yes => _ = self.rescues.entry(of).and_modify(|it| it.heir = Some((heir, state))),
             Word::Stored => self.ranks.handle_stored(heir, state),
+            Word::Mate(word) => self.handle_mate(now, heir, of, state, word),
         }
     }
 
@@ -310,19 +324,31 @@ impl<M: Memory> Node<M> {
         }
     }
 
-    /// The other ranks that answer and hold this one's shard, ascending, each with its host's stance. Only a view in which
-    /// this host pauses the job can tell: in any other, two hosts might each count on the other to stay.
+    /// The installed view, if it is paused and says that this rank is about to end. Only such a view can tell who stays: in any
+    /// other, two hosts might each count on the other.
+    fn view_of_pause(&self, rank: Rank) -> Option<(&View, &Replicas)> {
+        let view = self.view()?;
+        let replicas = view.replicas.as_ref().filter(|it| it.is_stalled())?;
+        let leaves = |it| replicas.farewells().leaving.contains(view.layout.home(it));
+        self.ending_with(rank).any(leaves).then_some((view, replicas))
+    }
+
+    /// The other ranks that answer and hold this one's shard, ascending, each with the stance of the hosts that it needs.
     fn other_holders(&self, now: Time, rank: Rank) -> Vec<(Rank, Stance)> {
-        let paused = self.view_of_leave().filter(|(_, it)| it.is_stalled());
-        let Some((view, replicas)) = paused else { return Vec::new() };
+        let Some((view, replicas)) = self.view_of_pause(rank) else { return Vec::new() };
         let (size, unheard) = (replicas.size(), self.membership.silent(now).0);
-        let shard = (rank % size..view.members.len() as Rank).step_by(size as usize);
-        let holders = shard.filter(|&it| {
-            it != rank
-                && replicas.is_current(it)
+        let is_sound = |it| {
+            replicas.is_current(it)
                 && !self.membership.has_closed(it)
                 && !unheard.contains(&view.layout.home(it))
-        });
-        holders.map(|it| (it, Stance::of(view.layout.home(it), replicas.farewells()))).collect()
+        };
+        let stance = |holder| {
+            let of = |it| Stance::of(view.layout.home(it), replicas.farewells());
+            let mut stances = self.ending_with(holder).map(of);
+            stances.find(|&it| it != Stance::Staying).unwrap_or(Stance::Staying)
+        };
+        let shard = (rank % size..view.members.len() as Rank).step_by(size as usize);
+        let holders = shard.filter(|&it| it != rank && self.ending_with(it).all(is_sound));
+        holders.map(|it| (it, stance(it))).collect()
     }
 }

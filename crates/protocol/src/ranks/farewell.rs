@@ -93,6 +93,11 @@ impl Farewell {
         self.is_forced
     }
 
+    /// Whether the launcher holds a signal back, which it does for as long as a save can still come.
+    pub fn is_held(&self) -> bool {
+        self.is_forced && self.leave == Leave::Pending
+    }
+
     pub fn is_drained(&self) -> bool {
         self.is_drained
     }
@@ -179,7 +184,7 @@ impl Farewell {
         (patience, timeout): (Duration, Duration),
     ) {
         let Some(Pause { began, .. }) = self.pause else { return };
-        let is_held = self.is_forced && self.leave == Leave::Pending;
+        let is_held = self.is_held();
         let danger = match safety {
             _ if is_held && job.busy.is_some() => return,
             // The other ranks wait meanwhile, and must not time out.
