@@ -72,6 +72,8 @@ pub enum Request<I> {
     /// After [`Notice::HostLeaves`]: the program is between iterations, and waits to enter one of another job. So it will come
     /// no further, and answers [`Notice::Save`] where it is. It is repeated like `Waiting`.
     WaitingElsewhere,
+    /// The disk has long been silent, so the answer to [`Notice::Save`] may never come. It is repeated.
+    WriteHangs,
 }
 
 /// From an agent to one of its ranks.

@@ -7,6 +7,8 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [`Replica` raised `AttributeError` for a `ChainedScheduler`](a-chained-scheduler-crashes-the-loop.md)
 - [With another library inside, a pre-emption saves nothing](OP1-a-pre-emption-with-gloo-inside-saves-nothing.md)
 - [With another library inside, confirmed drains lose the state](OP2-drains-with-gloo-inside-lose-the-state.md)
+- [One host's hung mount ends all periodic checkpoints](OP5-one-hung-mount-ends-all-checkpoints.md)
+- [One host that can't write spoils every periodic checkpoint](OP10-one-read-only-host-spoils-every-checkpoint.md)
 - [A checkpoint was reported as written, and did not resume the run](a-checkpoint-does-not-resume-the-run.md)
 - [After a timeout from leaving a block, a checkpoint may get a count that is ahead of its state](a-checkpoint-passes-for-the-loops-test.md)
 - [An unsaved buffer that was removed with `del` came back in a load or a heal](a-deleted-buffer-comes-back.md)

@@ -272,6 +272,7 @@ pub fn resolve(
         Request::Rejoin { incarnation } => Request::Rejoin { incarnation },
         Request::Iteration(request) => Request::Iteration(request),
         Request::Saved(state) => Request::Saved(state),
+        Request::WriteHangs => Request::WriteHangs,
         Request::Writing(is_writing) => Request::Writing(is_writing),
         Request::Seek(rank) => Request::Seek(rank),
         Request::Listed(listing) => Request::Listed(listing),

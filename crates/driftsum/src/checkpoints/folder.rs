@@ -14,12 +14,14 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftsum_protocol::{Bits, Listing, StateName, Stored};
 
 use super::Snapshot;
 use super::format::{self, Flaw, Header, Label};
+use super::progress::Progress;
 use super::turns::Turn;
 use super::votes::Votes;
 
@@ -39,6 +41,7 @@ pub(crate) struct Folder {
     pub shards: u32,
     /// `DRIFTSUM_JOB`.
     pub job: String,
+    pub progress: Arc<Progress>,
 }
 
 /// Why a file could not be read.
@@ -108,6 +111,11 @@ impl Folder {
             Err(error) if is_full(&error) && self.tidy(1) => self.write_once(state, copy),
             outcome => outcome,
         }
+    }
+
+    /// Whether this rank's write has stood still for at least this long.
+    pub fn write_hangs(&self, least: Duration) -> bool {
+        self.progress.stands_still(least.max(WRITER_PATIENCE))
     }
 
     /// Deletes what the job no longer needs. Follows every write, whether that has succeeded or not.
@@ -203,10 +211,10 @@ impl Folder {
         }
         let label = Label::new(state, self.shard, self.shards);
         let draft = draft_of(&path);
-        let _turn = Turn::take(&path, &draft, WRITER_PATIENCE);
+        let _turn = Turn::take(&path, &draft, WRITER_PATIENCE, &self.progress);
         let write = || {
             publish_from(&draft, &path, |file| {
-                format::write(file, label, &self.job, copy)?;
+                format::write(file, label, &self.job, copy, &self.progress)?;
                 file.sync_all()?;
                 let text = "most replicas have another state. Check this host's memory";
                 let is_outvoted = self.votes(state).uphold(copy.crc) == Some(false);

@@ -19,6 +19,7 @@ use driftsum_protocol::StateName;
 use serde::{Deserialize, Serialize};
 
 use super::Snapshot;
+use super::progress::Progress;
 use crate::heal::prefer_huge_pages;
 
 pub(super) const VERSION: u32 = 2;
@@ -66,7 +67,16 @@ pub(super) enum Flaw {
     Io(#[from] io::Error),
 }
 
-pub(super) fn write(file: &mut File, label: Label, job: &str, copy: &Snapshot) -> io::Result<()> {
+/// What one system call writes, so that a slow disk shows progress.
+const WRITE_BYTES: usize = 8 << 20;
+
+pub(super) fn write(
+    file: &mut File,
+    label: Label,
+    job: &str,
+    copy: &Snapshot,
+    progress: &Progress,
+) -> io::Result<()> {
     let written_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let (job, lengths) = (job.to_owned(), copy.lengths.clone());
     let header = Header { label, job, written_at, lengths, crc: copy.crc };
@@ -75,7 +85,8 @@ pub(super) fn write(file: &mut File, label: Label, job: &str, copy: &Snapshot) -
     let length = u32::try_from(header.len()).map_err(io::Error::other)?;
     let words = [checksum::crc(&start), length, checksum::crc(&header)].map(u32::to_le_bytes);
     file.write_all(&[&start, words.as_flattened(), &header].concat())?;
-    copy.bytes().into_iter().try_for_each(|it| file.write_all(it))
+    let mut pieces = copy.bytes().into_iter().flat_map(|it| it.chunks(WRITE_BYTES));
+    pieces.try_for_each(|it| file.write_all(it).map(|()| progress.note()))
 }
 
 fn ensure(condition: bool, damage: &'static str) -> Result<(), Flaw> {

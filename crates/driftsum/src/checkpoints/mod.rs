@@ -29,6 +29,7 @@ mod note;
 mod opening;
 mod path;
 mod programs;
+mod progress;
 mod snapshot;
 #[cfg(test)]
 mod tests;

@@ -36,7 +36,13 @@ impl Resolved {
             ))
         };
         let path = path::resolve(&given).map_err(refuse)?;
-        let folder = Folder { path, shard: self.rank % shards, shards, job: token.job().into() };
+        let folder = Folder {
+            path,
+            shard: self.rank % shards,
+            shards,
+            job: token.job().into(),
+            progress: Default::default(),
+        };
         let who = Claimant {
             rank: self.rank,
             world_size: settings.world_size,

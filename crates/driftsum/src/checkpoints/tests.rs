@@ -7,7 +7,13 @@ use tempfile::TempDir;
 use super::{Folder, Snapshot};
 
 fn folder(root: &TempDir, shard: u32, shards: u32) -> Folder {
-    Folder { path: root.path().into(), shard, shards, job: "job".into() }
+    Folder {
+        path: root.path().into(),
+        shard,
+        shards,
+        job: "job".into(),
+        progress: Default::default(),
+    }
 }
 
 fn state(count: u64) -> StateName {

@@ -11,6 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use super::progress::Progress;
 use crate::clock;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -21,7 +22,7 @@ pub(super) struct Turn(Option<PathBuf>);
 impl Turn {
     /// Waits until this rank should write `draft`, or until `path` exists. The first writer may stand still for `patience`,
     /// and each later one twice as long, since no file grows while it is synced.
-    pub fn take(path: &Path, draft: &Path, mut patience: Duration) -> Turn {
+    pub fn take(path: &Path, draft: &Path, mut patience: Duration, progress: &Progress) -> Turn {
         let (mut number, mut seen) = (0, (None, clock::now()));
         while !path.exists() {
             let turn = path.with_extension(format!("turn-{number}"));
@@ -40,6 +41,7 @@ impl Turn {
             } else if clock::now() - seen.1 >= patience {
                 (number, patience, seen) = (number + 1, 2 * patience, (None, clock::now()));
             }
+            progress.note();
             std::thread::sleep(LOOK_EVERY);
         }
         Turn(None)
@@ -67,12 +69,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [path, first, second] = ["shard", "a.part", "b.part"].map(|it| folder.path().join(it));
         let for_ever = Duration::from_secs(3600);
-        let turn = Turn::take(&path, &first, for_ever);
-        let next = Turn::take(&path, &second, Duration::ZERO);
+        let turn = Turn::take(&path, &first, for_ever, &Progress::default());
+        let next = Turn::take(&path, &second, Duration::ZERO, &Progress::default());
         assert!(turn.0.is_some() && next.0.is_some() && turn.0 != next.0);
         drop(next);
         std::thread::scope(|scope| {
-            let waiter = scope.spawn(|| Turn::take(&path, &second, for_ever));
+            let waiter = scope.spawn(|| Turn::take(&path, &second, for_ever, &Progress::default()));
             std::thread::sleep(3 * LOOK_EVERY);
             assert!(!waiter.is_finished());
             drop(turn);

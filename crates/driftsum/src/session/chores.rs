@@ -24,7 +24,10 @@ impl State {
             // Requests that are only repeated must not pile up in front of an agent that is stopped.
             if !matches!(
                 request,
-                Request::Probe { .. } | Request::Waiting | Request::WaitingElsewhere
+                Request::Probe { .. }
+                    | Request::Waiting
+                    | Request::WaitingElsewhere
+                    | Request::WriteHangs
             ) || self.to_agent.flush()
             {
                 self.to_agent.push(request);

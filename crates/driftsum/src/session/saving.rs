@@ -66,7 +66,7 @@ impl Saver {
 
     fn store(&self, state: StateName, copy: &Snapshot) -> io::Result<()> {
         let generation = || self.session.upgrade().map_or(0, |it| it.generation());
-        self.claim.write(state, copy, generation)
+        self.claim.folder.progress.watch(|| self.claim.write(state, copy, generation))
     }
 
     fn write(&self, state: StateName, mut copy: Snapshot<'static>) {
@@ -156,6 +156,18 @@ impl Session {
                     session.say(&format!("withdraws its checkpoint of {} iterations", state.count));
                 }
             });
+        }
+    }
+
+    /// For the sweeper. A write may stand still until the next save is due, since it holds nothing up before.
+    pub(super) fn watch_write(&self) {
+        if let Some((saver, settings)) =
+            self.saver.get().zip(self.options.agent.settings.checkpoints)
+            && saver.claim.folder.write_hangs(settings.every)
+            && let Some(mut state) = self.state.try_lock()
+        {
+            state.client.say_write_hangs();
+            state.flush();
         }
     }
 

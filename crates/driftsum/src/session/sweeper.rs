@@ -43,6 +43,7 @@ impl Sweeper {
                 clock::now();
                 session.sweep();
                 session.limit_deferral();
+                session.watch_write();
                 sweeps_without_agent =
                     if session.lacks_an_agent() { sweeps_without_agent + 1 } else { 0 };
                 if sweeps_without_agent >= SWEEPS_WITHOUT_AGENT {

@@ -246,6 +246,13 @@ impl<D: Driver> Client<D> {
             && !self.is_saving()
     }
 
+    /// See [`Request::WriteHangs`].
+    pub fn say_write_hangs(&mut self) {
+        if self.is_running() {
+            self.request(Request::WriteHangs);
+        }
+    }
+
     /// Whether some copy has yet to be written.
     pub fn is_saving(&self) -> bool {
         !self.saves.writing.is_empty()

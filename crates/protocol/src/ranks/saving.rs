@@ -1,20 +1,29 @@
 //! When the job saves itself, and which of this host's ranks are writing.
 
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use super::{LocalRanks, RankState};
 use crate::local::Notice;
-use crate::view::View;
+use crate::view::{Replicas, View};
 use crate::{GroupId, Memory, Rank, SaveMark, StateName, Step, Time};
 
 /// A save that has waited this long for the last one to be written is logged.
 const OVERDUE: Duration = Duration::from_secs(60);
+
+/// How many replicas try each shard of a save that is made [again](SaveMark::Again). They take turns in the folder. If all
+/// tried, a full disk would keep hundreds of them busy.
+const WRITERS_AGAIN: u32 = 3;
 
 /// One rank's writing.
 #[derive(Default)]
 pub(crate) struct Saving {
     /// How many [`Notice::Save`]s have no answer yet.
     unanswered: u32,
+    /// The save that is under way has no other writer of this shard, but could have.
+    is_sole_writer: bool,
+    /// See [`crate::local::Request::WriteHangs`].
+    hangs: bool,
     saved: Option<StateName>,
     /// The last state of which another host has said that it has saved this shard.
     stored: Option<StateName>,
@@ -50,6 +59,10 @@ pub(super) struct Schedule {
     due: Option<Time>,
     /// No commit has shown yet that all writers of the last save have ended.
     is_under_way: bool,
+    /// A sole writer on this host has failed.
+    must_repeat: bool,
+    /// Another replica could write in place of one here.
+    has_others: bool,
     has_warned: bool,
 }
 
@@ -80,7 +93,21 @@ impl<M: Memory> LocalRanks<M> {
     pub fn handle_saved(&mut self, rank: Rank, state: Option<StateName>) {
         if let Some(saving) = self.ranks.get_mut(&rank).map(|local| &mut local.saving) {
             saving.unanswered = saving.unanswered.saturating_sub(1);
-            saving.saved = state.or(saving.saved);
+            (saving.saved, saving.hangs) = (state.or(saving.saved), false);
+            self.schedule.must_repeat |= take(&mut saving.is_sole_writer) && state.is_none();
+        }
+    }
+
+    pub fn handle_write_hangs(&mut self, rank: Rank) {
+        let saving = self.ranks.get_mut(&rank).map(|local| &mut local.saving);
+        if let Some(saving) = saving.filter(|it| it.is_busy() && self.schedule.has_others)
+            && !replace(&mut saving.hangs, true)
+        {
+            tracing::warn!(
+                "the write of rank {rank}'s checkpoint stands still, so other replicas write in its \
+                 place. Check this host's mount of DRIFTSUM_CHECKPOINTS"
+            );
+            self.schedule.must_repeat |= take(&mut saving.is_sole_writer);
         }
     }
 
@@ -107,10 +134,13 @@ impl<M: Memory> LocalRanks<M> {
         }
     }
 
-    /// What this host says with its acknowledgement of a commit. A writer that the job has dropped holds nothing up.
+    /// What this host says with its acknowledgement of a commit. A writer that hangs or is dropped holds nothing up.
     pub(super) fn own_save_mark(&self, now: Time) -> SaveMark {
-        if self.all().any(|it| it.saving.is_busy() && it.oldest(GroupId::COMMITS).is_some()) {
+        let mut voters = self.all().filter(|it| it.oldest(GroupId::COMMITS).is_some());
+        if voters.any(|it| it.saving.is_busy() && !it.saving.hangs) {
             SaveMark::Busy
+        } else if self.schedule.must_repeat {
+            SaveMark::Again
         } else if self.schedule.due.is_some_and(|due| due <= now) {
             SaveMark::Due
         } else {
@@ -124,20 +154,36 @@ impl<M: Memory> LocalRanks<M> {
         let (Some(every), Some(replicas)) = (self.schedule.every, &view.replicas) else { return };
         let due = *self.schedule.due.get_or_insert(now.saturating_add(every));
         self.schedule.is_under_way = mark != SaveMark::None;
-        if mark == SaveMark::Due {
+        self.schedule.has_others = replicas.are_several();
+        if matches!(mark, SaveMark::Due | SaveMark::Again) {
             tracing::debug!(count, "the job saves itself");
             (self.schedule.due, self.schedule.has_warned) =
                 (Some(now.saturating_add(every)), false);
-            let writers = self.ranks.keys().copied().filter(|&rank| replicas.writes(count, rank));
-            Vec::from_iter(writers).into_iter().for_each(|rank| self.ask_to_save(rank));
+            self.ask_writers(replicas, count, mark == SaveMark::Again);
         } else if due.saturating_add(OVERDUE) <= now
             && self.all().any(|local| local.saving.is_busy())
-            && !std::mem::replace(&mut self.schedule.has_warned, true)
+            && !replace(&mut self.schedule.has_warned, true)
         {
             tracing::warn!(
                 "a checkpoint is overdue, since this host is still writing the last one. Check the \
                  disk of DRIFTSUM_CHECKPOINTS"
             );
         }
+    }
+
+    fn ask_writers(&mut self, replicas: &Replicas, count: Step, is_again: bool) {
+        let each = if is_again { WRITERS_AGAIN } else { 1 };
+        let (is_sole, mut asked) = (!is_again && self.schedule.has_others, Vec::new());
+        self.schedule.must_repeat = false;
+        for (&rank, local) in self.ranks.iter_mut().filter(|it| replicas.writes(count, *it.0, each))
+        {
+            if local.saving.hangs {
+                self.schedule.must_repeat |= is_sole;
+            } else {
+                local.saving.is_sole_writer = is_sole;
+                asked.push(rank);
+            }
+        }
+        asked.into_iter().for_each(|rank| self.ask_to_save(rank));
     }
 }

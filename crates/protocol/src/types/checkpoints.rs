@@ -36,6 +36,8 @@ pub enum SaveMark {
     None,
     /// Some host's interval has passed. If this is the greatest mark, the commit's state is saved.
     Due,
+    /// As `Due`, but several replicas try to write each shard, since a writer of the last save has failed.
+    Again,
     /// Some rank is still writing an earlier state.
     Busy,
 }
