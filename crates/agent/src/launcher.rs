@@ -10,7 +10,7 @@ use std::time::Duration;
 use driftsum_ipc::auth::Hello;
 use driftsum_ipc::launcher::{self, Briefing, FromLauncher, Report, ToLauncher};
 use driftsum_ipc::{Options, Receiver, Sender};
-use driftsum_protocol::local::{Notice, Request};
+use driftsum_protocol::local::{EndsBy, Notice, Request};
 use driftsum_protocol::{
     Duty, Fate, Fault, Launch, Node, Oath, Rank, Step, Time, Verdict, iteration,
 };
@@ -41,6 +41,7 @@ struct Progress {
     has_failed: bool,
     /// See [`Report::too_late`].
     is_too_late: bool,
+    ends_by: Option<EndsBy>,
 }
 
 pub struct Launcher {
@@ -160,6 +161,7 @@ impl Launcher {
     pub fn handle_hello(&mut self, hello: &Hello) {
         (self.has_served, self.timeout) = (true, hello.timeout);
         self.replica_size = hello.settings.replica_size;
+        self.progress.entry(hello.rank).and_modify(|it| it.ends_by = None);
         self.closing.remove(&hello.rank);
         self.failed_after_closing.remove(&hello.rank);
     }
@@ -189,8 +191,9 @@ impl Launcher {
 
     /// Returns whether the node should hear of the request. If not, it should count the rank as lost.
     pub fn handle_request(&mut self, rank: Rank, request: &Request<Input>) -> bool {
-        self.is_urgent |= matches!(request, Request::Close | Request::Closing);
+        self.is_urgent |= matches!(request, Request::Close | Request::Closing | Request::Ends(_));
         match request {
+            Request::Ends(cause) => self.progress.entry(rank).or_default().ends_by = Some(*cause),
             Request::TiedToReplica => self.tied_replica_size = self.replica_size,
             Request::Closing if !self.is_stopping => drop(self.closing.insert(rank)),
             _ => {}
@@ -308,6 +311,7 @@ impl Launcher {
             joined: self.joined.iter().copied().collect(),
             too_late: self.progress.iter().filter(|it| it.1.is_too_late).map(|it| *it.0).collect(),
             tied_replica_size: self.tied_replica_size,
+            ends_by: self.progress.iter().filter_map(|it| Some((*it.0, it.1.ends_by?))).collect(),
         };
         if report != self.sent {
             self.sender.push(&ToLauncher::Report(report.clone().into()));

@@ -7,7 +7,7 @@ use std::ffi::{c_int, c_void};
 use std::mem::transmute;
 use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use driftsum_ipc::launcher::reprieve_address;
@@ -26,16 +26,59 @@ static LAUNCHER: OnceLock<(SocketAddrUnix, Pid)> = OnceLock::new();
 static CONNECTION: AtomicI32 = AtomicI32::new(NOT_CALLED);
 /// A signal has come that the program's own handler has yet to get.
 static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
+/// The handler that puts the program's off, once there is one.
+static DEFERRING: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
+/// Since the program last entered an iteration, a signal could have reached it unseen.
+static WAS_UNWATCHED: AtomicBool = AtomicBool::new(false);
 /// See [`limit_deferral`].
 static HAS_RUN_OUT: AtomicBool = AtomicBool::new(false);
 
 /// Installs the handler, unless the program handles or ignores SIGTERM itself.
 pub(crate) fn arrange(launchers_key: &str) {
     LAUNCHER.get_or_init(|| (reprieve_address(launchers_key), getpid()));
-    if disposition() == libc::SIG_DFL {
-        // SAFETY: the handler makes only system calls. It neither allocates nor takes a lock.
-        unsafe { libc::signal(libc::SIGTERM, handler()) };
+    renew();
+}
+
+/// A script that puts back the handler which Python gave it installs the default, since Python doesn't know of ours.
+pub(crate) fn renew() {
+    if LAUNCHER.get().is_some_and(|it| it.1 == getpid()) && disposition() == libc::SIG_DFL {
+        // SAFETY: zeros are a valid `sigaction`. The handler makes only system calls, and neither allocates nor takes a lock.
+        unsafe {
+            let [mut ours, mut old]: [libc::sigaction; 2] = std::mem::zeroed();
+            (ours.sa_sigaction, ours.sa_flags) = (handler(), libc::SA_RESTART);
+            libc::sigaction(libc::SIGTERM, &ours, &mut old);
+            // Another thread has just installed one.
+            if old.sa_sigaction != libc::SIG_DFL {
+                libc::sigaction(libc::SIGTERM, &old, std::ptr::null_mut());
+            }
+        }
     }
+    WAS_UNWATCHED.fetch_or(!is_watched(), SeqCst);
+}
+
+/// The program enters an iteration, so no earlier signal has ended it.
+pub(crate) fn watch_anew() {
+    WAS_UNWATCHED.store(false, SeqCst);
+    renew();
+}
+
+/// Whether it is sure that no SIGTERM is why the program ends.
+pub(crate) fn is_unsignalled() -> bool {
+    // SAFETY: zeros are a valid set, and with no new one the call only reads this thread's.
+    let may_be_awaited = unsafe {
+        let mut blocked: libc::sigset_t = std::mem::zeroed();
+        libc::pthread_sigmask(libc::SIG_BLOCK, std::ptr::null(), &mut blocked);
+        libc::sigismember(&blocked, libc::SIGTERM) == 1
+    };
+    is_watched()
+        && !may_be_awaited
+        && !WAS_UNWATCHED.load(SeqCst)
+        && CONNECTION.load(SeqCst) == NOT_CALLED
+}
+
+/// Whether a signal would come to one of our handlers first, or else end the process.
+fn is_watched() -> bool {
+    [libc::SIG_DFL, handler(), DEFERRING.load(SeqCst)].contains(&disposition())
 }
 
 /// Has the handler that the program has installed run only when the launcher agrees. It may exit at once, and the state would
@@ -65,6 +108,7 @@ pub(crate) fn defer_the_programs_handler() {
         && PROGRAMS.get_or_init(|| action).sa_sigaction == action.sa_sigaction
     {
         action.sa_sigaction = defer as Handler as libc::sighandler_t;
+        DEFERRING.store(action.sa_sigaction, SeqCst);
         action.sa_flags = (action.sa_flags | libc::SA_SIGINFO) & !libc::SA_RESETHAND;
         // SAFETY: the handler has the signature that SA_SIGINFO asks for, and itself makes only system calls.
         unsafe { libc::sigaction(libc::SIGTERM, &action, std::ptr::null_mut()) };

@@ -9,6 +9,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
+use driftsum_protocol::local::EndsBy;
 use driftsum_protocol::{Duty, Fate, Fault, Launch, Orders, Rank, Ranks};
 use rustix::io::Errno;
 use rustix::net::{self, SocketAddrUnix};
@@ -131,6 +132,8 @@ pub struct Report {
     pub too_late: Ranks,
     /// The size of a replica, if its ranks also wait for each other in another library.
     pub tied_replica_size: Option<u32>,
+    /// The local ranks that have said why they close.
+    pub ends_by: Vec<(Rank, EndsBy)>,
 }
 
 /// Opens the launcher's end. Only one process of a host can have it, and the kernel frees it when that dies.

@@ -74,6 +74,17 @@ pub enum Request<I> {
     WaitingElsewhere,
     /// The disk has long been silent, so the answer to [`Notice::Save`] may never come. It is repeated.
     WriteHangs,
+    /// For the launcher's exit code: why the program closes, if the rank knows.
+    Ends(EndsBy),
+}
+
+/// See [`Request::Ends`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EndsBy {
+    /// It has had no SIGTERM.
+    Itself,
+    /// It has cut its training short while some host was being pre-empted, and another launch would go on.
+    PreEmption,
 }
 
 /// From an agent to one of its ranks.

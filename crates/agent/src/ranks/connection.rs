@@ -273,6 +273,7 @@ pub fn resolve(
         Request::Iteration(request) => Request::Iteration(request),
         Request::Saved(state) => Request::Saved(state),
         Request::WriteHangs => Request::WriteHangs,
+        Request::Ends(cause) => Request::Ends(cause),
         Request::Writing(is_writing) => Request::Writing(is_writing),
         Request::Seek(rank) => Request::Seek(rank),
         Request::Listed(listing) => Request::Listed(listing),

@@ -78,6 +78,11 @@ impl Lifeline {
         }
     }
 
+    /// Whether any of the rank's processes still runs.
+    pub fn has_survivors(&self) -> bool {
+        !leftovers::find(LIFELINE_VARIABLE, &self.mark).is_empty()
+    }
+
     /// If our signal has ended the child, sends it to the rank's processes in other groups too. They don't get it sooner, since
     /// a child that handles the signal may pass it on itself, or shield a helper from it on purpose. The same goes
     /// for a rank that handles it under a script which doesn't.

@@ -5,17 +5,26 @@
 //! launcher keeps their connections open: see [`driftsum_ipc::launcher::reprieve_address`].
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use driftsum_ipc::launcher::Report;
 use driftsum_protocol::Leave;
 use rustix::net::{SocketFlags, accept_with};
+use rustix::process::Pid;
+
+/// How a shell reports SIGTERM.
+pub const PRE_EMPTED: u8 = 128 + libc::SIGTERM as u8;
 
 /// A rank's SIGTERM was meant for it alone if the launcher has had none this much later.
 const ALONE_AFTER: Duration = Duration::from_secs(1);
 
 /// An agent that hasn't taken note in this time is stopped, or can't be started.
 const NOTED_WITHIN: Duration = Duration::from_secs(5);
+
+/// How long ranks that have all closed may take to exit, before they get the signal.
+const EXIT_WITHIN: Duration = Duration::from_secs(10);
 
 /// Any user can call, so only this many connections are kept.
 const MOST_CALLERS: usize = 512;
@@ -34,11 +43,21 @@ pub struct Notice {
     stage: Stage,
     listener: OwnedFd,
     callers: Vec<(OwnedFd, Instant)>,
+    /// See [`Notice::screen`].
+    put_off: Vec<((Pid, ExitStatus), Instant)>,
+    /// See [`Notice::lets_finish`].
+    finishing_since: Option<Instant>,
 }
 
 impl Notice {
     pub fn new(listener: OwnedFd) -> Notice {
-        Notice { stage: Stage::None, listener, callers: Vec::new() }
+        Notice {
+            stage: Stage::None,
+            listener,
+            callers: Vec::new(),
+            put_off: Vec::new(),
+            finishing_since: None,
+        }
     }
 
     pub fn is_held(&self) -> bool {
@@ -73,6 +92,31 @@ impl Notice {
         }
         !reports.is_empty() && leaves().all(|it| *it == Leave::Granted)
             || noted_at.elapsed() >= NOTED_WITHIN
+    }
+
+    /// All ranks have closed unsignalled. Says whether they may still be left to exit.
+    pub fn lets_finish(&mut self) -> bool {
+        matches!(self.stage, Stage::Held { owes: true, .. })
+            && self.callers.is_empty()
+            && self.finishing_since.get_or_insert_with(Instant::now).elapsed() < EXIT_WITHIN
+    }
+
+    /// Gives the exits that count by now. A scheduler's signal ends a rank's shell script at once, and may have yet to reach the
+    /// launcher. The rank itself lives on, so its agent must not be told that it has gone.
+    pub fn screen(
+        &mut self,
+        mut exits: Vec<(Pid, ExitStatus)>,
+        is_outlived: impl Fn(Pid) -> bool,
+    ) -> Vec<(Pid, ExitStatus)> {
+        let is_early = matches!(self.stage, Stage::None);
+        let is_in_doubt = |&mut (pid, status): &mut (Pid, ExitStatus)| {
+            let is_term =
+                status.signal() == Some(libc::SIGTERM) || status.code() == Some(PRE_EMPTED.into());
+            is_early && is_term && is_outlived(pid)
+        };
+        self.put_off.extend(exits.extract_if(.., is_in_doubt).map(|it| (it, Instant::now())));
+        let due = self.put_off.extract_if(.., |(_, at)| !is_early || at.elapsed() >= ALONE_AFTER);
+        due.map(|it| it.0).chain(exits).collect()
     }
 
     /// Holds no signal back from now on. Says whether the ranks are owed one.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use driftsum_ipc::launcher::{KEY_VARIABLE, Report, STACK_SIGNAL_VARIABLE};
+use driftsum_protocol::local::EndsBy;
 use driftsum_protocol::{Fate, Rank as Number, Ranks as Numbers};
 use rustix::process::{Pid, Signal, set_parent_process_death_signal};
 use signal_hook::low_level::signal_name;
@@ -75,6 +76,8 @@ struct Rank {
     is_excused: bool,
     /// The job has finished without it, which is no failure.
     was_out: bool,
+    /// What it has told the agents of all its jobs.
+    ends_by: Option<EndsBy>,
     /// The longest that a process of this rank has taken to join a job, or has been given for that.
     slowest_start: Option<Duration>,
 }
@@ -138,6 +141,7 @@ impl Ranks {
             budget,
             is_excused: false,
             was_out: false,
+            ends_by: None,
             slowest_start: None,
         };
         let ranks = share.ranks.clone().map(due).collect();
@@ -167,6 +171,21 @@ impl Ranks {
 
     pub fn has_succeeded(&self) -> bool {
         self.ranks.iter().any(Rank::has_succeeded)
+    }
+
+    /// Whether every rank has closed for a reason of its own.
+    pub fn end_by_themselves(&self) -> bool {
+        self.ranks.iter().all(|it| it.ends_by == Some(EndsBy::Itself))
+    }
+
+    pub fn were_pre_empted(&self) -> bool {
+        self.ranks.iter().any(|it| it.ends_by == Some(EndsBy::PreEmption))
+    }
+
+    /// Whether this child was a script, and the rank that it has started still runs.
+    pub fn outlive(&self, pid: Pid) -> bool {
+        let mut processes = self.ranks.iter().filter_map(Rank::process);
+        processes.any(|it| Pid::from_child(&it.child) == pid && it.lifeline.has_survivors())
     }
 
     pub fn has_joined(&self) -> bool {
@@ -347,7 +366,14 @@ impl Ranks {
     pub fn follow(&mut self, reports: &[&Report], hang_timeout: Duration) {
         let tied = reports.iter().find_map(|it| it.tied_replica_size);
         self.tied_replica_size = tied.or(self.tied_replica_size);
-        for Rank { number, state, slowest_start, .. } in &mut self.ranks {
+        for Rank { number, state, slowest_start, ends_by, .. } in &mut self.ranks {
+            let count =
+                |by| reports.iter().filter(|it| it.ends_by.contains(&(*number, by))).count();
+            if count(EndsBy::PreEmption) > 0 {
+                *ends_by = Some(EndsBy::PreEmption);
+            } else if !reports.is_empty() {
+                *ends_by = Some(EndsBy::Itself).filter(|&it| count(it) == reports.len());
+            }
             let State::Running(process) = state else { continue };
             let orders = || reports.iter().map(|it| &it.orders);
             let is_overdue = |it: Duration| process.began.elapsed() > 2 * it + hang_timeout;

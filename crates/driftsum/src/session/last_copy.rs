@@ -7,6 +7,7 @@ use std::thread;
 
 use driftsum_protocol::StateName;
 use driftsum_protocol::client::REPORT_EVERY;
+use driftsum_protocol::local::EndsBy;
 
 use super::wait::TICK;
 use super::{Client, Locked, Session};
@@ -25,6 +26,7 @@ impl Session {
         if self.saver.get().is_some() {
             crate::reprieve::defer_the_programs_handler();
         }
+        crate::reprieve::watch_anew();
         if state.iterates_on.replace(id) != Some(id) {
             JOBS.with_borrow_mut(|jobs| {
                 jobs.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(self));
@@ -94,6 +96,22 @@ impl Session {
         {
             saver.claim.folder.take_back(state, crc);
         }
+    }
+
+    /// See [`crate::Communicator::set_pre_empted`].
+    pub fn set_pre_empted(&self, is_so: bool) -> Result<()> {
+        let was_so = self.saver.get().map(|it| it.is_pre_empted.swap(is_so, Ordering::Relaxed));
+        if is_so && was_so == Some(false) { self.save_if(Client::poll_save_now) } else { Ok(()) }
+    }
+
+    /// Tells the launcher why the program ends, if that is known. Only a job that saves itself is asked for again by its exit code.
+    pub(super) fn announce_cause(&self) {
+        let cause = match self.saver.get() {
+            Some(saver) if saver.is_pre_empted.load(Ordering::Relaxed) => EndsBy::PreEmption,
+            Some(_) if crate::reprieve::is_unsignalled() => EndsBy::Itself,
+            _ => return,
+        };
+        self.with_client(|client| client.announce_cause(cause));
     }
 
     /// Leaves as a crash would, once the rank's shard is on the disk. The job must not hear of it before: if all ranks have

@@ -17,6 +17,8 @@ use crate::{Error, Part, Result};
 
 pub(super) struct Saver {
     pub claim: Arc<Claim>,
+    /// See [`crate::Communicator::set_pre_empted`].
+    pub is_pre_empted: AtomicBool,
     session: Weak<Session>,
     /// The memory of the last copy, once that has been written.
     spare: Mutex<Snapshot<'static>>,
@@ -41,6 +43,7 @@ impl Saver {
         let (spare, writer, has_failed_to_list, digest, vouched, agreed) = Default::default();
         Arc::new(Saver {
             claim,
+            is_pre_empted: AtomicBool::default(),
             session,
             spare,
             writer,

@@ -42,6 +42,7 @@ impl Sweeper {
                 // Or the clock would take a long computation for a stop.
                 clock::now();
                 session.sweep();
+                crate::reprieve::renew();
                 session.limit_deferral();
                 session.watch_write();
                 sweeps_without_agent =

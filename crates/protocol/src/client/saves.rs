@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::{BlockId, Client, Driver, ErrorKind, Failure, Told};
 use crate::iteration::Stage;
-use crate::local::Request;
+use crate::local::{EndsBy, Request};
 use crate::{Fault, Listing, Rank, Ranks, StateName, Time};
 
 #[derive(Default)]
@@ -244,6 +244,13 @@ impl<D: Driver> Client<D> {
         self.participant.stage() == Stage::Between
             && self.blocks.attempt().is_none()
             && !self.is_saving()
+    }
+
+    /// See [`Request::Ends`].
+    pub fn announce_cause(&mut self, cause: EndsBy) {
+        if self.is_connected() {
+            self.request(Request::Ends(cause));
+        }
     }
 
     /// See [`Request::WriteHangs`].
