@@ -19,7 +19,7 @@ class Model(torch.nn.Module):
         return {"loss": torch.nn.functional.mse_loss(self.layer(inputs), labels)}
 
 def must_stop(step):
-    if sys.argv[2] == "first" and step >= 14:
+    if os.environ["LAUNCH"] == "first" and step >= 14:
         if step == 14 and os.environ["RANK"] == "0":
             os.kill(os.getppid(), signal.SIGTERM)
         time.sleep(0.5)
@@ -30,7 +30,7 @@ def must_stop(step):
 def check(program):
     def launch(which):
         how = "dies" if CONTROL else "handles"
-        return Job("-n 2 --restart", how, which, checkpoints=HERE / "run1")
+        return Job("-n 2 --restart", how, checkpoints=HERE / "run1", LAUNCH=which)
 
     script(_START + program)
     if launch("first").end(seconds=150) != 143:
