@@ -26,6 +26,8 @@ A rank that holds a state is ended only with a **receipt**: its shard on the dis
 - **Call any rank busy that is outside an attempt.** A new agent can't tell an evaluation from a body that hangs, and held SIGTERM for good in an existing test. Now only a commit that this agent has announced makes a rank busy.
   So an agent's death and then SIGTERM, both within one evaluation, can still end that evaluation.
 - **Exit with 0 if all ranks finish while SIGTERM is held.** It was written, and taken out. Outside Slurm the launcher can't know that its ranks have not had the signal too, and a handler's early exit would pass for the job's end.
+  It is back for ranks that say that they have had none (OP7).
+- **Count each rank's copy by itself.** With another library inside, a replica ends with any of its ranks, so it is one unit, both as it leaves and as an heir (OP1, OP2).
 - **Order a shard's writers by a timer in the agents.** No time fits every disk. Only the folder shows progress.
 - **Save after the loader's error,** instead of keeping its workers alive. PyTorch raises that error from a signal's handler, so it may tear an update. Ignoring SIGTERM in workers outright would hang the rank's exit, which ends them by that signal.
 - **Measure a stop by how late a poll returns.** That misses a stop during a copy or a computation. The sweeper's thread ticks anyway, so a gap between readings of the clock serves all cases.

@@ -1,11 +1,0 @@
-# SIGTERM that reaches a rank's shell script first saves nothing
-
-Status: open
-
-**Found by** an independent check of the operator's tools.
-
-**How it shows.** Ranks run under `bash train.sh`, and a scheduler signals the launcher last. The folder stays empty.
-
-**Cause.** The shell dies at once. The launcher reported that as the rank's end, so at the notice its agent knew of nothing to save.
-
-**Test.** `tests/reproducers/checkpoints/sweep_that_reaches_a_wrapper_first_saves_nothing.py`, expected to fail.
