@@ -139,7 +139,8 @@ fn parse(line: &str) -> Option<Mount> {
 pub fn has_whole_checkpoint(path: &str, id: u64, shards: u32) -> bool {
     let Ok(path) = super::path::resolve(path) else { return false };
     let marks = super::mark::Mark::all_in(&path).unwrap_or_default();
-    let folder = super::Folder { path, shard: 0, shards, job: String::new() };
+    let folder =
+        super::Folder { path, shard: 0, shards, job: String::new(), progress: Default::default() };
     marks.iter().any(|it| driftsum_protocol::digest(it) == id)
         && folder.list().is_ok_and(|it| it.whole(shards).next().is_some())
 }
