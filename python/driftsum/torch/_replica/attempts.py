@@ -154,7 +154,6 @@ class Attempts:
             position.note_passed(iteration)
         elif position.has_state and not position.refusal:
             self.end_loop()
-            self.comm._native.set_pre_empted(position.before_stop is not None)
 
     def end_loop(self) -> None:
         position = self.position
