@@ -184,6 +184,19 @@ fn list(all: &[Nic]) -> String {
     names.join(", ")
 }
 
+/// Whether an address lies outside the ranges that are set aside for private networks.
+pub fn is_public(ip: IpAddr) -> bool {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => {
+            // Clouds and VPNs also use the ranges for carriers' NAT, for benchmarks and for the future.
+            let is_reserved =
+                matches!(ip.octets(), [100, 64..128, ..] | [198, 18 | 19, ..] | [240..=255, ..]);
+            !(ip.is_private() || ip.is_loopback() || ip.is_link_local() || is_reserved)
+        }
+        IpAddr::V6(ip) => !(ip.is_unique_local() || ip.is_loopback() || ip.is_unicast_link_local()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -230,5 +243,13 @@ mod tests {
         for setting in ["=eth", "eth,ib", "^eth,mgmt"] {
             assert!(chosen(setting).unwrap_err().contains("It has: docker0, eth1"), "{setting}");
         }
+    }
+
+    #[test]
+    fn private_ranges_are_not_public() {
+        let is = |text: &str| is_public(text.parse().unwrap());
+        let private = ["10.1.2.3", "100.64.0.1", "::ffff:192.168.0.1", "fd00::1", "fe80::1", "::1"];
+        assert!(!private.into_iter().any(is));
+        assert!(["203.0.113.1", "::ffff:192.0.2.1", "2001:db8::1"].into_iter().all(is));
     }
 }

@@ -22,12 +22,13 @@ pub const REPORT_START_AFTER: Duration = Duration::from_secs(5);
 pub const MAX_JOB_NAME_BYTES: usize = 512;
 
 /// What every handshake checks: the secret, the job's name, and whether the job encrypts. Several jobs may share a secret,
-/// and an empty one confines the job to loopback.
+/// and an empty one confines the job to loopback and to its own user.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Token {
     secret: String,
     job: String,
     encrypts: bool,
+    allows_plain_text: bool,
     launcher: Option<Launcher>,
 }
 
@@ -51,6 +52,16 @@ impl Token {
     /// The same token, with `DRIFTSUM_ENCRYPT` on or off.
     pub fn with_encryption(self, encrypts: bool) -> Token {
         Token { encrypts, ..self }
+    }
+
+    /// See [`Token::allows_plain_text`].
+    pub fn allowing_plain_text(self, allows_plain_text: bool) -> Token {
+        Token { allows_plain_text, ..self }
+    }
+
+    /// Whether the user has set `DRIFTSUM_ENCRYPT` to `off`, so that not even a public address calls for encryption.
+    pub fn allows_plain_text(&self) -> bool {
+        self.allows_plain_text
     }
 
     /// The same token, for ranks that a launcher with this key restarts. `launch` is the name that it has given the job.
@@ -162,7 +173,7 @@ impl Options {
         let Options { token, nics, rack, settings, metrics_port, threads, transport, .. } = self;
         let fixed =
             (token.encrypts, nics, rack, settings.world_size, metrics_port, threads, transport);
-        let fixed = (fixed, self.compresses, &self.public_address);
+        let fixed = (fixed, self.compresses, &self.public_address, token.allows_plain_text);
         blake3::hash(&postcard::to_stdvec(&fixed).expect("plain data always encodes")).into()
     }
 }

@@ -13,6 +13,7 @@ pub(crate) mod hardware;
 mod lane;
 mod lanes;
 mod neighbours;
+mod owner;
 pub(crate) mod rdma;
 mod reader;
 mod routes;

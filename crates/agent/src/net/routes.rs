@@ -4,10 +4,10 @@
 
 use std::net::IpAddr;
 
-use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
+use rustix::net::{self, AddressFamily, Protocol, RecvFlags, SendFlags, SocketFlags, SocketType};
 
-/// A `nlmsghdr` and a `rtmsg`.
-const HEAD_BYTES: usize = 16 + 12;
+/// A `rtmsg`.
+const HEAD_BYTES: usize = 12;
 
 /// Asks for the table's own entry. Without it, any address counts as a neighbour of a NIC that is asked about.
 const RTM_F_FIB_MATCH: u32 = 0x2000;
@@ -46,19 +46,26 @@ fn ask(from: IpAddr, to: IpAddr, nic: Option<u32>) -> Option<Vec<u8>> {
         body.extend([4 + value.len() as u16, kind].map(u16::to_ne_bytes).as_flattened());
         body.extend(value);
     }
+    let (kind, answer) = ask_kernel(None, libc::RTM_GETROUTE, body)?;
+    (kind == libc::RTM_NEWROUTE).then_some(answer)
+}
+
+/// Makes one netlink request. Returns the answer's kind and body.
+pub fn ask_kernel(protocol: Option<Protocol>, kind: u16, body: Vec<u8>) -> Option<(u16, Vec<u8>)> {
     let mut request = (16 + body.len() as u32).to_ne_bytes().to_vec();
-    let kind_and_flags = [libc::RTM_GETROUTE, libc::NLM_F_REQUEST as u16];
+    let kind_and_flags = [kind, libc::NLM_F_REQUEST as u16];
     request.extend(kind_and_flags.map(u16::to_ne_bytes).as_flattened());
     request.extend([0; 8].into_iter().chain(body));
 
     let socket =
-        net::socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, None);
+        net::socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, protocol);
     let (socket, mut answer) = (socket.ok()?, vec![0; 1024]);
     net::send(&socket, &request, SendFlags::empty()).ok()?;
     // The kernel has answered by the time that `send` returns.
     let (len, _) = net::recv(&socket, &mut answer[..], RecvFlags::DONTWAIT).ok()?;
     answer.truncate(len);
-    (answer.get(4..6)? == libc::RTM_NEWROUTE.to_ne_bytes()).then_some(answer)
+    let (head, body) = answer.split_at_checked(16)?;
+    Some((u16::from_ne_bytes([head[4], head[5]]), body.to_vec()))
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ mod stream;
 use std::ffi::{c_int, c_void};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 
 use driftsum_ipc::auth::Nonce;
 use socket2::{Domain, Socket, Type};
@@ -103,8 +103,12 @@ struct Caller {
 
 impl Caller {
     fn new(nic: &Nic, handle: &Handle) -> io::Result<Caller> {
+        static SAID: Once = Once::new();
         let (peer, nonce): (SocketAddr, Nonce) =
             postcard::from_bytes(handle).map_err(io::Error::other)?;
+        nics::check_path(nic.address, peer.ip(), NICS.get().expect("`init` comes first"))
+            .inspect_err(|reason| SAID.call_once(|| _ = explain(INVALID_USAGE, reason)))
+            .map_err(io::Error::other)?;
         let socket = Socket::new(Domain::for_address(peer), Type::STREAM.nonblocking(), None)?;
         socket.bind(&SocketAddr::new(nic.address, 0).into())?;
         match socket.connect(&peer.into()) {

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 
+use driftsum_ipc::nics::is_public;
 use driftsum_ipc::variables::given;
 
 const VARIABLE: &str = "NCCL_SOCKET_IFNAME";
@@ -23,7 +24,12 @@ pub fn list() -> Result<Vec<Nic>, String> {
     match given(VARIABLE) {
         Some(filter) => nics.retain(|nic| allows(&filter, &nic.name)),
         None if nics.iter().all(crate::is_local) => nics.retain(|nic| nic.is_loopback()),
-        None => nics.retain(|nic| !crate::is_local(nic)),
+        None => {
+            nics.retain(|nic| !crate::is_local(nic));
+            if !nics.iter().all(|nic| is_public(nic.ip())) {
+                nics.retain(|nic| !is_public(nic.ip()));
+            }
+        }
     }
     if nics.is_empty() {
         return Err(format!("no NIC with an address matches {VARIABLE}"));
@@ -42,6 +48,18 @@ pub fn list() -> Result<Vec<Nic>, String> {
     Ok(nics.iter().map(describe).collect())
 }
 
+/// Messages are plain text, so they reach another host by a public address only if the user has chosen the NICs.
+pub fn check_path(ours: IpAddr, theirs: IpAddr, nics: &[Nic]) -> Result<(), String> {
+    let is_here = nics.iter().any(|nic| nic.address == theirs);
+    if is_here || !(is_public(ours) || is_public(theirs)) || given(VARIABLE).is_some() {
+        return Ok(());
+    }
+    Err(format!(
+        "the path from {ours} to {theirs} is public, and messages are not encrypted. To use it all \
+         the same, name its NIC in {VARIABLE}"
+    ))
+}
+
 /// As NCCL reads the variable: prefixes, or whole names after `=`, and all but those after `^`.
 fn allows(filter: &str, name: &str) -> bool {
     let (excludes, filter) = filter.strip_prefix('^').map_or((false, filter), |it| (true, it));
@@ -54,6 +72,14 @@ fn allows(filter: &str, name: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_public_path_is_refused() {
+        let [ours, private, public] =
+            ["10.0.0.1", "10.0.0.2", "203.0.113.1"].map(|it| it.parse().unwrap());
+        assert!(super::check_path(ours, private, &[]).is_ok());
+        assert!(super::check_path(ours, public, &[]).is_err());
+    }
+
     #[test]
     fn a_filter_has_prefixes_or_names_and_may_exclude() {
         let filters = ["eth", "ib,eth1", "=eth1", "^eth1", "^=eth1", "ib,"];
