@@ -9,3 +9,5 @@ Status: open
 **Cause,** from reading: The agent sizes a segment for eight results by its *own* limit (`crates/agent/src/memory/results.rs:26`). The rank's failed `mmap` (`crates/driftsum/src/agent_channel.rs:329`) becomes `AgentLost` (`session/pump.rs:51`), which the block absorbs unprinted and uncounted. - **Fix.** Have ranks state their limit in the hello. Report a failed mapping as what it is. Print, and bound, attempts that lose a live agent again and again.
 
 **Test.** `tests/reproducers/core/rank_under_ulimit_v_retries_for_ever_in_silence.py`, expected to fail.
+
+**Tried.** A rank that could not map a segment mapped each result by itself. The reproducer still retried for ever, for a reason that was not traced, so that change was dropped.
