@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause,** from reading: `torch/hf.py:63` skips the load for a rank that resumes, and line 182 rotates by mtime.
 
-**Fix.** After an automatic checkpoint has been loaded, `Progress.resume_anew` lets the script overrule it. The Trainer then loads its own checkpoint if that is later, as `Replica.load` does.
+**Fix.** After an automatic checkpoint has been loaded, `Progress.resume_anew` lets the script overrule it. The Trainer then loads its own checkpoint if that is later, as `Replica.load` does. Lightning's `ckpt_path` and Accelerate's `load_state` had the same mistake, which `scripts/later_checkpoint_of_the_framework_is_ignored.py` shows.
 
-**Cost, and what is left.** The hooks of the automatic checkpoint's epoch start once in vain. Lightning's `ckpt_path` and Accelerate's `load_state` are not yet compared in this way.
+**Cost, and what is left.** The hooks of the automatic checkpoint's epoch start once in vain.
 
 **Test.** `tests/reproducers/launchers/trainer_deletes_the_checkpoint_it_was_to_resume.py`.

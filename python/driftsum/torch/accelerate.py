@@ -28,6 +28,7 @@ from driftsum.torch._frameworks.accelerate_loops import Counts, Run, number_of_c
 from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
 from driftsum.torch._frameworks.notice import handlers_put_off
 from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._replica.saving import tell_of_two_checkpoints
 
 __all__ = ["Accelerator"]
 
@@ -42,6 +43,7 @@ class Accelerator(TeamAccelerator):
         self._run: Run | None = None
         self._wrapped_models: dict[nn.Module, None] = {}
         self._has_skipped_checkpoint = self._is_sharing = self._has_broken_off = False
+        self._skipped: tuple[Any, Any, Any] | None = None
         # Since the last training step: whether every rank is reading all of a loader, or has.
         self._reads_all = self._has_read_all = False
         # The counts of this process's calls of `epochs`, and the loader of the last.
@@ -174,7 +176,38 @@ class Accelerator(TeamAccelerator):
         self._settle()
         if self.team.is_aside:
             self._has_skipped_checkpoint = True
+            self._skipped = input_dir, arguments, options
             return
+        is_training = self._run and not self._run.driver.is_over
+        if (counts := self._load(input_dir, *arguments, **options)) and not is_training:
+            if self._run:
+                self._has_broken_off = not self._run.has_ended
+            self._counts, self._run = counts, None
+
+    def end_training(self) -> None:
+        self._settle()
+        super().end_training()
+
+    def _load_if_later(self) -> bool:
+        """Reads the checkpoint that `load_state` has skipped, if that is ahead in the same loop."""
+        if not self._skipped:
+            return False
+        (folder, arguments, options), own = self._skipped, self._counts
+        if not folder and self.project_configuration.automatic_checkpoint_naming:
+            folder = next(reversed(self._numbered(sys.maxsize)), None)
+        if not (named := folder and self._counts_in(folder)) or len(named.loops) != len(own.loops):
+            return False
+        if self.team.rank == 0 and named.steps != own.steps:
+            tell_of_two_checkpoints(folder, named.steps, own.steps)
+        if named.steps <= own.steps:
+            return False
+        with patched(self, _run=None):
+            self._load(folder, *arguments, **options)
+        own.steps, own.epoch, own.undealt = named.steps, named.epoch, named.undealt
+        own.batch = named.batch * (named.rows or own.rows) // own.rows
+        return True
+
+    def _load(self, input_dir: Any, *arguments: Any, **options: Any) -> Counts | None:
         project = self.project_configuration
         if project.automatic_checkpoint_naming and (found := self._numbered(sys.maxsize)):
             input_dir, project.iteration = (
@@ -186,20 +219,18 @@ class Accelerator(TeamAccelerator):
         # Each training step is seeded by its number, from the script's own seeds.
         with patched(accelerate.checkpointing, RNG_STATE_NAME="unused"):
             super().load_state(input_dir, *arguments, **options)
-        is_training = self._run and not self._run.driver.is_over
-        if (file := Path(os.path.expanduser(input_dir), PLACE_FILE)).exists() and not is_training:
-            place = json.loads(file.read_text())
-            if "loops" not in place:
-                # An earlier release has written it.
-                place["loops"] = tuple(self._loops)
-                place["undealt"] = place["epoch"] if place["batch"] else -1
-            if self._run:
-                self._has_broken_off = not self._run.has_ended
-            self._counts, self._run = Counts(**place), None
+        return self._counts_in(input_dir)
 
-    def end_training(self) -> None:
-        self._settle()
-        super().end_training()
+    def _counts_in(self, folder: Any) -> Counts | None:
+        files.finish_moves(folder := os.path.expanduser(folder))
+        if not (file := Path(folder, PLACE_FILE)).exists():
+            return None
+        place = json.loads(file.read_text())
+        if "loops" not in place:
+            # An earlier release has written it.
+            place["loops"] = tuple(self._loops)
+            place["undealt"] = place["epoch"] if place["batch"] else -1
+        return Counts(**place)
 
     def _refuse_to_replace(self, folder: Path) -> None:
         """As Accelerate does, unless `total_limit` would have it delete that checkpoint first."""

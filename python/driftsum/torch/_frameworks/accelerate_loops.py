@@ -226,6 +226,8 @@ class Run(Progress):
         if len(counts.loops) != self._number or counts.count is None:
             return None
         planned, counts.count = counts.count, count
+        if self._accelerator._load_if_later():
+            return counts.steps
         return (
             counts.steps if place.stage is Stage.END and planned <= counts.epoch < count else None
         )

@@ -24,9 +24,11 @@ from driftsum.torch._frameworks.epochs import batch_size_of
 from driftsum.torch._frameworks.numbers import Numbers, is_scripts
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
+from driftsum.torch._replica.saving import tell_of_two_checkpoints
 from driftsum.torch._state.undo import deep_copy
 from driftsum.torch.lightning import _loggers
 from driftsum.torch.lightning._figures import Figures
+from driftsum.torch.lightning._metrics import metrics_of
 from driftsum.torch.lightning._voids import TABLES
 
 # `Replica` carries the first two, and each process has made the rest itself.
@@ -49,6 +51,7 @@ class FitProgress(Progress):
         owners = [it for it in (trainer.lightning_module, trainer.datamodule) if it is not None]
         owners += [it for it in trainer.callbacks if is_scripts(it, Callback)]
         self._numbers = Numbers(owners, team, trainer.strategy.root_device)
+        self._named = trainer.ckpt_path, trainer.global_step
         self.begun: int | None = None
         """The last epoch whose start this process's hooks have seen."""
 
@@ -71,7 +74,21 @@ class FitProgress(Progress):
             self._numbers.load(*numbers)
 
     def resume_anew(self, place: Place) -> int | None:
-        trainer = self._trainer
+        trainer, connector = self._trainer, self._trainer._checkpoint_connector
+        path, steps = self._named
+        if path and trainer.is_global_zero and steps != trainer.global_step:
+            tell_of_two_checkpoints(path, steps, trainer.global_step)
+        if path and steps > trainer.global_step:
+            trainer._logger_connector.reset_results()
+            self._figures.forget()
+            for metric in metrics_of(trainer.lightning_module).values():
+                metric.reset()
+            # This process has read the same file already, as the script has told it to.
+            connector._restore_modules_and_callbacks(path, weights_only=False)
+            connector.restore_training_state()
+            connector._loaded_checkpoint = {}
+            trainer.fit_loop.reset()
+            return int(trainer.global_step)
         return (
             trainer.global_step if place.stage is Stage.END and not trainer.fit_loop.done else None
         )
