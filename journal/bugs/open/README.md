@@ -2,24 +2,10 @@
 
 [The known issues](../../../docs/known-issues.md) say what each means for a user. A Python test of an open bug is marked `xfail`. A Rust test named `still_open_…` passes for as long as its bug shows.
 
-- [A script with other arguments resumes another experiment's checkpoint](K21-a-script-with-other-arguments-resumes-another.md)
-- [SIGTERM to a fork server's or `StatefulDataLoader`'s workers saves nothing](Z9-sigterm-to-a-fork-servers-or-statefuldataloaders.md)
-- [After a handled SIGTERM, only `close()` saves the last commit](B7-after-a-handled-sigterm-only-close-saves.md)
-- [One host that is short of memory ends all ranks](B1-one-host-that-is-short-of-memory.md)
-- [Near a memory limit, an agent's death kills its rank](B13-near-a-memory-limit-an-agents-death.md)
-- [Pre-emption saves nothing without room for a copy](B14-preemption-saves-nothing-without-room-for-a.md)
 - [With a torchrun for each replica, a replacement may lack state](M5-with-a-torchrun-for-each-replica-a.md)
-- [With no token any local user can join, and a public NIC carries plain text](K22-with-no-token-any-local-user-can.md)
 - [A rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
-- [With no checkpoints, a job waits for ever once a rank is given up](Z8-with-no-checkpoints-a-job-waits-for.md)
-- [A hung rank's host can't be drained](Z7-a-hung-ranks-host-cant-be-drained.md)
-- [A rank that fails before `init` blocks a spare](Z10-a-rank-that-fails-before-init-blocks.md)
 - [A restart after a drain may need `evict`](Q1-a-restart-after-a-drain-may-need.md)
-- [Spares alone never give a silent host up](Q2-spares-alone-never-give-a-silent-host.md)
-- [A new job fails if its spare never comes](Q5-a-new-job-fails-if-its-spare.md)
-- [A very high `max_missing` needs more hosts to start](Q6-a-very-high-max-missing-needs-more.md)
 - [A rank under `ulimit -v` retries for ever](B8-a-rank-under-ulimit-v-retries-for.md)
-- [`status` forgets a hung rank](K36-status-forgets-a-hung-rank.md)
 - [A resume repeats or skips the lines between loops, and its final save may write nothing](S4-a-resume-repeats-or-skips-the-lines.md)
 - [`load_checkpoint` may go on with the first epoch's learning rate and frozen layers](U15-load-checkpoint-may-go-on-with-the.md)
 - [A replacement overwrites earlier epochs' files](T21-a-replacement-overwrites-earlier-epochs-files.md)
@@ -37,52 +23,38 @@
 - [A death before DDP is built ends the job](U7-a-death-before-ddp-is-built-ends.md)
 - [No replacement can join after pruning](T19-no-replacement-can-join-after-pruning.md)
 - [A broadcast gives a replacement its own value](K1-a-broadcast-gives-a-replacement-its-own.md)
-- [A callback's plain state starts again in a replacement](K9-a-callbacks-plain-state-starts-again-in.md)
-- [A replacement draws other numbers at its epoch's start](U3-a-replacement-draws-other-numbers-at-its.md)
 - [A kill of rank 0 changes a buffer](F17-a-kill-of-rank-0-changes-a.md)
 - [A kill before a hook's gather ends the job](K5-a-kill-before-a-hooks-gather-ends.md)
-- [The Trainer may resume an older automatic checkpoint, and delete the one that it was given](M6-the-trainer-may-resume-an-older-automatic.md)
-- [A Trainer that had finished ignores a greater number of epochs](R10-a-trainer-that-had-finished-ignores-a.md)
 - [Each `fit`, `train` or `epochs` keeps another copy of the weights](W14-each-loop-keeps-a-copy-of-the-model.md)
-- [A metric lacks a lost rank's part](K10-a-metric-lacks-a-lost-ranks-part.md)
-- [An abort doesn't undo what `on_save_checkpoint` or a data module saves](U1-an-abort-doesnt-undo-what-on-save.md)
-- [An abort doesn't undo a callback's tensor](U9-an-abort-doesnt-undo-a-callbacks-tensor.md)
-- [Validation with persistent workers draws other numbers after a kill](U13-validation-with-persistent-workers-draws-other-numbers.md)
-- [A stop amid accumulation skips the last validation and its checkpoint](U10-a-stop-amid-accumulation-skips-the-last.md)
-- [`LearningRateMonitor` loses records](U8-learningratemonitor-loses-records.md)
-- [`estimated_stepping_batches` ends the job](U5-estimated-stepping-batches-ends-the-job.md)
-- [A death before the sanity check ends the job](U14-a-death-before-the-sanity-check-ends.md)
-- [A training loader's `len()` may not fit a later pass](F6-a-loaders-length-may-not-fit-its-pass.md)
-- [Two phases with equal epochs resume in the first](F8-equal-phases-are-not-told-apart.md)
-- [A save after `break` resumes inside the finished epoch](U2-a-save-after-break-resumes-inside-the.md)
-- [An epoch's first lines run again after a fault](U4-an-epochs-first-lines-run-again-after.md)
-- [An abort forgets `set_trigger()`](U11-an-abort-forgets-set-trigger.md)
+- [Under Accelerate, a loader's length may not fit a pass](F6-a-loaders-length-may-not-fit-its-pass.md)
+- [Under Accelerate, calls of `epochs` with equal counts are not told apart](F8-equal-phases-are-not-told-apart.md)
 - [An abort averages a teacher twice](F14-an-abort-averages-a-teacher-twice.md)
 - [A kill of rank 0 leaves the best model unsaved](F2-a-kill-of-rank-0-leaves-the.md)
-- [A kill in an epoch's second pass ends the job](W10-a-kill-in-an-epochs-second-pass.md)
-- [A `gather` after the script's own evaluation ends the job](U6-a-gather-after-the-scripts-own-evaluation.md)
-- [A replacement joins a program's second job with the first one's code](B6-a-replacement-joins-a-programs-second-job.md)
-- [A detached child's borrowed result can change](X8-a-detached-childs-borrowed-result-can-change.md)
-- [One kill ends a job that makes a group in its loop](D5-one-kill-ends-a-job-that-makes.md)
+- [Under Accelerate, a kill in an epoch's second pass over the training loader ends the job](W10-a-kill-in-an-epochs-second-pass.md)
 - [A closed rank's last message can be lost](D7-a-closed-ranks-last-message-can-be.md)
-- [The plugin for NCCL can lose a forked worker's last send](X9-the-plugin-for-nccl-can-lose-a.md)
 - [A forked child dies if it touches shared arrays beyond 64 MiB](X3-a-forked-child-dies-if-it-touches.md)
-- [`done()` stays false behind a call that timed out](X4-done-stays-false-behind-a-call-that.md)
-- [30,000 open tags freeze the agent](D6-30000-open-tags-freeze-the-agent.md)
 - [Only the host's memory bounds results that no rank has called](D9-only-the-hosts-memory-bounds-results-that.md)
 - [The trial heal needs a second copy of the optimizer's state on the GPU](G6-the-trial-heal-needs-a-second-copy.md)
-- [A host that is very short of processors may not name a slow path](a-busy-host-misses-a-slow-path.md)
 - [With another library inside, an abort that only some of a replica's ranks saw hung the job](an-abort-parts-a-replicas-ranks.md)
-- [Where `/proc` is not mounted, an idle rank keeps the memory of old results](an-idle-rank-without-proc-keeps-freed-results.md)
-- [A rank that waits to come back aborts an attempt if a host without members is silent](an-outsiders-wait-aborts-an-attempt.md)
-- [Some simulated runs miss bounds on speed that they once met](bounds-on-speed-that-are-missed.md)
 - [A callback's call is refused if the ranks have attached its function unequally often, while an earlier callback of that function is pending](callback-counts-differ-while-a-twin-is-pending.md)
 - [With PyTorch 2.11, DDP's buckets don't come from shared memory](ddp-copies-its-buckets-on-the-oldest-pytorch.md)
-- [Under a script within a script that passes a signal on, a rank gets it twice](inner-script-doubles-a-signal.md)
-- [Behind a TCP proxy, a host that loses large packets is dropped many seconds late](lost-large-packets-behind-a-proxy.md)
 - [After several faults at once, a place can stay empty or a rank can wait until `timeout`](rare-stalls-after-outages.md)
 - [A crash while half of the hosts are paused ends the job if those are replaced too, and the rank is restarted by hand](replacements-look-like-a-relaunch.md)
+- [Under a script within a script that passes a signal on, a rank gets it twice](inner-script-doubles-a-signal.md)
 - [A view change can't be made if the job's groups take over 1 GiB to list](too-many-groups-stop-a-view-change.md)
+- [Behind a TCP proxy, a host that loses large packets is dropped many seconds late](lost-large-packets-behind-a-proxy.md)
+- [A rank that waits to come back aborts an attempt if a host without members is silent](an-outsiders-wait-aborts-an-attempt.md)
+- [Where `/proc` is not mounted, an idle rank keeps the memory of old results](an-idle-rank-without-proc-keeps-freed-results.md)
+- [A host that is very short of processors may not name a slow path](a-busy-host-misses-a-slow-path.md)
+- [Some simulated runs miss bounds on speed that they once met](bounds-on-speed-that-are-missed.md)
+- [Two jobs that one thread steps by turns can deadlock after a restart](CI1-two-jobs-on-one-thread-deadlock-after-a-restart.md)
+- [Hosts that are killed just before they close stop the rest](K28-hosts-killed-before-they-close-stop.md)
+- [A plain job stalls though its hosts are back](K29-a-plain-job-stalls-though-its-hosts.md)
+- [A launcher that missed the end waits for `timeout`](K30-a-launcher-that-missed-the-end-waits.md)
+- [Long resets end a job whose ranks all live](K31-long-resets-end-a-job.md)
+- [`stop()` on SIGTERM ends a phase for good, if another loop follows](OP3-stop-on-sigterm-cuts-a-phase-short.md)
+- [`stop()` for one pre-empted host ends the job unsaved](OP4-stop-for-one-pre-empted-host-saves-nothing.md)
+- [Under the Trainer and Lightning, a stop on SIGTERM is final](OP8-a-frameworks-stop-on-sigterm-is-final.md)
 
 ## Fixes that have not run on a GPU
 
