@@ -28,5 +28,7 @@ class Hooks:
     on_rejoin: Callable[[], object] = lambda: None
     why_unfinished: Callable[[], Exception | None] = lambda: None
     """Why this process must not tell the job that it has finished, if there is a reason."""
+    hand_on: Callable[[BaseException | None], None] = lambda _: None
+    """Hears why this process is about to leave as a crash would, and may pass its state on."""
     voted_at: float = field(default_factory=lambda: time.clock_gettime(time.CLOCK_BOOTTIME))
     """When this rank voted for its last commit, or else joined. The job still had it then."""

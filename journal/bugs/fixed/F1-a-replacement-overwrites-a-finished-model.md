@@ -5,4 +5,4 @@
 - **Cause.** A heal loads nothing into a finished loop's `Replica`.
 - **Fix.** `Driver._keep_or_take_final` keeps each loop's last weights and progress. They join the job's history if another loop follows, and a replay returns with them.
 - **Test.** Its reproducer.
-- **Cost, and what is left.** Each rank copies the weights to host memory at a loop's end. Heals and automatic checkpoints carry one copy for each earlier loop. A replay still lacks the optimizer's state, and the results of its gathers.
+- **Later.** `_replica/finals.py` took this over, with the optimizer's state and a bound, and the job now records the gathers' results: see T21, W14 and K1.

@@ -135,7 +135,7 @@ class Accelerator(TeamAccelerator):
         super().wait_for_everyone()
 
     def log(self, values: Any, step: int | None = None, log_kwargs: Any = None) -> None:
-        if not self.team.is_aside:
+        if not (self.team.is_aside or (self._run and self._run.driver.has_logged)):
             super().log(values, step, log_kwargs)
         if self._run:
             figures = {name: it for name, it in values.items() if isinstance(it, int | float | str)}

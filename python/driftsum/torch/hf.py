@@ -112,7 +112,10 @@ class Trainer(transformers.Trainer):
         return self._team.repeating(evaluate)
 
     def log(self, logs: dict[str, float], *arguments: Any, **options: Any) -> None:
-        super().log(logs, *arguments, **options)
+        is_quiet = self._run and self._run.driver.has_logged
+        quiet = patched(self.state, is_world_process_zero=False, is_local_process_zero=False)
+        with quiet if is_quiet else contextlib.nullcontext():
+            super().log(logs, *arguments, **options)
         if self._run:
             self._run.driver.log(self.state.log_history[-1])
 
@@ -393,6 +396,10 @@ class _Run(Progress):
         # The plain Trainer deals a stream out too, and only it has a file for each rank.
         is_plain, place = Path(checkpoint, "rng_state_1.pth").exists(), self._place_by_step()
         return place.epoch if place.batch and not is_plain else -1
+
+    def has_hooks(self) -> bool:
+        owners = self._trainer, *self._trainer.callback_handler.callbacks
+        return not all(type(it).__module__.startswith(("transformers.", __name__)) for it in owners)
 
     def log_late(self, record: Any) -> None:
         trainer, logs = self._trainer, dict(record)

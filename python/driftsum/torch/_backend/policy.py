@@ -14,6 +14,7 @@ from torch import Tensor
 
 import driftsum
 from driftsum.torch._backend import callers, setup
+from driftsum.torch._backend.results import Results
 
 
 class Phase(enum.Enum):
@@ -76,7 +77,10 @@ class Policy:
         """A call after the last loop that needed all replicas. That is fine at the script's end."""
         self.on_counted: Callable[[str, Sequence[Tensor]], None] = lambda name, tensors: None
         """Hears of each `SUM` across replicas in the body, and may refuse it."""
+        self.on_barrier: Callable[[], None] = lambda: None
+        """Hears of each barrier of all ranks in the set-up, and may hold a replacement there."""
         self.seed_broadcast = setup.SeedBroadcast()
+        self.results = Results()
 
     @property
     def absent(self) -> frozenset[int]:
@@ -110,6 +114,8 @@ class Policy:
         if self.refusal:
             raise self.refusal
         if self.phase is Phase.SET_UP:
+            if name == "barrier" and len(ranks) == self._comm.world_size:
+                self.on_barrier()
             if name == "barrier" or setup.is_under_way():
                 return not self._comm._joined_late or self._comm._native.has_resumed()
             self._comm._note_call(name)

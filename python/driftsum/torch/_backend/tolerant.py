@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import torch
 from torch import Tensor
 
 import driftsum
@@ -16,8 +17,9 @@ from driftsum.torch._backend.collectives import Tensors
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.group import ProcessGroup, op_of
 from driftsum.torch._backend.line import Line
-from driftsum.torch._backend.memory import PinnedPool
+from driftsum.torch._backend.memory import PinnedPool, as_bytes
 from driftsum.torch._backend.policy import Need, Phase, Policy, is_batch_norm, lost_in_a_hook
+from driftsum.torch._backend.results import Stretch
 from driftsum.torch._backend.stand_ins import StandIn
 from driftsum.torch._backend.work import Work, uncompiled
 
@@ -26,6 +28,7 @@ _ABORTS = (driftsum.Aborted, driftsum.AgentLost)
 _NEEDS = dict.fromkeys(("AVG", "MIN", "MAX", "barrier"), Need.ANY)
 _NEEDS |= dict.fromkeys(("SUM", "PREMUL_SUM"), Need.SUM)
 _NEEDS |= dict.fromkeys(("all_gather", "gather"), Need.GATHER)
+_REPLAYED = (Phase.ON_COMMIT, Phase.BETWEEN, Phase.BEHIND)
 _PARTIAL_SUM = "a replica is out, so a SUM across replicas lacks it. Use AVG for a mean"
 _ASYNC_SAVE_IN_LOOP = (
     "async_save can't use a group of Driftsum's while Replica trains: each of its calls would fall "
@@ -152,6 +155,15 @@ class TolerantGroup(ProcessGroup):
                 operation = _gather_statistics(channel, present, outputs, inputs)
             elif present is not channel:
                 operation = collectives.all_reduce(present, outputs, op_of(opts))
+        stretch = None if in_body or not spans else policy.results.stretch
+        if stretch and policy.phase in _REPLAYED and _is_same_for_all(name, opts, outputs):
+            kind = f"{name} {hash(tuple(ranks))} {outputs[0].dtype} {_size_of(outputs)}"
+            if policy.phase is not Phase.BEHIND:
+                operation = _kept(operation, outputs, stretch, kind)
+                operation.__name__ = name  # type: ignore[attr-defined]
+            elif result := stretch.take(kind):
+                flat = torch.frombuffer(result, dtype=outputs[0].dtype)
+                return leave_out(lambda: collectives._unpack(flat, outputs))
         if not policy.admit(name, need or Need.ALL, ranks, spans, inputs or outputs):
             return leave_out(self._left_out(name, outputs, inputs))
         if not in_body:
@@ -196,6 +208,24 @@ def _survive(policy: Policy, operation: Operation, stand_in: StandIn | None) -> 
             raise
     stand_in()
     return True
+
+
+def _is_same_for_all(name: str, opts: Any, outputs: Tensors) -> bool:
+    """Whether a donor's result is a replacement's too. A `reduce` has the name `all_reduce`."""
+    is_common = name in ("all_gather", "broadcast") or (
+        name == "all_reduce" and not hasattr(opts, "rootRank")
+    )
+    return is_common and not setup.is_under_way() and len({it.dtype for it in outputs}) == 1
+
+
+def _size_of(tensors: Tensors) -> int:
+    return sum(it.nbytes for it in tensors)
+
+
+def _kept(operation: Operation, outputs: Tensors, stretch: Stretch, kind: str) -> Operation:
+    yield from operation
+    if stretch.has_room(_size_of(outputs)):
+        stretch.keep(kind, b"".join(as_bytes(it.cpu().contiguous()).data for it in outputs))
 
 
 def leave_out(stand_in: StandIn) -> Operation:

@@ -1,7 +1,6 @@
 """The two loops of a plain Accelerate script, over its epochs and over its loader."""
 
 import contextlib
-import copy
 import dataclasses
 import functools
 import json
@@ -88,12 +87,17 @@ class Run(Progress):
                 if is_past or counts.epoch >= count or driver.place.stage is Stage.END:
                     self._try(driver.finish)
                     continue
+                if not (self._undo_vain or self._try(driver.end_epoch)):
+                    continue
                 self._epoch, self._has_read_epoch = counts.epoch, False
                 driver.seed_epoch(counts.epoch)
                 self._has_stepped = False
                 yield counts.epoch
                 self._is_reading = False
                 self.settle()
+                if not self._has_read_epoch:
+                    # Its `break` may depend on a count of the pass's batches.
+                    driver.keep_step()
                 if not self._undo_vain:
                     self._end_epoch_in_saves()
                     counts.epoch, counts.batch = counts.epoch + 1, 0
@@ -170,6 +174,7 @@ class Run(Progress):
                 self._take_back_unused()
             self._try(self.driver.commit)
         while self.has_left and not self.driver.is_over:
+            self.driver.keep_step()
             self._try(self.driver.finish)
 
     def counts_to_resume(self) -> Counts:
@@ -213,9 +218,11 @@ class Run(Progress):
         # If only rank 0 saves, the donor has not counted the checkpoints.
         project = self._accelerator.project_configuration
         if project.automatic_checkpoint_naming:
-            taken = (
-                number_of_checkpoint(it) + 1 for it in self._accelerator._numbered(sys.maxsize)
-            )
+            found = self._accelerator._numbered(sys.maxsize)
+            # A step that is made again saves under the same names.
+            while found and _steps_in(found[-1]) == self._counts.steps + 1:
+                found.pop()
+            taken = (number_of_checkpoint(it) + 1 for it in found)
             project.iteration = max([project.iteration, *taken])
 
     def note(self, place: Place) -> Callable[[], object]:
@@ -334,10 +341,6 @@ class Run(Progress):
         except Rewind:
             undo = contextlib.ExitStack()
             undo.callback(self._set_trigger, self._is_triggered())
-            if self.driver.place.stage is Stage.STEP and self._epoch != self._counts.epoch:
-                # The script has yet to run that epoch's first lines, which the job has behind it.
-                shared = self.driver._healing._shared
-                undo.callback(shared.load, copy.deepcopy(shared.save()))
             undo.callback(self.driver.run_in_vain())
             self._undo_vain = undo.close
         return not self._undo_vain
@@ -356,6 +359,11 @@ class Run(Progress):
         is_scheduled = hasattr(optimizers[0].step, "_wrapped_by_lr_sched")
         if is_scheduled and not (accelerator._schedulers or accelerator._custom_objects):
             raise ConfigError("a replacement would start the scheduler again. Pass it to prepare()")
+
+
+def _steps_in(checkpoint: Path) -> object:
+    file = checkpoint / PLACE_FILE
+    return file.exists() and json.loads(file.read_text())["steps"]
 
 
 def number_of_checkpoint(checkpoint: Path) -> int:

@@ -1,8 +1,9 @@
 """Runs a framework's own training loop as a `Replica`'s.
 
 An adapter calls `begin` before a training step's first batch, and `commit` just before the
-optimizer's step. What lies between is a body. What follows the commit runs once in each process,
-and the `Team` keeps faults out of it: the optimizer's step, callbacks, logging and saving.
+optimizer's step. What lies between is a body. What follows the commit are its *hooks*: the
+optimizer's step, callbacks, logging and saving. The `Team` keeps faults out of the framework's own.
+If one cuts the script's short, the step is made again: see `going_back`.
 
 After an abort or a heal the framework is not where it should be. Then `Rewind` unwinds its loop,
 and the adapter enters that again at `place`, as the framework does when it resumes.
@@ -11,6 +12,7 @@ and the adapter enters that again at `place`, as the framework does when it resu
 import abc
 import contextlib
 import enum
+import functools
 import io
 import math
 import sys
@@ -26,14 +28,16 @@ import driftsum
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.notice import Notice
+from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.steered import ABORTED, COMMITTED, Standing, Steered
 from driftsum.torch._frameworks.team import Team, join
 from driftsum.torch._replica.attempts import Raised
-from driftsum.torch._replica.position import THE_JOBS_FILE
+from driftsum.torch._replica.position import THE_JOBS_FILE, WAIT, Loop
 from driftsum.torch._replica.replica import Replica
+from driftsum.torch._replica.resuming import copy_of
 from driftsum.torch._replica.seeding import BODIES, RECORDS
 from driftsum.torch._replica.training import is_fault
-from driftsum.torch._state.carried import Stateful, gpus_of, unpickle, write
+from driftsum.torch._state.carried import Stateful, gpus_of, unpickle
 from driftsum.torch._state.digest import digest, number_of
 
 # How long the end of training waits for a rank that is being restarted, other than rank 0.
@@ -101,6 +105,10 @@ class Progress(abc.ABC):
         """As `save`, where there is neither a heal nor a checkpoint for the script to hear of."""
         return self.save()
 
+    def has_hooks(self) -> bool:
+        """Whether code of the script's may follow the optimizer's step."""
+        return True
+
     def batch_size(self) -> int:
         """The rows in one rank's batch, or 1 if that isn't known."""
         return 1
@@ -144,6 +152,8 @@ class Driver(Replica):
         # The records that rank 0 may lack, and how many there have been in the job and here.
         self._unlogged: list[Any] = []
         self._records = self._own_records = 0
+        # How many records there have been since the last body began.
+        self._in_step = 0
         self._attempts.updates.value = steps
         # DDP has been told not to, so that no rank is needed for the set-up.
         self._initial.are_spread = steps > 0 or self.count == 1 or self._attempts.number > 1
@@ -154,8 +164,8 @@ class Driver(Replica):
         if self.count == 1:
             # Accelerate wraps no DDP round it, so nothing says which `backward()` is the last.
             self._body.gradients.eager = False
-        self._healing.framework = self
-        self._position.history.finals |= self._position.final
+        self._healing.framework, self._going_back.has_hooks = self, progress.has_hooks()
+        self._attempts.comm._hooks.hand_on = self._hand_on
         self.team.on_rank_0 = lambda: self._unlogged.clear()
         if self._position.has_state:
             self._check_progress()
@@ -168,19 +178,26 @@ class Driver(Replica):
         is_whole = self._position.has_state and not self._position.is_torn
         return is_whole and self._training.standing >= Standing.CUT_OFF
 
+    @property
+    def has_logged(self) -> bool:
+        """Whether the logs have the next record already, since its step is being made again."""
+        return self._in_step < self._position.history.logged
+
     def drive(self, go_on: Callable[[Place], object]) -> None:
         """`go_on` runs the framework's loop from a place to its end."""
         while not self.is_over:
             try:
-                if self.place.stage is Stage.START:
-                    self.start()
-                if self.place.stage is not Stage.END:
-                    go_on(self.place)
-                self.finish()
+                with patched(self.team, repeat_step=self._repeat_step):
+                    if self.place.stage is Stage.START:
+                        self.start()
+                    if self.place.stage is not Stage.END:
+                        go_on(self.place)
+                    self.finish()
             except Rewind:
                 pass
             except BaseException as error:
                 if not self._drops(error):
+                    self._hand_on(error)
                     self._fail(error)
                     raise
 
@@ -191,10 +208,12 @@ class Driver(Replica):
         weights = set(self.team.gather_objects(self._own_weights))
         self._began_apart = len(weights) > 1 and not self.iteration
         self.commit()
+        self.keep_step()
 
     def begin(self, place: Place) -> None:
         """Opens a body, or raises `Rewind` if a heal has brought this rank elsewhere."""
         assert not self.is_in_body, "an adapter commits each body before the next"
+        self._policy.results.begin(None)
         if not self._is_open:
             self._progress.meet(self.team, str(place))
             if self.team.is_cut_off:
@@ -217,6 +236,8 @@ class Driver(Replica):
         files.cancel_earlier_drafts()
         self.is_in_body, self._policy.phase = True, Phase.BODY
         self._undo = self._progress.note(place)
+        self._going_back.on_back = functools.partial(self._return, place, self._undo)
+        self._in_step = 0
         self.seed_body()
         self.team.regroup(lambda: self._attempts.present)
 
@@ -240,14 +261,29 @@ class Driver(Replica):
     def seed_body(self) -> None:
         self._seeding.seed(BODIES if self._training.trains else RECORDS, self.iteration)
 
+    def keep_step(self) -> None:
+        """The script goes on to lines from which it can't be led back to the last step."""
+        self._going_back.is_firm = True
+
+    def end_epoch(self) -> None:
+        """The next one's first hooks may set what no undo takes back. So the ranks meet first."""
+        if self._can_repeat:
+            self.team.exchange("the end of an epoch")
+            if 0 in self.team.lost:
+                self._repeat_step()
+            self.keep_step()
+
     def seed_epoch(self, epoch: int) -> None:
-        """What a script draws between two epochs must not depend on where its process began."""
+        """Precedes an epoch's first hooks, whose draws and results a replacement must get too."""
+        self.end_epoch()
+        self._policy.results.begin(f"epoch {epoch} of Replica {self._attempts.number}")
         self._seeding.seed(RECORDS + self._attempts.number, epoch)
 
     def finish(self) -> None:
         self.begin(Place(Stage.END))
         self.stop()
         self.commit()
+        self.keep_step()
         self._advance()
         assert self.is_over, "the ranks have agreed to stop"
 
@@ -260,15 +296,18 @@ class Driver(Replica):
     def run_in_vain(self) -> Callable[[], None]:
         """After a `Rewind` that the script can't follow at once. Gives a function for when it has.
 
-        That puts back all but the weights and the optimizer's tensors.
+        That puts the state back. The lines after a finished loop are not in vain.
         """
         undo, phase = self._training.begin(), self._policy.phase
+        kept = None if self.is_over else copy_of(self._shared.save())
         is_regrouped = not self.team.is_aside
         self.team.stand_aside()
         self._policy.phase = Phase.BEHIND
 
         def end() -> None:
             undo.restore()
+            if kept:
+                self._shared.load(kept)
             self._policy.phase = phase
             if is_regrouped:
                 self.team.regroup(self._attempts.present.copy)
@@ -278,6 +317,9 @@ class Driver(Replica):
     def log(self, record: Any) -> None:
         """Only rank 0 writes a framework's logs. The others keep what it may miss."""
         if self.is_in_body or self.team.is_aside:
+            return
+        was_logged, self._in_step = self.has_logged, self._in_step + 1
+        if was_logged:
             return
         self._unlogged.append(record)
         self._own_records = self._records = self._records + 1
@@ -384,7 +426,6 @@ class Driver(Replica):
         if pause is None:
             self.is_over = True
             self._await_the_rest()
-            self._keep_or_take_final()
         elif pause == COMMITTED:
             self._policy.phase, self._policy.disturbed = Phase.ON_COMMIT, False
         else:
@@ -410,24 +451,57 @@ class Driver(Replica):
                 ranks=[0],
             )
 
-    def _keep_or_take_final(self) -> None:
-        """A process that is behind runs the lines after a finished loop again, which may save."""
-        position, number = self._position, self._attempts.number
-        tensors = dict([*self._model.named_parameters(), *self._model.named_buffers()])
-        if position.has_state:
-            weights = {name: it.detach().cpu() for name, it in tensors.items()}
-            torch.save([weights, self._pack(self._progress.save_unseen())], file := io.BytesIO())
-            position.final = {number: file.getvalue()}
-        elif data := position.history.finals.get(number):
-            weights, progress = unpickle(data)
-            saved = unpickle(progress, next(iter(gpus_of(self._model)), None))[-1]
-            self._progress.load(saved, Place(Stage.END))
-            for name, tensor in tensors.items():
-                if name in weights and weights[name].shape == tensor.shape:
-                    write(tensor, weights[name])
+    def _keep_final(self, loop: Loop, progress: bytes = b"") -> None:
+        """The script goes on only after `_await_the_rest`."""
+        if loop.kind == WAIT:
+            super()._keep_final(loop, self._pack(self._progress.save_unseen()))
+
+    def _take_final(self, state: list[Any], progress: bytes) -> None:
+        saved = unpickle(progress, next(iter(gpus_of(self._model)), None))[-1]
+        self._progress.load(saved, Place(Stage.END))
+        super()._take_final(state, progress)
+
+    @property
+    def _can_repeat(self) -> bool:
+        back = self._going_back
+        return self._policy.hook_needs_all and not back.is_firm and back.is_possible
+
+    def _is_cut_short(self, error: BaseException | None) -> bool:
+        if not (isinstance(error, Exception) and self._policy.hook_needs_all):
+            return False
+        return bool(is_fault(error) or self._policy.disturbed or self.team.lost)
+
+    def _repeat_step(self) -> None:
+        if self._can_repeat:
+            self._go_back()
+            raise Rewind
+
+    def _go_back(self) -> None:
+        self.team.part()
+        self._going_back.go()
+
+    def _return(self, place: Place, undo: Callable[[], object]) -> None:
+        self.team.stand_aside()
+        self._policy.phase, self._policy.hooks_follow_commits = Phase.BEHIND, False
+        self._go_to(place)
+        undo()
+        history = self._position.history
+        history.logged = max(history.logged, self._in_step)
+        self._was_healed, self._training.standing = True, Standing.SOUND
+
+    def _hand_on(self, error: BaseException | None) -> None:
+        """This process is ending. New ones can make its last step again, if they get the state."""
+        is_restarted = self._attempts.comm._native.is_restarted()
+        if is_restarted and self._is_cut_short(error) and self._going_back.is_possible:
+            with contextlib.suppress(driftsum.Error):
+                self._go_back()
+                self._training.hand_on()
 
     def _drops(self, error: BaseException) -> bool:
-        """Whether a fault may have caused the error of a body, which is then run again."""
+        """Whether a fault may have caused the error of a step, which is then made again."""
+        if self._is_cut_short(error) and self._can_repeat:
+            self._go_back()
+            return True
         if not (self.is_in_body and isinstance(error, Exception)):
             return False
         lacks_ranks = isinstance(error, driftsum.Incomplete) and is_fault(error)

@@ -67,26 +67,32 @@ class Steered(Training):
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
         attempts = self.attempts
-        bounds = attempts.join(
+        bounds = super()._join(
             **votes,
             standing=self.standing,
             place=self.place,
             waits=self.needs_all and 1 + (time.monotonic() > self._deadline),
         )
+        if bounds is None:
+            return None
         worst, best = bounds["standing"]
         if best == Standing.UNRESUMED:
             raise driftsum.StateLost("every rank that had read the checkpoint is gone. Start again")
         if worst < best:
             if self.standing < best:
-                attempts.at_commit(self._give_state_up)
+                attempts.at_commit(attempts.give_up)
             return None
         if len(set(bounds["place"])) > 1:
             raise driftsum.Diverged("the ranks are at different places in the framework's loop")
         return None if self._must_wait(bounds["waits"][1]) else bounds
 
-    def _give_state_up(self) -> None:
-        self.attempts.position.has_state = False
-        self.attempts.resign()
+    def hand_on(self) -> None:
+        """Makes empty attempts until all ranks have a state."""
+        attempts, self.going_back.is_leaving = self.attempts, True
+        while attempts.position.has_state:
+            list(self._attempt(0, 0, leaving.Leaving(attempts)))
+            if attempts.has_committed:
+                return
 
     def _must_wait(self, waits: int) -> bool:
         """`waits` is 1 if any rank needs all, and 2 if it has waited for `timeout`."""

@@ -7,6 +7,7 @@ off, or whose attempt is aborted, gets only its own answer from then on.
 
 import contextlib
 import enum
+import functools
 import json
 import logging
 import os
@@ -23,6 +24,7 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 import driftsum
 from driftsum.torch._backend import registration
@@ -30,6 +32,8 @@ from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._backend.policy import Phase, lost_in_a_hook
 from driftsum.torch._frameworks.milestones import Milestones
 from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._replica.healing import fetch_results
+from driftsum.torch._replica.position import OPEN, position_in
 
 _Result = TypeVar("_Result")
 # Well below any `patience`.
@@ -37,6 +41,8 @@ _HEARTBEAT_S = 0.2
 _LAST_BEAT_S = 2
 # A rank that is in an `exchange`, whose codes are checksums, makes it again if it hears of these.
 _BUSY, _DONE, _WAITING = -1, -2, -3
+# A rank that hears of this one makes no more calls until its next attempt.
+_PARTED = -4
 _log = logging.getLogger("driftsum")
 
 
@@ -57,12 +63,15 @@ class Team:
         """Whether this rank is doing the first rank's work, in `by_first`."""
         self.on_rank_0: Callable[[], object] = lambda: None
         """Hears whenever rank 0 has come as far as this rank."""
+        self.repeat_step: Callable[[], None] = lambda: None
+        """For a result that lacks `lost`. It unwinds the framework's loop, if that can go back."""
         self._mode = _Mode.ASIDE if comm._joined_late else _Mode.TOGETHER
         self._members: Callable[[], list[int]] = lambda: list(range(self.world_size))
         self._groups: dict[tuple[int, ...], driftsum.Group] = {}
         self._is_alone = self._is_excused = self._has_left = False
         self._met_at = _now()
         self.milestones = Milestones(comm)
+        self._policy.on_barrier = functools.partial(self.milestones.reach, "dist.barrier()")
         # In `repeating`: the ranks that the function has been shared out to.
         self._counted_on: list[int] | None = None
         self._lock = threading.Lock()
@@ -120,6 +129,12 @@ class Team:
         if self._mode is _Mode.TOGETHER:
             self._mode = _Mode.CUT_OFF
 
+    def part(self) -> None:
+        """This rank gives its hooks up, so the others must not wait for it in theirs."""
+        self._await_heart()
+        while not self._round(_PARTED):
+            pass
+
     def leave(self) -> None:
         """This rank's loop has raised. It has the state, and may be the only one to save that."""
         self._mode, self._members, self._has_left = _Mode.CUT_OFF, [self.rank].copy, True
@@ -172,6 +187,8 @@ class Team:
             self.milestones.reach(purpose)
         with self._in_set_up():
             self.exchange(purpose)
+            if self.lost.intersection(self.leaders if writers is None else writers):
+                self.repeat_step()
             if self._policy.phase is not Phase.SET_UP or self._is_alone or self.is_aside:
                 return
             if self._policy.may_lose_replicas:
@@ -190,18 +207,27 @@ class Team:
         """The ranks that by custom write what this one reads: the job's first, and its host's."""
         return {0, *(it[0] for it in self._comm.layout if self.rank in it)}
 
+    def is_taken(self, name: str, exists: bool) -> bool:
+        """Whether a file of that name was there before the hooks that are running first ran."""
+        history = position_in(registration.communicator()).history
+        is_taken = self.broadcast(exists and name not in history.new_files)
+        if history.hooks == OPEN and not is_taken:
+            history.new_files.append(name)
+        return is_taken
+
     def gather_objects(self, item: _Result) -> list[_Result]:
         return [pickle.loads(it) for it in self.exchange("a gather of objects", pickle.dumps(item))]
 
     def broadcast(self, item: _Result, source: int = 0) -> _Result:
         """If `source` is out, it gives the first rank's."""
-        while True:
-            sender = source if source in self.ranks else self.ranks[0]
-            if self.is_spoilt or self.ranks == [self.rank]:
-                return item
-            own = pickle.dumps(item) if sender == self.rank else b""
-            if data := b"".join(self.exchange("a broadcast", own)):
-                return item if own else pickle.loads(data)
+        with contextlib.nullcontext() if self._is_excused else self._in_set_up():
+            while True:
+                sender = source if source in self.ranks else self.ranks[0]
+                if self.is_spoilt or self.ranks == [self.rank]:
+                    return item
+                own = pickle.dumps(item) if sender == self.rank else b""
+                if data := b"".join(self.exchange("a broadcast", own)):
+                    return item if own else pickle.loads(data)
 
     def gather(self, tensor: Tensor) -> list[Tensor]:
         """The shapes may differ."""
@@ -227,12 +253,15 @@ class Team:
         """
         if self._is_excused or self._is_alone or self._has_left:
             return result
+        if source is not None and self._is_resuming:
+            with self._in_set_up():
+                return self.for_script(result, source, op)
         if source is None and not self.is_repeating:
             # Before training, a replacement would get only its own part. `Replica` refuses that.
             self._comm._note_call("the framework's gather or reduce")
         policy, needed = self._policy, range(self.world_size) if source is None else [source]
         if self.is_aside or not (absent := sorted(set(needed).difference(self.ranks))):
-            return result
+            return self._as_the_jobs(result, source, op)
         if policy.hook_needs_all:
             raise lost_in_a_hook(absent)
         if source is not None:
@@ -247,7 +276,34 @@ class Team:
                 "Catch driftsum.Incomplete to go on without its result",
                 ranks=absent,
             )
-        return result
+        return self._as_the_jobs(result, source, op)
+
+    def _as_the_jobs(self, own: _Result, source: int | None, op: str) -> _Result:
+        """Records a result, or gives a process that is behind the one that the job has recorded."""
+        policy, kind = self._policy, f"the framework's {op} from {source}"
+        if self.is_repeating or not (stretch := policy.results.stretch):
+            return own
+        tensors = [it for it in tree_leaves(own) if isinstance(it, Tensor)]
+        if not self.is_aside:
+            if stretch.has_room(size := sum(it.nbytes for it in tensors)):
+                data = pickle.dumps(tree_map_only(Tensor, Tensor.cpu, own) if tensors else own)
+                if stretch.has_room(len(data) - size):
+                    stretch.keep(kind, data)
+            return own
+        is_in_set_up = policy.phase is Phase.SET_UP and source is not None
+        if is_in_set_up and not policy.results.kept:
+            fetch_results(registration.communicator(), policy)
+        if recorded := stretch.take(kind):
+            result: _Result = pickle.loads(recorded)
+            if tensors:
+                result = tree_map_only(Tensor, lambda it: it.to(tensors[0].device), result)
+            return result
+        if is_in_set_up and source != self.rank:
+            raise driftsum.Incomplete(
+                f"this replacement needs what rank {source} has broadcast in its set-up, and the "
+                "job has no record of that, since it has yet to train. Start the job again"
+            )
+        return own
 
     def repeating(self, function: Callable[[], _Result]) -> _Result:
         """Between attempts: runs it until no rank is lost meanwhile. It shares its work by `ranks`.
@@ -314,10 +370,14 @@ class Team:
         thread.join(_LAST_BEAT_S)
         return any(answers)
 
+    @property
+    def _is_resuming(self) -> bool:
+        is_new = self.is_aside and self._policy.phase is Phase.SET_UP
+        return is_new and bool(self._comm._native.has_resumed())
+
     def _in_set_up(self) -> contextlib.AbstractContextManager[None]:
         """The ranks of a job that resumes by itself are all new, and so can meet."""
-        is_resuming = self._policy.phase is Phase.SET_UP and self._comm._native.has_resumed()
-        if self.is_aside and is_resuming:
+        if self._is_resuming:
             return patched(self, _mode=_Mode.TOGETHER)
         return contextlib.nullcontext()
 
@@ -381,6 +441,9 @@ class Team:
                     self._members = rest.copy
                 else:
                     self.cut_off()
+                return {}
+            if any(it == _PARTED for it, _ in answers):
+                self.cut_off()
                 return {}
             self._met_at = began
             if ranks[0] == 0 and answers[0][0] in (code, _BUSY):

@@ -13,7 +13,7 @@ import driftsum
 from driftsum._iteration import Agree
 from driftsum.torch._backend import inside
 from driftsum.torch._backend.policy import Phase, Policy
-from driftsum.torch._replica import layout, pipelines
+from driftsum.torch._replica import finals, layout, pipelines
 from driftsum.torch._replica.fsdp import ShardedModules
 from driftsum.torch._replica.position import (
     THE_JOB,
@@ -28,7 +28,7 @@ from driftsum.torch._state.carried import StateOf, state_now
 from driftsum.torch._state.undo import Undo
 
 _Result = TypeVar("_Result")
-_JOIN_SLOTS = 24
+_JOIN_SLOTS = 32
 _ABSTAINS = np.iinfo(np.int64).max
 # With which schedulers announce a pre-emption.
 _NOTICES = (signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2)
@@ -57,6 +57,18 @@ class Raised(BaseException):
 
 class _Resigned(Exception):
     """Raised in place of an update. The library then gives this rank's state up."""
+
+
+def step_out(position: Position, attempt: driftsum.Iteration) -> None:
+    """In place of `Attempts.join`, for a process that is behind. The first vote says so.
+
+    To resign at once would abort the heals of all others that are behind.
+    """
+    values = np.zeros((2, _JOIN_SLOTS), np.int64)
+    values[1, 0] = True
+    with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost):
+        position.world.all_reduce(values, op="max")
+    attempt._attempt.resign()
 
 
 class Attempts:
@@ -95,6 +107,7 @@ class Attempts:
         self.dropped: BaseException | None = None
         """An error of the script's that a fault may have caused, since the last `stay_in_step`."""
         self.on_open: Callable[[Loop], None] = lambda _: None
+        self.on_close: Callable[[Loop], None] = lambda _: None
         self.on_pre_empted: Callable[[], None] = lambda: None
         """Runs just before a training loop ends early, if the script `may_be_told_to_end`."""
         self._any_may_be_told = False
@@ -139,6 +152,8 @@ class Attempts:
         self, kind: str, name: str = "", count: int = 0, body: object = None
     ) -> Iterator[None]:
         position = self.position
+        self.policy.results.begin(None)
+        finals.files.release()
         position.open(self.number, kind, name, count, self.updates.value, body)
         try:
             self.on_open(position.here)
@@ -154,6 +169,8 @@ class Attempts:
             position.note_passed(iteration)
         elif position.has_state and not position.refusal:
             self.end_loop()
+        self.on_close(position.here)
+        self.policy.results.begin(repr(position.here))
 
     def end_loop(self) -> None:
         position = self.position
@@ -214,6 +231,11 @@ class Attempts:
         """For `at_commit`. The job then counts this rank as crashed, and heals it at its return."""
         raise _Resigned
 
+    def give_up(self) -> None:
+        """As `resign`, for a rank that goes on, and so must take another's state."""
+        self.position.has_state = False
+        self.resign()
+
     def join(self, **own: int) -> dict[str, tuple[int, int]]:
         """The first call of every attempt, so no commit joins ranks that are in different loops.
 
@@ -223,9 +245,9 @@ class Attempts:
         digest = hashlib.sha1(repr(position.here).encode(), usedforsecurity=False).digest()
         mark = int.from_bytes(digest[:7], "little")
         own |= {"loop": mark, "abandoned": history.abandoned, "hearsay": history.is_hearsay}
-        own |= {"behind": position.job is not None, "told": self._may_be_told()}
-        own["greatest source"] = position.source
+        own |= {"told": self._may_be_told(), "greatest source": position.source}
         own["least source"] = _ABSTAINS if position.source == THE_JOB else position.source
+        own["behind"] = position.job is not None
         # Ranks that are in different kinds of loop must still make the same call.
         values = np.zeros((2, _JOIN_SLOTS), np.int64)
         names = list(reversed(own))
@@ -234,10 +256,7 @@ class Attempts:
         def ask() -> None:
             if position.job and self.current:
                 # The rest of the replay may change what it has loaded, so it needs another heal.
-                # To resign at once would abort the heals of all others that are behind.
-                with contextlib.suppress(driftsum.Aborted, driftsum.AgentLost):
-                    position.world.all_reduce(values, op="max")
-                self.current._attempt.resign()
+                step_out(position, self.current)
             position.check_reachable()
             if position.job or position.is_over(self.updates.value):
                 raise driftsum.Aborted("this rank was in a loop that the job has left")
@@ -245,7 +264,7 @@ class Attempts:
             # A rank that no state was sent to has joined a job that has yet to commit.
             position.has_state = True
             position.world.all_reduce(values, op="max")
-            if values[1, names.index("behind")]:
+            if values[1, 0]:
                 # It ends as that rank resigns. An abort of our own would count against the job.
                 position.world.barrier()
 
@@ -324,5 +343,7 @@ class Attempts:
 
     def _update(self) -> None:
         self.position.source, self.position.has_committed = THE_JOB, True
+        if self.current and self.position.finals.is_untrimmed and not self.current.missing:
+            self.position.finals.trim(self.number)
         for action in self._at_commit:
             action()

@@ -1,5 +1,6 @@
 """What a donor sends, and how a rank that was away takes it."""
 
+import contextlib
 import copy
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -7,12 +8,16 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+import driftsum
 from driftsum.torch._backend.memory import as_bytes
-from driftsum.torch._replica.attempts import Attempts
+from driftsum.torch._backend.policy import Policy
+from driftsum.torch._replica.attempts import Attempts, step_out
 from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.initial_weights import InitialWeights
-from driftsum.torch._replica.position import THE_JOB
+from driftsum.torch._replica.position import THE_JOB, position_in
 from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write
+
+_PAST = 6
 
 
 class Healing:
@@ -76,17 +81,21 @@ class Healing:
             state = copy.deepcopy(state) if self._attempts.undo else state
         if self._attempts.comm._native.saves_to_file():
             self._comparison.vouch()
-        return [place, commits, are_spread, state, earlier, progress]
+        results = self._attempts.policy.results.state_dict()
+        replayed = {"results": results, "finals": self._position.finals.kept}
+        return [place, commits, are_spread, state, earlier, progress, replayed]
 
     def load(self, saved: list[Any]) -> None:
         """A process that is behind loads what it can, for its script to read. It has no state."""
-        place, commits, are_spread, state, earlier, progress = saved
+        place, commits, are_spread, state, earlier, progress = saved[:_PAST]
         position = self._position
         if position.has_state and position.ended_with == commits == self._attempts.comm.committed:
             # Its loop was over already. Until a commit, each attempt brings that file again.
             return
         position.has_state, position.ended_with = False, None
         position.load_state_dict(place)
+        self._attempts.policy.results.load_state_dict(_past_in(saved).get("results", {}))
+        position.finals.load(_past_in(saved).get("finals", {}))
         position.heals, position.healed_at = position.heals + 1, commits
         # The job will start its next `Replica` from the weights that this rank is about to build.
         is_earlier = (position.job or position.here).replica > self._attempts.number
@@ -104,7 +113,9 @@ class Healing:
         if (position.job or position.here).replica == self._attempts.number:
             if self.framework:
                 self.framework.load_state_dict(progress)
-            with position.changing_state():
+            # The script may have yet to make its model what the job's is, as by pruning.
+            misfits = [driftsum.Mismatch] if position.job else []
+            with position.changing_state(), contextlib.suppress(*misfits):
                 self._initial.heal(lambda: self._shared.load(state), are_spread)
         position.has_state = position.job is None
         if position.has_state and position.source == THE_JOB:
@@ -114,6 +125,27 @@ class Healing:
         for number, model in enumerate(self._position.models):
             for name, tensor in model.named_tensors():
                 yield f"{number} {name}", tensor
+
+
+def fetch_results(comm: driftsum.Communicator, policy: Policy) -> None:
+    """For a replacement's set-up. It takes a heal, and keeps only the record of the job's calls."""
+    phase, answers = policy.phase, list[Any]()
+    comm._native.save_only_on_entry()
+    comm.share_state(lambda: None, lambda it: answers.append(_past_in(it).get("results", {})))
+    while not answers:
+        with comm.iteration(lambda: None) as attempt:
+            if not attempt._attempt.is_aborted():
+                # A job that has yet to commit sends no state.
+                answers.append({})
+            step_out(position_in(comm), attempt)
+            raise driftsum.Aborted("this rank has yet to set its training up")
+    policy.phase = phase
+    policy.results.load_state_dict(answers[0])
+
+
+def _past_in(saved: list[Any]) -> Any:
+    """Files of format 1 have none."""
+    return saved[_PAST] if saved[_PAST:] else {}
 
 
 def _has_bytes(tensor: Tensor, count: int) -> bool:

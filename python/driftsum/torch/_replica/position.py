@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import driftsum
+from driftsum.torch._replica.finals import Finals
 from driftsum.torch._replica.weak_model import WeakModel
 
 TRAIN, RECORD, WAIT = "the loop", "record", "wait_for_all"
@@ -29,8 +30,12 @@ _SAME_COUNTS = (
 )
 TORN = "this rank is in the middle of an update or a load, so its state is that of no iteration"
 _BEFORE_TRAINING = -1
+# In a checkpoint's `past`, it stands for the `Replica` of the entry that is a `SavePlace`.
+_NO_REPLICA = 0
 THE_JOB, THE_SCRIPT, THE_JOBS_FILE = 0, 1, 2
 """Where a rank's state may come from. Greater numbers stand for saves that the script loads."""
+NO_HOOKS, OPEN, ENDED, UNDONE = range(4)
+"""What has become of the hooks of a loop's last commit: see `going_back`."""
 
 
 class Loop(NamedTuple):
@@ -49,6 +54,14 @@ class Loop(NamedTuple):
         return f"{self.kind}{name}{place} of Replica {self.replica}"
 
 
+class SavePlace(NamedTuple):
+    """Of a checkpoint from between two loops."""
+
+    loop: Loop
+    saves: int
+    """Which save after that loop it is, from 1. The loop's end is 0."""
+
+
 @dataclass
 class History:
     """What the job has learnt so far. A heal replaces it with the donor's."""
@@ -59,8 +72,11 @@ class History:
     """What each `record` has given: see `recording`."""
     starts: dict[int, int] = field(default_factory=dict)
     """For each `Replica`, the iteration at which the job first used it."""
-    finals: dict[int, bytes] = field(default_factory=dict)
-    """For each framework's `Replica` that another has followed, its last weights and progress."""
+    hooks: int = NO_HOOKS
+    new_files: list[str] = field(default_factory=list)
+    """The names that those hooks have found free. If they run again, they take the same."""
+    logged: int = 0
+    """How many records they have logged, which they then leave out."""
     wants_stop: bool = False
     abandoned: int = 0
     """How many loops this rank has gone on from, with no commit that ended them."""
@@ -108,8 +124,7 @@ class Position:
         """Why this process's place can't be trusted. It never takes part again."""
         self.shortfall: Exception | None = None
         """Why this process must not exit with 0. Its script goes on, and may save what it has."""
-        self.final: dict[int, bytes] = {}
-        """An entry for `History.finals`, if another `Replica` follows."""
+        self.finals = Finals(comm.replica_size or 1)
         self.end_open_loop: Callable[[], None] = lambda: None
         """After a `break`, Python leaves an iterator open if the script has it in a variable."""
         self.has_left_early = False
@@ -165,7 +180,7 @@ class Position:
             self.ended_with = self.healed_at
         history, self._is_resuming, self._has_ended_a_loop = self.history, False, True
         history.abandoned += is_abandoned and self.here not in history.ended
-        history.wants_stop = False
+        history.wants_stop, history.hooks = False, NO_HOOKS
         # A checkpoint may have brought an earlier end.
         self.note_passed(history.ended.setdefault(tuple(self.here), iteration))
 
@@ -182,7 +197,8 @@ class Position:
         if not self.has_state:
             return self.passed_at(iteration) is not None
         is_full = self.here.kind == TRAIN and iteration >= self.here.until
-        return is_full or self.here in self.history.ended
+        # After hooks, only a commit ends the loop.
+        return (is_full and self.history.hooks == NO_HOOKS) or self.here in self.history.ended
 
     def passed_at(self, iteration: int) -> int | None:
         """If this process is behind, and the job has been through `here`: its iteration then."""
@@ -222,37 +238,41 @@ class Position:
             f"job's. {_NEXT_LOOP}"
         )
 
-    def past(self, replica: int, iteration: int) -> str:
+    def past(self, replica: int, iteration: int, place: SavePlace | None) -> str:
         """For a checkpoint: the loops that a resumed script must not go through again.
 
-        A loop that has ended at this very iteration goes on, so a job can stop, save and resume.
+        A loop that was stopped at this very iteration goes on, so a job can stop, save and resume.
         What was recorded before any training is computed anew, since it may concern the load.
         """
-        entries = [
+        ends = {Loop(*it): end for it, end in self.history.ended.items() if it[0] == replica}
+        last = [it.until for it, end in ends.items() if it.kind == TRAIN and end >= iteration]
+        place = place if iteration and set(last) == {iteration} else None
+        entries: list[tuple[Any, ...]] = [
             (*loop, end, self.history.results.get(loop))
-            for loop, end in ((Loop(*key), end) for key, end in self.history.ended.items())
-            if loop.replica == replica
-            and (
-                (loop.kind == TRAIN and end < iteration)
-                or (loop.kind == RECORD and _BEFORE_TRAINING < loop.until <= iteration)
-            )
+            for loop, end in ends.items()
+            if (loop.kind == TRAIN and (end < iteration or place))
+            or (loop.kind == RECORD and _BEFORE_TRAINING < loop.until <= iteration)
         ]
+        if place:
+            entries.append((_NO_REPLICA, *place.loop[1:], place.saves, None))
         return json.dumps(entries)
 
-    def resume(self, replica: int, past: str) -> dict[Loop, int]:
-        """Gives the loops that it has taken over, with their ends.
+    def resume(self, replica: int, past: str) -> tuple[dict[Loop, int], SavePlace | None]:
+        """Gives the loops that it has taken over, with their ends, and the place of the save.
 
         A `Replica` that has trained already is going back, and keeps its own history.
         """
         if replica in self.history.starts:
-            return {}
-        taken = {}
+            return {}, None
+        taken, place = {}, None
         for *loop, end, result in json.loads(past):
-            if Loop(*loop).replica == replica:
+            if loop[0] == _NO_REPLICA:
+                place = SavePlace(Loop(replica, *loop[1:]), end)
+            elif Loop(*loop).replica == replica:
                 self.history.ended[tuple(loop)] = taken[Loop(*loop)] = end
                 if result is not None:
                     self.history.results[tuple(loop)] = result
-        return taken
+        return taken, place
 
     def furthest(self, replica: int, iteration: int) -> int:
         """How far a `Replica` has ever come, which may have gone back to `iteration` since."""

@@ -15,6 +15,7 @@ from torch.utils._pytree import tree_map_only
 import driftsum
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._replica.attempts import IDLE_S
+from driftsum.torch._replica.going_back import keep_weights
 from driftsum.torch._replica.position import RECORD
 from driftsum.torch._replica.seeding import RECORDS
 from driftsum.torch._replica.training import Training
@@ -44,14 +45,18 @@ class Recording:
         self._training = training
         # Set once the function is known to need all replicas.
         self._deadline: float | None = None
+        self._put_weights_back: Callable[[], None] | None = None
 
     def result(self) -> Any:
         attempts = self._attempts
         with attempts.loop(RECORD, body=self._function), self._seeding.loop():
             while attempts.go_on():
+                self._put_weights_back = None
                 self._attempt()
                 if attempts.has_committed:
                     self._training.initial.raise_if_lost()
+                elif self._put_weights_back:
+                    self._put_weights_back()
                 attempts.conclude()
         result = attempts.position.history.results[attempts.position.here]
         kind, rest = result[:1], result[1:]
@@ -94,6 +99,7 @@ class Recording:
         policy.phase, policy.is_recording = Phase.BODY, True
         try:
             self._training.body.spread_initial_weights(undo)
+            self._put_weights_back = keep_weights(attempts, self._training.model)
             value = self._function()
             self._training.fence()
         except Exception as error:

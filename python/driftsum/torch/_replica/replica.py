@@ -24,16 +24,17 @@ from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.registration import context
 from driftsum.torch._checkpoint.contents import Contents
 from driftsum.torch._checkpoint.folder import Folder
-from driftsum.torch._replica import layout
+from driftsum.torch._replica import finals, layout
 from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
 from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.fsdp import ShardedModules
+from driftsum.torch._replica.going_back import GoingBack
 from driftsum.torch._replica.guard import Guard
 from driftsum.torch._replica.healing import Healing
 from driftsum.torch._replica.initial_weights import InitialWeights
-from driftsum.torch._replica.position import WAIT, position_in
+from driftsum.torch._replica.position import WAIT, Loop, position_in
 from driftsum.torch._replica.recording import Recording
 from driftsum.torch._replica.resuming import Resuming
 from driftsum.torch._replica.saving import Saving
@@ -138,11 +139,12 @@ class Replica:
         self._body = Body(backend, attempts, model, optimizer, state, initial, peers, bucket_bytes)
         shared = SharedState(model, [optimizer, attempts.updates, *state, policy.seed_broadcast])
         contents = Contents(comm, shared, model, optimizer, [attempts.updates, *state])
-        self._resuming = Resuming(shared, sharded)
-        attempts.on_open = self._resuming.open
-        self._saving = Saving(attempts, contents, initial, self._resuming)
         settings = {"bucket_bytes": str(bucket_bytes), "compare_every": str(compare_every)}
         guard = Guard(model, optimizer, state, settings)
+        self._shared, parts = shared, [model, optimizer, *state]
+        self._resuming = Resuming(shared, sharded, parts, lambda: guard.facts(is_start=False))
+        attempts.on_open, attempts.on_close = self._resuming.open, self._close
+        self._saving = Saving(attempts, contents, initial, self._resuming)
         self._comparison = Comparison(attempts, guard, peers, compare_every)
         self._saving.digest = self._comparison.vote
         self._checks = Checks(
@@ -151,6 +153,8 @@ class Replica:
         self._seeding = Seeding(model, position, policy.seed_broadcast)
         self._healing = Healing(attempts, shared, initial, [model, *state], self._comparison)
         attempts.on_pre_empted = self._healing.keep_before_stop
+        self._going_back = GoingBack(attempts, shared, parts)
+        self._going_back.has_hooks = on_commit is not None and not is_apart
         self._training = self._training_class(
             attempts=attempts,
             model=model,
@@ -165,6 +169,7 @@ class Replica:
             initial=initial,
             saving=self._saving,
             seeding=self._seeding,
+            going_back=self._going_back,
         )
         self._follows_loop = self._is_calling = False
         position.models.append(WeakModel(model))
@@ -241,7 +246,7 @@ class Replica:
     def stop(self) -> None:
         """Ends the loop on all ranks, after this iteration. Call it in the body or in `on_commit`.
 
-        One rank is enough, unless it is lost just then. A call in an aborted body doesn't count.
+        One rank is enough. A call in an aborted body doesn't count.
         """
         if not self._attempts.policy.is_in_loop:
             raise driftsum.ConfigError("stop() ends a loop, so call it in a body or in on_commit")
@@ -321,6 +326,39 @@ class Replica:
         self._saving.load_if_later()
         self._saving.note_modes()
         self._seeding.take_the_jobs_seed()
+
+    def _close(self, loop: Loop) -> None:
+        """Keeps the state in which a loop has ended, or takes it if this rank is behind."""
+        attempts, position = self._attempts, self._position
+        if position.refusal or position.is_torn:
+            return
+        if position.has_state:
+            self._resuming.close(loop)
+            if self.iteration < attempts.updates.value:
+                finals.files.protect()
+            has_weights = self._initial.are_spread or attempts.updates.value
+            if has_weights and not self._resuming.is_replaying:
+                self._keep_final(loop)
+            return
+        if loop in position.finals.kept:
+            attempts.sharded.reshard()
+            self._take_final(*position.finals.take(loop))
+        # A rank that is behind can't gather its replica's shards.
+        if loop not in position.finals.kept or attempts.comm.replica_size != 1:
+            finals.files.protect()
+
+    def _keep_final(self, loop: Loop, progress: bytes = b"") -> None:
+        attempts = self._attempts
+        if progress or layout.may_heal(attempts.comm, attempts.policy):
+            attempts.sharded.reshard()
+            self._position.finals.keep(loop, self._shared.save(), progress)
+
+    def _take_final(self, state: list[Any], progress: bytes) -> None:
+        # The script may have changed the model in a hook, which this rank has not run.
+        try:
+            self._shared.load(state)
+        except driftsum.Mismatch:
+            finals.files.protect()
 
     def _start(
         self, count: int, name: str | None, body: object, drops_errors: bool = True

@@ -2,49 +2,130 @@
 
 The code between those loops has had its effect in the run that wrote the checkpoint, as in filling
 a reference model or stepping a scheduler. A heal undoes its second run in a replacement. Here the
-process keeps a copy of its state for that.
+process keeps a copy of its state, and takes that back at the place of the save.
 """
 
+import itertools
+from collections.abc import Callable
 from typing import Any
 
+from torch import nn
+from torch.optim import Optimizer
+
+from driftsum.torch._replica import finals
 from driftsum.torch._replica.fsdp import ShardedModules
-from driftsum.torch._replica.position import WAIT, Loop
-from driftsum.torch._state.carried import SharedState
+from driftsum.torch._replica.position import WAIT, Loop, SavePlace
+from driftsum.torch._state.carried import SharedState, groups_of
 
 
 class Resuming:
-    def __init__(self, shared: SharedState, sharded: ShardedModules) -> None:
-        self._shared, self._sharded = shared, sharded
+    def __init__(
+        self,
+        shared: SharedState,
+        sharded: ShardedModules,
+        parts: list[Any],
+        facts: Callable[[], object],
+    ) -> None:
+        """`parts` are those of the state. `facts` describes what all replicas share of it."""
+        self._shared, self._sharded, self._parts, self._facts = shared, sharded, parts, facts
         self.iteration: int | None = None
         """While the script is between such loops: the iteration at which the last one ended."""
         self._past: dict[Loop, int] = {}
+        self._place: SavePlace | None = None
         self._kept: list[Any] | None = None
+        self._loaded: list[Any] = []
+        # Between loops: the last loop with the number of saves since, and the facts at its end.
+        self._here: SavePlace | None = None
+        self._ended_with: object = None
 
     @property
     def is_replaying(self) -> bool:
         """Whether the script may have made changes that are to be undone."""
         return self._kept is not None
 
-    def begin(self, past: dict[Loop, int]) -> None:
+    def begin(self, past: dict[Loop, int], place: SavePlace | None) -> None:
         """After a load. `past` has the loops that the checkpoint has behind it, with their ends."""
-        self._past, self._kept, self.iteration = past, None, None
+        self._past, self._place, self._kept, self.iteration = past, place, None, None
+        self._loaded = self._settings() if past else []
 
     def open(self, loop: Loop) -> None:
-        self.iteration = self._past.get(loop)
-        if self.iteration is not None:
-            if self._kept is None:
-                self._sharded.reshard()
-                self._kept = _copy_of(self._shared.save())
-            return
-        if self._kept is not None:
+        self._here, self.iteration = None, self._past.get(loop)
+        if self.iteration is not None and self._kept is None:
             self._sharded.reshard()
-            self._shared.load(_copy_of(self._kept))
-        # A checkpoint records no wait, so more of its past may follow one.
-        if loop.kind != WAIT:
-            self._kept = None
+            self._kept = copy_of(self._shared.save())
+        elif self.iteration is None:
+            # A checkpoint records no wait, so more of its past may follow one.
+            self._take_back(is_final=loop.kind != WAIT)
+
+    def close(self, loop: Loop) -> None:
+        self._reach(SavePlace(loop, 0))
+        self._ended_with = None if self.is_replaying else self._facts()
+
+    def reach_save(self) -> SavePlace | None:
+        """Gives the place to store, if the script is between loops.
+
+        A resumed script may not come to this save, as if a clock decides. So wherever the state
+        is still that of the loop's end, that is the place.
+        """
+        if not self._here:
+            return None
+        self._reach(here := self._here._replace(saves=self._here.saves + 1))
+        is_same = not self.is_replaying and self._facts() == self._ended_with
+        return here._replace(saves=0) if is_same else here
+
+    def _reach(self, place: SavePlace) -> None:
+        self._here = place
+        if place == self._place:
+            self._take_back(is_final=True)
+
+    def _take_back(self, is_final: bool) -> None:
+        """The copy has the script's changes from before its first loop, which are meant to stay.
+
+        But those may also be the first epoch's settings. So the file's own value holds wherever
+        the replay has arrived at it.
+        """
+        if self._kept is None:
+            return
+        self._sharded.reshard()
+        replayed = self._settings()
+        self._shared.load(copy_of(self._kept))
+        loaded = {(id(owner), name): value for owner, name, value in self._loaded}
+        for owner, name, value in replayed:
+            if repr(loaded.get((id(owner), name))) == repr(value):
+                owner.update({name: value}) if type(owner) is dict else setattr(owner, name, value)
+        if is_final:
+            self._kept = self._place = self.iteration = None
+            self._loaded = []
+            finals.files.release()
+
+    def _settings(self) -> list[tuple[Any, str, object]]:
+        modules = [it for it in self._parts if isinstance(it, nn.Module)]
+        groups = (groups_of(it) for it in self._parts if isinstance(it, Optimizer))
+        return [
+            *((it, "training", it.training) for own in modules for it in own.modules()),
+            *(
+                (it, "requires_grad", it.requires_grad)
+                for own in modules
+                for it in own.parameters()
+            ),
+            *(
+                (group, name, value)
+                for group in itertools.chain(*groups)
+                for name, value in group.items()
+                if isinstance(value, int | float | tuple)
+            ),
+        ]
 
 
-def _copy_of(saved: list[Any]) -> list[Any]:
-    """A saved state shares the tensors' memory, and a loaded one may go on to use the arrays'."""
-    tree, places, arrays = saved
-    return [tree, places, [it.copy() for it in arrays]]
+def copy_of(saved: list[Any], earlier: list[Any] | None = None) -> list[Any]:
+    """A saved state shares the tensors' memory, and a loaded one may go on to use the arrays'.
+
+    It uses up an `earlier` copy, whose memory is faster to fill than new memory.
+    """
+    (*rest, arrays), spare = saved, earlier[-1] if earlier else []
+    if list(map(len, spare)) != list(map(len, arrays)):
+        spare.clear()
+        return [*rest, [it.copy() for it in arrays]]
+    for old, array in zip(spare, arrays, strict=True):
+        old[:] = array
+    return [*rest, spare]

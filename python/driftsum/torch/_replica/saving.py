@@ -50,13 +50,14 @@ class Saving:
             self._attempts.comm,
             self._attempts.updates.value,
         )
+        place = self._resuming.reach_save() if attempts.position.has_state else None
         if not attempts.position.has_state or self._resuming.is_replaying:
             return False
         if attempts.position.is_torn:
             # An error would hide the one that the script is handling.
             warnings.warn(f"{folder} keeps the checkpoint that it had: {TORN}", stacklevel=3)
             return False
-        self._contents.loops = attempts.position.past(attempts.number, iteration)
+        self._contents.loops = attempts.position.past(attempts.number, iteration, place)
         self._contents.commit = comm._native.last_commit()
         policy, uses, name = attempts.policy, self._uses(), absolute(folder)
         attempt = attempts.epoch + 1 if policy.phase is Phase.BODY else 0
@@ -89,7 +90,7 @@ class Saving:
         attempts.sharded.reshard()
         self._contents.load(folder, position.changing_state())
         self._uses()[absolute(folder), _LOADED] += 1
-        self._resuming.begin(position.resume(attempts.number, self._contents.loops))
+        self._resuming.begin(*position.resume(attempts.number, self._contents.loops))
         self._initial.are_spread = True
         iteration = attempts.updates.value
         position.source = number_of([iteration, self._contents.commit]) if iteration else THE_SCRIPT

@@ -16,6 +16,7 @@ from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
 from driftsum.torch._replica.comparison import Comparison
+from driftsum.torch._replica.going_back import GoingBack, keep_weights
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.position import TRAIN
 from driftsum.torch._replica.saving import Saving
@@ -60,6 +61,8 @@ class Training:
     initial: InitialWeights
     saving: Saving
     seeding: Seeding
+    going_back: GoingBack
+    _hook_writes_weights = False
     drops_errors = True
     """Whether the loop's caller can catch a body's errors. A `for` loop can't."""
 
@@ -89,6 +92,7 @@ class Training:
                 policy.is_in_loop = False
             # A replacement has none either. A step after the loop would apply them again.
             self.optimizer.zero_grad()
+            self.going_back.forget()
 
     def _attempt(
         self, count: int, updates: int, exits: leaving.Leaving
@@ -107,6 +111,7 @@ class Training:
                     exits.note_body()
                     try:
                         with self._round_body(undo, is_last, is_watched):
+                            self.going_back.note_body()
                             yield attempts.updates.value
                     except GeneratorExit:
                         exits.leave()
@@ -117,6 +122,7 @@ class Training:
                         self.checks.habits.check_optimized()
                         attempts.at_commit(self._apply)
                         attempts.at_commit(attempts.keep_body)
+                        attempts.at_commit(self.going_back.note_commit)
                         is_whole = True
                         # `Undo` doesn't cover a `stop()`.
                         if self._can_hide_body() and not position.history.wants_stop:
@@ -153,7 +159,8 @@ class Training:
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
         """A subclass may add votes of its own, and give None to leave the attempt empty."""
-        return self.attempts.join(**votes)
+        bounds = self.attempts.join(**votes, **self.going_back.votes())
+        return None if self.going_back.decide(bounds) else bounds
 
     def _agree_on_a_body(self, is_last: bool, updates: int, exits: leaving.Leaving) -> bool | None:
         """Says whether the costly checks watch the attempt's body, or None if it has no body."""
@@ -169,6 +176,9 @@ class Training:
             return None
         self.seeding.hear(bounds)
         if exits.decide(bounds):
+            return None
+        if attempts.updates.value >= attempts.position.here.until:
+            attempts.at_commit(attempts.end_loop)
             return None
         self.checks.habits.check_optimized()
         self.checks.habits.check_model()
@@ -202,6 +212,11 @@ class Training:
         if not self.on_commit:
             return
         attempts, policy, modes = self.attempts, self.attempts.policy, Modes(self.model)
+        weights = (it for it in self.model.parameters() if not it.is_inference())
+        marks, put_weights_back = [(it, it._version) for it in weights], None
+        policy.hooks_follow_commits = self.going_back.is_possible
+        if (policy.absent or self._hook_writes_weights) and not policy.hooks_follow_commits:
+            put_weights_back = keep_weights(attempts, self.model)
         policy.phase, policy.disturbed = Phase.ON_COMMIT, False
         try:
             with self.checks.habits.on_commit():
@@ -211,7 +226,12 @@ class Training:
             if not (is_fault(error) or policy.disturbed):
                 raise
             warnings.warn(f"a lost rank has cut on_commit short: {error!r}", stacklevel=1)
-            modes.restore()
             attempts.drop(error)
+            modes.restore()
+            if self.going_back.is_possible:
+                self.going_back.go()
+            elif put_weights_back:
+                put_weights_back()
         finally:
-            policy.phase = Phase.BETWEEN
+            policy.phase, policy.hooks_follow_commits = Phase.BETWEEN, False
+        self._hook_writes_weights |= any(it._version != mark for it, mark in marks)

@@ -176,6 +176,7 @@ class Fit:
 
     def _log(self, log: Callable[..., None], *arguments: Any, **options: Any) -> None:
         if loggers := self._trainer.loggers:
+            loggers = [] if self._driver.has_logged else loggers
             with patched(self._trainer, _loggers=[*loggers, self._keeper]):
                 log(*arguments, **options)
 

@@ -42,6 +42,14 @@ _OF_A_CHECKPOINTER = (
     "_last_checkpoint_saved",
     "_defer_save_until_validation",
 )
+_AFTER_A_STEP = (
+    "optimizer_step",
+    "on_train_batch_end",
+    "on_validation_end",
+    "on_train_epoch_end",
+    "on_train_epoch_start",
+    "on_save_checkpoint",
+)
 _WEIGHT = "driftsum: the model's own "
 
 
@@ -118,6 +126,11 @@ class FitProgress(Progress):
         counts = self._trainer.fit_loop.epoch_loop.batch_progress.current
         counts.load_state_dict(dict.fromkeys(counts.state_dict(), batch))
         return place._replace(batch=batch)
+
+    def has_hooks(self) -> bool:
+        module, callbacks = self._trainer.lightning_module, self._trainer.callbacks
+        owners = *map(type, callbacks), *(getattr(module, it) for it in _AFTER_A_STEP)
+        return not all(it.__module__.startswith("lightning.") for it in owners)
 
     def batch_size(self) -> int:
         loaders = self._trainer.fit_loop._combined_loader

@@ -91,7 +91,7 @@ class Strategy(DDPStrategy):
             patched(trainer._signal_connector, register_signal_handlers=lambda: None),
             patched(
                 ModelCheckpoint,
-                file_exists=lambda it, path, _: team.broadcast(it._fs.exists(path)),
+                file_exists=lambda it, path, _: team.is_taken(str(path), it._fs.exists(path)),
                 _link_checkpoint=lambda _, __, *paths: _link(team, *paths),
             ),
             *_excuses(trainer, team),
@@ -138,7 +138,7 @@ class Strategy(DDPStrategy):
         if evaluation:
             evaluation.need_all()
         rows = team.for_script(team.gather(tensor))
-        is_stand_in = team.is_aside or team.is_cut_off
+        is_stand_in = len(rows) == 1 and (team.is_aside or team.is_cut_off)
         return torch.stack(rows * team.world_size if is_stand_in else rows)
 
     def save_checkpoint(self, checkpoint: Any, filepath: Any, storage_options: Any = None) -> None:

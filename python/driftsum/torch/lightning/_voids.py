@@ -1,8 +1,8 @@
 """Logged figures that lack a lost rank's part.
 
-What `self.log` gets after the optimizer's step can't be computed again. If a rank is lost before
-the others have its part, the figure is *void*. Logs show NaN, and training goes on. But whoever
-takes it from the trainer's tables might steer by it, and gets an error.
+If a rank is lost before the others have its part of what `self.log` got after the optimizer's step,
+that step is made again. Where it can't be, the figure is *void*. Logs show NaN, and training goes
+on. But whoever takes it from the trainer's tables might steer by it, and gets an error.
 """
 
 import contextlib
@@ -37,6 +37,7 @@ class Voids:
         """Follows each call that has combined the ranks' parts of it."""
         meta, lost = figure.meta, sorted(self._team.lost)
         if lost and meta.name not in _COUNTERS:
+            self._team.repeat_step()
             figure.value = figure._computed = figure._forward_cache = figure.value * math.nan
             names = meta.name, meta.forked_name(on_step=True), meta.forked_name(on_step=False)
             self.lost.update(dict.fromkeys(names, lost))

@@ -1,11 +1,0 @@
-# A kill of rank 0 leaves the best model unsaved
-
-Status: open
-
-**Found by** an independent check of the frameworks' adapters.
-
-**How it shows.** Rank 0 is killed during an epoch's evaluation. That epoch's accelerator.save() then writes nothing. All ranks call it, and the best figure is registered for checkpointing, as the guide asks. So the job records the epoch as its best, and exits with 0, while best.pt holds an earlier epoch's weights.
-
-**Cause,** from reading: `accelerate.py` doesn't override `save`. Inferred: so for `save_pretrained`, and any `if is_main_process:` or `rank_zero_only` save in the loop.
-
-**Test.** `tests/reproducers/frameworks/accelerate_best_model_is_never_saved.py`, expected to fail.

@@ -1,0 +1,37 @@
+# What does a script see outside its bodies, after a fault?
+
+## The problem
+
+Only the body was a transaction. What followed a commit ran at most once, and a replacement replayed the lines between loops on made-up facts.
+Independent checks found fifteen wrong answers and losses from those two decisions, such as K1, T1, T21, T22, F2 and K5.
+
+## Hooks: the step is made again
+
+Each rank copies its state as a body begins. That took 0.18 to 0.33 s for 1.0 GB on one busy core, and 0.48 s the first time. Going back took 0.24 s. It has not run on a GPU.
+The next attempt's first call carries the votes, so a healthy step gains no call. A loop's last iteration gains an empty attempt, and a framework's epoch one exchange.
+
+| option | why not |
+|---|---|
+| the replacement runs the missing `on_commit` alone, with no copy | hooks read what the body has left, such as its loss |
+| a barrier after the hooks | a rank saves for a pre-emption or a timeout only as it enters an attempt, and would now wait elsewhere |
+| go back after any loss before the next attempt | rank 0's plain counter of bad evaluations would count twice whenever one of thousands of idle ranks dies. That is right today, and far more common than a file or a `stop()` of another rank's own |
+| go back in place after the next epoch's first hooks | `if epoch == 3: self.flag = True` would stay set for the step of epoch 2. So the ranks meet before those hooks. After that, only new processes go back |
+| under Accelerate, give the failed call a stand-in | the script would save a best model by a wrong figure. The survivors hand the earlier state on, and are restarted |
+| shards too | one shard may have gone back while another has not, and an automatic checkpoint would mix them. It needs a second copy |
+
+**What failed.** The first version logged a repeated step's records twice, which two tests of the Trainer refused, and updated Lightning's `WeightAveraging` twice, since its average is saved by a hook.
+So the history counts a step's records, and notes the file names that it has found free. We had also meant to delete Lightning's void figures. They are still needed where no step can be repeated.
+
+A variable of the script's own still counts twice if a repeated hook has changed it. A replacement never had it right, but a survivor did.
+
+## Replays: results, states and the place
+
+Results are recorded by stretch, kind and turn. We did not refuse large ones in a healthy run, as planned: a gather of predictions between epochs is ordinary, and the guide allows it.
+
+We had planned to keep a loop's state only if the script reads it. But a hook on the model would be pickled with it, and would miss `model.weight`. So all small states are kept.
+Large ones would multiply every heal and checkpoint. To refuse the replay instead would make rank 0 irreplaceable, and a checkpoint useless, in a script that only saves `last.pt`.
+So such a replay goes on, and the usual writers replace no file.
+
+A resume can't tell a new learning rate right after the load from the first epoch's own line. The replay decides: if it arrives at the file's value, that holds.
+
+**Not built:** a sum between loops, by the survivors of a kill. They can't wait for the replacement, which joins only in an attempt, and to raise would lose the state.

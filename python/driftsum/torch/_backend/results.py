@@ -1,0 +1,68 @@
+"""The results of the calls that a replacement makes again, long after the job has made them.
+
+Those are in the *stretches* of the script that it replays: the set-up, the lines after each loop,
+and those that begin an epoch. Within a stretch, a call is known by its kind and its turn.
+"""
+
+from collections import Counter
+
+SET_UP = "the set-up"
+# Every heal and automatic checkpoint carries the record.
+_MOST_BYTES = 64 << 20
+# A stretch that is this small is kept even so: such figures are the likeliest to steer training.
+_SMALL_BYTES = 4 << 10
+_HEAD = 8
+
+
+class Results:
+    def __init__(self) -> None:
+        self.kept: dict[str, dict[str, bytearray]] = {}
+        """By stretch and kind: each result's length, and then its bytes."""
+        self.stretch: Stretch | None = Stretch(self, SET_UP)
+        """The one that the script is in."""
+
+    def begin(self, name: str | None) -> None:
+        self.stretch = Stretch(self, name) if name else None
+
+    def state_dict(self) -> dict[str, dict[str, bytearray]]:
+        return {
+            name: {kind: it.copy() for kind, it in calls.items()}
+            for name, calls in self.kept.items()
+        }
+
+    def load_state_dict(self, kept: dict[str, dict[str, bytearray]]) -> None:
+        """A job that resumes has made its set-up anew, and uses those results."""
+        own = {SET_UP: self.kept[SET_UP]} if SET_UP in self.kept else {}
+        self.kept = kept | own
+
+
+class Stretch:
+    """One pass of this process through a stretch."""
+
+    def __init__(self, results: Results, name: str) -> None:
+        self._results, self.name = results, name
+        self._taken = Counter[str]()
+        self._room: int | None = None
+
+    def has_room(self, size: int) -> bool:
+        """Precedes `keep`. A stretch is kept only whole, since one result may size another."""
+        kept = self._results.kept
+        if self._room is None:
+            kept[self.name] = {}
+            used = sum(len(it) for calls in kept.values() for it in calls.values())
+            self._room = max(_MOST_BYTES - used, _SMALL_BYTES)
+        self._room -= _HEAD + size
+        if self._room < 0:
+            kept.pop(self.name, None)
+        return self.name in kept
+
+    def keep(self, kind: str, result: bytes) -> None:
+        calls = self._results.kept[self.name].setdefault(kind, bytearray())
+        calls += len(result).to_bytes(_HEAD, "little") + result
+
+    def take(self, kind: str) -> bytearray | None:
+        calls, start = self._results.kept.get(self.name, {}).get(kind), self._taken[kind] + _HEAD
+        if calls is None or start > len(calls):
+            return None
+        self._taken[kind] = end = start + int.from_bytes(calls[start - _HEAD : start], "little")
+        return calls[start:end]

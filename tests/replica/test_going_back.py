@@ -1,0 +1,105 @@
+"""An iteration is made again if a fault has kept its `on_commit` from its end."""
+
+import functools
+from pathlib import Path
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+from scripts import assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
+from torch.nn.utils import prune  # noqa: E402
+
+
+def trains(hook):
+    def on_commit(commit):
+        point(f"before {commit.iteration}")
+        hook(model, replica, losses[-1])
+        point(f"after {commit.iteration}")
+
+    def body(i):
+        point(f"body {i}")
+        losses.append(loss(model, i))
+        losses[-1].backward()
+
+    (model, replica), losses = linear(on_commit=on_commit), []
+    replica.run(3, body)
+    for i in replica.iterations(6):
+        body(i)
+    result = finish(replica, model)
+    return result, {it.name: it.read_text() for it in Path().glob("file *")}
+
+
+def saves(rank, model, replica, own_loss):
+    if replica.index == rank:
+        Path(f"file {replica.iteration}").write_text(f"{own_loss} {model.bias}")
+
+
+def steers(model, replica, own_loss):
+    replica._optimizer.param_groups[0]["lr"] *= 0.9
+    saves(0, model, replica, mean(own_loss))
+
+
+@pytest.mark.parametrize("ranks", [2, 3])
+def test_rank_0_writes_every_file_even_at_a_loops_end(launch, tmp_path, ranks):
+    kills = [(0, f"before {it}") for it in (0, 2, 3, 5)] + [(1, "body 4")]
+    script = functools.partial(trains, functools.partial(saves, 0))
+    outcome = assert_same_with_kills(launch, tmp_path, script, kills, ranks=ranks, restarts=9)
+    assert not outcome.errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remainders of T22 and K40")
+@pytest.mark.parametrize(("replica", "size"), [(1, 1), (0, 2)])
+def test_so_does_another_rank_or_a_sharded_replica(launch, tmp_path, replica, size):
+    script = functools.partial(trains, functools.partial(saves, replica))
+    kills = [(replica * size + it, "before 3") for it in range(size)]
+    assert_same_with_kills(launch, tmp_path, script, kills, ranks=2 * size, replica_size=size)
+
+
+def test_a_mean_lacks_no_rank_and_a_change_counts_once(launch, tmp_path):
+    kills = [(1, "before 0"), (2, "before 2"), (0, "after 3"), (1, "after 4"), (2, "before 5")]
+    script = functools.partial(trains, steers)
+    assert not assert_same_with_kills(launch, tmp_path, script, kills, ranks=3, restarts=9).errors
+
+
+def test_rank_0_repeats_no_hook_that_it_has_ended(launch, tmp_path):
+    kills = [(1, "before 1"), (1, "before 5")]
+    outcome = assert_same_with_kills(launch, tmp_path, lambda: trains(lambda *_: None), kills)
+    assert [it for it in outcome.points if "after" in it] == [f"after {it}" for it in range(6)]
+
+
+def test_an_iteration_stands_if_no_load_could_undo_its_hook(launch, tmp_path):
+    def script():
+        def on_commit(commit):
+            if commit.iteration == 1:
+                prune.identity(model, "weight")
+                point("pruned")
+                dist.barrier()
+
+        model, replica = linear(on_commit=on_commit)
+        if replica._attempts.comm.joined_late:
+            prune.identity(model, "weight")
+        replica.run(4, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "pruned")]).errors
+
+
+def test_an_evaluation_that_needs_an_absent_replica_leaves_the_weights_alone(launch, tmp_path):
+    def script():
+        def on_commit(commit):
+            own = model.bias.detach().clone()
+            torch.nn.init.constant_(model.bias, 9)
+            point(f"swapped {commit.iteration}")
+            dist.all_gather_object([None] * 3, 0)
+            model.bias.detach().copy_(own)
+
+        model, replica = linear(lr=0, on_commit=on_commit)
+        before = model.bias.tolist()
+        replica.run(4, lambda i: loss(model, i).backward())
+        return model.bias.tolist() == before
+
+    options = {"restarts": 0, "max_missing": 1, "replacements": False}
+    outcome = run(launch, tmp_path / "job", script, 3, [(2, "swapped 1")], **options)
+    assert outcome.results == [True, True, None]

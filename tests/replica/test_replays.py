@@ -1,0 +1,120 @@
+"""A line that a replacement or a resumed script runs again sees what it saw the first time."""
+
+import functools
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed as dist  # noqa: E402
+from scripts import assert_same_with_kills, finish, linear, loss, point, run  # noqa: E402
+
+from driftsum.torch._replica import finals  # noqa: E402
+
+
+def train(model, i):
+    point(f"body {i}")
+    loss(model, i).backward()
+
+
+def save_directly(model, name):
+    torch.save(model.state_dict(), name)
+
+
+def save_and_rename(model, name):
+    save_directly(model, "draft")
+    os.replace("draft", name)
+
+
+def save_and_copy(model, name):
+    save_directly(model, "last")
+    shutil.copy("last", name)
+
+
+def save_to_an_open_file(model, name):
+    with open(name, "wb") as file:
+        torch.save(model.state_dict(), file)
+
+
+def epochs(save, most_bytes=None, checkpoint=None):
+    finals._MOST_BYTES = finals._MOST_BYTES if most_bytes is None else most_bytes
+    model, replica = linear()
+    if checkpoint and checkpoint.exists():
+        replica.load_checkpoint(checkpoint)
+    folder = checkpoint.parent if checkpoint else Path()
+    for epoch in range(1, 5):
+        replica.run(3 * epoch, functools.partial(train, model))
+        point(f"before save {epoch}")
+        if replica.index == 0:
+            save(model, folder / f"epoch {epoch}")
+        if checkpoint and epoch == 3:
+            replica.save_checkpoint(checkpoint)
+    result = finish(replica, model)
+    return result, {it.name: torch.load(it)["bias"].tolist() for it in folder.glob("epoch *")}
+
+
+@pytest.mark.parametrize(
+    ("save", "most_bytes"),
+    [
+        (save_to_an_open_file, None),
+        (save_directly, 0),
+        (save_and_rename, 0),
+        (save_and_copy, 0),
+        pytest.param(
+            save_to_an_open_file,
+            0,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T21's remainder"),
+        ),
+    ],
+)
+def test_each_epochs_file_holds_that_epoch(launch, tmp_path, save, most_bytes):
+    kills = [(0, "before save 2"), (0, "body 10")]
+    script = functools.partial(epochs, save, most_bytes)
+    assert not assert_same_with_kills(launch, tmp_path, script, kills).errors
+
+
+def test_a_resumed_script_leaves_the_files_of_its_past_alone(launch, tmp_path):
+    script = functools.partial(epochs, save_directly, checkpoint=tmp_path / "saved")
+    first, again = (run(launch, tmp_path / it, script).results for it in ("first", "again"))
+    assert again == first and None not in first
+
+
+def test_a_later_stage_may_use_a_model_that_the_job_has_dropped(launch, tmp_path):
+    def script():
+        model, replica = linear()
+        replica.run(3, lambda i: loss(model, i).backward())
+        target = model.bias.sum().item()
+        model, replica = linear()
+        replica.run(3, lambda i: (point(f"body {i}"), loss(model, i, target).backward()))
+        return finish(replica, model)
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 0")]).errors
+
+
+def calls_between_loops(size):
+    model, replica = linear()
+    seen = []
+    for epoch in (1, 2, 3):
+        replica.run(2 * epoch, functools.partial(train, model))
+        point(f"after loop {epoch}")
+        dist.all_reduce(total := torch.full([size], epoch + replica.index))
+        seen.append(total[0].item())
+        if size == 2:
+            dist.all_gather_object(names := [None] * 2, "rank" * (epoch + replica.index))
+            dist.broadcast_object_list(own := [(epoch, replica.index)], src=1)
+            seen += names, own
+    return finish(replica, model), seen
+
+
+def test_a_replacement_gets_the_jobs_results_between_loops(launch, tmp_path):
+    script, kills = functools.partial(calls_between_loops, 2), [(0, "body 3"), (1, "body 5")]
+    assert not assert_same_with_kills(launch, tmp_path, script, kills).errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remainders of K2 and K18")
+@pytest.mark.parametrize(("size", "kill"), [(1 << 23, "body 3"), (1, "after loop 1")])
+def test_a_sum_is_the_jobs_if_it_is_large_or_a_rank_dies_before_it(launch, tmp_path, size, kill):
+    assert_same_with_kills(launch, tmp_path, lambda: calls_between_loops(size), [(1, kill)])
