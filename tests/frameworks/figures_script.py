@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader
 
 import driftsum
 from driftsum.torch.lightning import Strategy
+from driftsum.torch.lightning._progress import FitProgress
 
 
 def noting_refusals(table):
@@ -81,7 +82,10 @@ class Model(lightning.LightningModule):
         return [optimizer], [{"scheduler": plateau, "monitor": "loss"}]
 
 
-def train(steers_by=(), monitor="loss", read="itself"):
+def train(steers_by=(), monitor="loss", read="itself", may_repeat=True):
+    if not may_repeat:
+        # As in an epoch's first hooks, or in a job that replaces no rank.
+        FitProgress.has_hooks = lambda _: False
     lightning.seed_everything(0)
     trainer = lightning.Trainer(
         strategy=Strategy(),

@@ -23,8 +23,14 @@ def test_a_kill_in_a_body_changes_no_figure(launch, tmp_path):
     assert not scripts.assert_same_with_kills(launch, tmp_path, trains, kills, ranks=3).errors
 
 
+def test_nor_does_a_kill_in_a_hook(launch, tmp_path):
+    trains = training(steers_by=[*LATE, "loss", "metric"])
+    kills = [(0, "before the log 2"), (2, "before the log 5"), (1, "epoch end 10")]
+    assert not scripts.assert_same_with_kills(launch, tmp_path, trains, kills, ranks=3).errors
+
+
 def test_a_figure_that_lacks_a_part_is_logged_as_nan_and_training_goes_on(launch, tmp_path):
-    trains = training(steers_by=["loss", "metric"])
+    trains = training(steers_by=["loss", "metric"], may_repeat=False)
     kills = [(0, "before the log 2"), (1, "epoch end 10")]
     weights, best, voids = run(launch, tmp_path / "calm", trains).results[0]
     outcome = run(launch, tmp_path / "job", trains, kills=kills)
@@ -38,14 +44,14 @@ def test_a_figure_that_lacks_a_part_is_logged_as_nan_and_training_goes_on(launch
     [*((it, "itself") for it in LATE), ("of_the_epoch", "items"), ("of_the_epoch", "copy")],
 )
 def test_asking_for_such_a_figure_raises(launch, tmp_path, name, read):
-    trains = training(steers_by=[name], read=read)
+    trains = training(steers_by=[name], read=read, may_repeat=False)
     outcome = run(launch, tmp_path / "job", trains, kills=[(1, LATE[name])], restarts=0)
     assert outcome.results == [None] * 3
     assert any(it.startswith(f'Incomplete: "{name}" was logged') for it in outcome.errors)
 
 
 def test_it_still_raises_after_a_heal_and_in_the_replacement(launch, tmp_path):
-    trains = training(steers_by=["loss"], read="noting refusals")
+    trains = training(steers_by=["loss"], read="noting refusals", may_repeat=False)
     assert not run(launch, tmp_path / "job", trains, kills=[(1, "before the log 7")]).errors
     names = ("of_all_steps", "unsynced")
     expected = {f"refused {rank} {name}" for rank in range(3) for name in names}

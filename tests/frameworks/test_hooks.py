@@ -10,9 +10,7 @@ from adapters import script, warm_frameworks  # noqa: F401
 training = functools.partial(script, "hooks_script")
 run = functools.partial(scripts.run, ranks=3)
 KILLS = [(1, "hook 2")]
-
-
-@pytest.mark.parametrize(
+each_call = pytest.mark.parametrize(
     "framework, call",
     [
         ("trainer", "dist.all_reduce"),
@@ -27,9 +25,20 @@ KILLS = [(1, "hook 2")]
         ("accelerate", "accelerator.reduce"),
     ],
 )
+
+
+@each_call
+def test_its_step_is_made_again_with_a_replacement(launch, tmp_path, framework, call):
+    trains = training(framework=framework, call=call)
+    outcome = scripts.assert_same_with_kills(launch, tmp_path, trains, KILLS, ranks=3)
+    # Nothing can unwind a script's own loop, so its survivors hand the state on and are restarted.
+    assert len(outcome.errors) == (2 if framework == "accelerate" else 0)
+
+
+@each_call
 def test_a_call_that_lacks_the_lost_rank_raises(launch, tmp_path, framework, call):
     trains = training(framework=framework, call=call)
-    outcome = run(launch, tmp_path / "job", trains, kills=KILLS, restarts=0)
+    outcome = run(launch, tmp_path / "job", trains, kills=KILLS, restarts=0, replacements=False)
     assert [it.partition(":")[0] for it in outcome.errors] == ["Incomplete"] * 2, outcome.errors
     assert outcome.results == [None] * 3 and outcome.points[-1] == "hook 2"
 

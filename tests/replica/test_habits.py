@@ -110,7 +110,7 @@ def test_a_script_sets_up_logs_and_evaluates_while_a_replica_comes_and_goes(laun
     expected = [(1 / 4, *everyone)] * 2 + [(1 / 2, *second)] * 2 + [(None, *everyone)] * 2
     assert list(log.values()) == expected and between == 2
     assert any("a SUM across replicas lacks it" in it for it in told)
-    assert any("catching up" in it for it in results[0][2])
+    assert results[0][1] == between
     assert all(list(it[3:]) == state for it in results)
 
 

@@ -15,6 +15,8 @@ from torch_jobs import started  # noqa: E402
 
 import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
+from driftsum.torch._backend import results  # noqa: E402
+from driftsum.torch._replica import finals  # noqa: E402
 
 
 def stops_early(records=True):
@@ -105,8 +107,14 @@ def test_the_job_goes_on_if_that_replica_never_comes_back(launch, tmp_path, catc
 
 
 def test_without_record_a_replacement_that_stops_too_soon_is_refused(launch, tmp_path):
+    def script():
+        # The job keeps none of its results.
+        results._MOST_BYTES = results._SMALL_BYTES = 0
+        finals._MOST_BYTES = 0
+        return stops_early(False)
+
     kills = [(1, "body 17")]
-    outcome = run(launch, tmp_path / "job", lambda: stops_early(False), 2, kills, 1, timeout=15)
+    outcome = run(launch, tmp_path / "job", script, 2, kills, 1, timeout=15)
     assert outcome.results == [None] * 2
     assert "never was there" in outcome.errors[0] and "replica.record" in outcome.errors[0]
 
