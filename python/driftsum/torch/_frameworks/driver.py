@@ -347,7 +347,7 @@ class Driver(Replica):
             warnings.warn(f"a lost rank has cut a hook short: {error!r}", stacklevel=1)
 
     def state_dict(self) -> bytes:
-        if self._was_healed:
+        if self._was_healed and self._loaded:
             return self._loaded
         if not (self._attempts.undo and self._attempts.comm._native.saves_to_file()):
             return self._pack(self._progress.save())
@@ -487,7 +487,7 @@ class Driver(Replica):
         undo()
         history = self._position.history
         history.logged = max(history.logged, self._in_step)
-        self._was_healed, self._training.standing = True, Standing.SOUND
+        self._was_healed, self._loaded, self._training.standing = True, b"", Standing.SOUND
 
     def _hand_on(self, error: BaseException | None) -> None:
         """This process is ending. New ones can make its last step again, if they get the state."""
