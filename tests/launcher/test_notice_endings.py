@@ -56,3 +56,24 @@ def test_all_of_a_tied_replica_saves_before_one_host_leaves(hosts, tmp_path):  #
     job.until(0, "committed 3")
     job.launchers[0].send_signal(signal.SIGTERM)
     assert job.exit_codes(0) == [143] and any(store.glob("*/whole")), job.logs()
+
+
+def test_a_host_that_stays_reports_no_success_after_a_stop_for_another(hosts, tmp_path):  # noqa: F811
+    pytest.importorskip("torch")
+    stops = """
+    import torch, driftsum.torch
+    driftsum.torch.init_process_group()
+    model, notices = torch.nn.Linear(1, 1), []
+    signal.signal(signal.SIGTERM, lambda *_: notices.append(1))
+    replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
+    for number in replica.iterations(10**9):
+        print("body", number, flush=True)
+        model(torch.ones(1)).backward()
+        if notices:
+            replica.stop()
+    """
+    settings = {"replica_size": 1, "checkpoints": tmp_path / "store"}
+    job = hosts(2, "--restart", program=program(stops), **settings)
+    job.until(0, "body 3")
+    job.launchers[1].send_signal(signal.SIGTERM)
+    assert job.exit_codes() == [143, 143], job.logs()

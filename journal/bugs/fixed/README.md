@@ -9,8 +9,11 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [With another library inside, confirmed drains lose the state](OP2-drains-with-gloo-inside-lose-the-state.md)
 - [One host's hung mount ends all periodic checkpoints](OP5-one-hung-mount-ends-all-checkpoints.md)
 - [One host that can't write spoils every periodic checkpoint](OP10-one-read-only-host-spoils-every-checkpoint.md)
+- [`stop()` on SIGTERM ends a phase for good, if another loop follows](OP3-stop-on-sigterm-cuts-a-phase-short.md)
+- [`stop()` for one pre-empted host ends the job unsaved](OP4-stop-for-one-pre-empted-host-saves-nothing.md)
 - [A script that puts its SIGTERM handler back loses the save](OP6-a-restored-sigterm-handler-loses-the-save.md)
 - [SIGTERM during the final save has a finished job trained again](OP7-sigterm-in-the-final-save-trains-again.md)
+- [Under the Trainer and Lightning, a stop on SIGTERM is final](OP8-a-frameworks-stop-on-sigterm-is-final.md)
 - [SIGTERM that reaches a rank's shell script first saves nothing](OP9-sigterm-that-reaches-a-wrapper-first-saves-nothing.md)
 - [A checkpoint was reported as written, and did not resume the run](a-checkpoint-does-not-resume-the-run.md)
 - [After a timeout from leaving a block, a checkpoint may get a count that is ahead of its state](a-checkpoint-passes-for-the-loops-test.md)

@@ -375,6 +375,13 @@ class _Run(Progress):
 
         return undo
 
+    def wants_stop(self) -> bool:
+        state, control = self._trainer.state, self._trainer.control
+        return bool(control.should_training_stop and state.global_step < state.max_steps)
+
+    def without_stop(self) -> contextlib.AbstractContextManager[None]:
+        return patched(self._trainer.control, should_training_stop=False)
+
     def resize(self, place: Place, batch: int) -> Place:
         """The schedule counts training steps, so the Trainer's own resume does the same."""
         return self._place_by_step()

@@ -109,6 +109,14 @@ class Progress(abc.ABC):
         """Whether code of the script's may follow the optimizer's step."""
         return True
 
+    def wants_stop(self) -> bool:
+        """Whether the script has asked the framework to end its loop early."""
+        return False
+
+    def without_stop(self) -> contextlib.AbstractContextManager[None]:
+        """Hides that wish from `save`."""
+        return contextlib.nullcontext()
+
     def batch_size(self) -> int:
         """The rows in one rank's batch, or 1 if that isn't known."""
         return 1
@@ -146,6 +154,8 @@ class Driver(Replica):
         self._is_open = self._was_healed = self._was_resized = self._validates_with_all = False
         # A training step that has needed a rank that is out.
         self._step_for_all: Place | None = None
+        # See `_keep_before_stop`.
+        self._unstopped: list[Any] | None = None
         self.notice = Notice()
         # What a heal has brought, until the framework's loop has been entered with it.
         self._loaded = b""
@@ -214,6 +224,10 @@ class Driver(Replica):
         """Opens a body, or raises `Rewind` if a heal has brought this rank elsewhere."""
         assert not self.is_in_body, "an adapter commits each body before the next"
         self._policy.results.begin(None)
+
+        if is_stopping := self._progress.wants_stop():
+            self._position.before_stop = self._position.before_stop or self._unstopped
+        self._unstopped = None
         if not self._is_open:
             self._progress.meet(self.team, str(place))
             if self.team.is_cut_off:
@@ -233,6 +247,8 @@ class Driver(Replica):
             raise driftsum.ConfigError(
                 f"this rank has come to {place}, and the job to {self.place}"
             )
+        if not is_stopping and place.stage is not Stage.END:
+            self._keep_before_stop()
         files.cancel_earlier_drafts()
         self.is_in_body, self._policy.phase = True, Phase.BODY
         self._undo = self._progress.note(place)
@@ -401,6 +417,13 @@ class Driver(Replica):
             position.history.starts[number] = self._attempts.updates.value = steps
             position.source = number_of([steps])
             self._go_to(Place(Stage.START))
+
+    def _keep_before_stop(self) -> None:
+        """By the time that a stop shows, the framework has left its loop and run further hooks."""
+        if self._attempts.may_be_told_to_end and not self._position.before_stop:
+            # A signal's handler may have asked during the wait to enter.
+            with self._progress.without_stop():
+                self._unstopped = self._healing.copy_for_a_file()
 
     def _check_progress(self) -> None:
         try:

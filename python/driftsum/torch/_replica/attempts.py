@@ -169,6 +169,7 @@ class Attempts:
             position.note_passed(iteration)
         elif position.has_state and not position.refusal:
             self.end_loop()
+            self.comm._native.set_pre_empted(position.before_stop is not None)
         self.on_close(position.here)
         self.policy.results.begin(repr(position.here))
 

@@ -47,9 +47,11 @@ class Healing:
 
         So no file may hold that stop, or what the script does after it, unless the job trains on.
         """
-        if not self._position.before_stop:
-            self._attempts.sharded.reshard()
-            self._position.before_stop = copy.deepcopy(self._for_a_file())
+        self._position.before_stop = self._position.before_stop or self.copy_for_a_file()
+
+    def copy_for_a_file(self) -> list[Any]:
+        self._attempts.sharded.reshard()
+        return copy.deepcopy(self._for_a_file())
 
     def _for_a_file(self) -> list[Any]:
         (here, history, _), *rest = self._for_a_rank()

@@ -205,7 +205,9 @@ class Training:
             with self.checks.round_update():
                 self.update()
             attempts.updates.value += 1
-            attempts.position.before_stop = None
+            # A later loop may make an iteration before the same signal stops it too.
+            if not attempts.may_be_told_to_end:
+                attempts.position.before_stop = None
             self.saving.note_modes()
 
     def _call_on_commit(self) -> None:

@@ -1,5 +1,6 @@
 """What a heal carries under Lightning: all that its checkpoint holds, and the logged figures."""
 
+import contextlib
 import copy
 import functools
 import time
@@ -120,6 +121,12 @@ class FitProgress(Progress):
             undo_figures()
 
         return undo
+
+    def wants_stop(self) -> bool:
+        return bool(self._trainer.should_stop)
+
+    def without_stop(self) -> contextlib.AbstractContextManager[None]:
+        return patched(self._trainer, should_stop=False)
 
     def resize(self, place: Place, batch: int) -> Place:
         batch -= batch % self._trainer.accumulate_grad_batches

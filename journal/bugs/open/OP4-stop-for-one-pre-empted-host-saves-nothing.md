@@ -1,11 +1,0 @@
-# `stop()` for one pre-empted host ends the job unsaved
-
-Status: open
-
-**Found by** an independent check of the operator's tools.
-
-**How it shows.** One of two hosts gets SIGTERM, and the script stops. The folder is empty, and the next launch starts from 0.
-
-**Cause.** The leaving host had an heir, so it saved nothing. The stop then ended the heir, and nothing asked for the copy from before the stop to be written.
-
-**Test.** `tests/reproducers/checkpoints/stop_for_one_pre_empted_host_saves_nothing.py`, expected to fail.
