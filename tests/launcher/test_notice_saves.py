@@ -36,15 +36,16 @@ REPLICA = """
     replica.run(8, body)
     print("batches:", int(model.num_batches_tracked))
 """
+B7 = pytest.mark.xfail(strict=True, reason="B7: the mere end of a program saves nothing")
 
 
 @pytest.mark.parametrize(
     ("ending", "lost"),
     [
-        ("", 0),
-        ("sys.exit(143)", 0),
+        pytest.param("", 0, marks=B7),
+        pytest.param("sys.exit(143)", 0, marks=B7),
         ("with comm: sys.exit(143)", 0),
-        ("try: sys.exit(143)\nfinally: comm.close()", 0),
+        pytest.param("try: sys.exit(143)\nfinally: comm.close()", 0, marks=B7),
         # The state may be bad, or is no longer the commit's.
         ("sys.exit(1)", 1),
         ("assert False", 1),

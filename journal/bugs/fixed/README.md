@@ -502,3 +502,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A repeated barrier opened the peers' next one](PA7-a-repeated-barrier-opens-the-next.md)
 - [`close()` waited for a held call's timeout](PA8-close-waits-for-a-held-call.md)
 - [Freeing an unfinished request ended the job](PA9-a-freed-request-ends-the-job.md)
+- [A rank's exit code deleted the checkpoint that another host had confirmed](SV1-an-exit-code-deletes-a-checkpoint.md)

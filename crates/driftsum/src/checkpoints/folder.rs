@@ -180,17 +180,6 @@ impl Folder {
             && sync_folder(&self.subfolder(state)).is_ok()
     }
 
-    /// Undoes a save. Unlike a withdrawal, that leaves a folder with no other checkpoint free to start afresh.
-    pub fn take_back(&self, state: StateName, crc: u32) {
-        let Some(listing) = self.list().ok().filter(|_| self.crc_of(state) == Some(crc)) else {
-            return;
-        };
-        if listing.entries().iter().all(|it| it.state == state) {
-            let _ = fs::remove_file(self.path.join(SIGN));
-        }
-        let _ = fs::remove_dir_all(self.subfolder(state)).and_then(|()| sync_folder(&self.path));
-    }
-
     fn crc_of(&self, state: StateName) -> Option<u32> {
         let label = Label::new(state, self.shard, self.shards);
         Some(format::read_header(&File::open(self.file(state)).ok()?, label).ok()?.crc)

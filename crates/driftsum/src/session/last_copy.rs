@@ -71,31 +71,13 @@ impl Session {
         Ok(Some(is_same))
     }
 
-    /// See [`crate::Communicator::save_if_unchanged`]. Says whether it has tried to.
-    pub fn save_if_unchanged(&self) -> Result<bool> {
-        let is_unchanged = self.is_as_noted()? == Some(true);
-        if is_unchanged {
+    /// See [`crate::Communicator::save_if_unchanged`].
+    pub fn save_if_unchanged(&self) -> Result<()> {
+        if self.is_as_noted()? == Some(true) {
             self.save_if(|client| client.poll_last_save(false))?;
             self.await_writes()?;
         }
-        Ok(is_unchanged)
-    }
-
-    /// The program ends, and its exit code has yet to show whether it has failed.
-    pub fn save_at_exit(&self) {
-        if let (Some(saver), Ok(true)) = (self.saver.get(), self.save_if_unchanged()) {
-            saver.has_saved_at_exit.store(true, Ordering::Relaxed);
-        }
-    }
-
-    /// The program may have failed because its state is bad, as by a guard against NaN.
-    pub(super) fn take_back_save_at_exit(&self) {
-        if let Some(saver) = self.saver.get().filter(|_| !self.is_forked())
-            && saver.has_saved_at_exit.load(Ordering::Relaxed)
-            && let Some((state, crc)) = *saver.as_committed.lock()
-        {
-            saver.claim.folder.take_back(state, crc);
-        }
+        Ok(())
     }
 
     /// See [`crate::Communicator::set_pre_empted`].

@@ -35,7 +35,6 @@ pub(super) struct Saver {
     pub agreed: Mutex<Option<StateName>>,
     /// The last commit since a notice, and the CRC that its state had then.
     pub as_committed: Mutex<Option<(StateName, u32)>>,
-    pub has_saved_at_exit: AtomicBool,
 }
 
 impl Saver {
@@ -53,7 +52,6 @@ impl Saver {
             vouched,
             agreed,
             as_committed: Mutex::default(),
-            has_saved_at_exit: AtomicBool::default(),
         })
     }
 
