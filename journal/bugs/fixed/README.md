@@ -503,3 +503,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [`close()` waited for a held call's timeout](PA8-close-waits-for-a-held-call.md)
 - [Freeing an unfinished request ended the job](PA9-a-freed-request-ends-the-job.md)
 - [A rank's exit code deleted the checkpoint that another host had confirmed](SV1-an-exit-code-deletes-a-checkpoint.md)
+- [A fork server's child ignored an early `terminate()`](SV2-a-child-ignores-an-early-terminate.md)
