@@ -13,11 +13,19 @@ use super::folder::names_in;
 const PREFIX: &str = ".arguments-";
 /// In place of a run. A launcher may restart a rank that has been refused, and that must not let it in.
 const REFUSED: &str = "refused";
+/// The usual options for a process's place in its job. A job of one host can't show that they differ among ranks.
+const PLACES: [&str; 3] = ["--local-rank", "--node-rank", "--machine-rank"];
 
 pub(super) fn digest(arguments: &[OsString]) -> String {
-    let is_ranks_own = |it: &OsString| it.as_encoded_bytes().starts_with(b"--local-rank=");
-    let shared = Vec::from_iter(arguments.iter().filter(|it| !is_ranks_own(it)));
-    let texts = Vec::from_iter(shared.iter().map(|it| it.to_string_lossy()));
+    let (mut rest, mut texts) = (arguments.iter().map(|it| it.to_string_lossy()), Vec::new());
+    while let Some(text) = rest.next() {
+        let name = text.split('=').next().unwrap_or_default().replace('_', "-");
+        if !PLACES.contains(&name.as_str()) {
+            texts.push(text);
+        } else if !text.contains('=') {
+            rest.next();
+        }
+    }
     driftsum_ipc::fingerprint(&texts.join("\0"))
 }
 
