@@ -18,6 +18,6 @@
 
 **Test.** The reproducer, and `tests/launcher/test_notice_saves.py`.
 
-**Cost.** One more `save` and CRC for each commit after a notice. A `save` whose bytes differ each time loses the last commit, even with `close()`, and says so.
+**Cost.** One more `save` and CRC for each commit after a notice. A `save` whose bytes differ each time [lost the last commit](SV5-close-skips-a-state-with-a-clock.md), even with `close()`.
 
 **What is left.** The save at the program's end is undone again, since taking it back [deleted a confirmed checkpoint](SV1-an-exit-code-deletes-a-checkpoint.md). Only `close()` and `sys.exit(143)` inside `with comm` save. The reproducer and three cases of that test are expected to fail. Not yet tried: write a draft at the end, and name it once the exit code is known.

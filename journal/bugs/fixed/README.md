@@ -505,3 +505,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A rank's exit code deleted the checkpoint that another host had confirmed](SV1-an-exit-code-deletes-a-checkpoint.md)
 - [A fork server's child ignored an early `terminate()`](SV2-a-child-ignores-an-early-terminate.md)
 - [A job that grew was refused for its host's own argument](SV3-a-job-that-grows-is-refused.md)
+- [`close()` after SIGTERM did not save a state that has a clock in it](SV5-close-skips-a-state-with-a-clock.md)

@@ -49,7 +49,9 @@ impl Session {
             && let Some(state) = self.with_client(|client| client.parting_state())
         {
             let noted = (state, crc_of(&self.parts()?));
-            *saver.as_committed.lock() = Some(noted);
+            // Bytes that differ each time, as by a clock, can't show a change.
+            let is_steady = crc_of(&self.parts()?) == noted.1;
+            *saver.as_committed.lock() = is_steady.then_some(noted);
         }
         Ok(())
     }
