@@ -118,6 +118,7 @@ class Folders(stories.Stories):
             # The ranks have the last copy of the state, so they must outwait the full disk.
             until = time.time() + FULL_SECONDS
             self.wait_until(lambda: self.fill() or time.time() > until)
+            self.saw("kept", [before, self.saved()])
             (self.disk / "filler").unlink()
             self.saw("codes after a notice", stories.exit_codes(launchers))
             last = max(it["key"] for it in self.notes("result", launch=self.launches))

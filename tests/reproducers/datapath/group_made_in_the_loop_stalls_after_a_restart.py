@@ -7,6 +7,7 @@ right state (P57, P8).
 """
 
 import os
+import re
 import secrets
 import subprocess
 import sys
@@ -41,10 +42,11 @@ if not IS_RANK:
         }
     )
     finished = done.stdout.count("finished with 60.0")
+    shares = set(re.findall(r"shares (\[.*?\])", done.stdout))
     verdict(
-        finished != 3,
+        finished != 3 or len(shares) != 1,
         f"{finished} ranks finished, and 3 were due. The exit code was {done.returncode}, with "
-        f"{errors[-2:]}",
+        f"{errors[-2:]}. The ranks' shares were {shares}",
     )
 
 import time
@@ -66,7 +68,8 @@ while comm.committed < 20:
             open(mark, "w").close()
             os.kill(os.getpid(), 9)
         time.sleep(0.4)
-        # The mean is 3 also in the iterations that go on without the killed rank.
-        gradient[:] = 3
+        # The first mean is 3 also without the killed rank. The others show who took part.
+        gradient[:] = [3, *(3 * (rank == comm.rank) for rank in range(3))]
         comm.group(range(3), name="peers").all_reduce(gradient, op="avg")
-print("finished with", state[0])
+assert state.all() and np.isclose(state[1:].sum(), 60), state
+print(f"finished with {state[0]} and shares {state[1:].tolist()}")
