@@ -5,4 +5,4 @@
 - **Cause.** The pass was shared out, and could not be repeated.
 - **Fix.** W9's: every rank reads all of it.
 - **Test.** Its reproducer.
-- **Cost, and what is left.** [Inside an epoch it is open](../open/W10-a-kill-in-an-epochs-second-pass.md).
+- **Related.** [The same inside an epoch](W10-a-kill-in-an-epochs-second-pass.md).
