@@ -103,3 +103,18 @@ def test_an_evaluation_that_needs_an_absent_replica_leaves_the_weights_alone(lau
     options = {"restarts": 0, "max_missing": 1, "replacements": False}
     outcome = run(launch, tmp_path / "job", script, 3, [(2, "swapped 1")], **options)
     assert outcome.results == [True, True, None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RU1: only the state goes back")
+def test_a_plain_variable_counts_a_repeated_hook_once(launch, tmp_path):
+    def script():
+        calls = []
+
+        def counts(model, replica, own_loss):
+            calls.append(replica.iteration)
+            if replica.index == 1:
+                Path("file of calls").write_text(str(calls))
+
+        return trains(counts)
+
+    assert_same_with_kills(launch, tmp_path, script, [(0, "before 3")])
