@@ -307,7 +307,7 @@ impl Iteration {
         let index = |rank| group.index_of(rank).expect("a transfer's group has its ranks");
         let (ranks, attempt) = (group.ranks.clone(), Some(self.entry.attempt));
         let me = index(session.options.rank);
-        let member = GroupMember { group: group.id(), ranks, index: me, attempt, token: None };
+        let member = GroupMember { group: group.id(), ranks, index: me, attempt, _token: None };
         Transfer { session, member, root: index(*donor) as u32, deadline: &self.enter_by }
     }
 

@@ -506,3 +506,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A fork server's child ignored an early `terminate()`](SV2-a-child-ignores-an-early-terminate.md)
 - [A job that grew was refused for its host's own argument](SV3-a-job-that-grows-is-refused.md)
 - [`close()` after SIGTERM did not save a state that has a clock in it](SV5-close-skips-a-state-with-a-clock.md)
+- [Two groups of the same ranks, each made at its first use, ended a healthy job](SV4-groups-made-at-first-use-are-refused.md)

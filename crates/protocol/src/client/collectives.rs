@@ -79,7 +79,7 @@ impl<D: Driver> Client<D> {
     ) -> Result<(GroupId, GroupToken), Failure> {
         // This works without an agent: the next call reports the loss.
         self.check_open()?;
-        self.groups.name(&mut group, reuse, self.blocks.open_id());
+        self.groups.name(&mut group, reuse);
         Ok(self.hold_group(group))
     }
 

@@ -1,10 +1,9 @@
 //! A rank's groups: their names, their unanswered calls, and which of them the agent knows.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use super::{BlockId, CallId, ErrorKind, Failure, Misfit};
+use super::{CallId, Misfit};
 use crate::iteration::Attempt;
 use crate::{Group, GroupId, Step};
 
@@ -23,43 +22,7 @@ pub enum Reuse {
 
 /// Keeps a group from being freed.
 #[derive(Clone, Debug)]
-pub struct GroupToken(Arc<IsReplaced>);
-
-type IsReplaced = AtomicBool;
-
-impl GroupToken {
-    /// Fails if a later attempt has made the group anew. The program would take the two for different groups.
-    pub fn check(&self) -> Result<(), Failure> {
-        let text = "this group was made in an iteration's body, and a later body has made it anew. To use \
-                    both, give each a name of its own, or make them before the loop";
-        if self.0.load(Relaxed) { Err(Failure::new(ErrorKind::Config, text)) } else { Ok(()) }
-    }
-}
-
-/// Numbers the groups of one list of ranks and one name.
-///
-/// Ranks run different numbers of attempts, as a replacement does. So each attempt counts its groups afresh.
-#[derive(Default)]
-struct Count {
-    /// The number of the last one that was made outside attempts, and the highest of all.
-    outside: u64,
-    highest: u64,
-    /// The last one's number, and the block that it was made in.
-    last: (u64, Option<BlockId>),
-}
-
-impl Count {
-    fn next(&mut self, block: Option<BlockId>) -> u64 {
-        let number = match block {
-            None => self.highest + 1,
-            Some(_) if block == self.last.1 => self.last.0 + 1,
-            Some(_) => self.outside + 1,
-        };
-        let outside = if block.is_none() { number } else { self.outside };
-        *self = Count { outside, highest: self.highest.max(number), last: (number, block) };
-        number
-    }
-}
+pub struct GroupToken(Arc<()>);
 
 /// The scope in which a transactional job numbers calls: an attempt, or else the interval after this many commits.
 /// In a plain job it is always `(None, 0)`.
@@ -92,12 +55,12 @@ pub(super) struct Groups {
     /// One that is absent has had no call.
     sequences: BTreeMap<GroupId, Sequence>,
     /// The subgroups that have not been freed.
-    made: BTreeMap<GroupId, (Group, Weak<IsReplaced>)>,
+    made: BTreeMap<GroupId, (Group, Weak<()>)>,
     /// Those that the agent knows of.
     joined: BTreeSet<GroupId>,
     /// How many groups have ever been made with each list of ranks and name, by their digest. Ranks drop a group at
     /// different times, so they would disagree on which is the nth if this were ever forgotten.
-    ordinals: BTreeMap<GroupId, Count>,
+    ordinals: BTreeMap<GroupId, u64>,
     kept: usize,
     /// How many were left when unused ones were last freed.
     survivors: usize,
@@ -110,20 +73,14 @@ impl Groups {
     }
 
     /// Adds an ordinal to a group's name, to distinguish it from earlier groups of the same ranks and name.
-    pub fn name(&mut self, group: &mut Group, reuse: Reuse, block: Option<BlockId>) {
+    pub fn name(&mut self, group: &mut Group, reuse: Reuse) {
         // Reusable groups get ordinal 0, and all others count from 1, so their names never collide.
         group.name.push('#');
         let ordinal = match reuse {
             Reuse::Yes => 0,
-            Reuse::No => self.ordinals.entry(group.id()).or_default().next(block),
+            Reuse::No => *self.ordinals.entry(group.id()).and_modify(|it| *it += 1).or_insert(1),
         };
         group.name += &ordinal.to_string();
-        if let Reuse::No = reuse
-            && let Some((_, token)) = self.made.get_mut(&group.id())
-            && let Some(is_replaced) = std::mem::take(token).upgrade()
-        {
-            is_replaced.store(true, Relaxed);
-        }
     }
 
     /// Whether to free unused groups before this one is held.

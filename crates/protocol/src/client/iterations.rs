@@ -59,10 +59,6 @@ impl Blocks {
         self.open.as_ref().map(|block| block.attempt)
     }
 
-    pub fn open_id(&self) -> Option<BlockId> {
-        self.open.as_ref().map(|_| self.latest)
-    }
-
     /// The sequences of the open block's calls that have not succeeded.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
         self.open.iter().flat_map(|block| block.calls.keys()).map(|&(group, _)| group)
