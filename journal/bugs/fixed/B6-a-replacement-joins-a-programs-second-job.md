@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause,** from reading: Which runs a process has closed is known only in its memory (`CLOSED_RUNS`, `crates/driftsum/src/session/lifecycle.rs:27`, `:321`).
 
-**Fix.** Where something restarts ranks, a hello says whether the process has closed a job of this name, and a run records whether its ranks had. Such a run refuses a new process that has not, with `ConfigError`.
+**Fix.** Where something restarts ranks, a hello says whether the process has closed a job of this name and these settings, and a run records whether its ranks had. Such a run refuses a new process that has not, with `ConfigError`.
 
-**Cost.** Jobs in turn under one name can't take a replacement after the first job, even one that would skip it. They need a `job=` each, as the manual says. Jobs that separate processes run in turn under one name are still not told apart. Messages changed.
+**Cost.** Jobs in turn with one name and the same settings can't take a replacement after the first job, even one that would skip it. They need a `job=` each, as the manual says. Jobs that separate processes run in turn under one name are still not told apart. Messages changed.
 
 **Test.** `tests/reproducers/core/replacement_joins_the_next_job_with_the_first_ones_code.py`.

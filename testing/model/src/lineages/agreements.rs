@@ -156,11 +156,7 @@ impl Job {
             number: if self.has(Mutant::NumbersDecide) { from.number + 1 } else { 0 },
             voters: size(voters),
             electors: size(hosts),
-            open: if 2 * size(voters) <= self.places {
-                size(voters).max(2 * self.committers() - 1)
-            } else {
-                self.places
-            },
+            open: if 2 * size(voters) <= self.places { size(voters) } else { self.places },
             ..View::default()
         };
         next.views.iter_mut().for_each(|it| it.is_of_newest_run = false);

@@ -66,7 +66,7 @@ impl Job {
     fn enough(&self) -> u8 {
         let may_close =
             2 * self.committers() <= self.places && !self.has(Mutant::CountIgnoresClosed);
-        let fewest_open = if may_close { 2 * self.committers() - 1 } else { self.places };
+        let fewest_open = if may_close { self.committers() } else { self.places };
         let smallest_view = fewest_open / 2 + 1;
         self.committers().min(smallest_view / 2 + 1)
     }

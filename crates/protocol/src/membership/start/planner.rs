@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::count::{Count, fewest_open};
+use super::count::Count;
 use super::plan::{Aim, Clocks, Context};
 use super::roster::{Entry, GoesBack, Offer, Offered};
 use crate::view::{Ending, Layout, Origin, Replicas, View};
@@ -84,12 +84,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Whether the folder shows a live rank that no agent here runs. The operator may then have evicted a host that is only
-    /// cut off.
+    /// cut off. All listings must show one, since a paused rank's is never renewed.
     fn has_live_rank_elsewhere(&self) -> bool {
         let here = Bits::from_iter(self.entries.iter().filter_map(|it| it.place_in(&self.layout)));
-        let listings = self.entries.iter().filter_map(|it| it.offer.files.as_ref());
-        let mut live = listings.flat_map(|it| it.live().iter());
-        live.any(|rank| self.layout.find_home(rank).is_some_and(|it| !here.contains(it)))
+        let is_elsewhere = |rank| self.layout.find_home(rank).is_some_and(|it| !here.contains(it));
+        let listings = || self.entries.iter().filter_map(|it| it.offer.files.as_ref());
+        listings().next().is_some() && listings().all(|it| it.live().iter().any(is_elsewhere))
     }
 
     /// A run from nothing needs every rank, but for the replicas that it may do without and that lack a host.
@@ -224,10 +224,7 @@ impl<'a> Planner<'a> {
             self.files.as_ref().is_some_and(|it| it.whole(shards).next().is_some())
                 || self.cx.sees_checkpoint
                     && self.entries.iter().all(|it| it.offer.place.is_none());
-        // Every run leaves its generation in the folder as it begins.
-        let has_never_run = self.head.generation == 0
-            && self.files.as_ref().is_some_and(|it| it.entries().is_empty());
-        (launch.give_up_after.is_some() || has_checkpoint || has_never_run)
+        (launch.give_up_after.is_some() || has_checkpoint)
             && self.have_lacked_all_for(self.give_up_after())
     }
 
@@ -345,9 +342,7 @@ impl<'a> Planner<'a> {
         };
         let dead = vacant.iter().filter(|&it| is_gone(self.seat_of(it)));
         let housed = world_size - hostless.len();
-        let closed = dead.filter(|_| 2 * housed <= world_size).flat_map(ranks_of);
-        let closed: Bits =
-            closed.take((world_size - fewest_open(self.settings)) as usize).collect();
+        let closed: Bits = dead.filter(|_| 2 * housed <= world_size).flat_map(ranks_of).collect();
         let can_commit = missing.len() <= max_missing && missing.len() < world_size;
         (can_commit && 2 * housed > world_size - closed.len()).then_some(Shortfall {
             places: vacant,

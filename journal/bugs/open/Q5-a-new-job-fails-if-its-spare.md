@@ -1,6 +1,6 @@
 # A new job fails if its spare never comes
 
-Status: fixed
+Status: open
 
 **Found by** an independent check of the fixes to formations.
 
@@ -8,8 +8,6 @@ Status: fixed
 
 **Cause,** from reading: planner.rs:212. launchers.md's table says so. The changelog names only jobs "with no `DRIFTSUM_CHECKPOINTS`".
 
-**Fix.** The default of `--give-up-after` also holds if nobody knows of a run, and the folder has no run's generation. Every run notes that as it begins.
+**A fix that failed.** An empty folder was taken as proof that no run had begun. A deleted folder looks the same, and [a last copy was given up](../fixed/LA6-a-deleted-folder-gives-a-last-copy-up.md), so that is undone. Excusing only absent spares is not safe either: a spare may have taken a place, and hold the last copy.
 
-**Cost.** A run whose disk never took that empty file looks like none.
-
-**Test.** `tests/reproducers/histories/new_job_never_gives_up_its_spare.py`.
+**Test.** `tests/reproducers/histories/new_job_never_gives_up_its_spare.py`, expected to fail.
