@@ -14,9 +14,16 @@ Each find is a program in `tests/reproducers/`, whose `bugs.txt` gives its id.
 | fixes to `Replica` | Y | 12 | 11 | d2df974d's checkpoints of both kinds resumed bit for bit |
 | fixes to the adapters | W | 16 | 16 | so did its checkpoints under all three, with indexed data |
 | fixes to the clients | X | 10 | 5 | 200 forks beside a summing thread |
+| the promises, in Python and C | PA | 9 | 4 | 310,000 results through 406 faults. It left out 51 of the 121 promises |
+| the operator's tools | OP | 10 | | 385 operations in 12 random jobs; 8 of 8 upgrades from d2df974d |
+| pipelines, TorchTitan and several hosts | CN | 6 | | 30 of 31 sharded jobs with a fault had Gloo's weights; one failed inside PyTorch |
+| second fixes to saves and clients | SV | 5 | 5 | |
+| second fixes to the launcher | LA | 6 | 4 | |
+| second fixes to the adapters, and repeated steps | AD | 3 | 3 | It ran nothing under Accelerate or a plain `Replica` |
+| fixes of OP and PA | DR | 2 | 2 | |
 
-**The wrong guess** was that a fix is done once its reproducer and the old tests pass. Those fixes brought 54 new bugs, which showed within half an hour of running ordinary scripts beside d2df974d.
-Most came from a rule that was wider than its bug: saving after any error, copying any batch, stepping any optimizer. The repairs of those 54 have had no independent check yet.
+**The wrong guess** was that a fix is done once its reproducer and the old tests pass. The first fixes brought 54 new bugs, which showed within half an hour of running ordinary scripts beside d2df974d.
+Most came from a rule that was wider than its bug: saving after any error, copying any batch, stepping any optimizer. The repairs of SV and LA have had no independent check yet.
 
 No GPU could be had, so nothing here ran on one. `Replica`'s gradients were rewritten meanwhile: run `tests/replica/test_gradients.py` there first.
 
@@ -36,11 +43,12 @@ Second readers compared the changed tests and promises with their earlier forms.
 | P73 names no limit of 512 MiB | There never was one. The bug stays open |
 | 73636bca: the checkers demand a new run in fewer cases | The old count could split a job. They now share its formula with the product |
 | 017d4d1e, c0da4cee, ab336397: three excuses in the simulator | Each follows a new rule, and was added after a seed failed |
-| three cases of `test_last_copy.py` are expected failures that may pass | Saving after a program's own error was undone |
+| three cases of `test_last_copy.py` are expected failures, with one rank | Saving after a program's own error was undone |
 | P86: a later wait starts afresh only once the stuck call was waited for | No call succeeds behind an unclaimed one |
 | J3's reproducer gives its machines two names, and a lost mount is noticed only under the same name | With one name, another machine can't be told from a lost mount |
 | B14's reproducer counts launchers that never end as its bug | A host that can't save now keeps trying |
 | `test_resumes.py` has phases of 1 and 3 epochs, not 2 and 2 | Equal ones are an open bug's reproducer, which checks steps and not weights |
+| `test_after_a_break.py` accepts a replacement that differs from the survivor | It gets a recorded result. That is the open bug RU2 |
 | generated scripts leave some pairs of fragments out | They differ from Gloo by the frameworks' own doing, as far as we can reason |
 
 Those that [gave way earlier](checks-that-gave-way.md) have not been restored, but for the test of wrong clocks.
