@@ -137,7 +137,9 @@ class Replica:
         self._initial = initial = InitialWeights(attempts, model)
         self._body = Body(backend, attempts, model, optimizer, state, initial, peers, bucket_bytes)
         shared = SharedState(model, [optimizer, attempts.updates, *state, policy.seed_broadcast])
+        shared.carry_own(self._body.own_buffers)
         contents = Contents(comm, shared, model, optimizer, [attempts.updates, *state])
+        self._modes = contents.modes
         self._resuming = Resuming(shared, sharded)
         attempts.on_open = self._resuming.open
         self._saving = Saving(attempts, contents, initial, self._resuming)
@@ -156,7 +158,7 @@ class Replica:
             model=model,
             optimizer=optimizer,
             update=update,
-            on_commit=on_commit,
+            on_commit=on_commit and self._modes.on_commit()(on_commit),
             begin=functools.partial(Undo, model, optimizer, state),
             fence=backend.fence,
             body=self._body,
@@ -306,7 +308,7 @@ class Replica:
         others wait here. Returns whether this rank helped to write one that is whole and on the
         disk. Until then `folder` holds what it held before.
         """
-        return self._saving.save(folder)
+        return self._modes.note_save(self._saving.save, folder, self.iteration)
 
     def load_checkpoint(self, folder: Folder) -> None:
         """Starts from a checkpoint, or goes back to one. Call it on every rank, before a loop.
