@@ -201,8 +201,7 @@ def test_a_replacement_that_has_missed_a_break_adds_to_no_sum_that_its_flag_has_
     job = started(launch, [[0], [1]])
     job.start(script)
     replace(job, 1)
-    # The replacement's call gives the job's result, which lacks its own 1.
-    assert [job[1].run(script), job[0].result()] == [(100, 100), (100, 1)]
+    assert [job[1].run(script), job[0].result()] == [(100, 1)] * 2
 
 
 def test_a_donor_may_heal_after_a_break_in_a_pass_of_a_registered_method(launch):

@@ -10,7 +10,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from scripts import assert_same_with_kills, finish, linear, loss, point, run  # noqa: E402
+from scripts import assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
 
 from driftsum.torch._replica import finals  # noqa: E402
 
@@ -118,3 +118,50 @@ def test_a_replacement_gets_the_jobs_results_between_loops(launch, tmp_path):
 @pytest.mark.parametrize(("size", "kill"), [(1 << 23, "body 3"), (1, "after loop 1")])
 def test_a_sum_is_the_jobs_if_it_is_large_or_a_rank_dies_before_it(launch, tmp_path, size, kill):
     assert_same_with_kills(launch, tmp_path, lambda: calls_between_loops(size), [(1, kill)])
+
+
+def a_flag_chooses_the_calls(condition):
+    (model, replica), has_stopped = linear(), False
+    for i in replica.iterations(9):
+        if condition(i):
+            has_stopped = True
+            replica.stop()
+            break
+        train(model, i)
+    if has_stopped:
+        dist.all_reduce(torch.tensor([100.0]))
+    dist.all_reduce(target := torch.ones(1))
+    replica.run(6, lambda i: (point(f"body {i}"), loss(model, i, target).backward()))
+    return finish(replica, model), target.item()
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        lambda i: i == 3,
+        pytest.param(
+            lambda i: mean(torch.tensor(float(i + dist.get_rank()))) > 3,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="RU2's remainder"),
+        ),
+    ],
+)
+def test_a_replacement_sets_the_flag_of_a_break(launch, tmp_path, condition):
+    script = functools.partial(a_flag_chooses_the_calls, condition)
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 4")]).errors
+
+
+def test_a_body_that_does_not_break_again_leaves_no_trace(launch, tmp_path):
+    def script():
+        (model, replica), seen = linear(), 0
+        for i in replica.iterations(9):
+            if (seen := seen + 1) > 3:
+                break
+            train(model, i)
+            dist.all_reduce(torch.tensor([100.0]))
+            model.eval()
+        dist.all_reduce(target := torch.ones(1))
+        found = target.item(), model.bias.grad, model.bias.tolist()
+        replica.run(6, functools.partial(train, model))
+        return finish(replica, model), found
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 4")]).errors

@@ -88,6 +88,10 @@ class Policy:
         return frozenset(self.attempt.missing if self.attempt else ())
 
     @property
+    def all_calls(self) -> int:
+        return self.calls + self.direct_calls
+
+    @property
     def hook_needs_all(self) -> bool:
         """Whether a result that lacks a rank could change weights that must be a calm run's."""
         is_in_hook = self.hooks_follow_commits and self.phase is Phase.ON_COMMIT

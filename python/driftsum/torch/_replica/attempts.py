@@ -170,8 +170,11 @@ class Attempts:
         elif position.has_state and not position.refusal:
             self.end_loop()
             self.comm._native.set_pre_empted(position.before_stop is not None)
-        self.on_close(position.here)
-        self.policy.results.begin(repr(position.here))
+        self.close_loop()
+
+    def close_loop(self) -> None:
+        self.on_close(self.position.here)
+        self.policy.results.begin(repr(self.position.here))
 
     def end_loop(self) -> None:
         position = self.position

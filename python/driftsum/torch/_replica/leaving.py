@@ -44,7 +44,7 @@ class Leaving:
         self._heals = self._position.heals
         self._stance = _Stance.STAYS
         self._left_at, self._direct_calls, self._deadline = 0, 0, 0.0
-        self._is_waiting = False
+        self._is_waiting = self._is_plain = False
 
     @property
     def has_left(self) -> bool:
@@ -53,9 +53,9 @@ class Leaving:
     def note_body(self) -> None:
         self._stance, self._direct_calls = _Stance.STAYS, self._attempts.policy.direct_calls
 
-    def leave(self) -> None:
-        """In the attempt whose body the script has just left."""
-        attempts = self._attempts
+    def leave(self, is_plain: bool) -> None:
+        """In the attempt whose body the script has just left. A plain one has made no call."""
+        attempts, self._is_plain = self._attempts, is_plain
         # A direct call gives no stand-in, but raises.
         has_called = attempts.policy.direct_calls != self._direct_calls
         is_in_doubt = attempts.policy.disturbed or (has_called and attempts.is_aborted)
@@ -68,7 +68,7 @@ class Leaving:
             # After an exception, the rest of the replica may be waiting in another library.
             attempts.dropped = error
             raise
-        attempts.at_commit(attempts.end_loop)
+        attempts.at_commit(self._end)
 
     def votes(self) -> dict[str, int]:
         """What this rank tells the others at the start of an attempt."""
@@ -82,6 +82,7 @@ class Leaving:
             "stays": self._stance is _Stance.STAYS,
             "is_sure": self._stance is _Stance.HAS_LEFT,
             "has_left": self.has_left,
+            "is_plain": self._is_plain,
         }
 
     def decide(self, bounds: dict[str, tuple[int, int]]) -> bool:
@@ -90,6 +91,7 @@ class Leaving:
         if not bounds["has_left"][1]:
             return False
         if bounds["is_sure"][1] and not bounds["stays"][1]:
+            self._is_plain = bool(bounds["is_plain"][1])
             attempts.at_commit(self._end)
             return True
         comm = attempts.comm
@@ -121,9 +123,12 @@ class Leaving:
             self._refuse().__cause__ = error
 
     def _end(self) -> None:
+        history = self._position.history
         self._attempts.end_loop()
         # It was no exception if a rank that was sure comes to the next loop.
-        self._position.history.is_hearsay = self._stance is not _Stance.HAS_LEFT
+        history.is_hearsay = self._stance is not _Stance.HAS_LEFT
+        if self._is_plain:
+            history.plain_breaks.append(tuple(self._position.here))
 
     def _fail(self) -> None:
         _log.error("%s", self._refuse())

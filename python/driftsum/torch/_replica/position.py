@@ -80,6 +80,8 @@ class History:
     wants_stop: bool = False
     abandoned: int = 0
     """How many loops this rank has gone on from, with no commit that ended them."""
+    plain_breaks: list[tuple[Any, ...]] = field(default_factory=list)
+    """The loops that a body has left before its first call, so that any process can do the same."""
     follows_a_failure: bool = False
     """Whether an exception has led from one training loop to another."""
     is_hearsay: bool = False

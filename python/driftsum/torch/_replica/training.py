@@ -93,6 +93,25 @@ class Training:
             # A replacement has none either. A step after the loop would apply them again.
             self.optimizer.zero_grad()
             self.going_back.forget()
+        yield from self._break_again()
+
+    def _break_again(self) -> Iterator[int]:
+        """A flag that the script set as it left the loop may choose the calls that it now replays.
+
+        So a process that is behind runs that body too, if that takes no other rank.
+        """
+        attempts, position = self.attempts, self.attempts.position
+        loop, is_alone = position.here, not position.has_state and attempts.comm.replica_size == 1
+        is_plain = loop in position.history.plain_breaks
+        if is_alone and is_plain and repr(loop) in attempts.policy.results.kept:
+            attempts.policy.results.begin(None)
+            with self.seeding.loop(), contextlib.suppress(GeneratorExit):
+                self.seeding.seed(BODIES, attempts.updates.value)
+                attempts.policy.is_in_loop = True
+                yield attempts.updates.value
+            attempts.policy.is_in_loop = False
+            self.body.clear_gradients()
+            attempts.close_loop()
 
     def _attempt(
         self, count: int, updates: int, exits: leaving.Leaving
@@ -112,9 +131,10 @@ class Training:
                     try:
                         with self._round_body(undo, is_last, is_watched):
                             self.going_back.note_body()
+                            calls = attempts.policy.all_calls
                             yield attempts.updates.value
                     except GeneratorExit:
-                        exits.leave()
+                        exits.leave(is_plain=calls == attempts.policy.all_calls)
                     except Raised as error:
                         raised = error
                         leaving.leave_by(error.error, attempts)
