@@ -105,6 +105,10 @@ class Progress(abc.ABC):
         """As `save`, where there is neither a heal nor a checkpoint for the script to hear of."""
         return self.save()
 
+    def save_on_trial(self) -> Any:
+        """Once, as training begins, to see whether a heal could carry it."""
+        return self.save_unseen()
+
     def has_hooks(self) -> bool:
         """Whether code of the script's may follow the optimizer's step."""
         return True
@@ -427,7 +431,7 @@ class Driver(Replica):
 
     def _check_progress(self) -> None:
         try:
-            unpickle(self._pack(self._progress.save_unseen()))
+            unpickle(self._pack(self._progress.save_on_trial()))
         except Exception as error:
             raise driftsum.ConfigError(
                 "a replacement could not take the callbacks' state. It may hold only tensors, "

@@ -20,11 +20,13 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 from torch.utils._pytree import tree_map_only
 
+from driftsum.torch._frameworks.attributes import note_attributes
 from driftsum.torch._frameworks.driver import Place, Progress, Stage
 from driftsum.torch._frameworks.epochs import batch_size_of
 from driftsum.torch._frameworks.numbers import Numbers, is_scripts
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
+from driftsum.torch._replica import finals
 from driftsum.torch._replica.saving import tell_of_two_checkpoints
 from driftsum.torch._state.undo import deep_copy
 from driftsum.torch.lightning import _loggers
@@ -52,6 +54,7 @@ _AFTER_A_STEP = (
     "on_save_checkpoint",
 )
 _WEIGHT = "driftsum: the model's own "
+_UNSEEN = "driftsum: made without the script's hooks"
 
 
 class FitProgress(Progress):
@@ -66,6 +69,15 @@ class FitProgress(Progress):
 
     def save(self) -> Any:
         return self._fields(), self._figures.save(), self._checkpoint(), self._numbers.save()
+
+    def save_unseen(self) -> Any:
+        with _hiding("on_save_checkpoint", self._hook_owners()):
+            saved = self.save()
+        saved[2][_UNSEEN] = True
+        return saved
+
+    def save_on_trial(self) -> Any:
+        return self.save()
 
     def load(self, saved: Any, place: Place) -> None:
         trainer, (fields, figures, checkpoint, *numbers) = self._trainer, saved
@@ -109,7 +121,7 @@ class FitProgress(Progress):
         weights = [
             (it, it.to("cpu", copy=True)) for it in self._weights().values() if is_validation
         ]
-        undo_numbers, undo_checkpoint = self._numbers.note(), self._note_checkpoint(is_validation)
+        undo_numbers, undo_checkpoint = self._numbers.note(), self._note_checkpoint()
 
         def undo() -> None:
             for tensor, before in weights:
@@ -155,16 +167,16 @@ class FitProgress(Progress):
                 logger.log_metrics(*record)
                 logger.save()
 
-    def _note_checkpoint(self, is_whole: bool) -> Callable[[], object]:
-        """A hook that only saves may be slow or write files, and holds nothing to put back."""
+    def _note_checkpoint(self) -> Callable[[], object]:
+        """It calls no `on_save_checkpoint`, which may write files, but notes what that can read."""
         trainer = self._trainer
-        if is_whole or self._saves_by_hooks:
-            checkpoint = deep_copy(self._checkpoint())
-            return lambda: self._load_checkpoint(deep_copy(checkpoint))
+        carried = trainer.lightning_module, trainer.strategy.model, *trainer.optimizers
+        undo_attributes = note_attributes(self._keepers, carried)
         states = deep_copy({"callbacks": call._call_callbacks_state_dict(trainer)})
         of_data = trainer.datamodule is not None and deep_copy(trainer.datamodule.state_dict())
 
         def undo() -> None:
+            undo_attributes()
             if of_data:
                 trainer.datamodule.load_state_dict(deep_copy(of_data))
             call._call_callbacks_load_state_dict(trainer, deep_copy(states))
@@ -172,12 +184,19 @@ class FitProgress(Progress):
 
         return undo
 
+    def _hook_owners(self) -> list[Any]:
+        return [self._trainer.lightning_module, *self._trainer.callbacks]
+
     @functools.cached_property
-    def _saves_by_hooks(self) -> bool:
-        owners: list[tuple[Any, type]] = [(self._trainer.lightning_module, LightningModule)]
-        owners += [(it, Callback) for it in self._trainer.callbacks]
+    def _keepers(self) -> list[Any]:
+        """Those that keep a state by the checkpoint's hooks."""
         hooks = "on_save_checkpoint", "on_load_checkpoint"
-        return any(all(is_overridden(hook, *it) for hook in hooks) for it in owners)
+        return [
+            it
+            for it in self._hook_owners()
+            for base in [Callback if isinstance(it, Callback) else LightningModule]
+            if all(is_overridden(hook, it, base) for hook in hooks)
+        ]
 
     def _owners(self) -> Iterator[tuple[Any, tuple[str, ...]]]:
         trainer, loop = self._trainer, self._trainer.fit_loop
@@ -224,7 +243,15 @@ class FitProgress(Progress):
         trainer, connector = self._trainer, self._trainer._checkpoint_connector
         weights = {_WEIGHT + name: it for name, it in self._weights().items()}
         checkpoint = tree_map_only(str, lambda it: weights.get(it, it), saved)
-        with patched(connector, _loaded_checkpoint=checkpoint), warnings.catch_warnings():
+        unseen = self._hook_owners() if saved.get(_UNSEEN) else []
+        if unseen and any(map(_has_scripts_hook, self._keepers)):
+            # This process replays the lines after a `fit`, and lacks what those hooks keep.
+            finals.files.protect()
+        with (
+            patched(connector, _loaded_checkpoint=checkpoint),
+            _hiding("on_load_checkpoint", unseen),
+            warnings.catch_warnings(),
+        ):
             warnings.filterwarnings("ignore", "Be aware that when using `ckpt_path`")
             connector.restore_datamodule()
             call._call_lightning_module_hook(trainer, "on_load_checkpoint", checkpoint)
@@ -236,6 +263,19 @@ class FitProgress(Progress):
         for it in self._trainer.callbacks:
             if isinstance(it, Timer):
                 it._start_time[RunningStage.TRAINING] = time.monotonic()
+
+
+def _has_scripts_hook(owner: Any) -> bool:
+    hooks = owner.on_save_checkpoint, owner.on_load_checkpoint
+    return not all(getattr(it, "__module__", "").startswith("lightning.") for it in hooks)
+
+
+@contextlib.contextmanager
+def _hiding(hook: str, owners: list[Any]) -> Iterator[None]:
+    with contextlib.ExitStack() as patches:
+        for it in filter(_has_scripts_hook, owners):
+            patches.enter_context(patched(it, **{hook: lambda *_: None}))
+        yield
 
 
 def _counters(loop: Any) -> Iterator[Any]:

@@ -1,0 +1,14 @@
+# `on_save_checkpoint` ran before every step, and overwrote its own files
+
+**Found by** an independent check of the fixes to the adapters.
+
+**How it showed.** The hook writes a file that `on_load_checkpoint` reads. The checkpoint was of step 5, and that file of step 8.
+
+**Cause.** U1's fix called the hook to note what an abort must undo, and the end of `fit` called it to keep the final state. 0.1.0 called it before each validation, for an undo too.
+
+**Fix.** An undo calls no such hook. It notes the attributes of each object that has both hooks: see `attributes.py`. The final state is kept without the script's hooks, so a replay of the lines after that `fit` replaces no file.
+The hook now runs for a checkpoint, for a heal, and once as training begins, to refuse a state that no heal could carry.
+
+**Cost.** Those attributes are copied before each step. The undo doesn't reach into a helper object that has no `state_dict`.
+
+**Test.** `tests/reproducers/scripts/lightning_save_hook_runs_in_every_step.py` and `tests/frameworks/test_attributes.py`.
