@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::{fs, io};
 
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Pid, Resource, getrlimit};
 
 use crate::Segment;
 
@@ -85,6 +85,13 @@ pub fn available_addresses() -> Option<u64> {
     };
     let mapped_kib = field(Path::new("/proc/self/status"), "VmSize:").unwrap_or(0);
     Some(limit.saturating_sub(mapped_kib << 10))
+}
+
+/// How many more addresses another process may map, if it has a limit.
+pub fn addresses_of(process: Pid) -> Option<u64> {
+    let folder = Path::new("/proc").join(process.as_raw_nonzero().to_string());
+    let limit = field(&folder.join("limits"), "Max address space")?;
+    Some(limit.saturating_sub(field(&folder.join("status"), "VmSize:")? << 10))
 }
 
 fn left_in_hierarchy(line: &str) -> Option<u64> {

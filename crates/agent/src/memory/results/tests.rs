@@ -160,6 +160,19 @@ fn any_move() -> impl Strategy<Value = Move> {
     ]
 }
 
+#[test]
+fn results_fit_the_addresses_that_a_rank_has_left_or_are_refused() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    let mut rank = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+    let limit = Rlimit { current: Some(256 * MIB), maximum: Some(256 * MIB) };
+    prlimit(Some(Pid::from_child(&rank)), Resource::As, limit).unwrap();
+    let mut results = Results { readers: vec![Pid::from_child(&rank)], ..results(|| u64::MAX) };
+    let (too_large, fitting) = (results.allocate(512 * MIB), results.allocate(64 * MIB));
+    rank.kill().and_then(|()| rank.wait()).unwrap();
+    assert!(too_large.is_none());
+    assert_eq!(fitting.unwrap().segment().unwrap().bytes(), 64 * MIB);
+}
+
 const LIVE: usize = 12;
 
 proptest! {
