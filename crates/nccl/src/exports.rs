@@ -85,7 +85,9 @@ static ONLY_CONTEXT: OnceLock<Result<Context>> = OnceLock::new();
 static STARTED: Mutex<Vec<Weak<Inner>>> = Mutex::new(Vec::new());
 /// How many contexts have yet to be finalized.
 static CONTEXTS: AtomicUsize = AtomicUsize::new(0);
-/// NCCL has closed an unfinished connection since it last finalized a context.
+/// How many connections NCCL has yet to close.
+static ENDS: AtomicUsize = AtomicUsize::new(0);
+/// NCCL has closed an unfinished connection since a communicator last ended.
 static IS_ABORTING: AtomicBool = AtomicBool::new(false);
 
 struct Listener {
@@ -105,6 +107,7 @@ struct Request {
 impl End {
     fn hand_out(connection: Option<Shared>) -> Pointer {
         connection.map_or(Pointer::NULL, |connection| {
+            ENDS.fetch_add(1, Relaxed);
             Pointer::boxed(End(std::array::from_fn(|_| {
                 let (number, size) = Default::default();
                 Request { connection: connection.clone(), number, size }
@@ -174,11 +177,14 @@ unsafe extern "C" fn init_10(logger: Pointer, profiler: Pointer) -> Code {
     context.as_ref().err().copied().unwrap_or(0)
 }
 
-unsafe extern "C" fn finalize(context: Pointer) -> Code {
-    let is_abort = IS_ABORTING.swap(false, Relaxed);
-    if CONTEXTS.fetch_sub(1, Relaxed) == 1 && !is_abort {
+fn end_communicator(is_last: bool) {
+    if !IS_ABORTING.swap(false, Relaxed) && is_last {
         crate::plugin::finish_if_forked();
     }
+}
+
+unsafe extern "C" fn finalize(context: Pointer) -> Code {
+    end_communicator(CONTEXTS.fetch_sub(1, Relaxed) == 1);
     drop(context.unbox::<Context>());
     0
 }
@@ -367,5 +373,9 @@ unsafe extern "C" fn close(end: Pointer) -> Code {
     IS_ABORTING.fetch_or(end.connection().is_unfinished(), Relaxed);
     end.connection().close();
     end.wait_for_closing_lanes();
+    // Version 10 has no `finalize`, so only the connections show that its communicators have ended.
+    if ENDS.fetch_sub(1, Relaxed) == 1 && ONLY_CONTEXT.get().is_some() {
+        end_communicator(!Plugin::get().is_connecting());
+    }
     0
 }

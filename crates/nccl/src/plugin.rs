@@ -127,6 +127,12 @@ impl Plugin {
         Ok((id, Ticket::new(id, nonce, self.sockets.contact.clone()).into_handle()))
     }
 
+    /// Whether NCCL is setting a connection up.
+    pub fn is_connecting(&self) -> bool {
+        let is_calling = !lock(&self.calls).is_empty();
+        is_calling || !lock(&self.ends).listeners.is_empty()
+    }
+
     pub fn accept(&self, listener: EndId) -> Option<Shared> {
         self.connection(listener).filter(|it| is_ready(&mut lock(it)))
     }

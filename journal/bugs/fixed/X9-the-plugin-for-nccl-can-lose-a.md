@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** In a process that was forked and has run no other program, the last `finalize` delivers too. It doesn't if NCCL has just closed a connection that had failed or had requests, which shows an abort. To wait in every `finalize` was rejected: NCCL also calls it in `ncclCommAbort`, which must not wait for a dead host.
 
-**Test.** `tests/reproducers/edges/plugin_loses_a_forked_workers_last_send.py`.
+Version 10 of NCCL's interface has no `finalize`. There the closing of the last connection stands for it, unless another is being set up.
 
-**Cost.** A forked worker that ends its last communicator while it owes a message to a silent host waits for that host, as any other process does at its exit. One that ends by `_exit` without ending its communicators counts as a crash, and so does any `_exit` under version 10 of NCCL's interface, which has no `finalize`.
+**Test.** `plugin_loses_a_forked_workers_last_send.py` and `plugin_v10_loses_a_forked_workers_last_send.py`, in `tests/reproducers/edges`.
+
+**Cost.** A forked worker that ends its last communicator while it owes a message to a silent host waits for that host, as any other process does at its exit. One that ends by `_exit` without ending its communicators counts as a crash.

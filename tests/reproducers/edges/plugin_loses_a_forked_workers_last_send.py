@@ -4,10 +4,12 @@
 One NIC of four runs at a tenth. The ranks are forked `multiprocessing` workers, as in a notebook.
 One sends 1 KB, closes all, finalizes the plugin and returns, so it ends with 0 by `_exit`. Its peer
 is busy for 8 s, and then receives. --control leaves the NIC well. No GPU is needed.
+--v10 uses version 10 of NCCL's interface, which has no `finalize`.
 """
 
 import ctypes
 import multiprocessing
+import os
 import sys
 import time
 
@@ -18,7 +20,7 @@ FIGURES, LATE_S, LIMIT_S = bytes(range(256)) * 4, 8, 15
 
 def rank():
     ctypes.CDLL(None).prctl(1, 9)  # It dies with its parent.
-    plugin, sends = Plugin(), sys.argv[2] == "0"
+    plugin, sends = Plugin(int(os.environ["INTERFACE"])), sys.argv[2] == "0"
     connect = plugin.sender if sends else plugin.receiver
     rings, last = [connect(f"ring{nic}", nic) for nic in range(4)], connect("last", 0)
     for _step in range(40):  # Training.
@@ -31,7 +33,8 @@ def rank():
     print("done" if until(last.test) == FIGURES else "WRONG", flush=True)
     for end in *rings, last:
         end.close()
-    plugin.call("finalize", plugin.context)
+    if plugin.context:
+        plugin.call("finalize", plugin.context)
 
 
 if IS_HOST:
@@ -39,6 +42,7 @@ if IS_HOST:
     worker.join()
     sys.exit(worker.exitcode)
 else:
+    os.environ["INTERFACE"] = "10" if "--v10" in sys.argv else "12"
     with Lab(4, 500) as lab:
         if "--control" not in sys.argv:
             lab.network.change(0, 0, "slow")

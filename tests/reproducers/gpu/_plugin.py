@@ -1,5 +1,4 @@
-"""Calls the shipped plugin through version 12 of NCCL's interface, as NCCL's proxy thread does. It
-needs no GPU.
+"""Calls the shipped plugin through NCCL's interface, as NCCL's proxy thread does. It needs no GPU.
 
 Hosts are network namespaces, from the project's testing/nccl/network.py.
 """
@@ -51,10 +50,11 @@ def until(attempt):
 
 
 class Plugin:
-    def __init__(self):
-        self.table = (c_void_p * 22).in_dll(CDLL(shipped_plugin()), "ncclNetPlugin_v12")
+    def __init__(self, version=12):
+        self.table = (c_void_p * 22).in_dll(CDLL(shipped_plugin()), f"ncclNetPlugin_v{version}")
         self.folder, self.context = Path(os.environ["FOLDER"]), c_void_p()
-        self.call("init", byref(self.context), c_uint64(1), byref(c_int(-1)), None, None)
+        first = (byref(self.context), c_uint64(1), byref(c_int(-1))) if version > 10 else ()
+        self.call("init", *first, None, None)
 
     def call(self, name, *arguments):
         if code := CFUNCTYPE(c_int)(self.table[NAMES.index(name)])(*arguments):
@@ -62,7 +62,8 @@ class Plugin:
 
     def receiver(self, name, nic):
         handle, listener, end = create_string_buffer(128), c_void_p(), c_void_p()
-        self.call("listen", self.context, nic, handle, byref(listener))
+        where = (self.context, nic) if self.context else (nic,)
+        self.call("listen", *where, handle, byref(listener))
         (draft := self.folder / f".{name}").write_bytes(handle.raw)
         draft.rename(self.folder / name)
         until(lambda: self.call("accept", listener, byref(end), byref(c_void_p())) or end.value)
@@ -72,11 +73,9 @@ class Plugin:
     def sender(self, name, nic):
         until(lambda: (self.folder / name).exists() or None)
         handle, end = create_string_buffer((self.folder / name).read_bytes(), 128), c_void_p()
+        where = (self.context, nic) if self.context else (nic, None)
         until(
-            lambda: (
-                self.call("connect", self.context, nic, handle, byref(end), byref(c_void_p()))
-                or end.value
-            )
+            lambda: self.call("connect", *where, handle, byref(end), byref(c_void_p())) or end.value
         )
         return End(self, end, "sender")
 
