@@ -162,3 +162,42 @@ def test_shards_of_different_checkpoints_never_train_together(launch, tmp_path, 
 
     for script in save, load:
         started(launch, [[0, 1]], replica_size=2).run(script)
+
+
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_load_brings_only_the_modes_that_outlast_on_commit(launch, tmp_path, lasts):
+    def script(_):
+        def set_modes(is_changed):
+            model[0].requires_grad_(not is_changed), model[1].requires_grad_(is_changed)
+            model[2].train(not is_changed)
+
+        def on_commit(_):
+            set_modes(True)
+            replica.save_checkpoint(tmp_path)
+            set_modes(lasts)
+
+        model = nn.Sequential(*(nn.Linear(8, 8) for _ in range(3)))
+        set_modes(False)
+        replica = Replica(model, optim.SGD(model.parameters()), on_commit=on_commit)
+        replica.run(1, lambda it: model(batch(it, 0)).sum().backward())
+        set_modes(not lasts)
+        replica.load_checkpoint(tmp_path)
+        return [model[0].bias.requires_grad, model[1].bias.requires_grad, model[2].training]
+
+    assert started(launch, [[0]]).run(script) == [[not lasts, lasts, not lasts]]
+
+
+def test_a_save_in_a_body_lacks_its_change_to_the_optimizers_state(launch, tmp_path):
+    def script(_):
+        model = nn.Linear(1, 1, bias=False)
+        replica = Replica(model, optimizer := optim.SGD(model.parameters(), lr=0, momentum=1))
+        for iteration in replica.iterations(3):
+            model.weight.sum().backward()
+            if iteration == 2:
+                optimizer.state[model.weight]["momentum_buffer"].mul_(10)
+                replica.save_checkpoint(tmp_path)
+        live = optimizer.state[model.weight]["momentum_buffer"].item()
+        replica.load_checkpoint(tmp_path)
+        return [live, optimizer.state[model.weight]["momentum_buffer"].item()]
+
+    assert started(launch, [[0]]).run(script) == [[21, 2]]

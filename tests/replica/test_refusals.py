@@ -56,6 +56,13 @@ def step_in_on_commit(model):
     train(model, optimizer := optim.Adam(model.parameters()), on_commit=lambda _: optimizer.step())
 
 
+@refused("is no LRScheduler")
+def scheduler_that_nothing_would_step(model):
+    warmup = Box(0)
+    warmup.optimizer, warmup.step = optim.Adam(model.parameters()), lambda: None
+    train(model, warmup.optimizer, state=[warmup])
+
+
 @refused("Pass state=[scaler]")
 def scaler_outside_the_state(model):
     scaler = torch.amp.GradScaler("cpu")

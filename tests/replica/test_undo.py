@@ -223,3 +223,23 @@ def test_a_scheduler_may_keep_a_table_under_the_name_that_a_chain_uses(launch):
         return scheduler.get_last_lr()
 
     assert started(launch, [[0]]).run(script) == [[0.25]]
+
+
+@pytest.mark.parametrize("change", ["in place", "an entry", "the table"])
+def test_an_abort_undoes_a_change_to_the_optimizers_state(launch, change):
+    def script(_):
+        model = nn.Linear(1, 1, bias=False)
+        optimizer = optim.SGD(model.parameters(), lr=0, momentum=1)
+        for iteration in Replica(model, optimizer).iterations(3):
+            if iteration == 2:
+                old = optimizer.state[model.weight]["momentum_buffer"]
+                if change == "the table":
+                    optimizer.state = {model.weight: {}}
+                halved = old.div_(2) if change == "in place" else old / 2
+                optimizer.state[model.weight]["momentum_buffer"] = halved
+                torch.distributed.barrier()
+                die(1)
+            model.weight.sum().backward()
+        return optimizer.state[model.weight]["momentum_buffer"].item()
+
+    assert survivor(launch, script).result() == 2

@@ -43,6 +43,7 @@ import driftsum
 from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._checkpoint import integrity
 from driftsum.torch._checkpoint.folder import Folder, reader_of
+from driftsum.torch._checkpoint.modes import SavedModes
 from driftsum.torch._state.carried import (
     Buffers,
     Kind,
@@ -104,27 +105,10 @@ class Contents:
             if (module := self._modules[path]) in hashes:
                 hashes[module][name] = _hash(buffer)
         _FIRST_HASHES.update(hashes)
-        self.note_modes()
+        self.modes = SavedModes(self._modules, self._lasting, self._shard, self._size)
 
     def note_modes(self) -> None:
-        """Notes those of training. A script may well save between `eval()` and `train()`."""
-        self._is_training = {path: it.training for path, it in self._modules.items()}
-        self._trained = {
-            id(it) for own in self._lasting.values() for it in own.values() if it.requires_grad
-        }
-
-    def _modes(self) -> dict[str, tuple[bool, dict[str, bool]]]:
-        """What is frozen in an evaluation will thaw with its end. Other changes are to last."""
-        modes = self._is_training
-        is_evaluating = any(modes[path] and not it.training for path, it in self._modules.items())
-        thawing = self._trained if is_evaluating else set()
-        return {
-            path: (
-                modes[path],
-                {name: it.requires_grad or id(it) in thawing for name, it in own.items()},
-            )
-            for path, own in self._lasting.items()
-        }
+        self.modes.note()
 
     def entries(self) -> dict[Key, Any]:
         """All that this rank has to save."""
@@ -168,6 +152,7 @@ class Contents:
             return self._load_without_tree(folder, reader, changing)
         (tree, layouts), now = self._tree_of(folder, reader), self._states()
         self._check_fit(tree, now, folder)
+        self.modes.correct(tree["modes"], folder, reader.read_metadata())
         live, parameters = _leaves(now), self._parameters()
 
         def room(key: Key, empty: Tensor) -> Tensor:
@@ -228,7 +213,8 @@ class Contents:
             "buffers": changed,
             "built": {at: it for at, it in buffers.items() if at not in changed},
             "attributes": {path: {"changed": it} for path, it in attributes.items()},
-            "modes": self._modes(),
+            "own": self._shared.own.state_dict() if self._shared.own else [],
+            "modes": self.modes.guess(),
             # A tensor's type, too, is the script's to choose until training changes it.
             "kinds": {
                 (path, name): kind
@@ -302,6 +288,8 @@ class Contents:
             if path in tree["modes"] or not path.startswith(_IN_STATE)
         }
         load_unsaved(described, built | tree["buffers"], attributes, existing)
+        if self._shared.own:
+            self._shared.own.load_state_dict(tree.get("own", []))
         for path, module in self._modules.items():
             module.training, trained = tree["modes"].get(path, (module.training, {}))
             for name, parameter in _own(module):

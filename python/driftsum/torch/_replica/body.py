@@ -12,6 +12,7 @@ from torch.distributed.tensor import DTensor
 from torch.nn.modules.batchnorm import _NormBase
 from torch.optim import Optimizer
 
+from driftsum import Aborted, AgentLost
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.tolerant import TolerantGroup
@@ -24,6 +25,7 @@ from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.reducers import Reducers
 from driftsum.torch._replica.update import clear_scalers, optimizers_in, share_unscaling
 from driftsum.torch._state.carried import Stateful, local, write
+from driftsum.torch._state.own import OwnBuffers
 from driftsum.torch._state.undo import Undo
 
 
@@ -56,6 +58,9 @@ class Body:
         self._parameters = parameters = list(filter(_may_get_gradients, listed))
         self._reducers = Reducers(model, modules, parameters, size, self.no_sync)
         self._norms = [it for it in modules if isinstance(it, _NormBase) and len(peers) > 1]
+        others = [it for it in model.modules() if not isinstance(it, _NormBase) and len(peers) > 1]
+        group = context.comm.group(peers, name="replica's own buffers")
+        self.own_buffers = OwnBuffers(model, others, group)
         averaged = [it for it in parameters if not layout.spans_replicas(it, size)]
         self._clearing, self._replays = Clearing(parameters), Replays(averaged)
         self._counted = CountedCalls(parameters)
@@ -99,13 +104,15 @@ class Body:
                         stack.enter_context(check)
                     self.gradients.begin()
                     self._counted.begin()
-                    yield
+                    with undo.watching():
+                        yield
                     if is_whole():
                         self._counted.end()
                     # Before the checks' own calls, since other replicas may be in backward().
                     self._finish_gradients()
                 self._copy_from_first_replica(self._running_statistics())
                 self._context.fence()
+                self._exchange_own_buffers(undo)
         finally:
             self.gradients.end()
             policy.phase = Phase.BARE
@@ -122,6 +129,7 @@ class Body:
         self._model.zero_grad()
         self.clear_gradients()
         clear_scalers(self._state)
+        self.gradients.flag = any(len(it._buffers) for it in self.own_buffers.modules)
         self.spread_initial_weights(undo)
         if self._attempts.updates.value:
             self._copy_from_first_replica(self._reducers.shared_buffers())
@@ -130,6 +138,12 @@ class Body:
         if (root := self.gradients.finish_body()) is not None:
             take = functools.partial(self._peers.broadcast_from_member, root=root)
             share_unscaling(self._state, self._optimizers, lambda it: take([it]).wait())
+
+    def _exchange_own_buffers(self, undo: Undo) -> None:
+        if self.gradients.is_any_flagged:
+            own, is_shared = self.own_buffers, bool(self._reducers.shared_buffers())
+            with contextlib.suppress(Aborted, AgentLost):
+                self._attempts.at_commit(own.exchange(undo.changed_modules(own.modules), is_shared))
 
     def _running_statistics(self) -> list[Tensor]:
         """No gradient depends on them, but evaluations and copies in `state` do.

@@ -88,5 +88,13 @@ def check_earlier_replica(comm: Communicator, policy: Policy) -> None:
 
 def may_heal(comm: Communicator, policy: Policy) -> bool:
     return policy.may_lose_replicas or (
-        comm._native.is_restarted() or os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
+        comm._native.is_restarted()
+        or os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
+        or _is_launched_apart(comm)
     )
+
+
+def _is_launched_apart(comm: Communicator) -> bool:
+    """A launcher of this replica alone can't say whether something will start it again."""
+    is_apart = int(os.environ.get("WORLD_SIZE") or comm.world_size) < comm.world_size
+    return is_apart and comm._native.allows_replacements()

@@ -138,7 +138,9 @@ class Replica:
         self._initial = initial = InitialWeights(attempts, model)
         self._body = Body(backend, attempts, model, optimizer, state, initial, peers, bucket_bytes)
         shared = SharedState(model, [optimizer, attempts.updates, *state, policy.seed_broadcast])
+        shared.carry_own(self._body.own_buffers)
         contents = Contents(comm, shared, model, optimizer, [attempts.updates, *state])
+        self._modes = contents.modes
         settings = {"bucket_bytes": str(bucket_bytes), "compare_every": str(compare_every)}
         guard = Guard(model, optimizer, state, settings)
         self._shared, parts = shared, [model, optimizer, *state]
@@ -160,7 +162,7 @@ class Replica:
             model=model,
             optimizer=optimizer,
             update=update,
-            on_commit=on_commit,
+            on_commit=on_commit and self._modes.on_commit()(on_commit),
             begin=functools.partial(Undo, model, optimizer, state),
             fence=backend.fence,
             body=self._body,
@@ -311,7 +313,7 @@ class Replica:
         others wait here. Returns whether this rank helped to write one that is whole and on the
         disk. Until then `folder` holds what it held before.
         """
-        return self._saving.save(folder)
+        return self._modes.note_save(self._saving.save, folder, self.iteration)
 
     def load_checkpoint(self, folder: Folder) -> None:
         """Starts from a checkpoint, or goes back to one. Call it on every rank, before a loop.

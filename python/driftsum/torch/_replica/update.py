@@ -26,6 +26,12 @@ class DefaultUpdate:
                 "two optimizers have a parameter in common, and Replica would step both. Pass an "
                 "update= that steps those which it should"
             )
+        for part in state:
+            if _is_unknown_scheduler(part, optimizers):
+                raise ConfigError(
+                    f"{type(part).__name__} in `state` is no LRScheduler, so Replica can't know "
+                    "when to step it. Pass an update= that steps the optimizer, and this too"
+                )
         # One may also step another from a hook, or through any object of its own.
         self._stepped = stepped = set[int]()
         for it in self.optimizers[1:]:
@@ -48,6 +54,12 @@ class DefaultUpdate:
             self._scalers[0].update()
         for scheduler in self.schedulers:
             scheduler.step()
+
+
+def _is_unknown_scheduler(part: Stateful, optimizers: list[Optimizer]) -> bool:
+    if isinstance(part, Optimizer | LRScheduler) or not callable(getattr(part, "step", None)):
+        return False
+    return any(it is own for it in getattr(part, "__dict__", {}).values() for own in optimizers)
 
 
 def _has_gradients(optimizer: Optimizer) -> bool:

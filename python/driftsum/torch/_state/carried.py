@@ -96,17 +96,18 @@ class _WholeModel:
     attributes that go with those.
     """
 
-    def __init__(self, model: nn.Module) -> None:
-        self._model = model
+    def __init__(self, model: nn.Module, own: Stateful | None = None) -> None:
+        self._model, self._own = model, own
         note_built(model)
 
     def state_dict(self, state_of: StateOf = state_now) -> list[Any]:
         saved, modules = state_of(self._model), dict(self._model.named_modules())
         versions = getattr(saved, "_metadata", None)
-        return [saved, versions, *unsaved(modules), Modes(self._model).flags]
+        rows = self._own.state_dict() if self._own else ()
+        return [saved, versions, *unsaved(modules), Modes(self._model).flags, *rows]
 
     def load_state_dict(self, state: list[Any]) -> None:
-        saved, versions, buffers, attributes, flags = state
+        saved, versions, buffers, attributes, flags, *rows = state
         if versions is not None:
             saved._metadata = versions
         own = self._model.state_dict()
@@ -116,6 +117,8 @@ class _WholeModel:
         self._model.load_state_dict(saved)
         load_unsaved(dict(self._model.named_modules()), buffers, attributes, buffers)
         Modes(self._model).set(flags)
+        if self._own:
+            self._own.load_state_dict(rows)
 
 
 class SharedState:
@@ -127,6 +130,7 @@ class SharedState:
 
     def __init__(self, model: nn.Module, others: Sequence[Stateful]) -> None:
         self._model = model
+        self.own: Stateful | None = None
         self._parts: list[Stateful] = [
             _WholeModel(it) if isinstance(it, nn.Module) else it for it in (model, *others)
         ]
@@ -134,6 +138,10 @@ class SharedState:
         self._meshes = list(dict.fromkeys(tensor.device_mesh for tensor in sharded))
         self._placements: list[Placement] = [Replicate(), *map(Shard, range(_MAX_DIMENSIONS))]
         self._placements += dict.fromkeys(it for tensor in sharded for it in tensor.placements)
+
+    def carry_own(self, own: Stateful) -> None:
+        """`own` is loaded after the model, and gives that this replica's own buffers back."""
+        self.own, self._parts[0] = own, _WholeModel(self._model, own)
 
     def save(self, state_of: StateOf = state_now) -> list[Any]:
         """The tree with every tensor emptied, and each tensor's device, layout and bytes."""
@@ -378,15 +386,22 @@ def unsaved(modules: Mapping[str, nn.Module]) -> tuple[Buffers, dict[str, dict[s
 
     A module that replaces such a buffer often keeps its length, or a second table, in an attribute.
     """
-    owners = {
-        path: it for path, it in modules.items() if it._non_persistent_buffers_set or it in _OWNERS
-    }
+    owners = {path: it for path, it in modules.items() if _is_owner(it)}
     buffers = {
         (path, name): it._buffers[name]
         for path, it in owners.items()
         for name in sorted(it._non_persistent_buffers_set & it._buffers.keys())
     }
     return buffers, {path: _changed(it) for path, it in owners.items()}
+
+
+def companions(module: nn.Module) -> dict[str, Any]:
+    """The attributes that a heal sets together with this module's buffers."""
+    return _attributes(module) if _is_owner(module) else {}
+
+
+def _is_owner(module: nn.Module) -> bool:
+    return bool(module._non_persistent_buffers_set) or module in _OWNERS
 
 
 def load_unsaved(

@@ -2,7 +2,7 @@
 
 import contextlib
 import copy
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import torch
@@ -20,13 +20,14 @@ from driftsum.torch._state.carried import (
     local,
     write,
 )
+from driftsum.torch._state.moments import moments_of
 
 
 class Undo:
     """What a body may change besides gradients, so that an aborted one leaves no trace.
 
-    That is the model's buffers, extra state and modes, the optimizer's settings, and `parts`, which
-    are the user's state. One that most bodies leave alone may be changed by any.
+    That is the model's buffers, extra state and modes, the optimizer's settings and state, and
+    `parts`, which are the user's state. One that most bodies leave alone may be changed by any.
     """
 
     def __init__(self, model: nn.Module, optimizer: Optimizer, parts: Sequence[Stateful]) -> None:
@@ -35,14 +36,30 @@ class Undo:
         self._model, self._optimizer = model, optimizer
         self._modes = [Modes(it) for it in models]
         self._note_all_but_parts()
+        self._moments = moments_of(optimizer)
         self._parts = [(part, deep_copy(part.state_dict())) for part in parts]
 
     def keep_buffers(self) -> None:
         """`restore` puts them back to what they are now."""
         self._buffers = [_Snapshot(module) for module in self._modules]
 
+    def changed_modules(self, modules: Iterable[nn.Module]) -> set[nn.Module]:
+        """Those of them whose buffers are no longer as they were."""
+        among = set(modules)
+        return {it.module for it in self._buffers if it.module in among and it.has_changed()}
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        """Round the script's own code."""
+        with contextlib.ExitStack() as stack:
+            for moments in self._moments:
+                stack.enter_context(moments.watched())
+            yield
+
     def restore(self) -> None:
         self._restore_all_but_parts()
+        for moments in self._moments:
+            moments.restore()
         for part, state in self._parts:
             load_exactly(part, state)
 
@@ -57,7 +74,10 @@ class Undo:
         now._modes = [it.as_now() for it in self._modes]
         try:
             self._restore_all_but_parts()
-            yield lambda part: before[id(part)] if id(part) in before else part.state_dict()
+            with contextlib.ExitStack() as stack:
+                for moments in self._moments:
+                    stack.enter_context(moments.as_before())
+                yield lambda part: before[id(part)] if id(part) in before else part.state_dict()
         finally:
             now._restore_all_but_parts()
 
@@ -129,7 +149,7 @@ class _Snapshot:
     """
 
     def __init__(self, module: nn.Module) -> None:
-        self._module = module
+        self.module = module
         self._buffers = dict(module._buffers)
         self._values = [(it, local(it).clone()) for it in self._buffers.values() if it is not None]
         self._unsaved = set(module._non_persistent_buffers_set)
@@ -146,10 +166,13 @@ class _Snapshot:
             if isinstance(it, dict) and name not in ("_parameters", "_modules"):
                 yield name, it
 
+    def has_changed(self) -> bool:
+        is_same = _are_identical(self._buffers, self.module._buffers)
+        return not (is_same and all(_are_equal(local(it), before) for it, before in self._values))
+
     def restore(self) -> None:
         """If the buffers are as they were, the module's attributes are its own business."""
-        is_same = _are_identical(self._buffers, self._module._buffers)
-        if is_same and all(_are_equal(local(it), before) for it, before in self._values):
+        if not self.has_changed():
             return
         for buffer, before in self._values:
             if local(buffer).shape == before.shape:
@@ -157,13 +180,13 @@ class _Snapshot:
             else:
                 buffer.data = before
         tables = [(table, self._entries.get(name, {})) for name, table in self._tables()]
-        for table, entries in [(vars(self._module), self._attributes), *tables]:
+        for table, entries in [(vars(self.module), self._attributes), *tables]:
             if not _are_identical(table, entries):
                 table.clear()
                 for key, entry in entries.items():
                     table[key] = entry
         # `del` also makes a module forget that the buffer isn't persistent.
-        self._module._non_persistent_buffers_set.update(self._unsaved)
+        self.module._non_persistent_buffers_set.update(self._unsaved)
         for parameter in self._parameters:
             if (hooks := parameter._backward_hooks) is not None:
                 hooks.clear()

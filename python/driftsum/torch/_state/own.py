@@ -1,0 +1,131 @@
+"""Buffers that bodies change differently in each replica, such as a queue of samples.
+
+No donor has them, so all replicas exchange them before a commit. Each replica's are one *row*. The
+rows are part of the shared state, and whoever loads that takes its own.
+"""
+
+import io
+import warnings
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+import driftsum
+from driftsum.torch._state import digest
+from driftsum.torch._state.carried import (
+    companions,
+    gpus_of,
+    has_values,
+    local,
+    unpickle,
+    write,
+)
+
+# Of all rows together, which every replica receives in each iteration that changes one.
+_MOST_BYTES = 16 << 20
+_Key = tuple[int, str]
+"""A module's number, and the name of a buffer or an attribute."""
+
+
+class OwnBuffers:
+    def __init__(self, model: nn.Module, modules: list[nn.Module], peers: driftsum.Group) -> None:
+        """`modules` are those of the model whose buffers may differ between the `peers`."""
+        self._model, self.modules, self._peers = model, modules, peers
+        # A checkpoint's rows mean nothing to other modules, or to another number of replicas.
+        self._form = f"{peers.world_size} replicas, {len(modules)} modules"
+        self._rows: dict[int, Tensor] = {}
+        # Digests of this rank's values at the last exchange. A later change is a hook's.
+        self._marks: dict[_Key, str | None] = {}
+
+    def exchange(self, changed: set[nn.Module], is_first_shared: bool) -> Callable[[], None]:
+        """All peers call it after a body. Gives what must be done if that commits.
+
+        `is_first_shared`: all will take the first one's buffers, which are then kept at any size.
+        """
+        flags = np.array([it in changed for it in self.modules], np.uint8)
+        self._peers.all_reduce(flags, op="max")
+        if not flags.any():
+            return lambda: None
+        values = self._values({*np.flatnonzero(flags).tolist(), *(at for at, _ in self._marks)})
+        marks = _marks_of(values)
+        own = digest.number_of(sorted(marks.items()))
+        size = sum(it.nbytes for it in values.values() if isinstance(it, Tensor))
+        most = np.array([own, -own, size, -self._peers.rank], np.int64)
+        self._peers.all_reduce(most, op="max")
+        fits, rows = most[2] * self._peers.world_size <= _MOST_BYTES, {}
+        if most[0] == -most[1]:
+            marks = {}
+        elif fits or is_first_shared:
+            rows = self._gather(values if fits or self._peers.rank == -most[3] else None)
+        else:
+            warnings.warn(
+                f"the replicas' own buffers take over {_MOST_BYTES >> 20} MB together, which is "
+                "too much to exchange in each iteration. A heal will give a replica another's",
+                stacklevel=1,
+            )
+
+        def keep() -> None:
+            self._rows, self._marks = rows, marks
+
+        return keep
+
+    def state_dict(self) -> list[Any]:
+        if not self._rows:
+            return []
+        now = _marks_of(self._values({at for at, _ in self._marks}))
+        is_current = [(key, now.get(key, "") == it) for key, it in self._marks.items()]
+        return [self._rows, is_current, self._form]
+
+    def load_state_dict(self, state: list[Any]) -> None:
+        """After the donor's model. What a hook has changed there since the body stays as it is."""
+        rows, is_current = map(dict, state[:2] if state and state[2] == self._form else ((), ()))
+        self._rows = {replica: it.clone() for replica, it in rows.items()}
+        if (row := rows.get(self._peers.rank)) is not None:
+            gpu = next(iter(gpus_of(self._model)), None)
+            for (at, name), value in unpickle(row.numpy().tobytes(), gpu).items():
+                if is_current.get((at, name)):
+                    _put(self.modules[at], name, value)
+        now = _marks_of(self._values({at for at, _ in is_current}))
+        self._marks = {key: now.get(key) if it else None for key, it in is_current.items()}
+
+    def _values(self, numbers: Iterable[int]) -> dict[_Key, Any]:
+        return {
+            (at, name): local(it) if isinstance(it, Tensor) else it
+            for at in numbers
+            for name, it in (companions(self.modules[at]) | dict(self.modules[at]._buffers)).items()
+            if not isinstance(it, Tensor) or has_values(local(it)) or not it.numel()
+        }
+
+    def _gather(self, values: dict[_Key, Any] | None) -> dict[int, Tensor]:
+        """By reductions, which leave absent replicas out."""
+        peers, row = self._peers, io.BytesIO()
+        if values is not None:
+            # A view would bring all of its base.
+            copies = {key: it.clone() for key, it in values.items() if isinstance(it, Tensor)}
+            torch.save(values | copies, row)
+        lengths = np.zeros(peers.world_size, np.int64)
+        lengths[peers.rank] = row.tell()
+        peers.all_reduce(lengths, op="max")
+        parts = np.split(whole := np.zeros(lengths.sum(), np.uint8), lengths.cumsum()[:-1])
+        parts[peers.rank][:] = np.frombuffer(row.getvalue(), np.uint8)
+        peers.all_reduce(whole, op="max")
+        return {replica: torch.from_numpy(it) for replica, it in enumerate(parts) if it.size}
+
+
+def _marks_of(values: dict[_Key, Any]) -> dict[_Key, str | None]:
+    return {
+        key: f"{digest.shape_of(it)} {digest.digest(it)}" if isinstance(it, Tensor) else repr(it)
+        for key, it in values.items()
+    }
+
+
+def _put(module: nn.Module, name: str, value: Any) -> None:
+    table = module._buffers if name in module._buffers else vars(module)
+    if isinstance(old := table.get(name), Tensor) and isinstance(value, Tensor):
+        part = local(old)
+        if (part.shape, part.dtype) == (value.shape, value.dtype):
+            return write(old, value)
+    table[name] = value

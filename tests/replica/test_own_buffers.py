@@ -1,0 +1,55 @@
+"""A replacement gets the buffers that its own replica's bodies had left, and not its donor's."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from test_replacements import assert_as_undisturbed  # noqa: E402
+from torch import nn, optim  # noqa: E402
+from torch_jobs import batch, die, started, state_of  # noqa: E402
+
+from driftsum.torch import Replica  # noqa: E402
+
+
+class Remembering(nn.Linear):
+    """From iteration 2 on it has a running mean, and a table whose length differs by replica."""
+
+    def __init__(self, padding):
+        super().__init__(8, 8)
+        self.register_buffer("centre", torch.zeros(8))
+        self.register_buffer("table", torch.zeros(0), persistent=False)
+        self.register_buffer("padding", torch.zeros(padding), persistent=False)
+        self.length = 0
+
+    def forward(self, inputs):
+        return super().forward(inputs - self.centre) + self.table.view(self.length).sum()
+
+    def remember(self, inputs, growth):
+        self.centre.data.lerp_(inputs.mean(0), 0.5)
+        self.table = torch.cat([self.table, inputs[0, :growth]])
+        self.length += growth
+
+
+@pytest.mark.parametrize("case", ["plain", "reset by on_commit", "large under DDP"])
+def test_a_kill_changes_no_replicas_buffers(launch, case):
+    def script(victim):
+        torch.manual_seed(0)
+        module = Remembering(padding=(is_ddp := "DDP" in case) << 21)
+        model = nn.parallel.DistributedDataParallel(module, init_sync=False) if is_ddp else module
+
+        def body(iteration):
+            if iteration == 4:
+                die(victim)
+            model(inputs := batch(iteration, replica.index)).square().mean().backward()
+            if iteration >= 2:
+                module.remember(inputs, 1 if is_ddp else replica.index)
+
+        def on_commit(commit):
+            if "reset" in case and commit.iteration == 3:
+                module.centre.fill_(1)
+
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1), on_commit=on_commit)
+        replica.run(6, body)
+        return state_of(module), module.table.tolist()
+
+    assert_as_undisturbed(started(launch, [[0], [1], [2]]), 0 if "DDP" in case else 1, script)
