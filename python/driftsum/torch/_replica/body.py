@@ -129,7 +129,6 @@ class Body:
         self._model.zero_grad()
         self.clear_gradients()
         clear_scalers(self._state)
-        self.gradients.flag = any(len(it._buffers) for it in self.own_buffers.modules)
         self.spread_initial_weights(undo)
         if self._attempts.updates.value:
             self._copy_from_first_replica(self._reducers.shared_buffers())
@@ -140,7 +139,7 @@ class Body:
             share_unscaling(self._state, self._optimizers, lambda it: take([it]).wait())
 
     def _exchange_own_buffers(self, undo: Undo) -> None:
-        if self.gradients.is_any_flagged:
+        if self.own_buffers.are_anywhere:
             own, is_shared = self.own_buffers, bool(self._reducers.shared_buffers())
             with contextlib.suppress(Aborted, AgentLost):
                 self._attempts.at_commit(own.exchange(undo.changed_modules(own.modules), is_shared))

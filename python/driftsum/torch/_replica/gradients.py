@@ -113,8 +113,6 @@ class Gradients:
         self._on_captured, self._unlikely = on_captured, unlikely
         self.eager = True
         """Whether the next backward is the iteration's last."""
-        self.flag = self.is_any_flagged = False
-        """The census also says whether any replica has set its `flag`."""
         self._parameters, self._peers, self._bucket_bytes = parameters[::-1], peers, bucket_bytes
         self._works: list[Work] = []
         self._in_iteration = self._awaits_end = self._finished = False
@@ -170,7 +168,6 @@ class Gradients:
         if not (self._in_body and self._is_any_late):
             return None
         root, self._works = self._in_body[0], []
-        self.flag = self.is_any_flagged
         self._exchange(lambda it: self._peers.broadcast_from_member([it], root), True)
         return root
 
@@ -217,16 +214,14 @@ class Gradients:
             )
 
         count = len(self._parameters)
-        own = np.zeros((count + self._peers.size() + 1, 2), np.float32)
+        own = np.zeros((count + self._peers.size(), 2), np.float32)
         own[:count] = list(map(layouts, self._parameters))
         own[count + self._peers.rank()] = is_in_body, not is_in_body
-        own[-1] = self.flag
         (work := combine(flags := torch.tensor(own, device="cpu"))).wait()
         self._is_aborted = work.aborted
         result = own if work.aborted else flags.numpy()
-        self._in_body = np.flatnonzero(result[count:-1, 0]).tolist()
-        self._is_any_late = bool(result[count:-1, 1].any())
-        self.is_any_flagged = bool(result[-1, 0])
+        self._in_body = np.flatnonzero(result[count:, 0]).tolist()
+        self._is_any_late = bool(result[count:, 1].any())
         return [set(itertools.compress(self._parameters, it)) for it in result.T.tolist()]
 
     def _is_converted(self) -> bool:

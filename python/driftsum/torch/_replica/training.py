@@ -191,10 +191,12 @@ class Training:
             saves=self.comparison.has_saved,
             **exits.votes(),
             **self.seeding.votes(),
+            **self.body.own_buffers.votes(),
         )
         if bounds is None:
             return None
         self.seeding.hear(bounds)
+        self.body.own_buffers.hear(bounds)
         if exits.decide(bounds):
             return None
         if attempts.updates.value >= attempts.position.here.until:

@@ -30,7 +30,8 @@ class DefaultUpdate:
             if _is_unknown_scheduler(part, optimizers):
                 raise ConfigError(
                     f"{type(part).__name__} in `state` is no LRScheduler, so Replica can't know "
-                    "when to step it. Pass an update= that steps the optimizer, and this too"
+                    "when to step it. Pass an update= that steps both, or update=optimizer.step if "
+                    "the script steps it between loops"
                 )
         # One may also step another from a hook, or through any object of its own.
         self._stepped = stepped = set[int]()

@@ -39,6 +39,14 @@ class OwnBuffers:
         self._rows: dict[int, Tensor] = {}
         # Digests of this rank's values at the last exchange. A later change is a hook's.
         self._marks: dict[_Key, str | None] = {}
+        self.are_anywhere = False
+        """Whether any rank had such a buffer as the attempt began. If not, all skip `exchange`."""
+
+    def votes(self) -> dict[str, int]:
+        return {"has_buffers": any(len(it._buffers) for it in self.modules)}
+
+    def hear(self, bounds: dict[str, tuple[int, int]]) -> None:
+        self.are_anywhere = bool(bounds["has_buffers"][1])
 
     def exchange(self, changed: set[nn.Module], is_first_shared: bool) -> Callable[[], None]:
         """All peers call it after a body. Gives what must be done if that commits.
