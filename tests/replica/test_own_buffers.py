@@ -6,9 +6,14 @@ torch = pytest.importorskip("torch")
 
 from test_replacements import assert_as_undisturbed  # noqa: E402
 from torch import nn, optim  # noqa: E402
-from torch_jobs import batch, die, started, state_of  # noqa: E402
+from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.fsdp import fully_shard  # noqa: E402
+from torch_jobs import batch, die, started  # noqa: E402
 
+import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
+from driftsum.torch._state import own  # noqa: E402
+from driftsum.torch._state.carried import local  # noqa: E402
 
 
 class Remembering(nn.Linear):
@@ -30,12 +35,14 @@ class Remembering(nn.Linear):
         self.length += growth
 
 
-@pytest.mark.parametrize("case", ["plain", "reset by on_commit", "large under DDP"])
+@pytest.mark.parametrize("case", ["plain", "reset by on_commit", "large under DDP", "HSDP"])
 def test_a_kill_changes_no_replicas_buffers(launch, case):
     def script(victim):
         torch.manual_seed(0)
         module = Remembering(padding=(is_ddp := "DDP" in case) << 21)
         model = nn.parallel.DistributedDataParallel(module, init_sync=False) if is_ddp else module
+        if case == "HSDP":
+            fully_shard(model, mesh=init_device_mesh("cpu", (3, 1), mesh_dim_names=("a", "b")))
 
         def body(iteration):
             if iteration == 4:
@@ -50,6 +57,25 @@ def test_a_kill_changes_no_replicas_buffers(launch, case):
 
         replica = Replica(model, optim.SGD(model.parameters(), 0.1), on_commit=on_commit)
         replica.run(6, body)
-        return state_of(module), module.table.tolist()
+        saved = {name: local(it).tolist() for name, it in module.state_dict().items()}
+        return saved, module.table.tolist()
 
     assert_as_undisturbed(started(launch, [[0], [1], [2]]), 0 if "DDP" in case else 1, script)
+
+
+def test_buffers_that_no_heal_could_carry_are_refused_and_the_state_stays(launch):
+    def script(_):
+        own._MOST_BYTES = 1 << 10
+        model = Remembering(padding=1 << 10)
+
+        def body(iteration):
+            model(inputs := batch(iteration, replica.index)).square().mean().backward()
+            if iteration:
+                model.remember(inputs, 0)
+
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1))
+        with pytest.raises(driftsum.ConfigError, match="buffers that differ"):
+            replica.run(2, body)
+        return replica.iteration, model.centre.any().item()
+
+    assert started(launch, [[0], [1]]).run(script) == [(1, False)] * 2

@@ -8,6 +8,8 @@ torch = pytest.importorskip("torch")
 
 from test_refusals import Box  # noqa: E402
 from torch import nn, optim  # noqa: E402
+from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch_jobs import batch, die, started, wait_for_all, with_a_replacement  # noqa: E402
 
 import driftsum  # noqa: E402
@@ -243,3 +245,50 @@ def test_an_abort_undoes_a_change_to_the_optimizers_state(launch, change):
         return optimizer.state[model.weight]["momentum_buffer"].item()
 
     assert survivor(launch, script).result() == 2
+
+
+KEPT = {
+    "the table": (lambda it: it, lambda it: next(iter(it.values()))["momentum_buffer"]),
+    "an entry": (lambda it: next(iter(it.values())), lambda it: it["momentum_buffer"]),
+    "a tensor": (lambda it: next(iter(it.values()))["momentum_buffer"], lambda it: it.data),
+    "an array": (lambda it: next(iter(it.values()))["momentum_buffer"].numpy(), lambda it: it),
+}
+
+
+@pytest.mark.parametrize("what", KEPT)
+def test_an_abort_undoes_a_change_through_a_kept_part_of_the_optimizers_state(launch, what):
+    def script(_):
+        model = nn.Linear(1, 1, bias=False)
+        optimizer = optim.SGD(model.parameters(), lr=0, momentum=1)
+        replica, (keep, reach) = Replica(model, optimizer), KEPT[what]
+        replica.run(2, lambda _: model.weight.sum().backward())
+        kept = keep(optimizer.state)
+        for _ in replica.iterations(3):
+            reach(kept)[:] /= 2
+            torch.distributed.barrier()
+            die(1)
+            model.weight.sum().backward()
+        return optimizer.state[model.weight]["momentum_buffer"].item()
+
+    assert survivor(launch, script).result() == 2
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_body_that_leaves_the_optimizers_state_alone_costs_no_copy_of_it(launch, size):
+    def script(victim):
+        def body(iteration):
+            if iteration == 2:
+                die(victim)
+            model(batch(iteration, replica.index)).sum().backward()
+            copies.append(sum(len(it._values) for it in replica._attempts.undo._moments))
+
+        torch.manual_seed(0)
+        model, copies = nn.Linear(8, 8), []
+        if size > 1:
+            fully_shard(model, mesh=init_device_mesh("cpu", (2, 2), mesh_dim_names=("a", "b")))
+        replica = Replica(model, optim.Adam(model.parameters()), on_commit=lambda _: None)
+        replica.run(6, body)
+        return copies[-2:]
+
+    job = started(launch, [list(range(2 * size))], replica_size=size)
+    assert with_a_replacement(job, size, lambda _: script(size)) == [[0, 0]] * 2 * size

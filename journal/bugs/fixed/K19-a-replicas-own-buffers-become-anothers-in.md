@@ -8,10 +8,12 @@
 
 **Fix.** After a body the replicas compare the buffers that any has changed. If those differ they exchange them, and the table of all is a part of the shared state. So a heal and both kinds of checkpoint give each replica its own row. What a hook has changed since the body is still the donor's, as are the buffers of a replica that has missed such an exchange.
 
-A copy at one neighbour would scale better, but would need a protocol of its own in heals and in both checkpoints. To refuse such buffers would end runs that are right without a fault.
+A copy at one neighbour would scale better, but would need a protocol of its own in heals and in both checkpoints. To refuse all such buffers would end runs that are right without a fault.
 
-**What is left.** Past 16 MB for all replicas together there is no exchange, but a warning: `replicas/heal_gives_a_replica_anothers_large_queue.py` is expected to fail.
+Every rank holds the table, so past 1 GB for all replicas together the first body that makes them differ raises `ConfigError`.
 
-**Test.** `tests/replica/test_own_buffers.py`, and the reproducer `replicas/load_gives_all_replicas_the_writers_buffers.py`.
+Our first version had three faults. Past 16 MB it only warned. It learnt from the census of gradients whether any replica has buffers, and HSDP has no census: that is now a vote of the attempt's first call. And a rank that was slow after `backward()` ended the job with the exchange's `Timeout`, where a vote would only have aborted the attempt (`tests/replica/test_aborted_votes.py`).
 
-**Cost.** A model with any buffer outside its norms pays a comparison of those and one small step in each iteration. A body that changes one pays a digest and another step, and two more if the replicas differ.
+**Test.** `tests/replica/test_own_buffers.py`, and the reproducers.
+
+**Cost.** A model with any buffer outside its norms pays a comparison of those and one small step in each iteration. A body that changes one pays a digest and another step, and two more if the replicas differ. Each then receives the changed modules' buffers of all, in every iteration.

@@ -12,7 +12,7 @@ from torch.distributed.tensor import DTensor
 from torch.nn.modules.batchnorm import _NormBase
 from torch.optim import Optimizer
 
-from driftsum import Aborted, AgentLost
+from driftsum import Aborted, AgentLost, Timeout
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.tolerant import TolerantGroup
@@ -104,8 +104,7 @@ class Body:
                         stack.enter_context(check)
                     self.gradients.begin()
                     self._counted.begin()
-                    with undo.watching():
-                        yield
+                    yield
                     if is_whole():
                         self._counted.end()
                     # Before the checks' own calls, since other replicas may be in backward().
@@ -139,10 +138,15 @@ class Body:
             share_unscaling(self._state, self._optimizers, lambda it: take([it]).wait())
 
     def _exchange_own_buffers(self, undo: Undo) -> None:
-        if self.own_buffers.are_anywhere:
-            own, is_shared = self.own_buffers, bool(self._reducers.shared_buffers())
+        if not (own := self.own_buffers).are_anywhere:
+            return
+        changed, is_shared = undo.changed_modules(own.modules), self._reducers.shared_buffers()
+        try:
             with contextlib.suppress(Aborted, AgentLost):
-                self._attempts.at_commit(own.exchange(undo.changed_modules(own.modules), is_shared))
+                self._attempts.at_commit(own.exchange(changed, bool(is_shared)))
+        except Timeout as error:
+            # As in the vote, a body that is slow to end costs the attempt and not the job.
+            raise Aborted(str(error)) from error
 
     def _running_statistics(self) -> list[Tensor]:
         """No gradient depends on them, but evaluations and copies in `state` do.

@@ -100,7 +100,8 @@ class Recording:
         try:
             self._training.body.spread_initial_weights(undo)
             self._put_weights_back = keep_weights(attempts, self._training.model)
-            value = self._function()
+            with undo.watching():
+                value = self._function()
             self._training.fence()
         except Exception as error:
             if isinstance(error, driftsum.Incomplete) and policy.absent.intersection(error.ranks):

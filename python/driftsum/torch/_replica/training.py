@@ -132,7 +132,8 @@ class Training:
                         with self._round_body(undo, is_last, is_watched):
                             self.going_back.note_body()
                             calls = attempts.policy.all_calls
-                            yield attempts.updates.value
+                            with undo.watching():
+                                yield attempts.updates.value
                     except GeneratorExit:
                         exits.leave(is_plain=calls == attempts.policy.all_calls)
                     except Raised as error:

@@ -1,10 +1,18 @@
-"""Undoes a body's changes to `optimizer.state`, which is too large to copy before every body."""
+"""Undoes a body's changes to `optimizer.state`, which is too large to copy before every body.
+
+A body can reach it in two ways. It asks the optimizer, and all is copied then. Or the script has
+kept a reference to a part, which is copied before the body.
+"""
 
 import contextlib
-from collections.abc import Iterator
+import functools
+import sys
+from collections.abc import Iterable, Iterator
 from typing import Any
 
+import torch
 from torch import Tensor
+from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
 from driftsum.torch._state.carried import has_values, local, write
@@ -21,12 +29,12 @@ class _FirstUse:
             return self
         if not (moments := _watching.pop(id(optimizer), None)):
             raise AttributeError("state")
-        moments.copy()
+        moments.copy([moments.state])
         return vars(optimizer).setdefault("state", moments.state)
 
 
 class Moments:
-    """One optimizer's state. It is copied to host memory when the body first asks for it."""
+    """One optimizer's state. Its copies are in host memory."""
 
     def __init__(self, optimizer: Optimizer) -> None:
         self._optimizer, self.state = optimizer, optimizer.state
@@ -45,8 +53,7 @@ class Moments:
     def as_before(self) -> Iterator[None]:
         """Round a save, whose reading takes no copy."""
         was_watched, now = self._unwatch(), Moments(self._optimizer)
-        if self._tables:
-            now.copy()
+        now.copy(it for it, _ in (*self._tables, *self._values))
         try:
             self.restore()
             yield
@@ -55,10 +62,14 @@ class Moments:
             if was_watched and now.state is self.state:
                 self._watch()
 
-    def copy(self) -> None:
-        waiting = [self.state]
+    def copy(self, parts: Iterable[Any]) -> None:
+        """An earlier copy of any of them stays."""
+        waiting, seen = list(parts), {id(it) for it, _ in (*self._tables, *self._values)}
         while waiting:
-            if isinstance(item := waiting.pop(), dict | list):
+            if id(item := waiting.pop()) in seen:
+                continue
+            seen.add(id(item))
+            if isinstance(item, dict | list):
                 self._tables.append((item, dict(item) if isinstance(item, dict) else list(item)))
                 waiting += item.values() if isinstance(item, dict) else item
             elif isinstance(item, Tensor) and has_values(local(item)):
@@ -88,8 +99,51 @@ class Moments:
 
 def moments_of(optimizer: Optimizer) -> list[Moments]:
     """Of the optimizer, and of those that it wraps."""
-    found = dict.fromkeys([optimizer] if isinstance(optimizer, Optimizer) else [])
-    for held in vars(optimizer).values():
-        inner = held if isinstance(held, list) else [held]
-        found |= dict.fromkeys(it for it in inner if isinstance(it, Optimizer))
-    return [Moments(it) for it in found if "state" in vars(it)]
+    held = (it for own in vars(optimizer).values() for it in (own if type(own) is list else [own]))
+    found = dict.fromkeys(it for it in (optimizer, *held) if isinstance(it, Optimizer))
+    return [_before_a_body(it) for it in found if "state" in vars(it)]
+
+
+def _before_a_body(optimizer: Optimizer) -> Moments:
+    kept = list(_kept_elsewhere(vars(optimizer), ["state"]))
+    (moments := Moments(optimizer)).copy(kept)
+    return moments
+
+
+def _kept_elsewhere(table: Any, keys: Iterable[Any]) -> Iterator[Any]:
+    """The outermost of its parts to which anything else refers."""
+    for key in keys:
+        references = _references(table, key)
+        item = table[key]
+        if isinstance(item, dict | list | Tensor):
+            if references > _alone(False)[0] or (isinstance(item, Tensor) and _has_alias(item)):
+                yield item
+            elif not isinstance(item, Tensor):
+                yield from _kept_elsewhere(
+                    item, item if isinstance(item, dict) else range(len(item))
+                )
+
+
+def _references(table: Any, key: Any) -> int:
+    return sys.getrefcount(table[key])
+
+
+def _has_alias(tensor: Tensor) -> bool:
+    """A view, `detach()`, `numpy()` and `to_local()` all lead to its memory."""
+    if isinstance(tensor, DTensor):
+        if sys.getrefcount(tensor._local_tensor) > _alone(False)[0]:
+            return True
+        tensor = tensor._local_tensor
+    return has_values(tensor.data) and _users(tensor) > _alone(tensor._base is not None)[1]
+
+
+def _users(tensor: Tensor) -> int:
+    count: int = torch._C._storage_Use_Count(tensor.untyped_storage()._cdata)
+    return count + (0 if tensor._base is None else sys.getrefcount(tensor._base))
+
+
+@functools.cache
+def _alone(is_view: bool) -> tuple[int, int]:
+    """The counts of a tensor that only one table has. They depend on Python and on PyTorch."""
+    table = [torch.ones(1, device="cpu")[:] if is_view else torch.ones(1, device="cpu")]
+    return _references(table, 0), _users(table[0])

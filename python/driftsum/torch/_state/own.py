@@ -5,7 +5,7 @@ rows are part of the shared state, and whoever loads that takes its own.
 """
 
 import io
-import warnings
+import logging
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -25,7 +25,11 @@ from driftsum.torch._state.carried import (
 )
 
 # Of all rows together, which every replica receives in each iteration that changes one.
-_MOST_BYTES = 16 << 20
+_COSTLY_BYTES, _MOST_BYTES = 16 << 20, 1 << 30
+_REMEDY = (
+    "Keep what no later body reads in a plain attribute, and not in a buffer. Make any other the "
+    "same in all replicas, as by an all_reduce"
+)
 _Key = tuple[int, str]
 """A module's number, and the name of a buffer or an attribute."""
 
@@ -39,6 +43,7 @@ class OwnBuffers:
         self._rows: dict[int, Tensor] = {}
         # Digests of this rank's values at the last exchange. A later change is a hook's.
         self._marks: dict[_Key, str | None] = {}
+        self._has_warned = False
         self.are_anywhere = False
         """Whether any rank had such a buffer as the attempt began. If not, all skip `exchange`."""
 
@@ -63,17 +68,14 @@ class OwnBuffers:
         size = sum(it.nbytes for it in values.values() if isinstance(it, Tensor))
         most = np.array([own, -own, size, -self._peers.rank], np.int64)
         self._peers.all_reduce(most, op="max")
-        fits, rows = most[2] * self._peers.world_size <= _MOST_BYTES, {}
+        total, rows = int(most[2]) * self._peers.world_size, {}
         if most[0] == -most[1]:
             marks = {}
-        elif fits or is_first_shared:
-            rows = self._gather(values if fits or self._peers.rank == -most[3] else None)
+        elif is_first_shared and total > _COSTLY_BYTES:
+            rows = self._gather(values if self._peers.rank == -most[3] else None)
         else:
-            warnings.warn(
-                f"the replicas' own buffers take over {_MOST_BYTES >> 20} MB together, which is "
-                "too much to exchange in each iteration. A heal will give a replica another's",
-                stacklevel=1,
-            )
+            self._check_size(total)
+            rows = self._gather(values)
 
         def keep() -> None:
             self._rows, self._marks = rows, marks
@@ -98,6 +100,18 @@ class OwnBuffers:
                     _put(self.modules[at], name, value)
         now = _marks_of(self._values({at for at, _ in is_current}))
         self._marks = {key: now.get(key) if it else None for key, it in is_current.items()}
+
+    def _check_size(self, total: int) -> None:
+        text = f"the body leaves the replicas with {total >> 20} MB of buffers that differ"
+        if total > _MOST_BYTES:
+            raise driftsum.ConfigError(
+                f"{text}, and a heal or a checkpoint can carry {_MOST_BYTES >> 20}. {_REMEDY}"
+            )
+        if total > _COSTLY_BYTES and not self._has_warned:
+            self._has_warned = True
+            logging.getLogger("driftsum").warning(
+                "%s, which they exchange in each iteration. %s", text, _REMEDY
+            )
 
     def _values(self, numbers: Iterable[int]) -> dict[_Key, Any]:
         return {
