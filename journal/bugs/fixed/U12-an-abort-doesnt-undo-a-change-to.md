@@ -12,4 +12,4 @@ A script may also write through a reference that it took before the body. So eac
 
 **Test.** The reproducer, `test_an_abort_undoes_a_change_through_a_kept_part_of_the_optimizers_state`, `test_an_abort_undoes_a_change_to_the_optimizers_state` and `test_a_save_in_a_body_lacks_its_change_to_the_optimizers_state`.
 
-**Cost.** That copy, in each body that asks, even only to read, and in every body for the parts that the script keeps, as in a loaded `state_dict` on the CPU. `on_commit` reads it for nothing.
+**Cost.** That copy, in each body that asks, even only to read, and in every body for the parts that the script keeps, as in a loaded `state_dict` on the CPU. The graph of a compiled `optimizer.step` keeps them all, so that pays about 0.2 s for 1 GB in each iteration. `on_commit` reads it for nothing.
