@@ -20,6 +20,7 @@ NOTICE = """
     os.kill(os.getppid(), signal.SIGTERM)
     wait_for(lambda: (comm.barrier(), comm._native.expects_resume())[1])
 """
+IN_A_BODY = "; ".join(map(str.strip, NOTICE.strip().splitlines()))
 
 
 @pytest.mark.parametrize(
@@ -33,6 +34,9 @@ NOTICE = """
         (["step()", HANDLE, NOTICE, SWEEP], 143),
         (["step()", HANDLE, NOTICE, SWEEP, "os._exit(0)"], 143),
         ([HANDLE, "step()", NOTICE, "while not notices: step()"], 143),
+        # So may a warning that came before it.
+        ([HANDLE.replace("TERM", "USR1"), "step()", NOTICE, "comm.close()"], 143),
+        (["step()", f"with comm.iteration(lambda: None): {IN_A_BODY}", "comm.close()"], 143),
     ],
 )
 def test_a_notice_gives_0_only_if_the_ranks_end_by_themselves(tmp_path, lines, due):

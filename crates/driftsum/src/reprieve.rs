@@ -76,6 +76,12 @@ pub(crate) fn is_unsignalled() -> bool {
         && CONNECTION.load(SeqCst) == NOT_CALLED
 }
 
+/// Whether the program has a handler for a signal with which schedulers warn of SIGTERM.
+pub(crate) fn handles_warnings() -> bool {
+    let is_handled = |it| ![libc::SIG_DFL, libc::SIG_IGN].contains(&action_of(it).sa_sigaction);
+    [libc::SIGUSR1, libc::SIGUSR2].into_iter().any(is_handled)
+}
+
 /// Whether a signal would come to one of our handlers first, or else end the process.
 fn is_watched() -> bool {
     [libc::SIG_DFL, handler(), DEFERRING.load(SeqCst)].contains(&disposition())
@@ -101,7 +107,7 @@ pub(crate) fn defer_the_programs_handler() {
             }
         }
     }
-    let mut action = present_action();
+    let mut action = action_of(libc::SIGTERM);
     let is_programs = ![libc::SIG_DFL, libc::SIG_IGN, handler()].contains(&action.sa_sigaction);
     if is_programs
         && LAUNCHER.get().is_some()
@@ -163,14 +169,14 @@ fn handler() -> libc::sighandler_t {
 }
 
 fn disposition() -> libc::sighandler_t {
-    present_action().sa_sigaction
+    action_of(libc::SIGTERM).sa_sigaction
 }
 
-fn present_action() -> libc::sigaction {
+fn action_of(signal: c_int) -> libc::sigaction {
     // SAFETY: zeros are a valid `sigaction`, and with no new action the call only reads the present one.
     unsafe {
         let mut present: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(libc::SIGTERM, std::ptr::null(), &mut present);
+        libc::sigaction(signal, std::ptr::null(), &mut present);
         present
     }
 }

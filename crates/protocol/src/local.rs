@@ -81,7 +81,7 @@ pub enum Request<I> {
 /// See [`Request::Ends`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EndsBy {
-    /// It has had no SIGTERM.
+    /// It has had no SIGTERM, and nothing suggests that it has stopped on another notice.
     Itself,
     /// It has cut its training short while some host was being pre-empted, and another launch would go on.
     PreEmption,

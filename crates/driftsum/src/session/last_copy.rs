@@ -90,9 +90,11 @@ impl Session {
 
     /// Tells the launcher why the program ends, if that is known. Only a job that saves itself is asked for again by its exit code.
     pub(super) fn announce_cause(&self) {
+        let handles_warnings = crate::reprieve::handles_warnings();
+        let may_be_early = self.with_client(|it| it.may_have_stopped_early(handles_warnings));
         let cause = match self.saver.get() {
             Some(saver) if saver.is_pre_empted.load(Ordering::Relaxed) => EndsBy::PreEmption,
-            Some(_) if crate::reprieve::is_unsignalled() => EndsBy::Itself,
+            Some(_) if crate::reprieve::is_unsignalled() && !may_be_early => EndsBy::Itself,
             _ => return,
         };
         self.with_client(|client| client.announce_cause(cause));

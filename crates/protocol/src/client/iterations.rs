@@ -322,6 +322,7 @@ impl<D: Driver> Client<D> {
             self.participant.updated();
             self.saves.handle_progress();
             self.saves.updated_to = self.participant.holding().state;
+            self.saves.has_trained_on = self.saves.host_leaves;
             self.blocks.open = None;
         }
     }

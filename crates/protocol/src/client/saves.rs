@@ -38,6 +38,8 @@ pub(super) struct Saves {
     turn: u32,
     /// See [`crate::local::Notice::HostLeaves`].
     pub host_leaves: bool,
+    /// The rank has applied a commit since then.
+    pub has_trained_on: bool,
     pub saves_only_on_entry: bool,
     /// See [`Client::allow_save_in_vote`].
     may_save_in_vote: bool,
@@ -244,6 +246,12 @@ impl<D: Driver> Client<D> {
         self.participant.stage() == Stage::Between
             && self.blocks.attempt().is_none()
             && !self.is_saving()
+    }
+
+    /// Whether some warning of the scheduler's may have cut the program's loop short. One that saves only on entry
+    /// [says so](EndsBy::PreEmption) itself.
+    pub fn may_have_stopped_early(&self, handles_warnings: bool) -> bool {
+        !self.saves.saves_only_on_entry && (self.saves.has_trained_on || handles_warnings)
     }
 
     /// See [`Request::Ends`].
