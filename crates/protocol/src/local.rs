@@ -121,7 +121,7 @@ pub enum Notice<B> {
     /// The host is about to be ended. A rank that closes from now on saves its state first.
     HostLeaves,
     /// The host can't wait for a commit any longer. The rank aborts its attempt and stops waiting for that attempt's calls,
-    /// so that it can save. One that waits for its vote, or for a call between iterations, saves in that wait.
+    /// so that it can save. One that still waits for its vote, or for a call between iterations, saves in that wait.
     GiveUp,
     /// These ranks have left, or have been out of the job at some time since the rank last entered an iteration.
     Away(Ranks),

@@ -161,6 +161,12 @@ impl Claim {
         Ok(())
     }
 
+    /// See [`Folder::pledge`]. A job with one shard needs nobody else's.
+    pub fn pledge(&self, state: StateName) -> bool {
+        self.folder.shards == 1
+            || self.renew().and_then(|()| self.folder.pledge(state)).unwrap_or(false)
+    }
+
     /// The program has closed a job that has trained, so its next `init` begins another.
     pub fn finish(&self) {
         FINISHED.lock().insert(self.mark.text.clone());

@@ -257,7 +257,7 @@ fn parse_state(name: &str) -> Option<StateName> {
     (name_of(state) == name).then_some(state)
 }
 
-fn parse_shard(name: &str) -> Option<(u32, u32)> {
+pub(super) fn parse_shard(name: &str) -> Option<(u32, u32)> {
     let (shard, shards) = name.strip_prefix("shard-")?.split_once("-of-")?;
     Some((shard.parse().ok()?, shards.parse().ok()?)).filter(|(shard, shards)| shard < shards)
 }

@@ -11,6 +11,7 @@
 //! | `mark`, `mount`, `note` | how a job tells its folder from whatever else is at that path |
 //! | `opening` | `init`'s wait for the folder |
 //! | `path` | which folder a setting names |
+//! | `pledges` | whether ranks that wait in a vote save, or update |
 //! | `programs` | which programs may resume from it |
 //! | `snapshot` | the quick copy of the state, from which the file is written |
 //! | `votes` | whether most replicas have the state that a file has |
@@ -28,6 +29,7 @@ pub(crate) mod mount;
 mod note;
 mod opening;
 mod path;
+mod pledges;
 mod programs;
 mod progress;
 mod snapshot;

@@ -128,3 +128,17 @@ fn the_majoritys_copy_is_saved_in_whatever_order_the_replicas_come() {
         assert_eq!(folder.read(state(5)).unwrap().1[0], [0]);
     }
 }
+
+#[test]
+fn a_state_is_saved_in_a_vote_by_all_shards_or_by_none() {
+    let root = TempDir::new().unwrap();
+    let [first, second, third] = [0, 1, 2].map(|shard| folder(&root, shard, 3));
+    save(&third, 5, &[b"its vote was aborted"]);
+    assert!(!first.pledge(state(5)).unwrap());
+    assert!(second.pledge(state(5)).unwrap());
+    assert!(first.holds_to_pledge(state(5)));
+
+    assert!(!first.pledge(state(6)).unwrap() && !third.pledge(state(6)).unwrap());
+    assert!(!first.holds_to_pledge(state(6)));
+    assert!(!second.pledge(state(6)).unwrap() && !third.holds_to_pledge(state(6)));
+}

@@ -9,6 +9,7 @@ use driftsum_protocol::StateName;
 use driftsum_protocol::client::REPORT_EVERY;
 use driftsum_protocol::local::EndsBy;
 
+use super::saving::Saver;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::Result;
@@ -115,9 +116,39 @@ impl Session {
         if is_iterating && state.client.is_held_by_notice() {
             Locked::unlocked(state, || self.save_other_jobs())?;
         }
-        match is_iterating.then(|| state.client.poll_save_in_wait()).flatten() {
-            Some(name) => Locked::unlocked(state, || self.save_and_go_on(name)),
-            None => Ok(()),
+        if !is_iterating {
+            return Ok(());
+        }
+        let is_first = state.client.open_pledge().is_none();
+        let pledged = state.client.poll_pledge(self.now());
+        let is_matched = |&name: &_| Locked::unlocked(state, || self.pledge(name, is_first));
+        let name = match pledged.filter(is_matched) {
+            Some(_) => state.client.keep_pledge(),
+            None => state.client.poll_save_in_wait(),
+        };
+        name.map_or(Ok(()), |it| Locked::unlocked(state, || self.save_and_go_on(it)))
+    }
+
+    /// See [`Client::poll_pledge`].
+    fn pledge(&self, name: StateName, is_first: bool) -> bool {
+        let is_matched = self.saver.get().is_some_and(|saver| saver.claim.pledge(name));
+        if is_first && !is_matched {
+            self.say(
+                "saves once its vote has an outcome, or every other shard is being saved too. Send \
+                 its launcher SIGINT to end it now",
+            );
+        }
+        is_matched
+    }
+
+    /// Follows a commit. Says whether the rank has saved the state from before it, and so must not update.
+    pub(super) fn honour_pledge(&self, state: &mut Locked<'_>) -> Result<bool> {
+        let is_binding = |(saver, name): (&Arc<Saver>, _)| saver.claim.folder.holds_to_pledge(name);
+        let pledge = self.saver.get().zip(state.client.open_pledge());
+        let must_save = pledge.is_some_and(|it| Locked::unlocked(state, || is_binding(it)));
+        match must_save.then(|| state.client.keep_pledge()).flatten() {
+            Some(name) => Locked::unlocked(state, || self.save_and_go_on(name)).map(|()| true),
+            None => Ok(false),
         }
     }
 

@@ -4,11 +4,15 @@
 //! donor, and a program that resumes finds the place in its loop at which the state was taken.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::{BlockId, Client, Driver, ErrorKind, Failure, Told};
 use crate::iteration::Stage;
 use crate::local::{EndsBy, Request};
 use crate::{Fault, Listing, Rank, Ranks, StateName, Time};
+
+/// How often a rank looks whether its pledge has been matched.
+const PLEDGE_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Saves {
@@ -45,6 +49,8 @@ pub(super) struct Saves {
     may_save_in_vote: bool,
     /// `save` has run in the open attempt's vote without that leave, and may have overwritten what `update` would read.
     pub has_spoilt_body: bool,
+    /// See [`Client::poll_pledge`]. With it goes the time at which to ask again.
+    pledged: Option<(StateName, Time)>,
     pub must_list: bool,
     is_listing: bool,
     /// While the program saves a checkpoint of its own: the agent's last word on who is away.
@@ -56,7 +62,7 @@ impl Saves {
     /// The rank has entered an iteration or has applied one, so the job is not stalled.
     pub fn handle_progress(&mut self) {
         (self.waiting_since, self.is_overdue, self.must_hurry) = (None, false, false);
-        (self.may_save_in_vote, self.has_spoilt_body) = (false, false);
+        (self.may_save_in_vote, self.has_spoilt_body, self.pledged) = (false, false, None);
     }
 
     /// Whoever has asked is gone, or has forgotten.
@@ -87,20 +93,43 @@ impl<D: Driver> Client<D> {
     /// The state that the driver must save in the middle of a wait that may never end: for the outcome of a vote, or for a call
     /// between iterations. Only `update` and `load` change the state, so it is that of the last commit.
     ///
-    /// But `save` may share the body's buffers and locks, so no `update` follows it unless the program has allowed that. Only a
-    /// rank that is about to be ended pays this price. No timeout ends a vote, so any other keeps its state by waiting.
+    /// But `save` may share the body's buffers and locks. So it runs in a vote only if the program has allowed that, or else by
+    /// a [pledge](Client::poll_pledge).
     pub fn poll_save_in_wait(&mut self) -> Option<StateName> {
         let saves = &self.saves;
         let is_whole = match self.participant.stage() {
-            Stage::Deciding => !saves.saves_only_on_entry || saves.may_save_in_vote,
+            Stage::Deciding => saves.may_save_in_vote,
             _ => !saves.saves_only_on_entry && self.blocks.attempt().is_none(),
         };
-        let spoils_body = self.participant.stage() == Stage::Deciding && !saves.may_save_in_vote;
-        let is_due =
-            saves.is_overdue && saves.writing.is_empty() && (!spoils_body || saves.host_leaves);
+        let is_due = saves.is_overdue && saves.writing.is_empty();
         let is_wanted = is_due || saves.must_hurry && saves.asked > 0;
-        (is_wanted && is_whole && !saves.is_copying).then_some(())?;
-        self.begin_copy(is_due).inspect(|_| self.saves.has_spoilt_body |= spoils_body)
+        (is_wanted && is_whole && !saves.is_copying).then(|| self.begin_copy(is_due))?
+    }
+
+    /// The state of a rank that is about to be ended in its vote, which may still commit. No `update` can follow its `save`. So
+    /// the driver offers that state to the other shards' holders, and calls [`Client::keep_pledge`] once they all save it too.
+    pub fn poll_pledge(&mut self, now: Time) -> Option<StateName> {
+        let saves = &self.saves;
+        let is_wanted = saves.must_hurry && saves.asked > 0 && !saves.saves_only_on_entry;
+        let is_due = !saves.is_copying && saves.pledged.is_none_or(|it| it.1 <= now);
+        (is_wanted && is_due && self.participant.stage() == Stage::Deciding).then_some(())?;
+        let state = self.own_state()?;
+        self.saves.pledged = Some((state, now + PLEDGE_EVERY));
+        Some(state)
+    }
+
+    /// The state that the rank has offered in this vote, and has yet to save.
+    pub fn open_pledge(&self) -> Option<StateName> {
+        self.saves.pledged.filter(|_| !self.saves.has_spoilt_body).map(|it| it.0)
+    }
+
+    /// Gives the state that the driver must save. If the vote commits, the rank gives its state up, and runs no `update`.
+    pub fn keep_pledge(&mut self) -> Option<StateName> {
+        let state = self.saves.pledged.filter(|_| self.has_voted())?.0;
+        let saves = &mut self.saves;
+        saves.writing.push_back((state, std::mem::take(&mut saves.asked)));
+        (saves.copied, saves.is_copying, saves.has_spoilt_body) = (Some(state), true, true);
+        Some(state)
     }
 
     /// Whether the rank waits to enter an iteration, on a host that is about to be ended. It may never get further.

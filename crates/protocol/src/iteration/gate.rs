@@ -193,6 +193,13 @@ impl Gate {
             .then(|| self.end_attempt(true))
     }
 
+    /// The agent will never acknowledge the commit that the rank has voted for.
+    pub fn handle_refusal(&mut self) -> Option<Notice> {
+        let Position::Voted(to) = self.position else { return None };
+        self.barred = Some(to.epoch);
+        Some(self.end_attempt(false))
+    }
+
     /// The agent has installed a view, which ends any attempt in an earlier one.
     pub fn handle_view(&mut self, view: &View) -> Option<Notice> {
         match self.position {

@@ -247,6 +247,7 @@ impl<M: Memory> Node<M> {
             && !std::mem::replace(&mut rescue.has_given_up, true)
         {
             tracing::debug!(rank, "has a rank give its attempt up, so that it can save");
+            local.gate.holding().vote.into_iter().for_each(|to| self.refuse_commit(now, rank, to));
             self.ranks.notify(rank, Notice::GiveUp);
         } else if local.gate.is_in_attempt() && !is_stuck {
         } else if local.saving.has_saved(state) {
@@ -260,6 +261,15 @@ impl<M: Memory> Node<M> {
             self.ranks.ask_to_save(rank);
         }
         Safety::Saving
+    }
+
+    /// Aborts a rank's vote here and now, if that is still up to this host. The rank then saves as it enters, which any can.
+    fn refuse_commit(&mut self, now: Time, rank: Rank, to: StateName) {
+        let mut is_refused = false;
+        self.with_collectives(now, |it, _| is_refused = it.refuse_commit(to));
+        if is_refused {
+            self.ranks.handle_refusal(rank);
+        }
     }
 
     /// Asks ranks on hosts that stay for their word that they have this one's shard, and wait in this very pause. That their
