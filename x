@@ -171,6 +171,21 @@ task_reproducers() {
     step python -m pytest --numprocesses $(($(nproc) / 2 + 1)) --dist worksteal tests/reproducers/reproduce.py "$@"
 }
 
+## unprivileged [ARGS]  the main tests as an ordinary user, with 1,024 files and a read-only home; ARGS go to pytest
+task_unprivileged() {
+    task_tools
+    task_install
+    local home=$PWD/target/read-only-home
+    mkdir --parents --mode 555 "$home"
+    (($#)) || set -- tests/api/test_{sum,collectives,iterations,shared_memory}.py \
+        tests/launcher/test_{plain_jobs,checkpointed_jobs,notice_saves}.py tests/checkpoint/test_automatic_saves.py \
+        -k "not one_shared_array_too_many" # That one needs 8,000 files.
+    # It still owns the checkout, but has none of root's powers.
+    step unshare --map-user=1000 --map-group=1000 prlimit --nofile=1024 \
+        env --unset=XDG_{STATE_HOME,CACHE_HOME,RUNTIME_DIR} HOME="$home" \
+        python -m pytest --numprocesses $(($(nproc) / 16 + 1)) "$@"
+}
+
 ## oldest-torch [ARGS]  the main tests of the PyTorch layer, on the oldest PyTorch that we claim; ARGS go to pytest
 task_oldest-torch() {
     task_tools
