@@ -1,5 +1,7 @@
 """Lightning scripts whose state is in plain attributes. An epoch has 5 training steps."""
 
+import contextlib
+
 import lightning
 import torch
 from adapters import hash_of, point
@@ -7,6 +9,7 @@ from lightning_script import PAIRS
 from torch import nn
 from torch.utils.data import DataLoader
 
+import driftsum
 from driftsum.torch.lightning import Strategy
 
 
@@ -63,6 +66,99 @@ class Averages(Model):
 
     def result(self):
         return [it.tolist() for it in self.others.values()]
+
+
+class Stages(Model):
+    """A stage has a setting that no heal carries, and a cut of the rate that every heal does."""
+
+    stage = 0
+
+    def __init__(self):
+        super().__init__()
+        self.batches, self.done = 0, []
+
+    def on_train_batch_start(self, *_):
+        self.batches += 1
+        if self.batches // 4 != self.stage:
+            self.stage = self.batches // 4
+            self.criterion.label_smoothing = 0.2 * self.stage
+            self.steer(10)
+        if self.global_step > 1 and "reduction" not in self.done:
+            self.done.append("reduction")
+            self.criterion.reduction = "sum"
+
+    def result(self):
+        return self.batches, self.criterion.label_smoothing, self.criterion.reduction
+
+
+class Collects(Model):
+    """Each rank's own losses steer, from before and after the optimizer's step."""
+
+    def __init__(self):
+        super().__init__()
+        self.early, self.late, self.total, self.means = [], [], 0.0, []
+
+    def training_step(self, batch):
+        loss = super().training_step(batch)
+        self.early.append({"loss": loss.detach(), "labels": batch[1].numpy()})
+        return loss
+
+    def on_train_batch_end(self, outputs, *_):
+        point(f"batch end {self.global_step}")
+        self.late.append(outputs["loss"].item())
+        self.total += self.late[-1]
+
+    def on_train_epoch_end(self):
+        point(f"epoch end {self.global_step}")
+        early = sum(it["loss"] + it["labels"].sum() for it in self.early)
+        self.means.append(float(early + sum(self.late) + self.total) / 5)
+        self.conclude(self.means[-1])
+        self.early.clear()
+        self.late, self.total = [], 0.0
+
+    def conclude(self, mean):
+        self.log("mean", mean, sync_dist=True)
+
+    def on_train_epoch_start(self):
+        point(f"epoch start {self.global_step}")
+        if self.means:
+            self.steer(self.trainer.callback_metrics["mean"])
+
+    def result(self):
+        return self.means
+
+
+class KeepsToItself(Collects):
+    """No call follows its epoch, so a loss there repeats nothing."""
+
+    def conclude(self, mean):
+        self.last = mean
+
+    def on_train_epoch_start(self):
+        point(f"epoch start {self.global_step}")
+
+    def result(self):
+        return self.last
+
+
+class Hoards(Model):
+    """Its list holds objects, which nothing copies."""
+
+    def __init__(self):
+        super().__init__()
+        self.outputs = []
+
+    def on_train_batch_start(self, *_):
+        self.outputs.append(object())
+
+    def on_train_epoch_end(self):
+        point(f"epoch end {self.global_step}")
+        self.log("batches", float(len(self.outputs)), sync_dist=True)
+        self.outputs.clear()
+
+    def on_train_epoch_start(self):
+        with contextlib.suppress(driftsum.Incomplete):
+            assert self.trainer.callback_metrics.get("batches", 5) == 5
 
 
 def train(model, counts_saves=False):

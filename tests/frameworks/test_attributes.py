@@ -2,6 +2,7 @@
 
 import functools
 
+import pytest
 import scripts
 import torch  # noqa: F401
 from adapters import script, warm_frameworks  # noqa: F401
@@ -22,3 +23,34 @@ def test_a_run_that_saves_nothing_only_tries_on_save_checkpoint_once(launch, tmp
 
 def test_an_abort_undoes_what_that_hook_would_save(launch, tmp_path):
     assert_same(launch, tmp_path, "Averages", [(1, "gradients 3"), (2, "validation 10")])
+
+
+def test_a_replacement_makes_the_settings_of_the_stage_that_it_joins_in(launch, tmp_path):
+    assert_same(launch, tmp_path, "Stages", [(1, "gradients 4"), (0, "validation 10")])
+
+
+def test_so_does_one_that_the_others_have_not_waited_for(launch, tmp_path):
+    trains = training(model="Stages")
+    outcome = scripts.run(launch, tmp_path / "job", trains, 3, [(1, "gradients 4")], max_missing=1)
+    assert not outcome.errors and len({it[0] for it in outcome.results}) == 1
+
+
+@pytest.mark.parametrize(
+    "kills",
+    [
+        [(1, "gradients 1"), (2, "gradients 3"), (1, "validation 5"), (0, "gradients 13")],
+        [(1, "batch end 3"), (2, "batch end 5"), (0, "batch end 8")],
+        [(1, "epoch end 5"), (0, "epoch end 10")],
+    ],
+)
+def test_a_replacement_gets_its_own_ranks_lists_and_sums(launch, tmp_path, kills):
+    assert_same(launch, tmp_path, "Collects", kills)
+
+
+def test_but_not_those_that_the_others_have_since_cleared(launch, tmp_path):
+    assert_same(launch, tmp_path, "KeepsToItself", [(1, "epoch end 10")])
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_figure_is_void_if_a_repeated_hook_would_lack_a_list(launch, tmp_path, rank):
+    assert_same(launch, tmp_path, "Hoards", [(rank, "epoch end 10")])

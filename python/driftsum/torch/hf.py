@@ -267,6 +267,8 @@ class Trainer(transformers.Trainer):
 class _Run(Progress):
     """One call of `train`."""
 
+    numbers: Numbers
+
     def __init__(self, trainer: Trainer, run_epoch: Callable[..., None], loop: Any) -> None:
         """`loop` has the arguments of the Trainer's `run_epoch`."""
         self._trainer, self._run_epoch, self._loop = trainer, run_epoch, loop
@@ -277,7 +279,7 @@ class _Run(Progress):
         optimizer, scaler = trainer.optimizer.optimizer, trainer.accelerator.scaler
         callbacks = trainer.callback_handler.callbacks
         owners = (it for it in callbacks if is_scripts(it, transformers.TrainerCallback))
-        self._numbers = Numbers(owners, trainer._team, trainer.args.device)
+        self.numbers = Numbers(owners, trainer._team, loop["model"], trainer.args.device)
         # The `max_steps` of the run whose state this one has taken.
         self._planned = trainer.state.max_steps
         self.driver = Driver(
@@ -325,12 +327,7 @@ class _Run(Progress):
         self.driver.commit()
 
     def save(self) -> Any:
-        return *self._fields(), self._numbers.save(), self._trainer.state.max_steps
-
-    def meet(self, team: Team, purpose: str) -> None:
-        if not team.is_aside:
-            self._numbers.share()
-        super().meet(team, purpose)
+        return *self._fields(), self.numbers.save(), self._trainer.state.max_steps
 
     def resume_anew(self, place: Place) -> int | None:
         trainer = self._trainer
@@ -359,14 +356,13 @@ class _Run(Progress):
             self._restore(copy.deepcopy(saved))
             self._trainer.state.epoch = place.epoch
             self._begin_epoch(place.epoch)
-        self._restore(saved)
+        with self.numbers.loading(rest and rest[0]):
+            self._restore(saved)
         self._planned = rest[1] if rest else saved[0].get("max_steps", self._planned)
-        if rest:
-            self._numbers.load(rest[0])
 
     def note(self, place: Place) -> Callable[[], object]:
         saved, records = self._fields(), len(self._trainer.state.log_history)
-        undo_numbers = self._numbers.note()
+        undo_numbers = self.numbers.note()
 
         def undo() -> None:
             self._restore((*saved[:2], *copy.deepcopy(saved[2:])))

@@ -17,7 +17,8 @@ _OF_ANY_MODULE = frozenset(vars(nn.Module()))
 def note_attributes(owners: list[Any], left_out: Iterable[object]) -> Callable[[], None]:
     """It covers tensors, arrays and whatever has a `state_dict`, also in plain containers."""
     undos: list[Callable[[], object]] = []
-    seen, items = set(map(id, (*owners, *left_out))), []
+    seen = set(map(id, (*owners, *left_out)))
+    items: list[Any] = []
     for owner in owners:
         own = {name: it for name, it in vars(owner).items() if name not in _OF_ANY_MODULE}
         undos.append(functools.partial(vars(owner).update, own))

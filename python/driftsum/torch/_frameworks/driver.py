@@ -28,6 +28,7 @@ import driftsum
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.notice import Notice
+from driftsum.torch._frameworks.numbers import Numbers
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.steered import ABORTED, COMMITTED, Standing, Steered
 from driftsum.torch._frameworks.team import Team, join
@@ -42,6 +43,7 @@ from driftsum.torch._state.digest import digest, number_of
 
 # How long the end of training waits for a rank that is being restarted, other than rank 0.
 _LAST_WAIT_S = 60
+_REHEARSED = "after its heal it has run a step in vain, so that its hooks make their settings"
 
 
 class Rewind(BaseException):
@@ -70,6 +72,8 @@ class Progress(abc.ABC):
 
     A heal carries it. It isn't compared between ranks, since it holds times too.
     """
+
+    numbers: Numbers | None = None
 
     @abc.abstractmethod
     def save(self) -> Any: ...
@@ -233,6 +237,8 @@ class Driver(Replica):
             self._position.before_stop = self._position.before_stop or self._unstopped
         self._unstopped = None
         if not self._is_open:
+            if self._progress.numbers and not self.team.is_aside:
+                self._progress.numbers.share()
             self._progress.meet(self.team, str(place))
             if self.team.is_cut_off:
                 self._training.standing = min(self._training.standing, Standing.CUT_OFF)
@@ -257,6 +263,10 @@ class Driver(Replica):
         self.is_in_body, self._policy.phase = True, Phase.BODY
         self._undo = self._progress.note(place)
         self._going_back.on_back = functools.partial(self._return, place, self._undo)
+        if self._numbers and self._numbers.begin_step():
+            self._undo = functools.partial(
+                self._end_rehearsal, self._undo, copy_of(self._shared.save())
+            )
         self._in_step = 0
         self.seed_body()
         self.team.regroup(lambda: self._attempts.present)
@@ -268,7 +278,8 @@ class Driver(Replica):
                 "the optimizer has been stepped, or has called its closure, twice for one batch. "
                 "Only one step can follow a commit"
             )
-        if self._advance() != COMMITTED:
+        is_real = not self._numbers or self._numbers.end_step()
+        if self._advance(None if is_real else driftsum.Aborted(_REHEARSED)) != COMMITTED:
             raise Rewind
         self._was_resized = False
         if self._began_apart and self.iteration == 1 and self._position.history.teachers_differ:
@@ -421,6 +432,16 @@ class Driver(Replica):
             position.history.starts[number] = self._attempts.updates.value = steps
             position.source = number_of([steps])
             self._go_to(Place(Stage.START))
+
+    @property
+    def _numbers(self) -> Numbers | None:
+        return self._progress.numbers if self.place.stage is Stage.STEP else None
+
+    def _end_rehearsal(self, undo: Callable[[], object], state: list[Any]) -> None:
+        """A hook may have changed the rate or the weights, as it has in the job long ago."""
+        with self._position.changing_state():
+            undo()
+            self._shared.load(copy_of(state))
 
     def _keep_before_stop(self) -> None:
         """By the time that a stop shows, the framework has left its loop and run further hooks."""

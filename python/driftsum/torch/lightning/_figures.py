@@ -109,12 +109,16 @@ class Figures:
             values = {name: vars(it)[name] for name in _VALUES if it.is_tensor and name in vars(it)}
             if not (it.has_reset or sync.rank_zero_only or sync.group):
                 figures.append((settings, values))
-        return figures, self._pooled, self.voids.lost, self._metrics.save()
+        return figures, self._pooled, self.voids.lost, self._metrics.save(), self.voids.spoilt
+
+    def load_voids(self, saved: Any) -> None:
+        self.voids.lost, self.voids.spoilt = saved[2], saved[4] if saved[4:] else self.voids.spoilt
+        self.voids.guard()
 
     def load(self, saved: Any) -> None:
         module = self._trainer.lightning_module
-        figures, self._pooled, self.voids.lost, metrics = saved
-        self.voids.guard()
+        figures, self._pooled, _, metrics, *_ = saved
+        self.load_voids(saved)
         self.results.clear()
         self._metrics.load(metrics)
         for settings, values in figures:

@@ -58,17 +58,20 @@ _UNSEEN = "driftsum: made without the script's hooks"
 
 
 class FitProgress(Progress):
+    numbers: Numbers
+
     def __init__(self, trainer: Any, figures: Figures, team: Team) -> None:
         self._trainer, self._figures = trainer, figures
         owners = [it for it in (trainer.lightning_module, trainer.datamodule) if it is not None]
         owners += [it for it in trainer.callbacks if is_scripts(it, Callback)]
-        self._numbers = Numbers(owners, team, trainer.strategy.root_device)
+        self.numbers = Numbers(owners, team, trainer.lightning_module, trainer.strategy.root_device)
+        figures.voids.lacks_lists = lambda: self.numbers.lists.lacks_any
         self._named = trainer.ckpt_path, trainer.global_step
         self.begun: int | None = None
         """The last epoch whose start this process's hooks have seen."""
 
     def save(self) -> Any:
-        return self._fields(), self._figures.save(), self._checkpoint(), self._numbers.save()
+        return self._fields(), self._figures.save(), self._checkpoint(), self.numbers.save()
 
     def save_unseen(self) -> Any:
         with _hiding("on_save_checkpoint", self._hook_owners()):
@@ -86,13 +89,13 @@ class FitProgress(Progress):
             self._set_fields(copy.deepcopy(fields))
             self._load_checkpoint(checkpoint)
             trainer._logger_connector.reset_results()
+            self._figures.load_voids(figures)
             trainer.fit_loop.on_advance_start()
         self._set_fields(fields)
-        self._load_checkpoint(checkpoint)
+        with self.numbers.loading(numbers and numbers[0]):
+            self._load_checkpoint(checkpoint)
         trainer.fit_loop.epoch_loop.val_loop._results.clear()
         self._figures.load(figures)
-        if numbers:
-            self._numbers.load(*numbers)
 
     def resume_anew(self, place: Place) -> int | None:
         trainer, connector = self._trainer, self._trainer._checkpoint_connector
@@ -121,7 +124,7 @@ class FitProgress(Progress):
         weights = [
             (it, it.to("cpu", copy=True)) for it in self._weights().values() if is_validation
         ]
-        undo_numbers, undo_checkpoint = self._numbers.note(), self._note_checkpoint()
+        undo_numbers, undo_checkpoint = self.numbers.note(), self._note_checkpoint()
 
         def undo() -> None:
             for tensor, before in weights:
@@ -157,7 +160,6 @@ class FitProgress(Progress):
 
     def meet(self, team: Team, purpose: str) -> None:
         if not team.is_aside:
-            self._numbers.share()
             self._figures.pool(purpose=purpose)
 
     def log_late(self, record: Any) -> None:

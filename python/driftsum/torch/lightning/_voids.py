@@ -9,7 +9,7 @@ import contextlib
 import copy
 import math
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
@@ -32,12 +32,24 @@ class Voids:
         self.lost: dict[str, list[int]] = {}
         """For each name that has ever been void, the ranks that it lacked."""
         self._is_training = False
+        self.lacks_lists: Callable[[], bool] = lambda: False
+        """Whether a replacement would lack the items of a list, from which figures may be made."""
+        self.spoilt: tuple[int, list[int]] = -1, []
+        """An epoch whose last hooks can't be repeated for that, and the ranks lost in them."""
 
     def check(self, figure: Any) -> None:
         """Follows each call that has combined the ranks' parts of it."""
         meta, lost = figure.meta, sorted(self._team.lost)
+        is_spoilt = False
+        if meta.fx == "on_train_epoch_end":
+            epoch = self._connector.trainer.current_epoch
+            if lost and self.lacks_lists():
+                self.spoilt = epoch, lost
+            if is_spoilt := self.spoilt[0] == epoch:
+                lost = self.spoilt[1]
         if lost and meta.name not in _COUNTERS:
-            self._team.repeat_step()
+            if not is_spoilt:
+                self._team.repeat_step()
             figure.value = figure._computed = figure._forward_cache = figure.value * math.nan
             names = meta.name, meta.forked_name(on_step=True), meta.forked_name(on_step=False)
             self.lost.update(dict.fromkeys(names, lost))

@@ -1,0 +1,20 @@
+# A callback's flags, dictionaries and objects start again in a replacement
+
+Status: open. Numbers and lists are fixed.
+
+**Found by** an independent check of what the project admitted.
+
+**How it shows.** A callback counts batches in a dictionary, to warm a loss's weight up. In a replacement it counts from 0, and the weights change in silence. P200.
+
+**Cause.** No checkpoint holds that state, and the framework's own resume loses it too.
+
+**What is fixed.** A replacement gets the single numbers and the lists of data in the attributes of the script's callbacks and Lightning modules: see `numbers.py`. An automatic checkpoint has those on which all ranks agree.
+
+**What is left.**
+
+- Flags, strings, dictionaries, other objects and globals, a list over 16 MiB on all ranks together, and all attributes of a class that derives from a framework's own callback.
+- A setting outside the state that a hook makes once, after the optimizer's step or in an earlier `fit`. A replacement gets the number which says that this is done, but not the setting.
+
+**Why.** Nothing shows whether a variable steers training, or only belongs to the process. To refuse all would break programs that follow the guide. [The design](../../design/a-callbacks-plain-state.md) lists what was tried.
+
+**Test.** `tests/reproducers/known/callbacks_dictionary_starts_again.py`, expected to fail. `callbacks_state_starts_again.py` and `callbacks_list_starts_again.py` pass.
