@@ -4,10 +4,12 @@ import contextlib
 
 import lightning
 import torch
+import torchmetrics
 from adapters import hash_of, point
 from lightning_script import PAIRS
 from torch import nn
 from torch.utils.data import DataLoader
+from torchmetrics.utilities import dim_zero_cat
 
 import driftsum
 from driftsum.torch.lightning import Strategy
@@ -159,6 +161,53 @@ class Hoards(Model):
     def on_train_epoch_start(self):
         with contextlib.suppress(driftsum.Incomplete):
             assert self.trainer.callback_metrics.get("batches", 5) == 5
+
+
+class Measures(Model):
+    """A step changes little of one large state, all of another, and a list beside a third."""
+
+    def __init__(self):
+        super().__init__()
+        self.matrix = torchmetrics.ConfusionMatrix("multiclass", num_classes=100)
+        self.errors = torchmetrics.MeanSquaredError(num_outputs=10_000)
+        self.both, self.late, self.sums = Both(), torchmetrics.SumMetric(), []
+
+    def training_step(self, batch):
+        rows = (batch[0][:, :2].abs() * 20).long()
+        self.matrix.update(*rows.T)
+        self.errors.update(batch[0].repeat(1, 1250), torch.zeros(2, 10_000))
+        self.both.update(rows[0, 0])
+        return super().training_step(batch)
+
+    def on_train_batch_end(self, outputs, *_):
+        point(f"batch end {self.global_step}")
+        self.late.update(outputs["loss"])
+
+    def on_train_epoch_end(self):
+        point(f"epoch end {self.global_step}")
+        for it in (self.matrix, self.errors, self.both, self.late):
+            values = it.compute().flatten().double()
+            self.sums.append(float(values @ torch.arange(len(values)).double()))
+            it.reset()
+
+    def result(self):
+        return self.sums
+
+
+class Both(torchmetrics.Metric):
+    def __init__(self):
+        super().__init__()
+        self.add_state("counts", torch.zeros(10, 100), "sum")
+        self.add_state("more", torch.zeros(100, 100).T, "sum")
+        self.add_state("seen", [], "cat")
+
+    def update(self, index):
+        self.counts[1, index] += 1
+        self.more[2, index] += 1
+        self.seen.append(index[None].float())
+
+    def compute(self):
+        return torch.cat([self.counts.flatten(), self.more.flatten(), dim_zero_cat(self.seen)])
 
 
 def train(model, counts_saves=False):

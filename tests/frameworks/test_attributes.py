@@ -54,3 +54,14 @@ def test_but_not_those_that_the_others_have_since_cleared(launch, tmp_path):
 @pytest.mark.parametrize("rank", [0, 1])
 def test_a_figure_is_void_if_a_repeated_hook_would_lack_a_list(launch, tmp_path, rank):
     assert_same(launch, tmp_path, "Hoards", [(rank, "epoch end 10")])
+
+
+@pytest.mark.parametrize(
+    "kills",
+    [
+        [(1, "gradients 3"), (2, "gradients 4"), (0, "gradients 7"), (1, "validation 10")],
+        [(1, "batch end 3"), (2, "batch end 5"), (1, "epoch end 10")],
+    ],
+)
+def test_a_metric_keeps_a_lost_ranks_part_whatever_its_size(launch, tmp_path, kills):
+    assert_same(launch, tmp_path, "Measures", kills)

@@ -34,7 +34,7 @@ class Figures:
     """
 
     def __init__(self, trainer: Any, results: Any, team: Team, metrics: Metrics) -> None:
-        self._trainer, self.results, self._team, self._metrics = trainer, results, team, metrics
+        self._trainer, self.results, self._team, self.metrics = trainer, results, team, metrics
         self.voids = Voids(trainer._logger_connector, team)
         # Each figure's sum, weight and number of values after the last `pool`.
         self._pooled: dict[str, list[float]] = {}
@@ -80,7 +80,7 @@ class Figures:
     def note(self) -> Callable[[], None]:
         """Gives a function that undoes what is logged later, or added to the module's lists."""
         module, pooled = self._trainer.lightning_module, dict(self._pooled)
-        results, copies = dict(self.results), self._metrics.copies
+        results, copies = dict(self.results), self.metrics.copies
         owners = [(it, dict(vars(it))) for it in (*results.values(), *metrics_of(module).values())]
         for owner, attributes in owners:
             for name in owner._defaults:
@@ -89,7 +89,7 @@ class Figures:
         lists = [(it, list(it)) for it in vars(module).values() if type(it) is list]
 
         def undo() -> None:
-            self._pooled, self._metrics.copies = pooled, copies
+            self._pooled, self.metrics.copies = pooled, copies
             self.results.clear()
             self.results.update(results)
             for owner, attributes in owners:
@@ -109,7 +109,7 @@ class Figures:
             values = {name: vars(it)[name] for name in _VALUES if it.is_tensor and name in vars(it)}
             if not (it.has_reset or sync.rank_zero_only or sync.group):
                 figures.append((settings, values))
-        return figures, self._pooled, self.voids.lost, self._metrics.save(), self.voids.spoilt
+        return figures, self._pooled, self.voids.lost, self.metrics.save(), self.voids.spoilt
 
     def load_voids(self, saved: Any) -> None:
         self.voids.lost, self.voids.spoilt = saved[2], saved[4] if saved[4:] else self.voids.spoilt
@@ -120,7 +120,7 @@ class Figures:
         figures, self._pooled, _, metrics, *_ = saved
         self.load_voids(saved)
         self.results.clear()
-        self._metrics.load(metrics)
+        self.metrics.load(metrics)
         for settings, values in figures:
             value = (
                 values["value"] if values else module.get_submodule(settings["metric_attribute"])

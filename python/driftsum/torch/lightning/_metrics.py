@@ -1,7 +1,7 @@
 """Keeps the state of torchmetrics metrics from being lost with a rank.
 
-Before each training step commits, every rank gets a copy of every other's. So a replacement gets
-its own back, and the survivors can compute a metric without it.
+Before each training step commits, and after its hooks, every rank gets a copy of every other's. So
+a replacement gets its own back, and the survivors can compute a metric without it.
 """
 
 import contextlib
@@ -15,16 +15,17 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.utils._pytree import tree_flatten, tree_map_only
+from torch.utils._pytree import tree_flatten, tree_leaves, tree_map, tree_map_only
 from torchmetrics import Metric
 from torchmetrics.utilities.distributed import gather_all_tensors
 
+from driftsum.torch._frameworks.lists import begins_with
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
 from driftsum.torch._state.carried import unpickle
 
-# Enough for the counts of a thousand classes.
-_MOST_BYTES = 32 << 10
+# Of a larger tensor, such as a confusion matrix, only the elements that have changed are sent.
+_SMALL_BYTES = 4 << 10
 
 
 def metrics_of(module: nn.Module) -> dict[str, Any]:
@@ -35,26 +36,39 @@ class Metrics:
     def __init__(self, module: nn.Module, team: Team) -> None:
         self._module, self._team = module, team
         self.copies: dict[int, dict[str, tuple[bytes, ...]]] = {}
-        """By rank and metric in use: its last news, after any that have added to its lists."""
+        """By rank and metric in use: its last news, after those that this builds on."""
         # This rank's entry there, with the states that it was made from.
         self._sent: tuple[object, dict[str, Any]] = None, {}
 
-    def share(self) -> None:
+    def share(self, follows_hooks: bool = False) -> None:
         if not (metrics := metrics_of(self._module)):
             return
         team, earlier = self._team, self.copies
         sent = self._sent[1] if self._sent[0] is earlier.get(team.rank) else {}
         own = {name: _states(it) for name, it in metrics.items() if it._update_count}
-        news = {name: _news(it, sent.get(name)) for name, it in own.items()}
-        answers = team.exchange("the metrics", pickle.dumps(news))
-        self.copies = {
-            rank: {
-                name: (*earlier[rank][name], data) if adds else (data,)
-                for name, (adds, data) in pickle.loads(answer).items()
-            }
-            for rank, answer in zip(team.ranks, answers, strict=True)
+        has_news = not follows_hooks or _counts(own) != _counts(sent)
+        news = {
+            name: _news(it, sent.get(name), earlier.get(team.rank, {}).get(name, ()))
+            for name, it in (own if has_news else {}).items()
         }
-        self._sent = self.copies[team.rank], own
+        answers = team.exchange("the metrics", pickle.dumps(news) if has_news else b"")
+        if has_news and own and team.lost:
+            team.repeat_step()
+        self.copies = {} if has_news else dict(earlier)
+        for rank, answer in zip(team.ranks, answers, strict=True):
+            self.copies[rank] = earlier.get(rank, {})
+            if answer:
+                self.copies[rank] = {
+                    name: (*earlier[rank][name], data) if adds else (data,)
+                    for name, (adds, data) in pickle.loads(answer).items()
+                }
+        if team.is_cut_off:
+            self._sent = None, {}
+        elif has_news:
+            kept = {
+                name: it and it | tree_map(Tensor.clone, _large(it)) for name, it in own.items()
+            }
+            self._sent = self.copies[team.rank], kept
 
     def gathering(self) -> contextlib.AbstractContextManager[None]:
         """Has metrics gather on the team. It leaves the instances alone, which scripts pickle."""
@@ -74,10 +88,11 @@ class Metrics:
         if not (team.lost and name in self._copy(team.rank)):
             return team.for_script(parts)
         if not self._is_copied(name) or _lists(self._copy(team.rank)[name]):
+            team.repeat_step()
             _warn(name)
             return parts
         state = next(it for it in self._copy(team.rank)[name] if getattr(metric, it) is tensor)
-        return [self._copy(it)[name][state].to(tensor.device) for it in self.copies]
+        return [self._copy(it)[name][state].to(tensor.device) for it in sorted(self.copies)]
 
     def save(self) -> Any:
         metrics = metrics_of(self._module).items()
@@ -116,45 +131,72 @@ class Metrics:
 
 
 def _states(metric: Any) -> Any:
-    """None unless they are lists of tensors, or tensors that are small enough to send whole."""
+    """None unless they are tensors, or lists of those."""
     states = {name: getattr(metric, name) for name in metric._defaults}
     lists = _lists(states)
     whole = [it for name, it in states.items() if name not in lists]
     if not all(isinstance(it, Tensor) for it in itertools.chain(whole, *lists.values())):
         return None
-    if sum(it.nbytes for it in whole) > _MOST_BYTES:
-        return None
     return states | lists | {"_update_count": metric._update_count}
+
+
+def _counts(states: dict[str, Any]) -> dict[str, int]:
+    return {name: it and it["_update_count"] for name, it in states.items()}
 
 
 def _lists(states: Any) -> dict[str, list[Any]]:
     return {name: list(it) for name, it in (states or {}).items() if isinstance(it, list)}
 
 
-def _news(states: Any, sent: Any = None) -> tuple[bool, bytes]:
-    """Whether the lists have only grown since `sent`. Then the bytes have only their new items."""
-    now, before = _lists(states), _lists(sent)
-    adds = bool(now and now.keys() == before.keys()) and all(
-        len(it) <= len(now[name]) and all(map(operator.is_, it, now[name]))
-        for name, it in before.items()
-    )
-    if adds:
-        states = states | {name: now[name][len(it) :] for name, it in before.items()}
+def _large(states: Any) -> dict[str, Tensor]:
+    return {
+        name: it.detach()
+        for name, it in (states or {}).items()
+        if isinstance(it, Tensor) and not it.is_sparse and it.nbytes > _SMALL_BYTES
+    }
+
+
+def _news(states: Any, sent: Any = None, earlier: tuple[bytes, ...] = ()) -> tuple[bool, bytes]:
+    """Whether the bytes build on `earlier`, the news that have led to `sent`.
+
+    Then they have only the lists' new items, and the large tensors' changes.
+    """
+    now, before, large, old = _lists(states), _lists(sent), _large(states), _large(sent)
+    adds = bool((now or large) and now.keys() == before.keys() and _forms(large) == _forms(old))
+    adds = adds and all(begins_with(now[name], it) for name, it in before.items())
+    changes = {name: _changes(it, old[name]) for name, it in large.items() if adds}
+    size = sum(map(len, earlier if changes else ())) + sum(it.nbytes for it in tree_leaves(changes))
+    if adds := adds and size <= 2 * sum(it.nbytes for it in large.values()):
+        states = states | changes | {name: now[name][len(it) :] for name, it in before.items()}
     on_cpu = tree_map_only(Tensor, lambda it: it.detach().to("cpu", copy=True), states)
     torch.save(on_cpu, file := io.BytesIO())
     return adds, file.getvalue()
+
+
+def _forms(tensors: dict[str, Tensor]) -> dict[str, object]:
+    return {name: (it.shape, it.dtype, it.device) for name, it in tensors.items()}
+
+
+def _changes(new: Tensor, old: Tensor) -> tuple[Tensor, Tensor]:
+    places = (new != old).flatten().nonzero()[:, 0]
+    return places, new.flatten()[places]
 
 
 def _joined(news: tuple[bytes, ...]) -> Any:
     parts = [unpickle(it) for it in news]
     for name in _lists(last := parts[-1]):
         last[name] = [item for it in parts for item in it[name]]
+    for name in [name for name, it in (last or {}).items() if isinstance(it, tuple)]:
+        flat = parts[0][name].flatten()
+        for places, values in (it[name] for it in parts[1:]):
+            flat[places] = values
+        last[name] = flat.view(parts[0][name].shape)
     return last
 
 
 def _warn(name: str) -> None:
     warnings.warn(
-        f'the metric "{name}" lacks a lost rank\'s part until it is reset. Its tensors have over '
-        f"{_MOST_BYTES} bytes, or is updated after the optimizer's step, or the rank was out",
+        f'the metric "{name}" lacks a lost rank\'s part until it is reset. It holds more than '
+        "tensors, or the rank was out, or was lost in hooks that can't be repeated",
         stacklevel=1,
     )

@@ -160,6 +160,7 @@ class FitProgress(Progress):
 
     def meet(self, team: Team, purpose: str) -> None:
         if not team.is_aside:
+            self._figures.metrics.share(follows_hooks=True)
             self._figures.pool(purpose=purpose)
 
     def log_late(self, record: Any) -> None:
