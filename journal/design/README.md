@@ -107,6 +107,7 @@
 | [knowing-the-folder](knowing-the-folder.md) | How does a job tell a lost mount from a new folder, and a live rival from a dead one? |
 | [keeping-the-last-copy](keeping-the-last-copy.md) | When may a timeout, an error or a signal end a rank that holds the state? |
 | [saving-in-a-vote](saving-in-a-vote.md) | How does a pre-empted rank save while its vote may yet commit? |
+| [which-state-is-saved](which-state-is-saved.md) | When may `save` run elsewhere than at an entry, and what can no rule tell apart? |
 | [leaving-on-purpose](leaving-on-purpose.md) | How does a host leave a job without costing it an attempt or a commit? |
 | [starting-short](starting-short.md) | How does a job start with the hosts that are there, grow and shrink? |
 | [checking-formations](checking-formations.md) | How can the simulator check a job that has several runs? |

@@ -37,13 +37,13 @@ A rank that holds a state is ended only with a **receipt**: its shard on the dis
 
 ## When a state is whole
 
-With the plain API only `update` and `load` change it, and a rank gives it up if either raises. So it may be saved in any wait. But `save` may overwrite what `update` reads, so it runs in a vote only after SIGTERM, and no `update` follows (PA3).
+With the plain API only `update` and `load` change it, and a rank gives it up if either raises. So it may be saved in any wait. But `save` may overwrite what `update` reads: see [saving in a vote](saving-in-a-vote.md).
 A `Replica`'s script may change it between iterations, and in an `except` clause. So that saves at an entry or in a vote.
 A C program may have freed its state before it closes, so its `save` is not called then.
 
 ## What is left
 
-- An error of the program's own saves nothing, and nor does its end without `close()` (B7). Saving then, and deleting that after a bad exit code, deleted another host's checkpoint (SV1).
+- An error of the program's own saves nothing: see [which state is saved](which-state-is-saved.md).
 - With the plain API, a state that the program changes after its loop is still saved by `close()` if SIGTERM follows the last commit, or in a later call that waits for a silent host or outlasts `timeout`.
 - A host whose rank hangs can't be drained (Z7). The rule for unfit hosts should serve, but the simulator draws drains, so its cases and mutations must be checked with it.
 - With no folder, a holder waits for ever for a rank that its launcher has given up (Z8). No message tells it of that, and raising at every timeout would bring K4 back.

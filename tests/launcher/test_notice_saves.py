@@ -36,19 +36,19 @@ REPLICA = """
     replica.run(8, body)
     print("batches:", int(model.num_batches_tracked))
 """
-B7 = pytest.mark.xfail(strict=True, reason="B7: the mere end of a program saves nothing")
 
 
 @pytest.mark.parametrize(
     ("ending", "lost"),
     [
-        pytest.param("", 0, marks=B7),
-        pytest.param("sys.exit(143)", 0, marks=B7),
+        ("", 0),
+        ("sys.exit(143)", 0),
         ("with comm: sys.exit(143)", 0),
-        pytest.param("try: sys.exit(143)\nfinally: comm.close()", 0, marks=B7),
+        ("try: sys.exit(143)\nfinally: comm.close()", 0),
         # The state may be bad, or is no longer the commit's.
         ("sys.exit(1)", 1),
         ("assert False", 1),
+        ("try: assert False\nfinally: comm.close()", 1),
         ("state /= 1000", 1),
         ("state /= 1000; comm.close()", 1),
     ],
@@ -59,6 +59,24 @@ def test_a_program_that_trains_on_saves_its_last_good_commit(tmp_path, ending, l
     due = int((tmp_path / "last").read_text()) - lost
     _, resumed = run(tmp_path, "-n 1", COUNTER, "print('has', comm.committed, *state)", **store)
     assert f"has {due} {due}.0" in resumed, output + resumed
+
+
+@pytest.mark.parametrize(("ending", "lost"), [("", 0), ("state /= 1000", 1)])
+def test_a_count_that_is_kept_after_the_block_hides_no_export(tmp_path, ending, lost):
+    counts = """
+    steps, bare_step = numpy.zeros(1), step
+    comm.share_state(lambda: (state, steps), lambda it: (numpy.copyto(state, it[0]), print(it[1])))
+
+    def step():
+        bare_step()
+        steps[0] += 1
+    """
+    script = COUNTER.replace("comm.share_state", "#"), counts
+    store = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
+    _, output = run(tmp_path, "-n 1 --restart-job", *script, TRAINS_ON, ending, **store)
+    due = int((tmp_path / "last").read_text()) - lost
+    _, resumed = run(tmp_path, "-n 1", *script, "print('has', *state)", **store)
+    assert f"[{due}.]" in resumed and f"has {due}.0" in resumed, output + resumed
 
 
 def test_a_handler_that_is_installed_late_is_put_off_too(tmp_path):

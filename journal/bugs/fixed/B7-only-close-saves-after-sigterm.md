@@ -20,4 +20,8 @@
 
 **Cost.** One more `save` and CRC for each commit after a notice. A `save` whose bytes differ each time [lost the last commit](SV5-close-skips-a-state-with-a-clock.md), even with `close()`.
 
-**What is left.** The save at the program's end is undone again, since taking it back [deleted a confirmed checkpoint](SV1-an-exit-code-deletes-a-checkpoint.md). Only `close()` and `sys.exit(143)` inside `with comm` save. The reproducer and three cases of that test are expected to fail. Not yet tried: write a draft at the end, and name it once the exit code is known.
+**Undone again,** since taking that save back [deleted a confirmed checkpoint](SV1-an-exit-code-deletes-a-checkpoint.md).
+
+**Third fix.** The program's end only copies an unchanged state into memory. The C library's exit handler writes it, once it sees the code 0 or 143. So no file is ever taken back. See [the design](../../design/which-state-is-saved.md).
+
+**Cost.** Memory for one copy. An end that runs no exit handler, such as `os._exit`, still needs `close()` before it.

@@ -10,6 +10,7 @@
 
 **Cost.** One more `save` for each such commit. Such a state has no guard against an export before `close()`, as in 0.1.0.
 
-**What is left.** A count that is kept after the block, or a coarse clock, still loses that one commit: `folders/close_skips_a_state_with_a_count_kept_after_the_block.py`, expected to fail. Its bytes change just as an export's do, and to save those gives a wrong model, which is worse.
+**Second fix.** A count that is kept after the block still lost the last commit. Such bytes change before every entry, and an export's only once. So after a notice the rank compares each commit's state with the next entry's, in blocks of 4 KiB, and leaves the blocks that differ out of its last comparison.
+The other blocks keep their guard, also beside a clock. `save` still runs twice for each such commit. Its tests are `folders/close_skips_a_state_with_a_count_kept_after_the_block.py`, and the test of a count in `tests/launcher/test_notice_saves.py`.
 
 **Test.** `tests/reproducers/folders/close_skips_a_state_that_has_a_clock_in_it.py`.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `arguments` | which experiment may resume from the folder |
 //! | `claim` | that all ranks have one folder, and that no other job uses it |
+//! | `fingerprint` | whether a program that ends has changed its state since its last commit |
 //! | `folder` | the files' names, and the order of writes, syncs and renames |
 //! | `format` | the bytes of one file |
 //! | `generations` | that a run outranks earlier ones which have yet to save |
@@ -19,6 +20,7 @@
 
 mod arguments;
 mod claim;
+mod fingerprint;
 mod folder;
 mod format;
 mod generations;
@@ -39,8 +41,9 @@ mod turns;
 mod votes;
 
 pub(crate) use self::claim::Claim;
+pub(crate) use self::fingerprint::{Commits, Fingerprint};
 pub(crate) use self::folder::{Folder, Unread};
 pub(crate) use self::format::Header;
-pub(crate) use self::snapshot::{Snapshot, crc_of};
+pub(crate) use self::snapshot::Snapshot;
 
 const RETRY_EVERY: std::time::Duration = std::time::Duration::from_millis(50);

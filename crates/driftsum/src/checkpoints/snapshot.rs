@@ -26,7 +26,7 @@ pub(crate) struct Snapshot<'a> {
     pub vote: Option<(u32, u64)>,
 }
 
-pub(crate) fn crc_of(parts: &[Part]) -> u32 {
+fn crc_of(parts: &[Part]) -> u32 {
     parts.iter().fold(0, |crc, it| checksum::extend(crc, (**it).as_ref()))
 }
 

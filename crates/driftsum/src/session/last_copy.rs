@@ -13,7 +13,7 @@ use super::saving::Saver;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::Result;
-use crate::checkpoints::crc_of;
+use crate::checkpoints::Fingerprint;
 
 thread_local! {
     /// The jobs in which this thread has entered an iteration.
@@ -49,21 +49,40 @@ impl Session {
         if let Some(saver) = self.saver.get()
             && let Some(state) = self.with_client(|client| client.parting_state())
         {
-            let noted = (state, crc_of(&self.parts()?));
-            // Bytes that differ each time, as by a clock, can't show a change.
-            let is_steady = crc_of(&self.parts()?) == noted.1;
-            *saver.as_committed.lock() = is_steady.then_some(noted);
+            let print = self.fingerprint()?;
+            saver.commits.lock().note(state, print);
         }
         Ok(())
     }
 
+    /// The program is about to enter an iteration.
+    pub(super) fn note_entry(&self) -> Result<()> {
+        if let Some((saver, _)) = self.noted().filter(|it| it.0.commits.lock().is_fresh) {
+            let print = self.fingerprint()?;
+            saver.commits.lock().learn_from_entry(&print);
+        }
+        Ok(())
+    }
+
+    fn fingerprint(&self) -> Result<Fingerprint> {
+        Ok(Fingerprint::of(&self.parts()?))
+    }
+
     /// Nothing if the state needs no save, or its commit came before the notice.
+    fn noted(&self) -> Option<(&Saver, StateName)> {
+        let saver = self.saver.get().filter(|_| !self.is_forked() && !self.sharing.is_locked())?;
+        let state = saver.commits.lock().last()?;
+        (Some(state) == self.with_client(|it| it.parting_state())).then_some((saver, state))
+    }
+
     fn is_as_noted(&self) -> Result<Option<bool>> {
-        let saver = self.saver.get().filter(|_| !self.is_forked() && !self.sharing.is_locked());
-        let noted = saver.and_then(|it| *it.as_committed.lock());
-        let is_present = |it: &(_, _)| Some(it.0) == self.with_client(|it| it.parting_state());
-        let Some((state, crc)) = noted.filter(is_present) else { return Ok(None) };
-        let is_same = crc_of(&self.parts()?) == crc;
+        let Some((saver, state)) = self.noted() else { return Ok(None) };
+        let print = self.fingerprint()?;
+        if !saver.commits.lock().is_last(&print) {
+            let twin = self.fingerprint()?;
+            saver.commits.lock().learn_from_twins(&print, &twin);
+        }
+        let is_same = saver.commits.lock().is_last(&print);
         if !is_same {
             self.say(&format!(
                 "leaves its last commit unsaved, since save() gives another state than it did \
@@ -81,6 +100,14 @@ impl Session {
             self.await_writes()?;
         }
         Ok(())
+    }
+
+    /// The same, for a program whose exit code is not known yet.
+    pub fn save_at_exit_if_unchanged(&self) -> Result<()> {
+        match (self.is_as_noted()?, self.noted()) {
+            (Some(true), Some((_, state))) => self.copy_for_exit(state),
+            _ => Ok(()),
+        }
     }
 
     /// See [`crate::Communicator::set_pre_empted`].

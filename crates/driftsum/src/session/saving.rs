@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::sweeper::with_signals_blocked;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
-use crate::checkpoints::{Claim, Folder, Header, Snapshot, Unread};
+use crate::checkpoints::{Claim, Commits, Folder, Header, Snapshot, Unread};
 use crate::{Error, Part, Result};
 
 pub(super) struct Saver {
@@ -33,8 +33,9 @@ pub(super) struct Saver {
     vouched: Mutex<Option<(StateName, u32, u64)>>,
     /// The checkpoint that this rank's replica has agreed on, until the rank reads one as it enters.
     pub agreed: Mutex<Option<StateName>>,
-    /// The last commit since a notice, and the CRC that its state had then.
-    pub as_committed: Mutex<Option<(StateName, u32)>>,
+    pub commits: Mutex<Commits>,
+    /// See [`Session::copy_for_exit`].
+    for_exit: Mutex<Option<(StateName, Snapshot<'static>)>>,
 }
 
 impl Saver {
@@ -51,7 +52,8 @@ impl Saver {
             digest,
             vouched,
             agreed,
-            as_committed: Mutex::default(),
+            commits: Mutex::default(),
+            for_exit: Mutex::default(),
         })
     }
 
@@ -132,6 +134,26 @@ impl Session {
             saver.report(state, Err(error));
         }
         Ok(())
+    }
+
+    /// Copies the state of a program whose exit code has yet to show whether it has failed. A file could not be taken back.
+    pub(super) fn copy_for_exit(&self, state: StateName) -> Result<()> {
+        let saver = self.saver.get().expect("only a job with a folder saves itself");
+        let (parts, mut copy) = (self.parts()?, std::mem::take(&mut *saver.spare.lock()));
+        match copy.take(&Vec::from_iter(parts.iter().map(|it| (**it).as_ref()))) {
+            Ok(()) => *saver.for_exit.lock() = Some((state, copy)),
+            Err(error) => saver.report(state, Err(error)),
+        }
+        Ok(())
+    }
+
+    /// The program ends well, or as one that is pre-empted does.
+    pub(super) fn write_at_exit(&self) {
+        if let Some(saver) = self.saver.get().filter(|_| !self.is_forked())
+            && let Some((state, copy)) = saver.for_exit.lock().take()
+        {
+            saver.write(state, copy);
+        }
     }
 
     /// Runs the program's `save`.

@@ -1,0 +1,37 @@
+# When `save` runs, and which state it writes
+
+**The problem.** A pre-emption should keep the last commit. But only the program can give its state, and between two iterations it may have swapped other weights in, scaled them for an export, or found them bad.
+Four fixes in a row moved the place of the last save (B7, Z3, SV1, SV5). Each trusted some *place* or some *way of ending*, and each had a program that broke it.
+
+**The decision.** Trust what the program has shown. To enter an iteration is to say that the state is good. Any other save needs evidence that it writes that same state, and waits for the program's last word.
+
+| the rank | the evidence | it saves |
+|---|---|---|
+| enters an iteration | it is about to train on that state | always |
+| waits in a vote | nothing has run since its entry but the body | see [saving in a vote](saving-in-a-vote.md) |
+| ends, and has committed since the notice | the bytes are those from right after `update`, but for blocks that also change before every entry | at `close()`. Otherwise from a copy, once the exit code is 0 or 143 |
+| is between a `Replica`'s loops, and can come no further | the `Replica` has kept the state in which its last loop ended | that state |
+| has only the plain API's rule, that nothing but `update` and `load` changes the state | none | only as its last chance: at `close()`, or in a call that a silent host holds up |
+| fails | none, and the state may be why | never |
+
+No file is ever taken back, so no rank can delete what another has confirmed.
+
+## What can't be done
+
+The library sees a program's calls, its signals and its exit code. Each pair below agrees in all of them, and needs opposite answers.
+
+| | one program | the other | we serve |
+|---|---|---|---|
+| Z3, PA3 | closes, or waits in a call, with its last commit's state | has scaled or swapped the weights since, against the rule | the first, as the documents promise |
+| M3, Z5 | evaluates, and its handler would exit | waits for its handler's flag | the second if the scheduler signals the rank, and otherwise the first |
+| K3 | raises because its data's disk is away | raises because its weights are bad | the second |
+
+For the first pair, a fingerprint at *every* commit would tell. That runs `save` and reads the whole state in every step of every job, where `save` was never promised to run.
+
+## Options that we rejected
+
+- **Don't save at `close()` without a fingerprint.** It ends Z3, and loses all work since the last checkpoint for a program that keeps the rule. To do so only for a rank with no signal and no handler would pass Z3's reproducer, and leave the bug under Slurm, which signals every rank.
+- **Run the handler, and hold its `SystemExit` back.** The evaluation would go on after the program's cleanup, and the next entry would save whatever the handler has done to the weights. A program that idles would never run its `finally`. And `os._exit` can't be held.
+- **Hold the handler back while the process uses the CPU.** A loop that computes until its flag is set would never end, and an evaluation that waits for a GPU or a server looks idle.
+- **Save when a handler exits.** That is the very moment at which other weights are swapped in.
+- **Compare the whole state with one CRC.** A count or a clock then either loses the commit, or switches the guard off for the weights too (SV5).
