@@ -1,5 +1,7 @@
 """A replica whose memory is faulty does not become the job's checkpoint."""
 
+import copy
+
 import pytest
 from harness import HANG_SECONDS, MEMORY, captured_stderr, until
 
@@ -8,7 +10,9 @@ pytest.importorskip("torch")
 from saving import counter, saved_weights
 from torch_jobs import started
 
+import driftsum
 from driftsum.torch._checkpoint import save
+from driftsum.torch._state.carried import local
 
 
 class Fault:
@@ -68,3 +72,39 @@ def test_save_checkpoint_publishes_the_majoritys_state(launch, tmp_path, size, f
     # A busy machine must not make the votes late.
     job.run(lambda _: setattr(save, "_VOTES_S", HANG_SECONDS / 4))
     assert job.run(script)[0] and saved_weights(tmp_path) == [3]
+
+
+@pytest.mark.parametrize(("size", "faulty"), [(1, 0), (1, 1), (2, 1)])
+def test_two_replicas_that_differ_keep_both_states_and_the_checkpoint(
+    launch, tmp_path, size, faulty
+):
+    def script(_):
+        save._VOTES_S = HANG_SECONDS / 4
+        replica, train = counter()
+        train(2)
+        replica.save_checkpoint(tmp_path)
+        train(3)
+        if MEMORY.comm.rank == faulty:
+            local(replica._model.weight).neg_()
+        with pytest.raises(driftsum.Diverged, match="two replicas differ after 3"):
+            replica.save_checkpoint(tmp_path)
+
+    started(launch, [list(range(2 * size))], replica_size=size).run(script)
+    assert saved_weights(tmp_path) == [2]
+    (both,) = tmp_path.glob("disputed-3-*")
+    assert saved_weights(both / f"replica-{1 - faulty // size}") == [3]
+    assert -3 in saved_weights(both / f"replica-{faulty // size}")
+
+
+def test_the_first_of_two_replicas_may_load_other_weights_for_a_last_save(launch, tmp_path):
+    def script(_):
+        save._VOTES_S = HANG_SECONDS / 4
+        replica, train = counter()
+        train(2)
+        best = copy.deepcopy(replica._model.state_dict())
+        train(3)
+        if not replica.index:
+            replica._model.load_state_dict(best)
+        return replica.save_checkpoint(tmp_path)
+
+    assert started(launch, [[0, 1]]).run(script)[0] and saved_weights(tmp_path) == [2]

@@ -14,4 +14,4 @@
 
 **Second fix.** Two replicas are now compared after each automatic save too, at the cost of one digest each. If they differ, the file is set aside, and the job resumes from the one before (`tests/launcher/test_notice_saves.py`).
 
-**What is left.** With two replicas, `save_checkpoint` and a pre-emption's save: `copies/corrupt_one_of_two_replicas_saves.py`, expected to fail. Nothing says which of the two is sound, and to refuse both would lose the last copy.
+**Third fix.** Two replicas that call `save_checkpoint` vote too. If they differ, nothing says which is sound, and to refuse both would lose the last copy. So the folder keeps its checkpoint, each writes its state to a subfolder, and both raise `Diverged`. To return false would let a script delete its older checkpoints. A script that loads the best weights on one replica for a last save still works: a vote says whether the parameters' versions have changed since the update, and only like votes dispute. It costs two replicas a digest each, and the wait for it. The tests are `copies/corrupt_one_of_two_replicas_saves.py` and `test_two_replicas_that_differ_keep_both_states_and_the_checkpoint`.

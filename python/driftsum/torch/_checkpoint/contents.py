@@ -106,9 +106,21 @@ class Contents:
                 hashes[module][name] = _hash(buffer)
         _FIRST_HASHES.update(hashes)
         self.modes = SavedModes(self._modules, self._lasting, self._shard, self._size)
+        self._versions = self._versions_now()
 
     def note_modes(self) -> None:
+        """After an update or a load."""
         self.modes.note()
+        self._versions = self._versions_now()
+
+    @property
+    def is_edited(self) -> bool:
+        """Whether the script has written to a parameter since then."""
+        return self._versions != self._versions_now()
+
+    def _versions_now(self) -> list[int]:
+        parameters = (it for own in self._lasting.values() for it in own.values())
+        return [it._version for it in parameters if not it.is_inference()]
 
     def entries(self) -> dict[Key, Any]:
         """All that this rank has to save."""

@@ -74,6 +74,10 @@ class _Withdrawn(Exception):
     """This replica's save is over, but another's may follow."""
 
 
+class _Disputed(Exception):
+    """The job's two replicas differ, so the folder's checkpoint stays."""
+
+
 class Call:
     _expects_votes = True
     """False while this process's last save has waited for other replicas' digests in vain."""
@@ -95,6 +99,11 @@ class Call:
         self._name, (self._files, self._folder) = absolute(folder), opened(folder)
         self._present, self._is_alone = list(present or [comm.replica]), present is None
         self._is_first = self._present[0] == comm.replica
+        others = set(self._present) - {comm.replica}
+        self._other = others.pop() if len(others) == 1 == len(self._present) - 1 else None
+        """The other replica, if there are two."""
+        self._voters = len(self._present)
+        self._disputed = "-".join(map(str, ["disputed", *occasion]))
         self._began = self._changed_at = time.monotonic()
         # The save that is being written, and all that have been.
         self._writing: Found | None = None
@@ -119,6 +128,8 @@ class Call:
         except _Published as writers:
             own = self._comm.replica
             return own in writers.args or (self._is_first and own in self._present)
+        except _Disputed:
+            raise self._keep_both() from None
         except OSError as error:
             # It must not end one replica after the other, and the job with them.
             if not self._is_alone if isinstance(error, NotTogether) else self._is_first:
@@ -134,6 +145,26 @@ class Call:
             )
         return False
 
+    def _keep_both(self) -> driftsum.Diverged:
+        """Either may be the last sound copy, so each replica writes its own to a subfolder."""
+        both = os.path.join(self._name, self._disputed)
+        own = os.path.join(both, f"replica-{self._comm.replica}")
+        Call(self._comm, self._contents, own, self._occasion, None).run()
+        # The first to raise may end the job, and the other's save with it.
+        other = f"{self._folder}/{self._disputed}/replica-{self._other}"
+        with self._excused():
+            self._changed_at = time.monotonic()
+            while self._other in self._present and ".metadata" not in names_in(self._files, other):
+                if time.monotonic() - self._changed_at > self._timeout:
+                    break
+                self._pause(self._comm.world_size)
+                self._ask_who_is_present()
+        return driftsum.Diverged(
+            f"the two replicas differ after {self._occasion.iteration} iterations, so {self._name} "
+            f"keeps the checkpoint that it had. Each has saved its own state in {both}. Check the "
+            "hosts' memory, and that the script changes both alike"
+        )
+
     def _survey(self) -> dict[Found, set[str]]:
         """This occasion's saves, with the names in each. It raises once the outcome is known."""
         # In this order, since a writer may leave the job as soon as it has published.
@@ -146,6 +177,8 @@ class Call:
         }
         if writers := [it.replica for it, names in same.items() if PUBLISHED in names]:
             raise _Published(*writers)
+        if self._other is not None and self._disputed in names_in(self._files, self._folder):
+            raise _Disputed
         if self._has_later(saves):
             raise _GivenUp("the folder has a later save")
         if self._comm.replica in (failed := [it.replica for it in same if it.has_failed]):
@@ -280,7 +313,7 @@ class Call:
             # If another replica has been quicker, ranks may be loading its files already.
             self._survey()
             save.publish(metadata, self.keeps_the_old)
-        except (_Published, _GivenUp, _Withdrawn):
+        except (_Published, _GivenUp, _Withdrawn, _Disputed):
             pass
         except Exception as error:
             if not (isinstance(error, OSError) and save.is_cancelled()):
@@ -301,7 +334,7 @@ class Call:
             self._vote(name)
             written = part.write(os.path.join(self._name, name), self._read(name, "offer"))
             self._post(name, f"part-{self._comm.shard}", written)
-        except (_Published, _GivenUp, _Withdrawn):
+        except (_Published, _GivenUp, _Withdrawn, _Disputed):
             pass
         except Exception as error:
             if f"{name}.ticket" in names_in(self._files, self._folder):
@@ -315,16 +348,22 @@ class Call:
 
     def _vote(self, name: str) -> None:
         comm = self._comm
-        if len(self._present) > 2 and comm.replica in self._present[: votes.MOST_VOTERS]:
-            vote = votes.name_of(comm.shard, comm.replica, self.digest())
+        if len(self._present) > 1 and comm.replica in self._present[: votes.MOST_VOTERS]:
+            is_edited = bool(self._contents and self._contents.is_edited)
+            vote = votes.name_of(comm.shard, comm.replica, self.digest(), is_edited)
             with contextlib.suppress(OSError):
                 self._files.pipe_file(f"{self._folder}/{name}/{vote}", b"")
 
     def _await_votes(self, name: str) -> None:
         voters = min(len(self._present), votes.MOST_VOTERS) * self._size
-        while len(self._present) > 2:
+        while len(self._present) > 1:
             names = names_in(self._files, f"{self._folder}/{name}")
-            verdict = votes.verdict(names, self._comm.replica, self._size)
+            verdict = votes.verdict(names, self._comm.replica, self._size, self._voters)
+            if verdict is votes.Verdict.DISPUTED:
+                self._files.makedirs(both := f"{self._folder}/{self._disputed}", exist_ok=True)
+                # An object store has no empty folders.
+                self._files.pipe_file(f"{both}/.begun", b"")
+                raise _Disputed
             if verdict is votes.Verdict.OUTVOTED:
                 self._is_outvoted = True
                 logging.getLogger("driftsum").warning(
