@@ -13,7 +13,10 @@ model = torch.nn.Linear(1, 1, bias=False)
 replica = driftsum.torch.Replica(model, torch.optim.SGD(model.parameters(), lr=0.1))
 replica.run(5, lambda _: model(torch.ones(1)).sum().backward())
 model.weight.data += 1024 * (RANK == 0)
-replica.save_checkpoint("saved")
+try:
+    replica.save_checkpoint("saved")
+except driftsum.Diverged:
+    pass  # Nothing was confirmed. The load below shows whether anything was published even so.
 if RANK == 1:
     if os.path.exists("saved/.metadata"):
         replica.load_checkpoint("saved")
