@@ -73,3 +73,60 @@ def test_a_change_between_two_replicas_reaches_a_copy_once(launch, tmp_path, ord
         return finish(replica, model)
 
     assert_same_with_kills(launch, tmp_path, script, [(0, "between")])
+
+
+@pytest.mark.parametrize("second", ["the same model", "with a new head", "with a copy"])
+def test_the_first_replica_alone_may_load_into_an_earlier_replicas_model(launch, tmp_path, second):
+    def script():
+        MEMORY.comm._was_asked_if_late = False
+        model, replica = linear()
+        replica.run(2, lambda i: loss(model, i).backward())
+        if dist.get_rank() == 0:
+            model.load_state_dict(pretrained().state_dict())
+        if second != "the same model":
+            model = nn.Sequential(model, pretrained() if "head" in second else copy.deepcopy(model))
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1))
+        point("between")
+        replica.run(2, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    assert_same_with_kills(launch, tmp_path, script, [(0, "between")])
+
+
+@pytest.mark.parametrize("source", ["a checkpoint", "a variable"])
+def test_a_replacement_that_lacks_the_best_weights_takes_the_donors(launch, tmp_path, source):
+    def script():
+        def on_commit(commit):
+            if commit.iteration == 1:
+                replica.save_checkpoint("best")
+                best.update(copy.deepcopy(model.state_dict()))
+
+        MEMORY.comm._was_asked_if_late = False
+        model, replica = linear(on_commit=on_commit)
+        best = copy.deepcopy(model.state_dict())
+        replica.run(3, lambda i: loss(model, i).backward())
+        replica.load_checkpoint("best") if "checkpoint" in source else model.load_state_dict(best)
+        with torch.no_grad():
+            model.weight *= 0.5
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1))
+        point("between")
+        replica.run(2, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    assert_same_with_kills(launch, tmp_path, script, [(0, "between")])
+
+
+def test_a_tensor_that_is_computed_from_a_changed_one_is_computed_once(launch, tmp_path):
+    def script():
+        MEMORY.comm._was_asked_if_late = False
+        first, replica = linear()
+        replica.run(2, lambda i: loss(first, i).backward())
+        first.weight.data *= 0.5
+        model = nn.Sequential(first, nn.Linear(8, 8))
+        model[1].weight.data = first.weight.data.T + 1
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1))
+        point("between")
+        replica.run(2, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    assert_same_with_kills(launch, tmp_path, script, [(0, "between")])

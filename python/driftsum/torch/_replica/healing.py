@@ -84,7 +84,8 @@ class Healing:
         if self._attempts.comm._native.saves_to_file():
             self._comparison.vouch()
         results = self._attempts.policy.results.state_dict()
-        replayed = {"results": results, "finals": self._position.finals.kept}
+        replayed: dict[str, Any] = {"results": results, "finals": self._position.finals.kept}
+        replayed["unwritten"] = [] if self._attempts.updates.value else self._initial.unwritten
         return [place, commits, are_spread, state, earlier, progress, replayed]
 
     def load(self, saved: list[Any]) -> None:
@@ -102,7 +103,12 @@ class Healing:
         # The job will start its next `Replica` from the weights that this rank is about to build.
         is_earlier = (position.job or position.here).replica > self._attempts.number
         is_awaited = is_earlier and not are_spread and self._attempts.comm.replica == 0
+        # In the job's own loop these come with `state`, and `initial` may keep this rank's.
+        own = () if position.job else _tensors_of(self._modules[0])
+        later = {id(it) for _, it in own}
         for key, tensor in self._of_all_models():
+            if id(tensor) in later:
+                continue
             data, part = earlier.get(key), local(tensor)
             # The script may have resized or converted it since, for the `Replica` that is to start.
             if data is not None and data.size and (are_spread or _has_bytes(part, data.size)):
@@ -118,7 +124,8 @@ class Healing:
             # The script may have yet to make its model what the job's is, as by pruning.
             misfits = [driftsum.Mismatch] if position.job else []
             with position.changing_state(), contextlib.suppress(*misfits):
-                self._initial.heal(lambda: self._shared.load(state), are_spread)
+                unwritten = _past_in(saved).get("unwritten", [])
+                self._initial.heal(lambda: self._shared.load(state), are_spread, unwritten)
         position.has_state = position.job is None
         if position.has_state and position.source == THE_JOB:
             self._attempts.comm._native.allow_save_of_loaded()

@@ -1,7 +1,8 @@
 """Until the first replica has spread its initial weights, no other replica's can stand for them.
 
 A script may read pretrained weights on that replica alone. So the job waits for it, and a heal
-leaves its weights alone.
+leaves its weights alone. Tensors that an earlier `Replica` has trained are the donor's, unless the
+script has since written to them on the first replica and not on the donor.
 """
 
 import hashlib
@@ -17,6 +18,7 @@ from torch.distributed.tensor import DTensor
 import driftsum
 from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._replica.attempts import Attempts
+from driftsum.torch._replica.weak_model import version_of
 from driftsum.torch._state.carried import has_values, local
 
 _IN_DOUBT = (
@@ -31,14 +33,38 @@ class InitialWeights:
         is_alone = self._comm.world_size == self._comm.replica_size
         earlier = {it for own in attempts.position.models for _, it in own.named_tensors()}
         self._inherited = {name for name, it in self._tensors().items() if it in earlier}
-        if changed := self._changed_again():
-            self._inherited |= {
-                name for name, it in self._tensors().items() if _hash(it) in changed
-            }
-        self.are_spread = is_alone or earlier.issuperset(model.parameters())
-        """Whether this rank has the weights to start from, as an earlier `Replica`'s are."""
+        changed = self._changed_again()
+        self._copies = {
+            name
+            for name, it in self._tensors().items()
+            if changed and name not in self._inherited and _hash(it) in changed
+        }
+        self._are_spread = is_alone or earlier.issuperset(model.parameters())
+        ends = {it: at for own in attempts.position.models for it, at in own.versions_at_end()}
+        self._versions = {name: ends.get(it) for name, it in self._tensors().items()}
+        self._written: set[str] = set()
+        self.unwritten: list[str] = []
+        """The inherited tensors that this rank's script has left as their last loop did."""
         self._deadline: float | None = None
         self._are_in_doubt = self._are_lost = self._are_overdue = False
+
+    @property
+    def are_spread(self) -> bool:
+        """Whether this rank has the weights to start from, as an earlier `Replica`'s are."""
+        return self._are_spread
+
+    @are_spread.setter
+    def are_spread(self, are_spread: bool) -> None:
+        self._are_spread = are_spread
+        if are_spread:
+            self._versions, self._written, self.unwritten = {}, set(), []
+
+    def note_writes(self) -> None:
+        """As the script opens a loop."""
+        known = {name: it for name, it in self._versions.items() if it is not None}
+        now = {name: version_of(it) for name, it in self._tensors().items()} if known else {}
+        self.unwritten = [name for name, it in known.items() if now.get(name) == it]
+        self._written = known.keys() - self.unwritten
 
     def note_earlier_models(self) -> None:
         """After a heal from a job that waits for this process to build its next model."""
@@ -58,17 +84,21 @@ class InitialWeights:
                     found |= {before[name], now}
         return found
 
-    def heal(self, load: Callable[[], None], are_spread: bool) -> None:
-        """`load` takes the state of a donor, of which `are_spread` speaks."""
-        self.are_spread = are_spread
-        if are_spread or self._comm.replica:
+    def heal(self, load: Callable[[], None], are_spread: bool, unwritten: list[str]) -> None:
+        """`load` takes the state of a donor, of which the other two speak."""
+        read_here = self._written.intersection(unwritten)
+        if not unwritten:
+            self._versions, self._written = {}, set()
+        self._are_spread, self.unwritten = are_spread, unwritten
+        if self._comm.replica or (are_spread and not read_here):
             return load()
+        theirs = self._inherited - read_here if read_here else self._inherited | self._copies
         # A replacement has left out the collectives that make shards, which all replicas share.
         is_replacement = self._comm._joined_late
         own = {
             name: local(it).to("cpu", copy=True)
             for name, it in self._tensors().items()
-            if name not in self._inherited and not (is_replacement and isinstance(it, DTensor))
+            if name not in theirs and not (is_replacement and isinstance(it, DTensor))
         }
         load()
         # It has made them from an earlier model that it never had: see `Healing.load`.

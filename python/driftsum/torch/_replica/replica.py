@@ -341,7 +341,9 @@ class Replica:
             has_weights = self._initial.are_spread or attempts.updates.value
             if has_weights and not self._resuming.is_replaying:
                 self._keep_final(loop)
+            position.models[attempts.number - 1].note_end(not self._resuming.is_replaying)
             return
+        position.models[attempts.number - 1].note_end(is_exact=False)
         if loop in position.finals.kept:
             attempts.sharded.reshard()
             self._take_final(*position.finals.take(loop))
@@ -359,6 +361,7 @@ class Replica:
         # The script may have changed the model in a hook, which this rank has not run.
         try:
             self._shared.load(state)
+            self._position.models[self._attempts.number - 1].note_end(is_exact=True)
         except driftsum.Mismatch:
             finals.files.protect()
 
@@ -378,6 +381,7 @@ class Replica:
         if self._is_calling or policy.phase is Phase.ON_COMMIT:
             raise driftsum.ConfigError(_NESTED)
         self._position.end_open_loop()
+        self._initial.note_writes()
         if self._follows_loop and not is_wait:
             policy.check_between_loops()
         self._follows_loop, policy.needed_all = not is_wait, None
