@@ -9,8 +9,10 @@ torch = pytest.importorskip("torch")
 
 from test_batches import seed_all  # noqa: E402
 from torch.utils.data import DataLoader, IterableDataset  # noqa: E402
+from torch_jobs import started  # noqa: E402
 
-from driftsum.torch import Batches  # noqa: E402
+from driftsum import ConfigError  # noqa: E402
+from driftsum.torch import Batches, Replica  # noqa: E402
 from driftsum.torch._replica.batch_seeds import count_loaders_anew  # noqa: E402
 
 
@@ -130,3 +132,26 @@ def test_an_epochs_loaders_shuffle_alike_whatever_a_resumed_script_has_left_out(
     assert len(set(calm := last_orders(3, True))) == 3
     assert last_orders(1, True) == calm
     assert last_orders(3, False)[1:] == calm[1:]
+
+
+@pytest.mark.parametrize("case", ["both", "only the new one", "not shuffled", "own generator"])
+def test_loaders_with_a_loop_between_their_wrappings_never_pair_alike(launch, case):
+    def script(_):
+        def wrapped(**options):
+            return Batches(DataLoader(range(50), 50, shuffle=case != "not shuffled", **options))
+
+        def body(i):
+            pairs.append((new[i].tolist(), case == "only the new one" or old[i].tolist()))
+
+        model, pairs, old = torch.nn.Linear(1, 1), [], wrapped()
+        replica = Replica(model, torch.optim.SGD(model.parameters()))
+        replica.run(2, lambda i: old[i])
+        new = wrapped(generator=torch.Generator().manual_seed(1) if "own" in case else None)
+        if case == "both":
+            with pytest.raises(ConfigError, match="would shuffle alike"):
+                replica.run(4, body)
+        else:
+            replica.run(4, body)
+        return sum(one == other for one, other in pairs)
+
+    assert started(launch, [[0]]).run(script) == [2 * (case == "not shuffled")]

@@ -1,17 +1,20 @@
 """The random numbers behind a batch, which must not depend on what a process has read before."""
 
 import contextlib
+import copy
 import functools
 import hashlib
 import itertools
 import random
 import sys
 import weakref
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+
+from driftsum import ConfigError
 
 
 class Seeds(NamedTuple):
@@ -45,10 +48,37 @@ _IDLE_BYTE = 24 if sys.byteorder == "little" else 31
 # By PyTorch's seed and a dataset's length: the states of the generator at which loaders have been
 # wrapped since the last training loop, and the numbers that those have got so far.
 _wrapped: dict[tuple[int, int | None], tuple[list[bytes], dict[bytes, int]]] = {}
-_number_of = weakref.WeakKeyDictionary[object, Callable[[], int]]()
+_number_of = weakref.WeakKeyDictionary[object, "Number"]()
+# By the seeds and the dataset's length of each loader that has shuffled for this training loop: its
+# generator's state at the wrapping, and the last batch that was asked of it.
+_shuffled: dict[tuple[Seeds, int | None], tuple[bytes, int]] = {}
 
 
-def number_for(loader: object) -> Callable[[], int] | None:
+class Number(NamedTuple):
+    key: bytes
+    """The generator's state at the wrapping."""
+    keys: list[bytes]
+    numbers: dict[bytes, int]
+    length: int | None
+
+    def value(self) -> int:
+        for it in reversed(self.keys):
+            self.numbers.setdefault(it, len(self.numbers))
+        return self.numbers[self.key]
+
+    def check_distinct(self, seeds: Seeds, batch: int) -> None:
+        """No count that a resumed script could repeat parts loaders with a loop between them."""
+        other = _shuffled.get(order := (seeds, self.length))
+        if _before_loop and other and other[0] != self.key and other[1] == batch:
+            raise ConfigError(
+                "the loop reads two loaders of one length that would shuffle alike, since a "
+                "training loop lies between their wrappings. Wrap both in Batches before the same "
+                "loop, or give one a generator=torch.Generator().manual_seed(...)"
+            )
+        _shuffled[order] = self.key, batch
+
+
+def number_for(loader: object) -> Number | None:
     """Tells a loader from others that would shuffle alike, unless the script has seeded them so.
 
     A resumed script may leave out the loaders of past epochs, or their loops. So the count goes
@@ -64,18 +94,13 @@ def number_for(loader: object) -> Callable[[], int] | None:
         keys.append(key := hashlib.sha1(state.numpy().data, usedforsecurity=False).digest())
         state[_IDLE_BYTE] += 1
         torch.set_rng_state(state)
-        _number_of[loader] = functools.partial(_number, key, keys, numbers)
+        _number_of[loader] = Number(key, keys, numbers, _length(loader))
     return _number_of.get(loader)
-
-
-def _number(key: bytes, keys: list[bytes], numbers: dict[bytes, int]) -> int:
-    for it in reversed(keys):
-        numbers.setdefault(it, len(numbers))
-    return numbers[key]
 
 
 def count_loaders_anew() -> None:
     _wrapped.clear()
+    _shuffled.clear()
 
 
 def _length(loader: Any) -> int | None:
@@ -159,6 +184,16 @@ class Stream:
             self._left = torch.get_rng_state(), states()
             torch.set_rng_state(of_torch)
             set_states(of_others)
+
+    def has_drawn(self) -> bool:
+        (fresh := copy.copy(self))._left = None
+        with fresh.drawing():
+            pass
+        assert self._left and fresh._left
+        return not torch.equal(self._left[0], fresh._left[0]) or any(
+            _plain(one) != _plain(other)
+            for one, other in zip(self._left[1], fresh._left[1], strict=True)
+        )
 
     def each(self, source: Iterator[Any]) -> Iterator[Any]:
         while True:

@@ -53,11 +53,12 @@ class Batches:
         # The open epoch, the position of its first batch, and that of the next.
         self._epoch = self._start = self._position = 0
         self._last: tuple[int, Kept] | None = None
+        self._shuffles = False
 
     @functools.cached_property
     def _seeds(self) -> batch_seeds.Seeds:
         seeds = self._of_script
-        if self._number and (number := self._number()):
+        if self._number and (number := self._number.value()):
             seeds = batch_seeds.Seeds(*(hash((it, number)) for it in seeds))
         return seeds if self._own_seed is None else seeds._replace(of_torch=self._own_seed)
 
@@ -70,6 +71,8 @@ class Batches:
             self._seek(iteration * count)
             batches = [self._read() for _ in range(count)]
             self._last = iteration, Kept(batches)
+        if self._number and self._shuffles:
+            self._number.check_distinct(self._seeds, iteration)
         return batches if self._per_iteration else batches[0]
 
     def _seek(self, position: int) -> None:
@@ -148,6 +151,7 @@ class Batches:
         # An epoch that is skipped whole needs no workers.
         has_more = bool(list(itertools.islice(ahead, 1)))
         self._position += passed
+        self._shuffles = stream.has_drawn()
         with self._seeded(-1 - epoch):
             self._source = iter(loader if has_more else ())
 
