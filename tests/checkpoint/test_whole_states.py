@@ -201,3 +201,38 @@ def test_a_save_in_a_body_lacks_its_change_to_the_optimizers_state(launch, tmp_p
         return [live, optimizer.state[model.weight]["momentum_buffer"].item()]
 
     assert started(launch, [[0]]).run(script) == [[21, 2]]
+
+
+@pytest.mark.parametrize("place", ["between loops", "in the next body", "and is renamed"])
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_freeze_counts_if_training_goes_on_with_it(launch, tmp_path, place, lasts):
+    """A lasting one is beside an evaluation and a passing one is not, so a guess would be wrong."""
+
+    def script(_):
+        def freeze(saves):
+            model.train(not lasts), model[0].requires_grad_(False)
+            if saves:
+                replica.save_checkpoint(tmp_path / "draft")
+                (tmp_path / "draft").rename(tmp_path / "saved")
+            model[0].requires_grad_(not lasts)
+
+        def on_commit(commit):
+            if not commit.iteration and place != "between loops":
+                freeze(saves="renamed" in place)
+
+        def body(iteration):
+            if iteration and "body" in place:
+                replica.save_checkpoint(tmp_path / "saved")
+            model.train()(batch(iteration, 0)).sum().backward()
+
+        model = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8))
+        replica = Replica(model, optim.SGD(model.parameters()), on_commit=on_commit)
+        replica.run(1, body)
+        if place == "between loops":
+            freeze(saves=True)
+        replica.run(2, body)
+        model[0].requires_grad_(lasts)
+        replica.load_checkpoint(tmp_path / "saved")
+        return model[0].bias.requires_grad
+
+    assert started(launch, [[0]]).run(script) == [not lasts]

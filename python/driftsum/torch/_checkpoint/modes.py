@@ -1,12 +1,14 @@
 """Which modules train and which parameters are frozen, for a resumed run's first body.
 
-`on_commit` may save in the midst of an evaluation, and a save can't know which changes will last.
-So it holds a guess. If `on_commit`'s end shows that to be wrong, a file beside it corrects it.
+Those are the modes with which the script goes back to training: as `on_commit` returns, or as the
+next loop begins. A save in the midst of an evaluation can't know them yet, so it holds a guess
+until then. If that was wrong, a file beside it corrects it.
 """
 
 import contextlib
 import json
 import os
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
@@ -15,7 +17,6 @@ from torch import Tensor, nn
 
 from driftsum.torch._checkpoint.folder import (
     Folder,
-    absolute,
     names_in,
     opened,
     published_among,
@@ -28,6 +29,37 @@ Modes = dict[str, tuple[bool, dict[str, bool]]]
 """The same, as a checkpoint holds it."""
 
 
+class _Unsettled:
+    """A save that has had to guess. It follows a local folder that the script renames."""
+
+    def __init__(self, folder: Folder, iteration: int, guess: _Flags) -> None:
+        self._files, self._root = opened(folder)
+        self._iteration, self.guess = iteration, guess
+        if isinstance(self._files, LocalFileSystem):
+            # Another rank may have moved it already.
+            with contextlib.suppress(FileNotFoundError):
+                weakref.finalize(self, os.close, descriptor := os.open(self._root, os.O_PATH))
+                self._root = f"/proc/self/fd/{descriptor}"
+
+    def write(self, name: str, text: str) -> None:
+        files, root = self._files, self._root
+        if is_local := isinstance(files, LocalFileSystem):
+            root = os.path.realpath(root)
+        save = published_among(files, root, saves_in(files, root))
+        if not save or save.iteration != self._iteration:
+            return
+        path, draft = (f"{root}/{save.name}/{it}{name}" for it in ("", "."))
+        # A later save may have removed this one.
+        with contextlib.suppress(FileNotFoundError):
+            if not is_local:
+                files.pipe_file(path, text.encode())
+                return
+            with open(draft, "wb", buffering=0) as file:
+                file.write(text.encode())
+                os.fsync(file)
+            os.replace(draft, path)
+
+
 class SavedModes:
     def __init__(
         self,
@@ -38,12 +70,12 @@ class SavedModes:
     ) -> None:
         self._modules, self._parameters = modules, parameters
         self._shard, self._size = shard, size
-        self._saves: dict[str, tuple[int, _Flags, _Flags]] | None = None
         self.note()
 
     def note(self) -> None:
         """Notes those of training. A script may well save between `eval()` and `train()`."""
         self._in_training = self._now()
+        self._saves: list[_Unsettled] = []
 
     def guess(self) -> Modes:
         flags = self._guess()
@@ -53,23 +85,25 @@ class SavedModes:
         }
 
     def note_save(self, save: Callable[[Folder], bool], folder: Folder, iteration: int) -> bool:
-        if (has_written := save(folder)) and self._saves is not None:
-            self._saves[absolute(folder)] = iteration, self._guess(), self._in_doubt()
+        if (has_written := save(folder)) and (in_doubt := self._in_doubt()):
+            guess = self._guess()
+            self._saves.append(_Unsettled(folder, iteration, {it: guess[it] for it in in_doubt}))
         return has_written
 
     @contextlib.contextmanager
     def on_commit(self) -> Iterator[None]:
-        saves = self._saves = {}
-        try:
-            yield
-        finally:
-            self._saves = None
-        for folder, (iteration, guess, in_doubt) in saves.items():
-            now = self._now()
-            # A model that is left in `eval()` as a whole is one whose bodies call `train()`.
-            keys = (it for it in in_doubt if it[1] or now["", ""])
-            if wrong := [(*it, now[it]) for it in keys if now[it] != guess[it]]:
-                self._write(folder, iteration, json.dumps(wrong))
+        yield
+        self.settle()
+
+    def settle(self) -> None:
+        """The script has gone back to training, with the modes that it means to last."""
+        now, saves, self._saves = self._now(), self._saves, []
+        # A model that is left in `eval()` as a whole is one whose bodies call `train()`.
+        self._in_training |= {key: it for key, it in now.items() if key[1] or now["", ""]}
+        for save in saves:
+            lasting = {key: self._in_training[key] for key in save.guess}
+            if lasting != save.guess:
+                save.write(self._name, json.dumps([(*key, it) for key, it in lasting.items()]))
 
     def correct(self, modes: Modes, folder: Folder, metadata: Any) -> None:
         """Applies the corrections that lie beside the save of which `metadata` speaks."""
@@ -86,22 +120,6 @@ class SavedModes:
     @property
     def _name(self) -> str:
         return f"modes-{self._shard}of{self._size}"
-
-    def _write(self, folder: str, iteration: int, text: str) -> None:
-        files, root = opened(folder)
-        save = published_among(files, root, saves_in(files, root))
-        if not save or save.iteration != iteration:
-            return
-        path, draft = (f"{root}/{save.name}/{it}{self._name}" for it in ("", "."))
-        # A later save may have removed this one.
-        with contextlib.suppress(FileNotFoundError):
-            if not isinstance(files, LocalFileSystem):
-                files.pipe_file(path, text.encode())
-                return
-            with open(draft, "wb", buffering=0) as file:
-                file.write(text.encode())
-                os.fsync(file)
-            os.replace(draft, path)
 
     def _now(self) -> _Flags:
         flags = {(path, ""): it.training for path, it in self._modules.items()}

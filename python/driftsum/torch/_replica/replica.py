@@ -371,6 +371,7 @@ class Replica:
         if not isinstance(name, str | None):
             raise driftsum.InvalidArgument(f"a loop's name must be a string, not {name!r}")
         self._begin_loop()
+        self._modes.settle()
         self._checks.before_loop()
         self._training.drops_errors = drops_errors
         # A loop is known by its count, which must be the same number whatever its type.
