@@ -4,7 +4,6 @@ import copy
 import gc
 
 import pytest
-from harness import MEMORY
 
 torch = pytest.importorskip("torch")
 
@@ -29,8 +28,6 @@ def test_the_first_replica_may_be_killed_before_a_later_replicas_start(launch, t
         replica.run(2, lambda i: loss(model, i).backward())
 
     def script():
-        # The harness has asked, and not this script.
-        MEMORY.comm._was_asked_if_late = False
         model, replica = linear()
         train(model, replica)
         if second == "with a new head":
@@ -59,7 +56,6 @@ def test_a_record_before_training_sees_the_first_replicas_weights(launch):
 @pytest.mark.parametrize("order", ["changes first", "copies first", "converts"])
 def test_a_change_between_two_replicas_reaches_a_copy_once(launch, tmp_path, order):
     def script():
-        MEMORY.comm._was_asked_if_late = False
         first, replica = linear()
         replica.run(2, lambda i: loss(first, i).backward())
         before = copy.deepcopy(first)
@@ -78,7 +74,6 @@ def test_a_change_between_two_replicas_reaches_a_copy_once(launch, tmp_path, ord
 @pytest.mark.parametrize("second", ["the same model", "with a new head", "with a copy"])
 def test_the_first_replica_alone_may_load_into_an_earlier_replicas_model(launch, tmp_path, second):
     def script():
-        MEMORY.comm._was_asked_if_late = False
         model, replica = linear()
         replica.run(2, lambda i: loss(model, i).backward())
         if dist.get_rank() == 0:
@@ -101,7 +96,6 @@ def test_a_replacement_that_lacks_the_best_weights_takes_the_donors(launch, tmp_
                 replica.save_checkpoint("best")
                 best.update(copy.deepcopy(model.state_dict()))
 
-        MEMORY.comm._was_asked_if_late = False
         model, replica = linear(on_commit=on_commit)
         best = copy.deepcopy(model.state_dict())
         replica.run(3, lambda i: loss(model, i).backward())
@@ -118,7 +112,6 @@ def test_a_replacement_that_lacks_the_best_weights_takes_the_donors(launch, tmp_
 
 def test_a_tensor_that_is_computed_from_a_changed_one_is_computed_once(launch, tmp_path):
     def script():
-        MEMORY.comm._was_asked_if_late = False
         first, replica = linear()
         replica.run(2, lambda i: loss(first, i).backward())
         first.weight.data *= 0.5

@@ -59,7 +59,8 @@ def run(launch, folder: Path, script, ranks=2, kills=(), restarts=2, **settings)
             MEMORY.folder, MEMORY.kills = folder, set(kills)
             try:
                 MEMORY.comm = driftsum.torch.init_process_group(**settings)
-                if not (is_first or MEMORY.comm.joined_late):
+                # `Replica` must not take the harness's question for the script's.
+                if not (is_first or MEMORY.comm._joined_late):
                     raise RuntimeError("the job has lost its state, and would begin again")
                 result = script()
                 dist.destroy_process_group()
