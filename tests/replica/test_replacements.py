@@ -407,3 +407,16 @@ def test_a_replacement_never_trains_with_another_teacher_than_the_jobs(launch, i
         job.results()
     else:
         job[3].error(driftsum.ConfigError, "another Linear.weight")
+
+
+def test_a_seeded_replacement_that_skips_the_read_never_passes_for_the_first_replica(launch):
+    def script(_):
+        return fine_tune(reads=lambda: not MEMORY.comm.joined_late, seed=0)
+
+    job = started(launch, [[0], [1]])
+    job[1].start(script)
+    job[0].kill()
+    replace(job, 0)
+    job[0].start(script)
+    for rank in job:
+        rank.error(driftsum.StateLost, "initial weights")

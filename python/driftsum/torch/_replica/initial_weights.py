@@ -22,8 +22,8 @@ from driftsum.torch._replica.weak_model import version_of
 from driftsum.torch._state.carried import has_values, local
 
 _IN_DOUBT = (
-    "the first replica was restarted before it had spread its initial weights. It has built others "
-    "than the rest have, in a script that reads comm.joined_late, so neither are known to be right"
+    "the first replica was restarted before it had spread its initial weights. The script reads "
+    "comm.joined_late, and so may have skipped the lines that read them"
 )
 
 
@@ -111,7 +111,9 @@ class InitialWeights:
                 local(tensor).copy_(own[name])
             elif isinstance(tensor, nn.Parameter):
                 # The script may have skipped the lines that read them, on this replica or on all.
-                self._are_in_doubt |= not torch.equal(local(tensor).cpu(), own[name])
+                # If only this one reads them, it has now built just what the others have.
+                is_first = self._attempts.number == 1
+                self._are_in_doubt |= is_first or not torch.equal(local(tensor).cpu(), own[name])
         if self._are_in_doubt and self._attempts.number > 1:
             # To end the job would lose what the earlier `Replica`s have trained.
             self._are_in_doubt = False
@@ -142,7 +144,7 @@ class InitialWeights:
                 ranks=range(self._comm.replica_size or 1),
             )
         if self._are_lost:
-            raise driftsum.StateLost(f"{_IN_DOUBT}. Start the job again")
+            raise driftsum.StateLost(f"{_IN_DOUBT}. Start the job afresh")
 
     def _tensors(self) -> dict[str, Tensor]:
         return dict([*self._model.named_parameters(), *self._model.named_buffers()])
