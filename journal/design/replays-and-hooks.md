@@ -17,12 +17,16 @@ The next attempt's first call carries the votes, so a healthy step gains no call
 | go back after any loss before the next attempt | rank 0's plain counter of bad evaluations would count twice whenever one of thousands of idle ranks dies. That is right today, and far more common than a file or a `stop()` of another rank's own |
 | go back in place after the next epoch's first hooks | `if epoch == 3: self.flag = True` would stay set for the step of epoch 2. So the ranks meet before those hooks. After that, only new processes go back |
 | under Accelerate, give the failed call a stand-in | the script would save a best model by a wrong figure. The survivors hand the earlier state on, and are restarted |
-| shards too | one shard may have gone back while another has not, and an automatic checkpoint would mix them. It needs a second copy |
+| a shard goes back as soon as its hook is cut short | another shard may not have, and an automatic checkpoint would mix them. So shards go back only in a commit. Until then a second copy keeps swapped weights out of a save |
+| a shard's mean raises if it lacks a rank | other shards' means may have ended, and those ranks would wait in their next gather. So the hook runs on, and is then made again |
+| survivors skip a repeated hook if a digest shows that it changed no state | a GPU's second pass may differ in its bits, and they would then never skip. So they keep the state that the hook had left, and all ranks load that |
+| copy the weights only once a hook writes to them | a `TorchFunctionMode` changes how evaluations compile and which kernels they use. A copy on write moves the weights' memory, which CUDA graphs hold. Neither was built |
 
 **What failed.** The first version logged a repeated step's records twice, which two tests of the Trainer refused, and updated Lightning's `WeightAveraging` twice, since its average is saved by a hook.
 So the history counts a step's records, and notes the file names that it has found free. We had also meant to delete Lightning's void figures. They are still needed where no step can be repeated.
 
-A variable of the script's own still counts twice if a repeated hook has changed it. A replacement never had it right, but a survivor did.
+At first every rank ran a repeated hook again, so a survivor's plain variable counted twice (RU1). Now the job records the results of `on_commit`'s calls too, and only a rank that has missed it runs it.
+That also allows going back for ranks other than 0. The variable still counts twice in a hook that was cut short.
 
 ## Replays: results, states and the place
 

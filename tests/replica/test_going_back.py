@@ -4,12 +4,17 @@ import functools
 from pathlib import Path
 
 import pytest
+from harness import HANG_SECONDS, until
 
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from scripts import assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
+from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.fsdp import fully_shard  # noqa: E402
 from torch.nn.utils import prune  # noqa: E402
+
+from driftsum.torch import Replica  # noqa: E402
 
 
 def trains(hook):
@@ -33,7 +38,7 @@ def trains(hook):
 
 def saves(rank, model, replica, own_loss):
     if replica.index == rank:
-        Path(f"file {replica.iteration}").write_text(f"{own_loss} {model.bias}")
+        Path(f"file {replica.iteration} {dist.get_rank()}").write_text(f"{own_loss} {model.bias}")
 
 
 def steers(model, replica, own_loss):
@@ -49,7 +54,6 @@ def test_rank_0_writes_every_file_even_at_a_loops_end(launch, tmp_path, ranks):
     assert not outcome.errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remainders of T22 and K40")
 @pytest.mark.parametrize(("replica", "size"), [(1, 1), (0, 2)])
 def test_so_does_another_rank_or_a_sharded_replica(launch, tmp_path, replica, size):
     script = functools.partial(trains, functools.partial(saves, replica))
@@ -105,7 +109,6 @@ def test_an_evaluation_that_needs_an_absent_replica_leaves_the_weights_alone(lau
     assert outcome.results == [True, True, None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RU1: only the state goes back")
 def test_a_plain_variable_counts_a_repeated_hook_once(launch, tmp_path):
     def script():
         calls = []
@@ -118,3 +121,96 @@ def test_a_plain_variable_counts_a_repeated_hook_once(launch, tmp_path):
         return trains(counts)
 
     assert_same_with_kills(launch, tmp_path, script, [(0, "before 3")])
+
+
+def counts_and_decides(decider, is_sharded=False, waits=False):
+    """Its hook has a call, a plain variable, a change of the state, a file and a `stop()`."""
+
+    def on_commit(commit):
+        calls.append(commit.iteration)
+        point(f"before mean {commit.iteration}")
+        figure = mean(losses[-1])
+        dist.barrier()
+        # No rank is killed until all have had their results.
+        Path(f"{commit.iteration} has {dist.get_rank()}").touch()
+        if waits:
+            until(lambda: len(list(Path().glob(f"{commit.iteration} has *"))) == 2 + 2 * is_sharded)
+        point(f"after mean {commit.iteration}")
+        optimizer.param_groups[0]["lr"] *= 0.9
+        if dist.get_rank() == decider:
+            Path(f"file {commit.iteration}").write_text(f"{figure} {losses[-1]}")
+            if commit.iteration == 3:
+                replica.stop()
+
+    def body(i):
+        losses.append(loss(model, i))
+        losses[-1].backward()
+
+    torch.manual_seed(0)
+    model, losses, calls = torch.nn.Linear(8, 8), [], []
+    if is_sharded:
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+        fully_shard(model, mesh=mesh)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.5)
+    replica = Replica(model, optimizer, on_commit=on_commit)
+    replica.run(9, body)
+    result = finish(replica, model)
+    Path(f"calls {dist.get_rank()}").write_text(str(calls))
+    return result, {it.name: it.read_text() for it in Path().glob("file *")}
+
+
+@pytest.mark.parametrize(("decider", "size"), [(0, 1), (1, 1), (0, 2), (3, 2)])
+def test_only_a_rank_that_has_missed_a_hook_runs_it_again(launch, tmp_path, decider, size):
+    script = functools.partial(counts_and_decides, decider, size > 1, waits=True)
+    kills = [(decider, f"after mean {it}") for it in (1, 3)]
+    options = {"ranks": 2 * size, "replica_size": size}
+    assert not assert_same_with_kills(launch, tmp_path, script, kills, **options).errors
+    for rank in set(range(2 * size)) - {decider}:
+        assert (tmp_path / "disturbed" / f"calls {rank}").read_text() == "[0, 1, 2, 3]"
+
+
+@pytest.mark.parametrize("victim", [0, 3])
+def test_shards_make_a_step_again_whose_mean_has_lacked_a_replica(launch, tmp_path, victim):
+    script = functools.partial(counts_and_decides, 1, True)
+    kills = [(victim, f"before mean {it}") for it in (0, 3)]
+    options = {"ranks": 4, "replica_size": 2}
+    assert not assert_same_with_kills(launch, tmp_path, script, kills, **options).errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RU1: a cut hook runs again")
+def test_a_plain_variable_counts_a_hook_once_that_was_cut_short(launch, tmp_path):
+    run(launch, tmp_path / "job", lambda: counts_and_decides(0), kills=[(0, "before mean 1")])
+    assert (tmp_path / "job" / "calls 1").read_text() == "[0, 1, 2, 3]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remainders of T22 and K40")
+def test_a_job_with_max_missing_has_the_file_and_the_stop_of_a_lost_rank(launch, tmp_path):
+    kills, script = [(0, "after mean 3")], lambda: counts_and_decides(0)
+    (iteration, _), files = run(launch, tmp_path / "job", script, 3, kills, max_missing=1).results[
+        1
+    ]
+    assert iteration == 4 and "file 3" in files
+
+
+@pytest.mark.parametrize(("size", "max_missing"), [(1, 1), (2, 2), (2, 0)])
+def test_the_first_evaluation_that_is_cut_short_leaves_no_weights(
+    launch, tmp_path, size, max_missing
+):
+    def script():
+        def on_commit(commit):
+            if commit.iteration == 1:
+                own = model.bias.detach().clone()
+                model.bias.data.fill_(9)
+                point("swapped")
+                dist.all_gather_object([None] * 3 * size, 0)
+                model.bias.data.copy_(own)
+
+        model, replica = linear(lr=0, on_commit=on_commit)
+        before = model.bias.tolist()
+        replica.run(4, lambda i: loss(model, i).backward())
+        replica.wait_for_all(HANG_SECONDS)
+        return model.bias.tolist() == before
+
+    options = {"max_missing": max_missing, "replica_size": size}
+    outcome = run(launch, tmp_path / "job", script, 3 * size, [(2, "swapped")], **options)
+    assert outcome.results == [True] * 3 * size

@@ -6,8 +6,10 @@
 
 **Cause,** from reading: `training.py:195-199` drops the error and restores only modes. `recording.py:89` restores no weights. The spoilt survivor then heals the replacement.
 
-**Fix.** The iteration is made again from a copy (`_replica/going_back.py`), and `record` puts the weights back. With `max_missing` or shards, `on_commit` has its weights put back if a replica was out as it began, or an earlier one has written to them. See [the design](../../design/replays-and-hooks.md).
+**Fix.** The iteration is made again from a copy (`_replica/going_back.py`), and `record` puts the weights back. Wherever a rank can't go back at once, it copies its weights before every `on_commit`, and puts them back if that is cut short. See [the design](../../design/replays-and-hooks.md).
 
-**Cost.** Those copies. **What is left:** with `max_missing`, shards or no restarts, a fault in the first such evaluation, or in one that writes through `.data`.
+A first fix copied them only once a hook had been seen to write to them. It missed the first evaluation, and every one that writes through `.data`.
 
-**Test.** Its reproducer, and `tests/replica/test_going_back.py`.
+**Cost.** Those copies, 0.2 s for 1 GB on a rank. They have not run on a GPU.
+
+**Tests.** Its reproducer, and `test_the_first_evaluation_that_is_cut_short_leaves_no_weights` in `tests/replica/test_going_back.py`.

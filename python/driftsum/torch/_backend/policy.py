@@ -105,6 +105,9 @@ class Policy:
     def spans_replicas(self, ranks: Sequence[int]) -> bool:
         return len({rank // self._size for rank in ranks}) > 1
 
+    def has_all_replicas(self, ranks: Sequence[int]) -> bool:
+        return len({rank // self._size for rank in ranks}) * self._size == self._comm.world_size
+
     def whole_replicas(self, ranks: Iterable[int]) -> frozenset[int]:
         """All ranks of the replicas that these are in."""
         firsts = {rank - rank % self._size for rank in ranks}

@@ -1,12 +1,13 @@
 """The results of the calls that a replacement makes again, long after the job has made them.
 
 Those are in the *stretches* of the script that it replays: the set-up, the lines after each loop,
-and those that begin an epoch. Within a stretch, a call is known by its kind and its turn.
+those that begin an epoch, and the last `on_commit`. Within a stretch, a call is known by its kind
+and its turn.
 """
 
 from collections import Counter
 
-SET_UP = "the set-up"
+SET_UP, ON_COMMIT = "the set-up", "the last on_commit"
 # Every heal and automatic checkpoint carries the record.
 _MOST_BYTES = 64 << 20
 # A stretch that is this small is kept even so: such figures are the likeliest to steer training.
@@ -21,8 +22,8 @@ class Results:
         self.stretch: Stretch | None = Stretch(self, SET_UP)
         """The one that the script is in."""
 
-    def begin(self, name: str | None) -> None:
-        self.stretch = Stretch(self, name) if name else None
+    def begin(self, name: str | None, is_replay: bool = False) -> None:
+        self.stretch = Stretch(self, name, is_replay) if name else None
 
     def state_dict(self) -> dict[str, dict[str, bytearray]]:
         return {
@@ -39,8 +40,12 @@ class Results:
 class Stretch:
     """One pass of this process through a stretch."""
 
-    def __init__(self, results: Results, name: str) -> None:
+    def __init__(self, results: Results, name: str, is_replay: bool = False) -> None:
         self._results, self.name = results, name
+        self.is_replay = is_replay
+        """Whether the other replicas leave it out, though this process isn't behind."""
+        self.common_calls = 0
+        """How many of its calls every replica could replay from this rank's record."""
         self._taken = Counter[str]()
         self._room: int | None = None
 

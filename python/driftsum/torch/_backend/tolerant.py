@@ -156,14 +156,19 @@ class TolerantGroup(ProcessGroup):
             elif present is not channel:
                 operation = collectives.all_reduce(present, outputs, op_of(opts))
         stretch = None if in_body or not spans else policy.results.stretch
+        is_common = policy.has_all_replicas(ranks) if stretch else False
         if stretch and policy.phase in _REPLAYED and _is_same_for_all(name, opts, outputs):
             kind = f"{name} {hash(tuple(ranks))} {outputs[0].dtype} {_size_of(outputs)}"
-            if policy.phase is not Phase.BEHIND:
-                operation = _kept(operation, outputs, stretch, kind)
+            if policy.phase is not Phase.BEHIND and not stretch.is_replay:
+                operation = _kept(operation, outputs, stretch, kind, is_common)
                 operation.__name__ = name  # type: ignore[attr-defined]
             elif result := stretch.take(kind):
                 flat = torch.frombuffer(result, dtype=outputs[0].dtype)
                 return leave_out(lambda: collectives._unpack(flat, outputs))
+        if stretch and stretch.is_replay and is_common:
+            return leave_out(self._left_out(name, outputs, inputs))
+        if stretch and name == "barrier":
+            stretch.common_calls += is_common
         if not policy.admit(name, need or Need.ALL, ranks, spans, inputs or outputs):
             return leave_out(self._left_out(name, outputs, inputs))
         if not in_body:
@@ -222,10 +227,13 @@ def _size_of(tensors: Tensors) -> int:
     return sum(it.nbytes for it in tensors)
 
 
-def _kept(operation: Operation, outputs: Tensors, stretch: Stretch, kind: str) -> Operation:
+def _kept(
+    operation: Operation, outputs: Tensors, stretch: Stretch, kind: str, is_common: bool
+) -> Operation:
     yield from operation
     if stretch.has_room(_size_of(outputs)):
         stretch.keep(kind, b"".join(as_bytes(it.cpu().contiguous()).data for it in outputs))
+        stretch.common_calls += is_common
 
 
 def leave_out(stand_in: StandIn) -> Operation:

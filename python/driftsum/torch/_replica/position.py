@@ -73,6 +73,8 @@ class History:
     starts: dict[int, int] = field(default_factory=dict)
     """For each `Replica`, the iteration at which the job first used it."""
     hooks: int = NO_HOOKS
+    after_hooks: list[Any] | None = None
+    """While a step is made again only for the ranks that missed its hooks: what those had left."""
     new_files: list[str] = field(default_factory=list)
     """The names that those hooks have found free. If they run again, they take the same."""
     logged: int = 0
@@ -182,7 +184,7 @@ class Position:
             self.ended_with = self.healed_at
         history, self._is_resuming, self._has_ended_a_loop = self.history, False, True
         history.abandoned += is_abandoned and self.here not in history.ended
-        history.wants_stop, history.hooks = False, NO_HOOKS
+        history.wants_stop, history.hooks, history.after_hooks = False, NO_HOOKS, None
         # A checkpoint may have brought an earlier end.
         self.note_passed(history.ended.setdefault(tuple(self.here), iteration))
 
@@ -296,6 +298,8 @@ class Position:
     def load_state_dict(self, state: list[Any]) -> None:
         job, self.history, live = Loop(*state[0]), History(**state[1]), state[2:]
         self.source, self.before_stop = (THE_JOB, live[0]) if live else (THE_JOBS_FILE, None)
+        if not live:
+            self.history.after_hooks = None
         self._is_resuming |= not (live or self._has_ended_a_loop)
         self.job = None if job == self.here or self._has_another_count(job) else job
 

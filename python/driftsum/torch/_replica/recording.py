@@ -15,7 +15,7 @@ from torch.utils._pytree import tree_map_only
 import driftsum
 from driftsum.torch._backend.policy import Phase
 from driftsum.torch._replica.attempts import IDLE_S
-from driftsum.torch._replica.going_back import keep_weights
+from driftsum.torch._replica.going_back import KeptWeights
 from driftsum.torch._replica.position import RECORD
 from driftsum.torch._replica.seeding import RECORDS
 from driftsum.torch._replica.training import Training
@@ -99,7 +99,8 @@ class Recording:
         policy.phase, policy.is_recording = Phase.BODY, True
         try:
             self._training.body.spread_initial_weights(undo)
-            self._put_weights_back = keep_weights(attempts, self._training.model)
+            (weights := KeptWeights(attempts, self._training.model.parameters)).keep()
+            self._put_weights_back = weights.restore
             with undo.watching():
                 value = self._function()
             self._training.fence()

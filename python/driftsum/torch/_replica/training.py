@@ -1,6 +1,7 @@
 """The training loop: in each attempt a body, and after each commit an update and `on_commit`."""
 
 import contextlib
+import functools
 import time
 import warnings
 from collections.abc import Callable, Generator, Iterator
@@ -16,7 +17,7 @@ from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
 from driftsum.torch._replica.comparison import Comparison
-from driftsum.torch._replica.going_back import GoingBack, keep_weights
+from driftsum.torch._replica.going_back import GoingBack, KeptWeights
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.position import TRAIN
 from driftsum.torch._replica.saving import Saving
@@ -62,7 +63,6 @@ class Training:
     saving: Saving
     seeding: Seeding
     going_back: GoingBack
-    _hook_writes_weights = False
     drops_errors = True
     """Whether the loop's caller can catch a body's errors. A `for` loop can't."""
 
@@ -158,7 +158,8 @@ class Training:
             self.initial.raise_if_lost()
         if attempts.conclude() and is_whole:
             self.checks.after_update()
-            self._call_on_commit()
+            if self.on_commit:
+                self.going_back.run_hook(self._call_on_commit)
             attempts.stay_in_step()
         if is_whole and attempts.has_committed:
             self.seeding.keep_broadcast_seed()
@@ -234,14 +235,11 @@ class Training:
             self.saving.note_modes()
 
     def _call_on_commit(self) -> None:
-        if not self.on_commit:
-            return
+        assert self.on_commit, "only a script's hook is called"
         attempts, policy, modes = self.attempts, self.attempts.policy, Modes(self.model)
-        weights = (it for it in self.model.parameters() if not it.is_inference())
-        marks, put_weights_back = [(it, it._version) for it in weights], None
         policy.hooks_follow_commits = self.going_back.is_possible
-        if (policy.absent or self._hook_writes_weights) and not policy.hooks_follow_commits:
-            put_weights_back = keep_weights(attempts, self.model)
+        if self._may_swap_weights() and not policy.hooks_follow_commits:
+            self._weights.keep()
         policy.phase, policy.disturbed = Phase.ON_COMMIT, False
         try:
             with self.checks.habits.on_commit():
@@ -253,10 +251,18 @@ class Training:
             warnings.warn(f"a lost rank has cut on_commit short: {error!r}", stacklevel=1)
             attempts.drop(error)
             modes.restore()
+            policy.disturbed = True
             if self.going_back.is_possible:
                 self.going_back.go()
-            elif put_weights_back:
-                put_weights_back()
+            elif not policy.hooks_follow_commits:
+                self._weights.restore()
         finally:
             policy.phase, policy.hooks_follow_commits = Phase.BETWEEN, False
-        self._hook_writes_weights |= any(it._version != mark for it, mark in marks)
+
+    def _may_swap_weights(self) -> bool:
+        """Whether `on_commit` is the script's, and a lost rank could cut it short."""
+        return type(self) is Training and self.attempts.comm.world_size > 1
+
+    @functools.cached_property
+    def _weights(self) -> KeptWeights:
+        return KeptWeights(self.attempts, self.model)
