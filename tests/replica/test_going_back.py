@@ -169,12 +169,58 @@ def test_only_a_rank_that_has_missed_a_hook_runs_it_again(launch, tmp_path, deci
         assert (tmp_path / "disturbed" / f"calls {rank}").read_text() == "[0, 1, 2, 3]"
 
 
-@pytest.mark.parametrize("victim", [0, 3])
-def test_shards_make_a_step_again_whose_mean_has_lacked_a_replica(launch, tmp_path, victim):
-    script = functools.partial(counts_and_decides, 1, True)
-    kills = [(victim, f"before mean {it}") for it in (0, 3)]
+@pytest.mark.parametrize("victim", [0, 1, 3])
+def test_a_shard_whose_mate_is_lost_before_a_mean_still_saves_and_stops(launch, tmp_path, victim):
+    """The mean is that of the other replica."""
+    script, kills = lambda: counts_and_decides(1, True), [(victim, "before mean 3")]
     options = {"ranks": 4, "replica_size": 2}
+    calm = run(launch, tmp_path / "calm", script, **options)
+    outcome = run(launch, tmp_path / "job", script, kills=kills, **options)
+    ends = [[(state, set(files)) for state, files in it.results] for it in (calm, outcome)]
+    assert ends[0] == ends[1] and not outcome.errors
+
+
+@pytest.mark.parametrize("victim", [0, 3])
+def test_a_sharded_replica_evaluates_saves_and_decides_again(launch, tmp_path, victim):
+    def script():
+        def on_commit(commit):
+            with torch.no_grad():
+                figure = mean(loss(model, 99))
+            replica.save_checkpoint("saved")
+            Path(f"{commit.iteration} has {dist.get_rank()}").touch()
+            until(lambda: len(list(Path().glob(f"{commit.iteration} has *"))) == 4)
+            point(f"evaluated {commit.iteration}")
+            if (dist.get_rank(), commit.iteration) == (victim, 2):
+                Path("figure").write_text(str(figure))
+                replica.stop()
+
+        torch.manual_seed(0)
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+        model = fully_shard(torch.nn.Linear(8, 8), mesh=mesh)
+        replica = Replica(model, torch.optim.SGD(model.parameters(), 0.1), on_commit=on_commit)
+        replica.run(5, lambda i: loss(model, i).backward())
+        result = finish(replica, model), Path("figure").read_text()
+        replica.load_checkpoint("saved")
+        return result, finish(replica, model)
+
+    kills, options = [(victim, "evaluated 2")], {"ranks": 4, "replica_size": 2}
     assert not assert_same_with_kills(launch, tmp_path, script, kills, **options).errors
+
+
+@pytest.mark.parametrize("has_call", [False, True])
+def test_no_rank_fails_if_all_have_removed_a_file_in_the_first_run(launch, tmp_path, has_call):
+    def hook(model, replica, own_loss):
+        Path(f"own {replica.iteration} {replica.index}").touch()
+        if replica.iteration > 1:
+            Path(f"own {replica.iteration - 1} {replica.index}").unlink()
+        Path(f"{replica.iteration} has {replica.index}").touch()
+        until(lambda: len(list(Path().glob(f"{replica.iteration} has *"))) == 2)
+        point(f"removed {replica.iteration}")
+        if has_call:
+            dist.barrier()
+
+    kills = [(1, "removed 2")]
+    assert not assert_same_with_kills(launch, tmp_path, lambda: trains(hook), kills).errors
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="RU1: a cut hook runs again")
@@ -214,3 +260,16 @@ def test_the_first_evaluation_that_is_cut_short_leaves_no_weights(
     options = {"max_missing": max_missing, "replica_size": size}
     outcome = run(launch, tmp_path / "job", script, 3 * size, [(2, "swapped")], **options)
     assert outcome.results == [True] * 3 * size
+
+
+def test_only_rank_0_needs_to_have_a_hook(launch, tmp_path):
+    def script():
+        def on_commit(commit):
+            point(f"hook {commit.iteration}")
+            Path(f"file {commit.iteration}").touch()
+
+        model, replica = linear(on_commit=None if dist.get_rank() else on_commit)
+        replica.run(4, lambda i: loss(model, i).backward())
+        return finish(replica, model), len(list(Path().glob("file *")))
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "hook 1")]).errors

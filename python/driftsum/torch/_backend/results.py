@@ -46,6 +46,8 @@ class Stretch:
         """Whether the other replicas leave it out, though this process isn't behind."""
         self.common_calls = 0
         """How many of its calls every replica could replay from this rank's record."""
+        self.own_calls = 0
+        """How many a replica can make by itself."""
         self._taken = Counter[str]()
         self._room: int | None = None
 

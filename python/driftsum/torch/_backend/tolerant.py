@@ -156,6 +156,8 @@ class TolerantGroup(ProcessGroup):
             elif present is not channel:
                 operation = collectives.all_reduce(present, outputs, op_of(opts))
         stretch = None if in_body or not spans else policy.results.stretch
+        if policy.results.stretch and not spans:
+            policy.results.stretch.own_calls += 1
         is_common = policy.has_all_replicas(ranks) if stretch else False
         if stretch and policy.phase in _REPLAYED and _is_same_for_all(name, opts, outputs):
             kind = f"{name} {hash(tuple(ranks))} {outputs[0].dtype} {_size_of(outputs)}"

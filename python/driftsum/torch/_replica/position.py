@@ -73,6 +73,8 @@ class History:
     starts: dict[int, int] = field(default_factory=dict)
     """For each `Replica`, the iteration at which the job first used it."""
     hooks: int = NO_HOOKS
+    is_repeat: bool = False
+    """Whether their step has been made again."""
     after_hooks: list[Any] | None = None
     """While a step is made again only for the ranks that missed its hooks: what those had left."""
     new_files: list[str] = field(default_factory=list)
@@ -184,7 +186,8 @@ class Position:
             self.ended_with = self.healed_at
         history, self._is_resuming, self._has_ended_a_loop = self.history, False, True
         history.abandoned += is_abandoned and self.here not in history.ended
-        history.wants_stop, history.hooks, history.after_hooks = False, NO_HOOKS, None
+        history.wants_stop, history.hooks = False, NO_HOOKS
+        history.is_repeat, history.after_hooks = False, None
         # A checkpoint may have brought an earlier end.
         self.note_passed(history.ended.setdefault(tuple(self.here), iteration))
 

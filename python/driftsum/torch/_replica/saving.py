@@ -69,6 +69,7 @@ class Saving:
         call.keeps_the_old = uses[name, _LOADED] > 0
         uses[name, attempt] += 1
         phase, policy.phase = policy.phase, Phase.BETWEEN
+        calls, stretch, policy.results.stretch = policy.all_calls, policy.results.stretch, None
         try:
             if phase is not Phase.BODY:
                 attempts.sharded.reshard()
@@ -80,6 +81,9 @@ class Saving:
             raise
         finally:
             policy.phase, self._contents.state_of = phase, state_now
+            policy.results.stretch = stretch
+            if stretch:
+                stretch.own_calls += policy.all_calls - calls
 
     def load(self, folder: Folder) -> None:
         attempts, position = self._attempts, self._attempts.position

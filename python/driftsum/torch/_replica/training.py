@@ -158,7 +158,8 @@ class Training:
             self.initial.raise_if_lost()
         if attempts.conclude() and is_whole:
             self.checks.after_update()
-            if self.on_commit:
+            # Other ranks may have one. A framework's hooks come later.
+            if self.on_commit or type(self) is Training:
                 self.going_back.run_hook(self._call_on_commit)
             attempts.stay_in_step()
         if is_whole and attempts.has_committed:
@@ -234,8 +235,9 @@ class Training:
                 attempts.position.before_stop = None
             self.saving.note_modes()
 
-    def _call_on_commit(self) -> None:
-        assert self.on_commit, "only a script's hook is called"
+    def _call_on_commit(self) -> bool:
+        if not self.on_commit:
+            return True
         attempts, policy, modes = self.attempts, self.attempts.policy, Modes(self.model)
         policy.hooks_follow_commits = self.going_back.is_possible
         if self._may_swap_weights() and not policy.hooks_follow_commits:
@@ -251,13 +253,14 @@ class Training:
             warnings.warn(f"a lost rank has cut on_commit short: {error!r}", stacklevel=1)
             attempts.drop(error)
             modes.restore()
-            policy.disturbed = True
             if self.going_back.is_possible:
                 self.going_back.go()
             elif not policy.hooks_follow_commits:
                 self._weights.restore()
+            return False
         finally:
             policy.phase, policy.hooks_follow_commits = Phase.BETWEEN, False
+        return True
 
     def _may_swap_weights(self) -> bool:
         """Whether `on_commit` is the script's, and a lost rank could cut it short."""
@@ -265,4 +268,4 @@ class Training:
 
     @functools.cached_property
     def _weights(self) -> KeptWeights:
-        return KeptWeights(self.attempts, self.model)
+        return KeptWeights(self.attempts, self.model.parameters)
