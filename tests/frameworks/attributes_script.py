@@ -70,6 +70,19 @@ class Averages(Model):
         return [it.tolist() for it in self.others.values()]
 
 
+class Points(Averages):
+    """Its parameters point at the average during a validation."""
+
+    def on_validation_start(self):
+        self.own = {name: it.data for name, it in self.named_parameters()}
+        for name, it in self.named_parameters():
+            it.data = self.others[name]
+
+    def on_validation_end(self):
+        for name, it in self.named_parameters():
+            it.data = self.own[name]
+
+
 class Stages(Model):
     """A stage has a setting that no heal carries, and a cut of the rate that every heal does."""
 

@@ -21,8 +21,9 @@ def test_a_run_that_saves_nothing_only_tries_on_save_checkpoint_once(launch, tmp
     assert scripts.run(launch, tmp_path / "job", trains).results == [1, 1]
 
 
-def test_an_abort_undoes_what_that_hook_would_save(launch, tmp_path):
-    assert_same(launch, tmp_path, "Averages", [(1, "gradients 3"), (2, "validation 10")])
+@pytest.mark.parametrize("model", ["Averages", "Points"])
+def test_an_abort_undoes_what_that_hook_would_save(launch, tmp_path, model):
+    assert_same(launch, tmp_path, model, [(1, "gradients 3"), (2, "validation 10")])
 
 
 def test_a_replacement_makes_the_settings_of_the_stage_that_it_joins_in(launch, tmp_path):

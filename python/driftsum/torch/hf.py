@@ -71,6 +71,12 @@ class Trainer(transformers.Trainer):
         with patched(trainer_module, Accelerator=TeamAccelerator):
             super().create_accelerator_and_postprocess()
         self._team: Team = self.accelerator.team
+        # It only saves memory, and a step's gradients are averaged once.
+        self.accelerator.gradient_state.plugin_kwargs.pop("sync_each_batch", None)
+        # The Trainer would join lists of rows wrongly, where tensors give the right result.
+        if self.args.eval_use_gather_object and not self.args.eval_do_concat_batches:
+            gather = self.accelerator.gather_for_metrics
+            self.gather_function = functools.partial(gather, use_gather_object=True)
 
     def train(
         self, resume_from_checkpoint: Any = None, trial: Any = None, *rest: Any, **options: Any

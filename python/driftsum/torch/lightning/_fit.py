@@ -246,6 +246,9 @@ class Fit:
         for it in trainer.callbacks:
             refusal = f"{type(it).__name__}, whose changes a replacement would lack"
             refusals[refusal] = isinstance(it, _REBUILDERS)
+        refusals["SpikeDetection, which can't load its own state"] = any(
+            isinstance(it, callbacks.SpikeDetection) for it in trainer.callbacks
+        )
         for refusal, applies in refusals.items():
             if applies:
                 raise ConfigError(f"driftsum.torch.lightning.Strategy can't train with {refusal}")

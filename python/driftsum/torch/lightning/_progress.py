@@ -120,15 +120,14 @@ class FitProgress(Progress):
     def note(self, place: Place) -> Callable[[], object]:
         trainer, fields, undo_figures = self._trainer, self._fields(), self._figures.note()
         is_validation = place.stage is Stage.VALIDATION
-        # A callback may swap averaged weights in for a validation.
-        weights = [
-            (it, it.to("cpu", copy=True)) for it in self._weights().values() if is_validation
-        ]
+        # A callback may swap averaged weights in for a validation, by their values or their memory.
+        parameters = trainer.lightning_module.parameters() if is_validation else ()
+        weights = [(it, it.data, it.data.to("cpu", copy=True)) for it in parameters]
         undo_numbers, undo_checkpoint = self.numbers.note(), self._note_checkpoint()
 
         def undo() -> None:
-            for tensor, before in weights:
-                tensor.copy_(before)
+            for parameter, memory, before in weights:
+                parameter.data = memory.copy_(before)
             undo_checkpoint()
             undo_numbers()
             self._set_fields(fields)
