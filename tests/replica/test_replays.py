@@ -10,7 +10,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
-from scripts import assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
+from scripts import MEMORY, assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
 
 from driftsum.torch._replica import finals  # noqa: E402
 
@@ -107,6 +107,18 @@ def calls_between_loops(size):
             dist.broadcast_object_list(own := [(epoch, replica.index)], src=1)
             seen += names, own
     return finish(replica, model), seen
+
+
+def test_a_replaced_source_gets_the_objects_that_it_first_sent(launch, tmp_path):
+    def script():
+        model, replica = linear()
+        replica.run(2, functools.partial(train, model))
+        is_replacement = MEMORY.comm._joined_late
+        dist.broadcast_object_list(names := ["of another length" * is_replacement, 7], src=0)
+        replica.run(5, functools.partial(train, model))
+        return finish(replica, model), names
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 3")]).errors
 
 
 def test_a_replacement_gets_the_jobs_results_between_loops(launch, tmp_path):

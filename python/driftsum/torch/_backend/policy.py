@@ -108,6 +108,9 @@ class Policy:
     def has_all_replicas(self, ranks: Sequence[int]) -> bool:
         return len({rank // self._size for rank in ranks}) * self._size == self._comm.world_size
 
+    def shards_of(self, ranks: Sequence[int]) -> tuple[int, ...]:
+        return tuple(sorted({rank % self._size for rank in ranks}))
+
     def whole_replicas(self, ranks: Iterable[int]) -> frozenset[int]:
         """All ranks of the replicas that these are in."""
         firsts = {rank - rank % self._size for rank in ranks}

@@ -6,20 +6,18 @@ import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
 
-import torch
 from torch import Tensor
 
 import driftsum
 from driftsum import Op, Report
-from driftsum.torch._backend import collectives, setup, stand_ins
+from driftsum.torch._backend import collectives, replayed, setup, stand_ins
 from driftsum.torch._backend.channel import Call, Channel, Operation, Step
 from driftsum.torch._backend.collectives import Tensors
 from driftsum.torch._backend.context import Context
 from driftsum.torch._backend.group import ProcessGroup, op_of
 from driftsum.torch._backend.line import Line
-from driftsum.torch._backend.memory import PinnedPool, as_bytes
+from driftsum.torch._backend.memory import PinnedPool
 from driftsum.torch._backend.policy import Need, Phase, Policy, is_batch_norm, lost_in_a_hook
-from driftsum.torch._backend.results import Stretch
 from driftsum.torch._backend.stand_ins import StandIn
 from driftsum.torch._backend.work import Work, uncompiled
 
@@ -155,18 +153,22 @@ class TolerantGroup(ProcessGroup):
                 operation = _gather_statistics(channel, present, outputs, inputs)
             elif present is not channel:
                 operation = collectives.all_reduce(present, outputs, op_of(opts))
+        is_root = name == "broadcast" and getattr(opts, "rootRank", opts) == channel.rank
         stretch = None if in_body or not spans else policy.results.stretch
-        if policy.results.stretch and not spans:
-            policy.results.stretch.own_calls += 1
+        if (own := policy.results.stretch) and not spans:
+            own.own_calls += 1
+            if policy.phase is Phase.BETWEEN and replayed.receives_objects(name):
+                operation = replayed.kept(operation, outputs, own, name, is_common=False)
         is_common = policy.has_all_replicas(ranks) if stretch else False
-        if stretch and policy.phase in _REPLAYED and _is_same_for_all(name, opts, outputs):
-            kind = f"{name} {hash(tuple(ranks))} {outputs[0].dtype} {_size_of(outputs)}"
+        if stretch and policy.phase in _REPLAYED and replayed.is_same_for_all(name, opts, outputs):
+            # A sum and a gather mean something else once the job has more or fewer replicas.
+            is_scalable = is_common and (need is Need.ANY or name == "broadcast")
+            call = f"{name} {hash(policy.shards_of(ranks) if is_scalable else tuple(ranks))}"
+            call += " in each replica" * is_scalable
             if policy.phase is not Phase.BEHIND and not stretch.is_replay:
-                operation = _kept(operation, outputs, stretch, kind, is_common)
-                operation.__name__ = name  # type: ignore[attr-defined]
-            elif result := stretch.take(kind):
-                flat = torch.frombuffer(result, dtype=outputs[0].dtype)
-                return leave_out(lambda: collectives._unpack(flat, outputs))
+                operation = replayed.kept(operation, outputs, stretch, call, is_common)
+            elif result := replayed.taken(outputs, stretch, call, is_root):
+                return leave_out(result)
         if stretch and stretch.is_replay and is_common:
             return leave_out(self._left_out(name, outputs, inputs))
         if stretch and name == "barrier":
@@ -180,7 +182,6 @@ class TolerantGroup(ProcessGroup):
             return self._surviving(operation, stand_ins.own_input(outputs))
         if name == "all_gather":
             return self._surviving(operation, stand_ins.own_copies(outputs, inputs))
-        is_root = name == "broadcast" and getattr(opts, "rootRank", opts) == channel.rank
         if is_root or name == "send":
             return self._surviving(operation, stand_ins.nothing)
         return self._wrap_own(operation, outputs)
@@ -189,6 +190,11 @@ class TolerantGroup(ProcessGroup):
         """What writes the outputs of a call that isn't made."""
         if name == "scatter":
             return setup.own_part(outputs[0], self.rank())
+        if name == "recv":
+            stretch = self._context.policy.results.stretch
+            is_kept = stretch and replayed.receives_objects(name)
+            result = replayed.taken(outputs, stretch, name, False) if stretch and is_kept else None
+            return result or stand_ins.filled(outputs, 0)
         if name != "all_gather":
             return stand_ins.nothing
         # A rank that is behind may save what it gathers, which then must not look like weights.
@@ -215,27 +221,6 @@ def _survive(policy: Policy, operation: Operation, stand_in: StandIn | None) -> 
             raise
     stand_in()
     return True
-
-
-def _is_same_for_all(name: str, opts: Any, outputs: Tensors) -> bool:
-    """Whether a donor's result is a replacement's too. A `reduce` has the name `all_reduce`."""
-    is_common = name in ("all_gather", "broadcast") or (
-        name == "all_reduce" and not hasattr(opts, "rootRank")
-    )
-    return is_common and not setup.is_under_way() and len({it.dtype for it in outputs}) == 1
-
-
-def _size_of(tensors: Tensors) -> int:
-    return sum(it.nbytes for it in tensors)
-
-
-def _kept(
-    operation: Operation, outputs: Tensors, stretch: Stretch, kind: str, is_common: bool
-) -> Operation:
-    yield from operation
-    if stretch.has_room(_size_of(outputs)):
-        stretch.keep(kind, b"".join(as_bytes(it.cpu().contiguous()).data for it in outputs))
-        stretch.common_calls += is_common
 
 
 def leave_out(stand_in: StandIn) -> Operation:
