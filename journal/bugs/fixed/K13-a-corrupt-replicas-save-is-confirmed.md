@@ -15,3 +15,5 @@
 **Second fix.** Two replicas are now compared after each automatic save too, at the cost of one digest each. If they differ, the file is set aside, and the job resumes from the one before (`tests/launcher/test_notice_saves.py`).
 
 **Third fix.** Two replicas that call `save_checkpoint` vote too. If they differ, nothing says which is sound, and to refuse both would lose the last copy. So the folder keeps its checkpoint, each writes its state to a subfolder, and both raise `Diverged`. To return false would let a script delete its older checkpoints. A script that loads the best weights on one replica for a last save still works: a vote says whether the parameters' versions have changed since the update, and only like votes dispute. It costs two replicas a digest each, and the wait for it. The tests are `copies/corrupt_one_of_two_replicas_saves.py` and `test_two_replicas_that_differ_keep_both_states_and_the_checkpoint`.
+
+**Fourth fix.** At a pre-emption both replicas leave their digests beside the file, but only a majority counted. A resume now sets a file aside if another holder disputes it and there is no majority, and goes on from the checkpoint before. That costs the work since then. If there is none before, the job fails, and says how to use the file even so. The test is `copies/corrupt_one_of_two_replicas_is_pre_empted.py`.

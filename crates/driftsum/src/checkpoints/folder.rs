@@ -133,8 +133,13 @@ impl Folder {
         let (path, label) = (self.file(state), Label::new(state, self.shard, self.shards));
         let (shown, aside) = (path.display(), path.with_extension(DAMAGED));
         let outcome = File::open(&path).map_err(Flaw::Io).and_then(|it| format::read(it, label));
-        let outcome = outcome.and_then(|read| match self.votes(state).uphold(read.0.crc) {
+        let votes = self.votes(state);
+        let outcome = outcome.and_then(|read| match votes.uphold(read.0.crc) {
             Some(false) => Err(Flaw::Damage("most replicas had another state than its writer")),
+            None if votes.dispute(read.0.crc) => Err(Flaw::Damage(
+                "the replicas had different states, and none had a majority. To resume from it even \
+                 so, give it its name back, and delete the `.votes-*` beside it",
+            )),
             _ => Ok(read),
         });
         outcome.map_err(|flaw| match flaw {

@@ -130,6 +130,22 @@ fn the_majoritys_copy_is_saved_in_whatever_order_the_replicas_come() {
 }
 
 #[test]
+fn a_copy_that_the_only_other_replica_disputes_is_set_aside() {
+    // The second vote is the other replica's, or a later one of the writer's own.
+    for second in [1, 0] {
+        let root = TempDir::new().unwrap();
+        let folder = folder(&root, 0, 1);
+        for (rank, digest) in [(0, 0u8), (second, 1)] {
+            let mut copy = Snapshot::default();
+            copy.take(&[&[digest]]).unwrap();
+            copy.vote = Some((rank, digest.into()));
+            folder.write(state(5), &copy).unwrap();
+        }
+        assert_eq!(folder.read(state(5)).is_err_and(|it| it.is_set_aside), second == 1);
+    }
+}
+
+#[test]
 fn a_state_is_saved_in_a_vote_by_all_shards_or_by_none() {
     let root = TempDir::new().unwrap();
     let [first, second, third] = [0, 1, 2].map(|shard| folder(&root, shard, 3));

@@ -12,14 +12,15 @@ use super::folder::names_in;
 /// More would only cost the file server time.
 const MOST: usize = 9;
 
-/// The CRC and the digest of each holder's copy of one shard of one state.
-pub(super) struct Votes(Vec<(u32, u64)>);
+/// The CRC and the digest of each holder's copy of one shard of one state, and that holder's rank.
+pub(super) struct Votes(Vec<(u32, u64, u32)>);
 
 impl Votes {
     pub fn read(subfolder: &Path, shard: u32) -> Votes {
         let parse = |name: String| {
-            let (crc, digest) = name.split_once('-')?.1.split_once('-')?;
-            Some((crc.parse().ok()?, digest.parse().ok()?))
+            let (rank, rest) = name.split_once('-')?;
+            let (crc, digest) = rest.split_once('-')?;
+            Some((crc.parse().ok()?, digest.parse().ok()?, rank.parse().ok()?))
         };
         Votes(names_in(&urn(subfolder, shard)).into_iter().flatten().filter_map(parse).collect())
     }
@@ -38,6 +39,13 @@ impl Votes {
         let winner =
             digests().find(|&one| 2 * digests().filter(|&it| it == one).count() > self.0.len())?;
         Some(self.0.iter().find(|it| it.0 == crc)?.1 == winner)
+    }
+
+    /// Whether there is no majority, and some holder never had the digest of the copy with this CRC. Either may be the faulty one.
+    pub fn dispute(&self, crc: u32) -> bool {
+        let Some(&(_, digest, _)) = self.0.iter().find(|it| it.0 == crc) else { return false };
+        let agrees = |rank| self.0.iter().any(|it| (it.1, it.2) == (digest, rank));
+        self.uphold(crc).is_none() && !self.0.iter().all(|it| agrees(it.2))
     }
 }
 
