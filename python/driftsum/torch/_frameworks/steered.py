@@ -87,12 +87,10 @@ class Steered(Training):
         return None if self._must_wait(bounds["waits"][1]) else bounds
 
     def hand_on(self) -> None:
-        """Makes empty attempts until all ranks have a state."""
+        """Makes empty attempts until a rank that stays has the state."""
         attempts, self.going_back.is_leaving = self.attempts, True
-        while attempts.position.has_state:
+        while attempts.position.has_state and self.going_back.is_leaving:
             list(self._attempt(0, 0, leaving.Leaving(attempts)))
-            if attempts.has_committed:
-                return
 
     def _must_wait(self, waits: int) -> bool:
         """`waits` is 1 if any rank needs all, and 2 if it has waited for `timeout`."""

@@ -162,6 +162,9 @@ class GoingBack:
                 history.hooks, history.new_files, history.logged = ENDED, [], 0
                 history.is_repeat = False
             return False
+        elif not bounds["hands_on"][0] or self._attempts.comm.replica != self._attempts.present[0]:
+            # If all are leaving, as after an agent's death, the first waits for a new process.
+            self._attempts.at_commit(lambda: setattr(self, "is_leaving", False))
         return True
 
     def _record(self, on_commit: Callable[[], bool], is_replay: bool) -> _Hook:
