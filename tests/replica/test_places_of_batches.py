@@ -2,6 +2,7 @@
 
 import random
 import threading
+from contextlib import nullcontext
 
 import pytest
 
@@ -155,3 +156,24 @@ def test_loaders_with_a_loop_between_their_wrappings_never_pair_alike(launch, ca
         return sum(one == other for one, other in pairs)
 
     assert started(launch, [[0]]).run(script) == [2 * (case == "not shuffled")]
+
+
+@pytest.mark.parametrize("case", ["two", "one twice", "one in on_commit"])
+def test_loaders_that_are_wrapped_in_a_loop_never_pair_alike(launch, case):
+    def script(_):
+        def read(i, loader=None):
+            return Batches(loader or DataLoader(range(50), 50, shuffle=True))[i].tolist()
+
+        def body(i):
+            loader = DataLoader(range(50), 50, shuffle=True)
+            first = read(i, loader)
+            if case != "one in on_commit":
+                assert first == read(i, loader if case == "one twice" else None)
+
+        model = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.SGD(model.parameters())
+        replica = Replica(model, optimizer, on_commit=lambda it: read(it.iteration))
+        with pytest.raises(ConfigError, match="alike") if case == "two" else nullcontext():
+            replica.run(3, body)
+
+    started(launch, [[0]]).run(script)

@@ -12,6 +12,4 @@
 
 **Cost.** Every loader but the first gets other numbers than before. This count broke a resume, and [has been changed](Y1-a-loader-for-each-epoch-is-shuffled-anew.md).
 
-**Second fix.** After that change, two loaders with a training loop between their wrappings had one number again. A loop that reads the same batch of both now raises `ConfigError`, if their samplers draw from the global generators (`test_loaders_with_a_loop_between_their_wrappings_never_pair_alike`). No count can part them and keep a resume exact, since a resumed script may leave out either a wrapping or the loop, and nothing shows which. We weighed a count of the live loaders, the number of `Replica`s so far, and numbers in the checkpoint. Each makes some resume inexact that is exact today.
-
-**What is left.** Two loaders that are wrapped while a loop runs still shuffle alike: `pytorch/loaders_wrapped_in_a_loop_shuffle_alike.py`, expected to fail. A replacement can't count those wrappings, and an aborted body repeats them, so a refusal would come after a fault in scripts that are right.
+**Second fix.** After that change, two loaders with a training loop between their wrappings had one number again, as had those that are wrapped in a loop. A body that reads the same batch of both now raises `ConfigError`, if their samplers draw from the global generators (`test_loaders_with_a_loop_between_their_wrappings_never_pair_alike`). No count can part them and keep a resume exact, since a resumed script may leave out either a wrapping or the loop, and nothing shows which. We weighed a count of the live loaders, the number of `Replica`s so far, and numbers in the checkpoint. Each makes some resume inexact that is exact today.

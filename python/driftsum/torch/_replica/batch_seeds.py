@@ -49,9 +49,10 @@ _IDLE_BYTE = 24 if sys.byteorder == "little" else 31
 # wrapped since the last training loop, and the numbers that those have got so far.
 _wrapped: dict[tuple[int, int | None], tuple[list[bytes], dict[bytes, int]]] = {}
 _number_of = weakref.WeakKeyDictionary[object, "Number"]()
-# By the seeds and the dataset's length of each loader that has shuffled for this training loop: its
-# generator's state at the wrapping, and the last batch that was asked of it.
-_shuffled: dict[tuple[Seeds, int | None], tuple[bytes, int]] = {}
+# Apart from those, since a replacement may never make a wrapping that is in a loop.
+_number_in_loop_of = weakref.WeakKeyDictionary[object, "Number"]()
+# While a body runs: the `key` of each shuffled batch that it has read, by what decides its rows.
+_read: dict[tuple[Seeds, int | None, int], bytes] | None = None
 
 
 class Number(NamedTuple):
@@ -67,15 +68,26 @@ class Number(NamedTuple):
         return self.numbers[self.key]
 
     def check_distinct(self, seeds: Seeds, batch: int) -> None:
-        """No count that a resumed script could repeat parts loaders with a loop between them."""
-        other = _shuffled.get(order := (seeds, self.length))
-        if _before_loop and other and other[0] != self.key and other[1] == batch:
+        """Only for loaders that are wrapped before one loop can every process repeat a count."""
+        if (
+            _read is not None
+            and _read.setdefault((seeds, self.length, batch), self.key) != self.key
+        ):
             raise ConfigError(
-                "the loop reads two loaders of one length that would shuffle alike, since a "
-                "training loop lies between their wrappings. Wrap both in Batches before the same "
-                "loop, or give one a generator=torch.Generator().manual_seed(...)"
+                "the body reads two loaders of one length that would shuffle alike, as they were "
+                "not wrapped in Batches before the same loop. Wrap them there, or give one a "
+                "generator=torch.Generator().manual_seed(...)"
             )
-        _shuffled[order] = self.key, batch
+
+
+@contextlib.contextmanager
+def body() -> Iterator[None]:
+    global _read
+    _read = {}
+    try:
+        yield
+    finally:
+        _read = None
 
 
 def number_for(loader: object) -> Number | None:
@@ -83,24 +95,25 @@ def number_for(loader: object) -> Number | None:
 
     A resumed script may leave out the loaders of past epochs, or their loops. So the count goes
     back from the next training loop, and is asked for at the first batch. While a loop runs they
-    get no number, since a replacement can't know how many came before.
+    all get 0, since a replacement can't know how many came before.
     """
     # Lists and the like, which draw nothing, can't be keys.
     if not (isinstance(loader, Hashable) and type(loader).__weakrefoffset__):
         return None
-    if loader not in _number_of and not _before_loop:
-        keys, numbers = _wrapped.setdefault((torch.initial_seed(), _length(loader)), ([], {}))
+    known = _number_in_loop_of if _before_loop and loader not in _number_of else _number_of
+    if loader not in known:
+        counts = {} if _before_loop else _wrapped
+        keys, numbers = counts.setdefault((torch.initial_seed(), _length(loader)), ([], {}))
         state = torch.get_rng_state()
         keys.append(key := hashlib.sha1(state.numpy().data, usedforsecurity=False).digest())
         state[_IDLE_BYTE] += 1
         torch.set_rng_state(state)
-        _number_of[loader] = Number(key, keys, numbers, _length(loader))
-    return _number_of.get(loader)
+        known[loader] = Number(key, keys, numbers, _length(loader))
+    return known[loader]
 
 
 def count_loaders_anew() -> None:
     _wrapped.clear()
-    _shuffled.clear()
 
 
 def _length(loader: Any) -> int | None:

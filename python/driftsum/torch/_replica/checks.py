@@ -7,6 +7,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from driftsum import ConfigError
+from driftsum.torch._replica import batch_seeds
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.guard import Guard
 from driftsum.torch._replica.habits import Habits
@@ -62,6 +63,7 @@ class Checks:
         if self.teachers:
             yield self.teachers.body(is_watched)
         yield self.habits.body()
+        yield batch_seeds.body()
         if self._is_founder and not self._updates:
             yield self.habits.first_body()
         if self._trained:
