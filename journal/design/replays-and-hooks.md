@@ -38,6 +38,9 @@ We had planned to keep a loop's state only if the script reads it. But a hook on
 Large ones would multiply every heal and checkpoint. To refuse the replay instead would make rank 0 irreplaceable, and a checkpoint useless, in a script that only saves `last.pt`.
 So such a replay goes on, and the usual writers replace no file.
 
+That was first too wide and too narrow. It held back copies of data (GS1), and let an early save replace a later one (GS2). The question is not which state a save has, but whether the job is known to be past it.
+So the history counts the loops that each replica had behind it at its last commit. To let every write happen, and put the old files back afterwards, would lose them to a second kill.
+
 A resume can't tell a new learning rate right after the load from the first epoch's own line. The replay decides: if it arrives at the file's value, that holds.
 
 **Not built:** a sum between loops, by the survivors of a kill. They can't wait for the replacement, which joins only in an attempt, and to raise would lose the state.

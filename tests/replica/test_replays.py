@@ -6,12 +6,16 @@ import shutil
 from pathlib import Path
 
 import pytest
+from harness import HANG_SECONDS, until
 
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from scripts import MEMORY, assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
+from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
+from torch.distributed.fsdp import fully_shard  # noqa: E402
 
+from driftsum.torch import Replica  # noqa: E402
 from driftsum.torch._replica import finals  # noqa: E402
 
 
@@ -26,6 +30,11 @@ def save_directly(model, name):
 
 def save_and_rename(model, name):
     save_directly(model, "draft")
+    os.replace("draft", name)
+
+
+def save_to_an_open_draft(model, name):
+    save_to_an_open_file(model, "draft")
     os.replace("draft", name)
 
 
@@ -63,6 +72,7 @@ def epochs(save, most_bytes=None, checkpoint=None):
         (save_directly, 0),
         (save_and_rename, 0),
         (save_and_copy, 0),
+        (save_to_an_open_draft, 0),
         pytest.param(
             save_to_an_open_file,
             0,
@@ -177,3 +187,56 @@ def test_a_body_that_does_not_break_again_leaves_no_trace(launch, tmp_path):
         return finish(replica, model), found
 
     assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 4")]).errors
+
+
+def saves_a_last_file(gathers):
+    torch.manual_seed(0)
+    mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+    model = fully_shard(torch.nn.Linear(8, 8), mesh=mesh)
+    replica = Replica(model, torch.optim.SGD(model.parameters(), 0.1))
+    for epoch in (1, 2):
+        replica.run(2 * epoch, functools.partial(train, model))
+        bias = model.bias.full_tensor() if gathers else model.bias.to_local()
+        Path(f"{epoch} has {dist.get_rank()}").touch()
+        until(lambda: len(list(Path().glob(f"{epoch} has *"))) == 4)  # noqa: B023
+        point(f"before save {epoch}")
+        if dist.get_rank() == 0:
+            torch.save(bias.detach(), "last")
+    return finish(replica, model), torch.load("last").tolist()
+
+
+SHARDED = {"ranks": 4, "replica_size": 2}
+
+
+def test_a_shard_makes_the_last_save_that_it_had_missed(launch, tmp_path):
+    script, kills = lambda: saves_a_last_file(False), [(0, "before save 2")]
+    assert not assert_same_with_kills(launch, tmp_path, script, kills, **SHARDED).errors
+
+
+def test_a_shard_that_cannot_make_the_last_save_fails_with_the_remedy(launch, tmp_path):
+    script, kills = lambda: saves_a_last_file(True), [(0, "before save 2")]
+    outcome = run(launch, tmp_path / "job", script, kills=kills, restarts=1, **SHARDED)
+    assert outcome.results[0] is None and None not in outcome.results[1:]
+    assert "Save after wait_for_all()" in outcome.errors[0]
+
+
+def test_a_rank_that_was_out_at_a_loops_end_makes_that_save(launch, tmp_path):
+    def script():
+        def body(i):
+            train(model, i)
+            if i == 4:
+                Path("has gone on").touch()
+
+        model, replica = linear()
+        if dist.get_rank() == 0 and Path("killed 0 at body 3").exists():
+            until(Path("has gone on").exists)
+        for epoch in (1, 2):
+            replica.run(2 * epoch, body)
+            if replica.index == 0:
+                torch.save(replica.iteration, "last")
+        replica.run(6, body)
+        replica.wait_for_all(HANG_SECONDS)
+        return torch.load("last")
+
+    outcome = run(launch, tmp_path / "job", script, 3, [(0, "body 3")], max_missing=1)
+    assert outcome.results == [4] * 3

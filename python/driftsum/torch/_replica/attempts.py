@@ -13,7 +13,7 @@ import driftsum
 from driftsum._iteration import Agree
 from driftsum.torch._backend import inside
 from driftsum.torch._backend.policy import Phase, Policy
-from driftsum.torch._replica import finals, layout, pipelines
+from driftsum.torch._replica import layout, old_files, pipelines
 from driftsum.torch._replica.fsdp import ShardedModules
 from driftsum.torch._replica.position import (
     THE_JOB,
@@ -116,6 +116,8 @@ class Attempts:
         self._at_commit: list[Callable[[], object]] = []
         self._epoch = -1
         self._is_split = False
+        if self.number == 1 and not position.has_state:
+            old_files.files.protect()
 
     @property
     def present(self) -> list[int]:
@@ -153,7 +155,7 @@ class Attempts:
     ) -> Iterator[None]:
         position = self.position
         self.policy.results.begin(None)
-        finals.files.release()
+        old_files.files.release()
         position.open(self.number, kind, name, count, self.updates.value, body)
         try:
             self.on_open(position.here)
@@ -175,6 +177,27 @@ class Attempts:
     def close_loop(self) -> None:
         self.on_close(self.position.here)
         self.policy.results.begin(repr(self.position.here))
+
+    def protect_files(self, is_exact: bool) -> None:
+        """After a loop that is only replayed. `is_exact`: this rank has the state of its end.
+
+        Only a save that a fault may have cut short is made again. Later ones may have replaced
+        any other, in lines that no replay runs.
+        """
+        position, calls = self.position, self.policy.calls
+        had_passed = position.had_passed(self.comm.replica)
+
+        def is_needed() -> bool:
+            # A rank that is behind can't gather its replica's shards.
+            is_true = is_exact and (self.comm.replica_size == 1 or self.policy.calls == calls)
+            if not (had_passed or is_true) and position.job and position.job.kind == WAIT:
+                position.shortfall = driftsum.ConfigError(
+                    f"a fault may have cut short a save after {position.here}, and this rank could "
+                    "not make it again. Save after wait_for_all(), or by save_checkpoint()"
+                )
+            return had_passed or not is_true
+
+        old_files.files.protect(is_needed)
 
     def end_loop(self) -> None:
         position = self.position
@@ -346,8 +369,10 @@ class Attempts:
         return bool(bounds[0])
 
     def _update(self) -> None:
-        self.position.source, self.position.has_committed = THE_JOB, True
-        if self.current and self.position.finals.is_untrimmed and not self.current.missing:
+        size, missing = self.comm.replica_size or 1, self.current.missing if self.current else []
+        self.position.note_commit([it // size for it in missing[::size]])
+        old_files.files.forget()
+        if self.position.finals.is_untrimmed and not missing:
             self.position.finals.trim(self.number)
         for action in self._at_commit:
             action()

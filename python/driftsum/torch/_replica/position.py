@@ -84,6 +84,10 @@ class History:
     wants_stop: bool = False
     abandoned: int = 0
     """How many loops this rank has gone on from, with no commit that ended them."""
+    passed: int = 0
+    """How many loops had ended at the last commit, so that its ranks had run the lines after."""
+    passed_by_absent: dict[int, int] = field(default_factory=dict)
+    """The same for each replica that has been out since."""
     plain_breaks: list[tuple[Any, ...]] = field(default_factory=list)
     """The loops that a body has left before its first call, so that any process can do the same."""
     follows_a_failure: bool = False
@@ -218,6 +222,18 @@ class Position:
         if here.kind == RECORD or here.until > self.history.starts.get(here.replica, -2):
             return None
         return here.until if here.kind == TRAIN else iteration
+
+    def note_commit(self, absent: list[int]) -> None:
+        history, self.source, self.has_committed = self.history, THE_JOB, True
+        earlier = history.passed_by_absent
+        history.passed_by_absent = {it: earlier.get(it, history.passed) for it in absent}
+        history.passed = len(history.ended)
+
+    def had_passed(self, replica: int) -> bool:
+        """Whether that replica is known to have run the lines after `here` to their end."""
+        history = self.history
+        count = history.passed_by_absent.get(replica, history.passed)
+        return self.here not in list(history.ended)[count:]
 
     def check_reachable(self) -> None:
         """After a heal. The job is in this loop or has been, or else the script has gone astray."""

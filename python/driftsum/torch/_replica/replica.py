@@ -24,7 +24,7 @@ from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.registration import context
 from driftsum.torch._checkpoint.contents import Contents
 from driftsum.torch._checkpoint.folder import Folder
-from driftsum.torch._replica import finals, layout
+from driftsum.torch._replica import layout, old_files
 from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
@@ -337,19 +337,17 @@ class Replica:
         if position.has_state:
             self._resuming.close(loop)
             if self.iteration < attempts.updates.value:
-                finals.files.protect()
+                old_files.files.protect()
             has_weights = self._initial.are_spread or attempts.updates.value
             if has_weights and not self._resuming.is_replaying:
                 self._keep_final(loop)
             position.models[attempts.number - 1].note_end(not self._resuming.is_replaying)
             return
         position.models[attempts.number - 1].note_end(is_exact=False)
+        attempts.protect_files(is_exact=loop in position.finals.kept)
         if loop in position.finals.kept:
             attempts.sharded.reshard()
             self._take_final(*position.finals.take(loop))
-        # A rank that is behind can't gather its replica's shards.
-        if loop not in position.finals.kept or attempts.comm.replica_size != 1:
-            finals.files.protect()
 
     def _keep_final(self, loop: Loop, progress: bytes = b"") -> None:
         attempts = self._attempts
@@ -363,7 +361,7 @@ class Replica:
             self._shared.load(state)
             self._position.models[self._attempts.number - 1].note_end(is_exact=True)
         except driftsum.Mismatch:
-            finals.files.protect()
+            old_files.files.protect()
 
     def _start(
         self, count: int, name: str | None, body: object, drops_errors: bool = True

@@ -12,7 +12,7 @@ from typing import Any
 from torch import nn
 from torch.optim import Optimizer
 
-from driftsum.torch._replica import finals
+from driftsum.torch._replica import old_files
 from driftsum.torch._replica.fsdp import ShardedModules
 from driftsum.torch._replica.position import WAIT, Loop, SavePlace
 from driftsum.torch._state.carried import SharedState, groups_of
@@ -96,7 +96,7 @@ class Resuming:
         if is_final:
             self._kept = self._place = self.iteration = None
             self._loaded = []
-            finals.files.release()
+            old_files.files.release()
 
     def _settings(self) -> list[tuple[Any, str, object]]:
         modules = [it for it in self._parts if isinstance(it, nn.Module)]

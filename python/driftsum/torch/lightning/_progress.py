@@ -26,7 +26,7 @@ from driftsum.torch._frameworks.epochs import batch_size_of
 from driftsum.torch._frameworks.numbers import Numbers, is_scripts
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team
-from driftsum.torch._replica import finals
+from driftsum.torch._replica import old_files
 from driftsum.torch._replica.saving import tell_of_two_checkpoints
 from driftsum.torch._state.undo import deep_copy
 from driftsum.torch.lightning import _loggers
@@ -248,7 +248,7 @@ class FitProgress(Progress):
         unseen = self._hook_owners() if saved.get(_UNSEEN) else []
         if unseen and any(map(_has_scripts_hook, self._keepers)):
             # This process replays the lines after a `fit`, and lacks what those hooks keep.
-            finals.files.protect()
+            old_files.files.protect()
         with (
             patched(connector, _loaded_checkpoint=checkpoint),
             _hiding("on_load_checkpoint", unseen),
