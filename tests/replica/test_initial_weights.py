@@ -4,14 +4,16 @@ import copy
 import gc
 
 import pytest
+from harness import MEMORY
 
 torch = pytest.importorskip("torch")
 
 import torch.distributed as dist  # noqa: E402
 from scripts import assert_same_with_kills, finish, linear, loss, point  # noqa: E402
 from torch import nn, optim  # noqa: E402
-from torch_jobs import started  # noqa: E402
+from torch_jobs import die, started  # noqa: E402
 
+import driftsum  # noqa: E402
 from driftsum.torch import Replica  # noqa: E402
 
 
@@ -123,3 +125,33 @@ def test_a_tensor_that_is_computed_from_a_changed_one_is_computed_once(launch, t
         return finish(replica, model)
 
     assert_same_with_kills(launch, tmp_path, script, [(0, "between")])
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_a_rank_may_be_killed_before_ddp_is_built(launch, tmp_path, victim):
+    def script():
+        torch.manual_seed(0)
+        point("building")
+        model = nn.parallel.DistributedDataParallel(nn.Linear(8, 8))
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1))
+        replica.run(2, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    kills = [(victim, "building")]
+    assert_same_with_kills(launch, tmp_path, script, kills, ranks=3)
+
+
+@pytest.mark.parametrize("use", ["with other weights", "in state", "without Replica"])
+def test_no_rank_trains_as_if_a_ddp_that_was_cut_short_had_spread_its_weights(launch, use):
+    def script(_):
+        die(2)
+        model, plain = nn.parallel.DistributedDataParallel(pretrained()), nn.Linear(8, 8)
+        if use == "without Replica":
+            with MEMORY.comm.iteration(lambda: None):
+                loss(model, 0).backward()
+        own, state = (plain, [model]) if use == "in state" else (model, [])
+        Replica(own, optim.SGD(own.parameters()), state=state).run(1, lambda _: None)
+
+    job = started(launch, [[0], [1], [2]], max_missing=1)
+    job.start(script)
+    job[1].error(driftsum.ConfigError if "other" in use else driftsum.Incomplete)

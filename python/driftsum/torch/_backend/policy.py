@@ -79,6 +79,8 @@ class Policy:
         """Hears of each `SUM` across replicas in the body, and may refuse it."""
         self.on_barrier: Callable[[], None] = lambda: None
         """Hears of each barrier of all ranks in the set-up, and may hold a replacement there."""
+        self.unspread: dict[object, Exception] = {}
+        """Each DDP whose first broadcast a lost rank has cut short. Only `Replica` mends that."""
         self.seed_broadcast = setup.SeedBroadcast()
         self.results = Results()
 
@@ -101,6 +103,18 @@ class Policy:
     def unguarded(self) -> str | None:
         """A collective of the set-up that a replacement would make too, and fail in."""
         return self._comm._unguarded_call
+
+    def ddp_that_may_lose_ranks(self) -> object:
+        """The DDP whose constructor is calling, if the job could go on after a death now."""
+        may_go_on = self.may_lose_replicas or self._comm._native.is_restarted()
+        return setup.ddp_being_built() if self.phase is Phase.SET_UP and may_go_on else None
+
+    def spread_by_replica(self, modules: Iterable[object]) -> Exception | None:
+        """Iteration 0 spreads these, and no others. Gives what has cut their DDP short."""
+        errors = [self.unspread.pop(it) for it in modules if it in self.unspread]
+        if self.unspread:
+            raise next(iter(self.unspread.values()))
+        return errors[0] if errors else None
 
     def spans_replicas(self, ranks: Sequence[int]) -> bool:
         return len({rank // self._size for rank in ranks}) > 1
@@ -129,6 +143,8 @@ class Policy:
             if name == "barrier" or setup.is_under_way():
                 return not self._comm._joined_late or self._comm._native.has_resumed()
             self._comm._note_call(name)
+        elif self.unspread:
+            raise next(iter(self.unspread.values()))
         elif self.phase is Phase.BEHIND:
             warnings.warn(
                 "this rank is catching up with the job, and leaves out the collectives between "

@@ -23,6 +23,11 @@ def is_under_way() -> bool:
     return callers.include(*_MODULES)
 
 
+def ddp_being_built() -> object:
+    frames = (it for at, it in callers.frames() if at == "torch.nn.parallel.distributed")
+    return next((it.f_locals["self"] for it in frames if it.f_code.co_name == "__init__"), None)
+
+
 class SeedBroadcast:
     """A process's first random operation on a DTensor on a GPU broadcasts a seed to the world.
 

@@ -175,6 +175,9 @@ class TolerantGroup(ProcessGroup):
             stretch.common_calls += is_common
         if not policy.admit(name, need or Need.ALL, ranks, spans, inputs or outputs):
             return leave_out(self._left_out(name, outputs, inputs))
+        if ddp := policy.ddp_that_may_lose_ranks():
+            operation = _or_unspread(policy, ddp, operation, self._left_out(name, outputs, inputs))
+            operation.__name__ = name  # type: ignore[attr-defined]
         if not in_body:
             return self._surviving(operation, None)
         if name == "all_reduce":
@@ -221,6 +224,17 @@ def _survive(policy: Policy, operation: Operation, stand_in: StandIn | None) -> 
             raise
     stand_in()
     return True
+
+
+def _or_unspread(policy: Policy, ddp: object, operation: Operation, stand_in: StandIn) -> Operation:
+    """After a death the survivors go on as the replacement does, which leaves these calls out."""
+    try:
+        if ddp not in policy.unspread:
+            return (yield from operation)
+        yield []
+    except driftsum.Incomplete as error:
+        policy.unspread[ddp] = error
+    stand_in()
 
 
 def leave_out(stand_in: StandIn) -> Operation:

@@ -120,7 +120,7 @@ class Body:
         """Once all of them have arrived, the job may go on without the first replica."""
         tensors = itertools.chain(self._model.parameters(), self._model.buffers())
         if self._attempts.updates.value == 0 and self._copy_from_first_replica(tensors):
-            self._initial.are_spread = True
+            self._initial.note_spread()
             # An abort leaves the first replica's weights here, so it must leave its buffers.
             undo.keep_buffers()
 

@@ -45,6 +45,8 @@ class InitialWeights:
         self._written: set[str] = set()
         self.unwritten: list[str] = []
         """The inherited tensors that this rank's script has left as their last loop did."""
+        self._ddp_error = attempts.policy.spread_by_replica(model.modules())
+        self._as_built = self._hashes() if self._ddp_error else {}
         self._deadline: float | None = None
         self._are_in_doubt = self._are_lost = self._are_overdue = False
 
@@ -55,9 +57,26 @@ class InitialWeights:
 
     @are_spread.setter
     def are_spread(self, are_spread: bool) -> None:
-        self._are_spread = are_spread
         if are_spread:
+            self._check_ddp()
             self._versions, self._written, self.unwritten = {}, set(), []
+        self._are_spread = are_spread
+
+    def note_spread(self) -> None:
+        if self._ddp_error and self._as_built == self._hashes():
+            self._ddp_error = None
+        self.are_spread = True
+
+    def _check_ddp(self) -> None:
+        """If a death has cut DDP's broadcast short, only ranks that didn't need it may go on.
+
+        The others' scripts may have copied the wrong weights since, as for a teacher.
+        """
+        if self._ddp_error:
+            raise driftsum.ConfigError(
+                "a rank was lost while DDP spread its initial weights, and this one may have built "
+                "others than the first. Start it again"
+            ) from self._ddp_error
 
     def note_writes(self) -> None:
         """As the script opens a loop."""
@@ -86,6 +105,8 @@ class InitialWeights:
 
     def heal(self, load: Callable[[], None], are_spread: bool, unwritten: list[str]) -> None:
         """`load` takes the state of a donor, of which the other two speak."""
+        if are_spread:
+            self._check_ddp()
         read_here = self._written.intersection(unwritten)
         if not unwritten:
             self._versions, self._written = {}, set()
@@ -145,6 +166,9 @@ class InitialWeights:
             )
         if self._are_lost:
             raise driftsum.StateLost(f"{_IN_DOUBT}. Start the job afresh")
+
+    def _hashes(self) -> dict[str, bytes]:
+        return {name: _hash(it) for name, it in self._tensors().items()}
 
     def _tensors(self) -> dict[str, Tensor]:
         return dict([*self._model.named_parameters(), *self._model.named_buffers()])
