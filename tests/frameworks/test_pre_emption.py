@@ -46,7 +46,7 @@ def test_a_pre_empted_job_goes_on_where_it_was(launch, hosts, tmp_path, module, 
         assert log.count(f"passes {point}.") == log.count(f"weights {calm['weights']}") == 1, log
 
 
-# Ranks other than 0 stop just before their vote on the step that has passed the point.
+# The `late` ranks stop just before their vote on the step that has passed the point.
 IN_A_VOTE = """
 import os, sys, time
 sys.path += {folders}
@@ -56,8 +56,9 @@ passed, leave = [], driftsum.Iteration._exit
 def leave_late(block, *outcome):
     if "{point}" in passed and not os.path.exists("go on"):
         print("has come", flush=True)
-        while os.environ["RANK"] != "0" and not os.path.exists("go on"):
+        while int(os.environ["RANK"]) in {late} and not os.path.exists("go on"):
             time.sleep(0.02)
+        print("votes", os.getpid(), flush=True)
     return leave(block, *outcome)
 
 scripts.point, driftsum.Iteration._exit = passed.append, leave_late
@@ -66,19 +67,24 @@ print("weights", adapters.script("{module}")()["weights"])
 """
 
 
-@pytest.mark.parametrize(("module", "point"), POINTS)
-def test_a_rank_saves_in_its_vote_beside_a_silent_host(launch, hosts, tmp_path, module, point):  # noqa: F811
+@pytest.mark.parametrize(
+    ("module", "point", "late"),
+    [(*it, late) for it in [*POINTS, ("lightning_script", "validate 3")] for late in ([1, 2], [0])],
+)
+def test_a_rank_saves_in_its_vote(launch, hosts, tmp_path, module, point, late):  # noqa: F811
+    """If the silent hosts have voted too, the step may yet commit."""
     calm = scripts.run(launch, tmp_path / "calm", script(module), 3).results[0]
     folders = [str(Path(it).parent) for it in (__file__, scripts.__file__)]
-    program = IN_A_VOTE.format(folders=folders, module=module, point=point)
+    program = IN_A_VOTE.format(folders=folders, module=module, point=point, late=late)
     job = hosts(3, "--restart", program=program, replica_size=1, checkpoints=tmp_path / "store")
     for host in range(3):
-        job.until(host, "has come")
+        job.until(host, "has come") if host in late else job.until_voted(host)
     send(job.processes(1) + job.processes(2), signal.SIGSTOP)
+    (tmp_path / "go on").touch()
+    job.until_voted(0)
     job.launchers[0].terminate()
     assert job.exit_codes(0) == [143] and any(tmp_path.glob("store/*/shard-*")), job.logs()
     job.destroy()
-    (tmp_path / "go on").touch()
     job.env["DRIFTSUM_JOB"] = "requeued"
     for host in range(3):
         job.boot(host)

@@ -31,6 +31,7 @@ from torchtitan.models.llama3 import flavors  # noqa: E402
 from torchtitan.observability.metrics import MetricsProcessor  # noqa: E402
 from torchtitan.training_engine import TrainingEngine  # noqa: E402
 
+import driftsum  # noqa: E402
 from driftsum.torch._state.carried import local  # noqa: E402
 from driftsum.torch.titan import with_replicas  # noqa: E402
 
@@ -78,7 +79,8 @@ def recipe():
         return config
     os.environ["DRIFTSUM_REPLICA_STORE"] = f"127.0.0.1:{OPTIONS['ports'][RANK // size]}"
     patience = {"last_save_seconds": 1} if OPTIONS.get("last_writer_dies") else {}
-    patience |= {"last_wait_seconds": 0} if OPTIONS.get("writer_dies_in") else {}
+    if OPTIONS.get("writer_dies_in") or OPTIONS.get("writer_dies_behind"):
+        patience |= {"last_wait_seconds": 0}
     return with_replicas(config, replica_size=size, **patience)
 
 
@@ -147,6 +149,39 @@ def die_before_a_periodic_checkpoint(*_, saving_step):
         os.kill(os.getpid(), 9)
 
 
+@after(FileSystemWriter, "write_data")
+def die_in_the_background(writer, *_, **__):
+    """By the time that it has trained again, all others have taken this save to be under way."""
+    step = OPTIONS.get("writer_dies_behind")
+    if RANK == 0 and f"/step-{step}/" in str(writer.path):
+        while seen.engine.num_completed_steps == step:
+            time.sleep(0.01)
+        os.kill(os.getpid(), 9)
+
+
+@after(TrainingEngine, "forward_backward")
+def wait_for_that_death(engine, *_, **__):
+    if RANK == 0 and engine.num_completed_steps - 1 == OPTIONS.get("writer_dies_behind"):
+        signal.pause()
+
+
+@after(TrainingEngine, "start_profiler")
+def vote_last(engine, _):
+    leave = driftsum.Iteration._exit
+
+    def leave_late(block, *outcome):
+        is_due = engine.num_completed_steps == OPTIONS["votes_last_after"]
+        if is_due and not (FOLDER / "go on").exists():
+            print("has come", flush=True)
+            while RANK == 0 and not (FOLDER / "go on").exists():
+                time.sleep(0.02)
+            print("votes", os.getpid(), flush=True)
+        return leave(block, *outcome)
+
+    if OPTIONS.get("votes_last_after"):
+        driftsum.Iteration._exit = leave_late
+
+
 @after(CheckpointManager, "maybe_wait_for_saving")
 def pause_as_the_save_begins(*_):
     if RANK == 0 and seen.engine.num_completed_steps == OPTIONS.get("writer_pauses_in"):
@@ -199,7 +234,7 @@ def report(_, __, step, loss, worst, norm, extra_metrics):
     facts = {"step": step, "figures": [loss, worst, norm], "data": seen.data}
     say("trained", **facts, state=digest([*optim.parameters, *moments]), **extra_metrics)
     is_alone = extra_metrics.get("replicas") == 1
-    if is_alone and step >= KILLED_IN + STEPS_ALONE - 1:
+    if is_alone and step >= KILLED_IN + STEPS_ALONE - 1 and not OPTIONS.get("writer_dies_behind"):
         wait_for_the_replacement()
 
 

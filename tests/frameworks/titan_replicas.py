@@ -3,10 +3,13 @@
 import json
 import pickle
 import re
+import signal
 import subprocess
+import sys
 from typing import NamedTuple
 
 import pytest
+from launched import hosts, send  # noqa: F401
 from launching import ROOT, free_ports, run_on_hosts, run_together
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
@@ -136,6 +139,43 @@ def test_another_replica_writes_a_periodic_checkpoint_if_the_first_dies(tmp_path
     launcher = ["sh", "-c", '! "$@"', "-", "driftsum", "run", "-n", 4, "--"]
     output = run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s")
     assert "SIGKILL" in output and (tmp_path / "checkpoint/step-2/.metadata").exists(), output
+
+
+def test_a_checkpoint_that_is_lost_in_the_background_is_made_up_for(tmp_path):
+    options = {"folder": str(tmp_path), "steps": 8, "checkpoint_every": 4, "replica_size": 1}
+    options |= {"ports": free_ports(2), "writer_dies_behind": 4}
+    launcher = ["sh", "-c", '! "$@"', "-", "driftsum", "run", "-n", 2, "--"]
+    output = run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s")
+    whole = sorted(it.parent.name for it in tmp_path.glob("checkpoint/*/.metadata"))
+    assert whole in (["step-6", "step-8"], ["step-7", "step-8"]), output
+
+
+def test_a_pre_empted_rank_saves_in_a_vote_that_may_yet_commit(hosts, tmp_path):  # noqa: F811
+    def states(output):
+        reports = map(json.loads, re.findall(r"trained (\{.*\})", output))
+        return [(it["step"], it["state"], it["data"]) for it in reports if it["rank"] == 0]
+
+    options = {"folder": str(tmp_path), "steps": 4, "replica_size": 1, "ports": free_ports(2)}
+    launcher = ["driftsum", "run", "-n", 2, "--"]
+    calm = states(run_together([*launcher, *PROGRAM, json.dumps(options)], patience="100s"))
+    options |= {"ports": free_ports(2), "votes_last_after": 2}
+    settings = {"replica_size": 1, "patience": 30, "checkpoints": tmp_path / "store"}
+    job = hosts(2, "--restart", down=(0, 1), **settings)
+    job.program = [sys.executable, str(ROOT / PROGRAM[1]), json.dumps(options)]
+    for host in range(2):
+        job.boot(host)
+    job.until(0, "has come")
+    job.until_voted(1)
+    send(job.processes(1), signal.SIGSTOP)
+    (tmp_path / "go on").touch()
+    job.until_voted(0)
+    job.launchers[0].terminate()
+    assert job.exit_codes(0) == [143] and any(tmp_path.glob("store/*/whole")), job.logs()
+    job.destroy()
+    job.env["DRIFTSUM_JOB"] = "requeued"
+    for host in range(2):
+        job.boot(host)
+    assert job.exit_codes() == [0, 0] and states(job.log(0)) == calm, job.logs()
 
 
 def test_a_writer_that_wakes_late_does_not_delete_the_checkpoint_that_is_being_written(tmp_path):

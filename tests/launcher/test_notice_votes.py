@@ -1,10 +1,8 @@
 """What a pre-emption saves of ranks that wait in a vote, beside a silent host."""
 
 import signal
-from pathlib import Path
 
 import pytest
-from harness import until
 from launched import hosts, program, send  # noqa: F401
 
 # A rank holds back its vote on iteration 5, until a file has its host's name.
@@ -53,17 +51,6 @@ REPLICA = """
 """
 
 
-def vote(job, host, ranks=1):
-    (job.folder / f"{host}.votes").touch()
-    job.until(host, "votes ", ranks)
-    for line in job.log(host).splitlines():
-        if "votes " in line:
-            stat = Path(f"/proc/{line.split()[-1]}/stat")
-            until(lambda stat=stat: stat.read_text().split()[2] == "S")
-    # Once the agent has answered this, it has passed the vote on.
-    job.command("status", job.line(host))
-
-
 def beside_a_silent_host(hosts, folder, script, has_voted, ranks=1, **settings):  # noqa: F811
     """Host 0 waits in its vote. If host 1 has voted too, that may yet commit."""
     options = "--restart", "--hang-timeout=1h", f"-n{ranks}"
@@ -72,7 +59,8 @@ def beside_a_silent_host(hosts, folder, script, has_voted, ranks=1, **settings):
     for host in range(2):
         job.until(host, "has come", ranks)
     if has_voted:
-        vote(job, 1, ranks)
+        (folder / "1.votes").touch()
+        job.until_voted(1, ranks)
     send(job.processes(1), signal.SIGSTOP)
     (folder / "0.votes").touch()
     job.until(0, "votes ", ranks)
@@ -131,9 +119,8 @@ def test_a_pledge_that_others_count_on_outlasts_a_commit(hosts, tmp_path):  # no
     assert job.exit_codes(0) == [143] and pledge.with_name("shard-0-of-2").exists(), job.logs()
 
 
-@pytest.mark.parametrize(
-    ("stops_at", "due", "has_voted"), [(-1, 8, False), (-1, 8, True), (5, 6, False)]
-)
+@pytest.mark.parametrize("has_voted", [False, True])
+@pytest.mark.parametrize(("stops_at", "due"), [(-1, 8), (5, 6)])
 def test_a_replica_saves_without_the_open_body(hosts, tmp_path, stops_at, due, has_voted):  # noqa: F811
     pytest.importorskip("torch")
     script = [REPLICA.replace("STOPS_AT", str(stops_at))]

@@ -143,6 +143,15 @@ class Hosts:
             time.sleep(0.1)
         return sorted(hosts, key=lambda host: words not in self.log(host))
 
+    def until_voted(self, host, ranks=1):
+        """Each rank prints `votes PID` just before its vote, and next sleeps in that."""
+        self.until(host, "votes ", ranks)
+        for line in self.log(host).splitlines():
+            while "votes " in line and not is_asleep(line.split()[-1]):
+                time.sleep(0.01)
+        # Once the agent has answered this, it has passed the vote on.
+        self.command("status", self.line(host))
+
     def until_again(self, host, words):
         self.until(host, words, self.log(host).count(words) + 3)
 
@@ -168,6 +177,10 @@ class Hosts:
             launcher.kill()
             launcher.wait()
             send(self.processes(host), signal.SIGKILL)
+
+
+def is_asleep(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "S"
 
 
 def having(file, *marks):

@@ -11,3 +11,6 @@
 **Test.** None shows it, since there is no NFS to test on.
 
 **Cost.** A few more operations for each listing, on up to 15 ranks.
+
+**TorchTitan's asynchronous save** was left out if its writer died or failed in the background, until the next one was due. Each step's first call now carries the last such save that began, the last that is whole, and whether anybody still writes.
+If it is lost, that step is saved in its place. That is tried once, or a full disk would slow every step. The test of it is in `tests/frameworks/titan_replicas.py`.

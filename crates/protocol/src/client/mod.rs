@@ -51,6 +51,7 @@ pub use self::iterations::{BlockId, Entered, Entering, Exit, REPORT_EVERY};
 use self::overdue::Overdue;
 pub use self::peeks::Peek;
 use self::peeks::Peeks;
+pub use self::saves::SavePlace;
 use self::saves::Saves;
 use self::standing::{Phase, Standing};
 use crate::iteration::Participant;

@@ -14,6 +14,17 @@ use crate::{Fault, Listing, Rank, Ranks, StateName, Time};
 /// How often a rank looks whether its pledge has been matched.
 const PLEDGE_EVERY: Duration = Duration::from_millis(500);
 
+/// Where a program can give its last commit's state, besides as it enters an iteration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SavePlace {
+    /// In the open attempt's vote, which leaves the body's work as it is.
+    Vote,
+    /// There too, but no `update` can follow.
+    VoteInPlaceOfUpdate,
+    /// Between iterations.
+    Between,
+}
+
 #[derive(Default)]
 pub(super) struct Saves {
     /// The last state that this process has applied. A program that saves only on entry may have yet to apply one that it has
@@ -45,9 +56,9 @@ pub(super) struct Saves {
     /// The rank has applied a commit since then.
     pub has_trained_on: bool,
     pub saves_only_on_entry: bool,
-    /// See [`Client::allow_save_in_vote`].
-    may_save_in_vote: bool,
-    /// `save` has run in the open attempt's vote without that leave, and may have overwritten what `update` would read.
+    /// Where else such a program has said that it can save, until it next enters or updates.
+    also_saves: Option<SavePlace>,
+    /// `save` has run in the open attempt's vote by a pledge, and may have overwritten what `update` would read.
     pub has_spoilt_body: bool,
     /// See [`Client::poll_pledge`]. With it goes the time at which to ask again.
     pledged: Option<(StateName, Time)>,
@@ -59,10 +70,14 @@ pub(super) struct Saves {
 }
 
 impl Saves {
+    fn can_save(&self, place: SavePlace) -> bool {
+        self.also_saves == Some(place) || !self.saves_only_on_entry && place != SavePlace::Vote
+    }
+
     /// The rank has entered an iteration or has applied one, so the job is not stalled.
     pub fn handle_progress(&mut self) {
         (self.waiting_since, self.is_overdue, self.must_hurry) = (None, false, false);
-        (self.may_save_in_vote, self.has_spoilt_body, self.pledged) = (false, false, None);
+        (self.also_saves, self.has_spoilt_body, self.pledged) = (None, false, None);
     }
 
     /// Whoever has asked is gone, or has forgotten.
@@ -98,7 +113,7 @@ impl<D: Driver> Client<D> {
     pub fn poll_save_in_wait(&mut self) -> Option<StateName> {
         let saves = &self.saves;
         let is_whole = match self.participant.stage() {
-            Stage::Deciding => saves.may_save_in_vote,
+            Stage::Deciding => saves.can_save(SavePlace::Vote),
             _ => !saves.saves_only_on_entry && self.blocks.attempt().is_none(),
         };
         let is_due = saves.is_overdue && saves.writing.is_empty();
@@ -110,7 +125,8 @@ impl<D: Driver> Client<D> {
     /// the driver offers that state to the other shards' holders, and calls [`Client::keep_pledge`] once they all save it too.
     pub fn poll_pledge(&mut self, now: Time) -> Option<StateName> {
         let saves = &self.saves;
-        let is_wanted = saves.must_hurry && saves.asked > 0 && !saves.saves_only_on_entry;
+        let is_wanted =
+            saves.must_hurry && saves.asked > 0 && saves.can_save(SavePlace::VoteInPlaceOfUpdate);
         let is_due = !saves.is_copying && saves.pledged.is_none_or(|it| it.1 <= now);
         (is_wanted && is_due && self.participant.stage() == Stage::Deciding).then_some(())?;
         let state = self.own_state()?;
@@ -141,7 +157,8 @@ impl<D: Driver> Client<D> {
     pub fn poll_waiting_elsewhere(&mut self) -> Option<StateName> {
         let is_between = self.is_running() && self.blocks.attempt().is_none();
         (self.saves.host_leaves && is_between).then(|| self.request(Request::WaitingElsewhere))?;
-        (self.saves.asked > 0 && !self.saves.saves_only_on_entry).then(|| self.begin_copy(false))?
+        let is_due = self.saves.asked > 0 && self.saves.can_save(SavePlace::Between);
+        is_due.then(|| self.begin_copy(false))?
     }
 
     /// The state that the driver must save before the program leaves. One that handles SIGTERM may have committed again since
@@ -251,9 +268,9 @@ impl<D: Driver> Client<D> {
         self.saves.is_copying
     }
 
-    /// Such a program's `save` can leave the open attempt's body out, so it may run while the rank waits for its vote.
-    pub fn allow_save_in_vote(&mut self) {
-        self.saves.may_save_in_vote = true;
+    /// Such a program's `save` may run there too, until the rank next enters or updates.
+    pub fn allow_save(&mut self, place: SavePlace) {
+        self.saves.also_saves = Some(place);
     }
 
     /// Such a program's `load` has applied all of the state, so it can save that before any commit.

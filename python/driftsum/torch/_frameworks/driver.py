@@ -382,8 +382,8 @@ class Driver(Replica):
             return self._loaded
         if not (self._attempts.undo and self._attempts.comm._native.saves_to_file()):
             return self._pack(self._progress.save())
-        # The rank waits for the outcome of its vote, which may yet be a commit.
-        redo = self._progress.note(self.place)
+        # The rank waits in its vote. Only a training step can be put back, and so be applied.
+        redo = self._progress.note(self.place) if self._training.trains else lambda: None
         self._undo()
         try:
             return self._pack(self._progress.save())

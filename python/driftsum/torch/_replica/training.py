@@ -141,13 +141,12 @@ class Training:
                         leaving.leave_by(error.error, attempts)
                     else:
                         self.checks.habits.check_optimized()
+                        self._put_stop_off(wanted_stop)
                         attempts.at_commit(self._apply)
                         attempts.at_commit(attempts.keep_body)
                         attempts.at_commit(self.going_back.note_commit)
                         is_whole = True
-                        # `Undo` doesn't cover a `stop()`.
-                        if self._can_hide_body() and not position.history.wants_stop:
-                            attempts.comm._native.allow_save_in_vote()
+                        attempts.comm._native.allow_save_in_vote(self._can_hide_body())
         finally:
             if undo and not (is_whole and attempts.has_committed):
                 position.history.wants_stop = wanted_stop
@@ -176,9 +175,16 @@ class Training:
         ):
             yield
 
+    def _put_stop_off(self, wanted_stop: bool) -> None:
+        """The body's `stop()` takes effect with the commit, so no save in the vote has it."""
+        history = self.attempts.position.history
+        if history.wants_stop:
+            history.wants_stop = wanted_stop
+            self.attempts.at_commit(lambda: setattr(history, "wants_stop", True))
+
     def _can_hide_body(self) -> bool:
-        """Whether a save can leave out all that the open body has done."""
-        return type(self) is Training
+        """Whether the open body can still be applied after a save that has left it out."""
+        return True
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
         """A subclass may add votes of its own, and give None to leave the attempt empty."""

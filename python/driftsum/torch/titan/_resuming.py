@@ -81,7 +81,9 @@ class _Training(Training):
         if not (origin := engine.origin):
             return attempts.join(**votes)
         wanted = _NONE if origin.is_proven else origin.wanted_step()
+        votes |= engine.background.votes()
         bounds = attempts.join(**votes, is_proven=origin.is_proven, wanted=wanted)
+        engine.background.hear(bounds)
         if bounds["is_proven"][1] or (step := bounds["wanted"][1]) == _NONE:
             return bounds
         _log.warning(

@@ -34,6 +34,7 @@ from driftsum.torch._checkpoint.folder import cancel_saves, reader_of, version_o
 from driftsum.torch._replica.training import Commit
 from driftsum.torch._state.carried import unpickle
 from driftsum.torch.titan import _refusals
+from driftsum.torch.titan._background import Background
 from driftsum.torch.titan._loader import ReplicaLoader, pickle, validate_on_all_streams
 from driftsum.torch.titan._resuming import Origin, TitanReplica
 
@@ -104,7 +105,7 @@ class _Engine(TrainingEngine):
     def join(self, comm: driftsum.Communicator, loader: ReplicaLoader, on_commit: Any) -> None:
         _refusals.check_hooks(self.optim.optimizers)
         self.origin: Origin | None = None
-        self.shard = comm.shard
+        self.shard, self.background = comm.shard, Background(comm.shard == 0)
         if hasattr(self, "checkpointer"):
             self._take_checkpointer_over()
             self.origin = Origin(self)
@@ -148,22 +149,30 @@ class _Engine(TrainingEngine):
             return True
 
         # A replica whose last save has failed in the background leaves this one to the next.
-        if not self.replica._saving.turns.take(
+        if self.replica._saving.turns.take(
             replicas,
             lambda: not checkpointer.save_future or succeeds(checkpointer.maybe_wait_for_saving),
             lambda _: succeeds(self.save_checkpoint),
         ):
+            self.background.begun = step
+        else:
             _log.error("no replica is known to have written the checkpoint of step %d", step)
 
     def _take_checkpointer_over(self) -> None:
         checkpointer, storage = self.checkpointer, self.checkpointer._storage
         self._load, checkpointer._load_checkpoint = checkpointer._load_checkpoint, self._load_known
         self._write, checkpointer.dcp_save = checkpointer.dcp_save, self._write_aside
+        self._is_due, checkpointer._should_save = checkpointer._should_save, self._is_due_or_owed
         self.list_all, storage.listdir = storage.listdir, self._list_settled
         self._purge_all = checkpointer._purge_stale_checkpoints
         checkpointer._purge_stale_checkpoints = self._try_to_purge
         if purges := getattr(checkpointer, "purge_queue", None):
             self._purge, purges.put = purges.put, self._cancel_and_purge
+
+    def _is_due_or_owed(self, step: int, last_step: bool = False) -> bool:
+        """A lost checkpoint is made up for only once, or a full disk would slow every step."""
+        is_owed = self.background.is_lost and self._is_due(self.background.begun)
+        return bool(self._is_due(step, last_step) or is_owed)
 
     def _load_known(self, states: Any, checkpoint_id: str, **options: Any) -> None:
         """Refuses one that a later version of Driftsum has written."""
@@ -193,7 +202,9 @@ class _Engine(TrainingEngine):
             )
 
         step = self.num_completed_steps
-        return write_aside(write, checkpoint_id, step, self.replica.group, is_outdated)
+        future = write_aside(write, checkpoint_id, step, self.replica.group, is_outdated)
+        self.background.own = step, future
+        return future
 
     def _cancel_and_purge(self, folder: str | None) -> None:
         """A paused replica may be writing there. None ends TorchTitan's purging thread."""
