@@ -240,3 +240,23 @@ def test_a_rank_that_was_out_at_a_loops_end_makes_that_save(launch, tmp_path):
 
     outcome = run(launch, tmp_path / "job", script, 3, [(0, "body 3")], max_missing=1)
     assert outcome.results == [4] * 3
+
+
+def test_a_replay_removes_no_later_file(launch, tmp_path):
+    def save_and_remove_the_rest(model, name):
+        save_directly(model, name)
+        for old in set(Path().glob("epoch *")) - {name}:
+            old.unlink()
+
+    def script():
+        finals._MOST_BYTES = 0
+        model, replica = linear()
+        for epoch in (1, 2, 3):
+            replica.run(3 * epoch, functools.partial(train, model))
+            if replica.index == 0 and epoch < 3:
+                save_and_remove_the_rest(model, Path(f"epoch {epoch}"))
+        return finish(replica, model), [
+            torch.load(it)["bias"].tolist() for it in Path().glob("epoch *")
+        ]
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 8")]).errors

@@ -13,7 +13,7 @@ A shard has that state until it has left out a call. If such a save is the last 
 
 **Cost.** A copy of the state at each loop's end, where ranks may be replaced.
 
-**What is left.** Another state may still reach a file that doesn't exist, that the script opens itself, that another library writes, or that is saved before the first `Replica` is made.
+**What is left.** Another state may still reach a file that doesn't exist, that the script opens itself, that another library writes, or that is saved before the first `Replica` is made. A replayed removal is held back only as GS10 says.
 
 **Why no refusal ends it.** A replacement that refuses can never join, and a resumed job can never start, so that trades a file for the job's state. A healthy run can't know which lines write the state, and would have to refuse every `state_dict()` between loops, mid-run once the bound is reached.
 `open` can't be held back, since it empties the file before anything shows what is to be written, and data takes that way too (GS1). Saves in `on_commit`, in `record` or by `save_checkpoint` are never replayed with another state.

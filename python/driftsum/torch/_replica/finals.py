@@ -1,13 +1,21 @@
 """The state in which each loop has ended, so that a replay of the loop can return with it."""
 
+import contextlib
+import io
 from typing import Any
 
 import numpy as np
+import torch
+from torch.utils._pytree import tree_leaves
+
+from driftsum.torch._state.carried import Stateful, load_exactly, unpickle
 
 # For one replica. Every heal and automatic checkpoint carries these states.
 _MOST_BYTES, _MOST_STATES = 128 << 20, 256
 # How many earlier `Replica`s leave their last state whatever its size.
 _STAGES = 2
+# A part of `state` that is this small is kept for every loop, since it may say which comes next.
+_SMALL_BYTES = 4 << 10
 
 
 class Finals:
@@ -40,3 +48,25 @@ class Finals:
             size += sum(map(len, self.kept[loop][2:]))
             if (size > self._most_bytes or count >= _MOST_STATES) and loop not in stages.values():
                 del self.kept[loop]
+
+
+def small_parts(state: list[Stateful]) -> dict[int, bytes]:
+    found = {}
+    for number, part in enumerate(state):
+        saved = part.state_dict()
+        tensors = [it for it in tree_leaves(saved) if torch.is_tensor(it)]
+        is_plain = all(type(it.data) is torch.Tensor and not it.is_sparse for it in tensors)
+        if is_plain and sum(it.untyped_storage().nbytes() for it in tensors) <= _SMALL_BYTES:
+            torch.save(saved, file := io.BytesIO())
+            if file.tell() <= _SMALL_BYTES:
+                found[number] = file.getvalue()
+    return found
+
+
+def load_small_parts(
+    state: list[Stateful], found: dict[int, bytes], gpu: torch.device | None
+) -> None:
+    for number, data in found.items():
+        # The script may have changed a part's form in a hook, which this rank has not run.
+        with contextlib.suppress(RuntimeError, ValueError, LookupError):
+            load_exactly(state[number], unpickle(data, gpu))

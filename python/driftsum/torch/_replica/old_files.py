@@ -1,10 +1,11 @@
-"""Keeps a replay's saves from replacing files that the job has written since.
+"""Keeps a replay from replacing or removing files that the job has written since.
 
-That concerns what `torch.save` and safetensors write, and the copies and renames of that. Any other
-file may be one that the replay needs, such as its next epoch's data.
+That concerns what `torch.save` and safetensors write, the copies and renames of that, and the
+folders of `save_checkpoint`. Any other file may be one that the replay needs, such as its data.
 """
 
 import functools
+import glob
 import os
 import sys
 import threading
@@ -13,12 +14,15 @@ import zipfile
 from collections.abc import Callable
 from typing import Any
 
+from driftsum.torch._checkpoint.folder import PUBLISHED
+
 # A module, its function, and which argument that writes to.
 _SAVERS = (
     ("torch.serialization", "_open_zipfile_writer", 0),
     ("safetensors.torch", "serialize_file", 1),
 )
 _MOVERS = ("shutil", "copyfile"), ("os", "rename"), ("os", "replace")
+_STAYS = "{} stays as it is. This rank only replays the line that would have changed it"
 
 
 class _Files:
@@ -39,6 +43,9 @@ class _Files:
             self._patch(module, name, functools.partial(self._save, index))
         for module, name in _MOVERS:
             self._patch(module, name, functools.partial(self._move, module == "os"))
+        self._patch("os", "remove", self._remove)
+        self._patch("os", "unlink", self._remove)
+        self._patch("shutil", "rmtree", self._remove_folder)
 
     def release(self) -> None:
         while self._originals:
@@ -70,7 +77,7 @@ class _Files:
             self._saved.discard(path)
             return write(*arguments, **options)
         # A process may have been killed as it wrote it.
-        is_cut = not index and not is_open and _is_cut_archive(path)
+        is_cut = not index and not is_open and _is_archive(path) and not zipfile.is_zipfile(path)
         if self._spares(path, is_lost=is_open or is_cut):
             return None if index else write(os.devnull)
         return write(*arguments, **options)
@@ -88,13 +95,27 @@ class _Files:
             os.remove(arguments[0])
         return None if removes else arguments[1]
 
+    def _remove(self, remove: Callable[..., Any], *arguments: Any, **options: Any) -> None:
+        path = None if options or os.path.islink(arguments[0]) else _path_of(arguments[0])
+        if not (path and _is_saved(path) and self._is_needed() and self._spares(path)):
+            remove(*arguments, **options)
+
+    def _remove_folder(self, remove: Callable[..., Any], *arguments: Any, **options: Any) -> None:
+        """A replayed `save_checkpoint` writes nothing, so this may be the only checkpoint."""
+        path = _path_of(arguments[0]) if arguments else None
+        if path and glob.glob(f"save-*/{PUBLISHED}", root_dir=path):
+            warnings.warn(_STAYS.format(path), stacklevel=1)
+        elif not path or os.path.lexists(path):
+            # One that is missing may be a checkpoint that the job has removed long ago.
+            remove(*arguments, **options)
+
     def _spares(self, path: str, is_lost: bool = False) -> bool:
         self._saved.add(path)
         # `tempfile` makes an empty one first.
         if is_lost or path in self._made or not (os.path.isfile(path) and os.path.getsize(path)):
             self._made.add(path)
             return False
-        warnings.warn(f"{path} stays as it is, since this rank only replays its save", stacklevel=1)
+        warnings.warn(_STAYS.format(path), stacklevel=1)
         return True
 
 
@@ -107,8 +128,13 @@ def _path_of(file: object) -> str | None:
     return os.path.realpath(file) if isinstance(file, str | os.PathLike) else None
 
 
-def _is_cut_archive(path: str) -> bool:
-    if not os.path.isfile(path):
+def _is_archive(path: str) -> bool:
+    """Whether it begins as a file of `torch.save` does, with an entry `data.pkl`."""
+    if not (os.path.isfile(path) and os.access(path, os.R_OK)):
         return False
     with open(path, "rb") as file:
-        return file.read(2) == b"PK" and not zipfile.is_zipfile(file)
+        return (head := file.read(512)).startswith(b"PK") and b"/data.pkl" in head
+
+
+def _is_saved(path: str) -> bool:
+    return path.endswith(".safetensors") or _is_archive(path)

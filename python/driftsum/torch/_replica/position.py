@@ -70,6 +70,8 @@ class History:
     """For each loop that is over, the model's iteration then."""
     results: dict[tuple[Any, ...], str] = field(default_factory=dict)
     """What each `record` has given: see `recording`."""
+    small_parts: dict[tuple[Any, ...], dict[int, bytes]] = field(default_factory=dict)
+    """What each loop has left in the small parts of `state`: see `finals`."""
     starts: dict[int, int] = field(default_factory=dict)
     """For each `Replica`, the iteration at which the job first used it."""
     hooks: int = NO_HOOKS

@@ -24,7 +24,7 @@ from driftsum.torch._backend.policy import Phase
 from driftsum.torch._backend.registration import context
 from driftsum.torch._checkpoint.contents import Contents
 from driftsum.torch._checkpoint.folder import Folder
-from driftsum.torch._replica import layout, old_files
+from driftsum.torch._replica import finals, layout, old_files
 from driftsum.torch._replica.attempts import IDLE_S, Attempts, Raised
 from driftsum.torch._replica.body import Body
 from driftsum.torch._replica.checks import Checks
@@ -42,7 +42,7 @@ from driftsum.torch._replica.seeding import Seeding
 from driftsum.torch._replica.training import Commit, Training
 from driftsum.torch._replica.update import DefaultUpdate
 from driftsum.torch._replica.weak_model import WeakModel
-from driftsum.torch._state.carried import SharedState, Stateful
+from driftsum.torch._state.carried import SharedState, Stateful, gpus_of
 from driftsum.torch._state.undo import Undo
 
 _Result = TypeVar("_Result")
@@ -143,7 +143,7 @@ class Replica:
         self._modes = contents.modes
         settings = {"bucket_bytes": str(bucket_bytes), "compare_every": str(compare_every)}
         guard = Guard(model, optimizer, state, settings)
-        self._shared, parts = shared, [model, optimizer, *state]
+        self._shared, self._state, parts = shared, state, [model, optimizer, *state]
         self._resuming = Resuming(shared, sharded, parts, lambda: guard.facts(is_start=False))
         attempts.on_open, attempts.on_close = self._resuming.open, self._close
         self._saving = Saving(attempts, contents, initial, self._resuming)
@@ -348,12 +348,15 @@ class Replica:
         if loop in position.finals.kept:
             attempts.sharded.reshard()
             self._take_final(*position.finals.take(loop))
+        elif small := position.history.small_parts.get(loop):
+            finals.load_small_parts(self._state, small, next(iter(gpus_of(self._model)), None))
 
     def _keep_final(self, loop: Loop, progress: bytes = b"") -> None:
         attempts = self._attempts
         if progress or layout.may_heal(attempts.comm, attempts.policy):
             attempts.sharded.reshard()
             self._position.finals.keep(loop, self._shared.save(), progress)
+            self._position.history.small_parts[tuple(loop)] = finals.small_parts(self._state)
 
     def _take_final(self, state: list[Any], progress: bytes) -> None:
         # The script may have changed the model in a hook, which this rank has not run.
