@@ -181,14 +181,17 @@ class Team:
         """The script's. Before training it raises if one of `writers` may not have done its work.
 
         Those are all ranks by default. But a job with `max_missing` may start without some, and
-        then only `leaders` count. Once there is a state to lose, it opens for those that are left.
+        then only `leaders` count. In a hook the step is made again, for `leaders` even if that
+        takes new processes. Elsewhere it opens for those that are left, who may yet save the state.
         """
         if not self._is_alone and writers != ():
             self.milestones.reach(purpose)
         with self._in_set_up():
             self.exchange(purpose)
-            if self.lost.intersection(self.leaders if writers is None else writers):
+            if late := self.lost if writers is None else self.lost.intersection(writers):
                 self.repeat_step()
+                if late & self.leaders and self._can_hand_on:
+                    raise lost_in_a_hook(late)
             if self._policy.phase is not Phase.SET_UP or self._is_alone or self.is_aside:
                 return
             if self._policy.may_lose_replicas:
@@ -369,6 +372,12 @@ class Team:
         (thread := threading.Thread(target=ask, name="driftsum-confirm", daemon=True)).start()
         thread.join(_LAST_BEAT_S)
         return any(answers)
+
+    @property
+    def _can_hand_on(self) -> bool:
+        """Whether an error would have new processes make the last step again."""
+        has_copy = position_in(registration.communicator()).history.hooks == OPEN
+        return self._policy.hook_needs_all and has_copy and self._comm._native.is_restarted()
 
     @property
     def _is_resuming(self) -> bool:
