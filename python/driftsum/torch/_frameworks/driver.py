@@ -227,6 +227,7 @@ class Driver(Replica):
         self._began_apart = len(weights) > 1 and not self.iteration
         self.commit()
         self.keep_step()
+        self._restart_if_misled()
 
     def begin(self, place: Place) -> None:
         """Opens a body, or raises `Rewind` if a heal has brought this rank elsewhere."""
@@ -442,6 +443,17 @@ class Driver(Replica):
         with self._position.changing_state():
             undo()
             self._shared.load(copy_of(state))
+
+    def _restart_if_misled(self) -> None:
+        """All ranks have the state now, so a new process can replay this one's lines."""
+        lost, self.team.unawaited = sorted(self.team.unawaited), set()
+        is_restarted = self._attempts.comm._native.is_restarted()
+        if lost and is_restarted and not self._policy.may_lose_replicas:
+            raise driftsum.Incomplete(
+                f"a barrier before this training opened without ranks {lost}, so this process may "
+                "have read what they had half written. Its replacement reads that again",
+                ranks=lost,
+            )
 
     def _keep_before_stop(self) -> None:
         """By the time that a stop shows, the framework has left its loop and run further hooks."""

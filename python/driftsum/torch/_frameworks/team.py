@@ -65,6 +65,8 @@ class Team:
         """Hears whenever rank 0 has come as far as this rank."""
         self.repeat_step: Callable[[], None] = lambda: None
         """For a result that lacks `lost`. It unwinds the framework's loop, if that can go back."""
+        self.unawaited: set[int] = set()
+        """The `leaders` without which a barrier has opened after training."""
         self._mode = _Mode.ASIDE if comm._joined_late else _Mode.TOGETHER
         self._members: Callable[[], list[int]] = lambda: list(range(self.world_size))
         self._groups: dict[tuple[int, ...], driftsum.Group] = {}
@@ -192,6 +194,8 @@ class Team:
                 self.repeat_step()
                 if late & self.leaders and self._can_hand_on:
                     raise lost_in_a_hook(late)
+            if writers != () and self._is_between_loops:
+                self.unawaited |= self.leaders.difference(self.ranks)
             if self._policy.phase is not Phase.SET_UP or self._is_alone or self.is_aside:
                 return
             if self._policy.may_lose_replicas:
@@ -372,6 +376,11 @@ class Team:
         (thread := threading.Thread(target=ask, name="driftsum-confirm", daemon=True)).start()
         thread.join(_LAST_BEAT_S)
         return any(answers)
+
+    @property
+    def _is_between_loops(self) -> bool:
+        is_together = self._mode is _Mode.TOGETHER and not self._is_alone
+        return is_together and self._policy.phase is Phase.BETWEEN
 
     @property
     def _can_hand_on(self) -> bool:
