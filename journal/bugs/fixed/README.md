@@ -390,7 +390,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A seeded collator started again in a replacement](F16-a-seeded-collator-starts-again.md)
 - [A resumed Trainer that lost rank 0 as it began ended with other weights](F18-a-resumed-trainer-goes-back-to-batch-0.md)
 - [A framework's broadcast gave another rank's value](K18-a-broadcast-gives-another-ranks-value.md)
-- [A barrier opened without its writer](R1-ranks-train-on-half-a-file.md)
 - [What Accelerate's hooks save was not healed](R2-accelerates-hooks-are-not-healed.md)
 - [Lightning's second emergency save was skipped](R3-a-second-emergency-save-is-skipped.md)
 - [Lightning's save on SIGTERM was turned off](R4-lightning-saves-nothing-at-sigterm.md)
@@ -445,7 +444,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A pipeline drew other random numbers after a kill](T6-a-pipeline-draws-other-numbers.md)
 - [`record` before the first loop saw random weights](T15-a-first-record-sees-random-weights.md)
 - [The job trained from random weights, and not the pretrained ones](T2-a-later-replica-trains-from-random-weights.md)
-- [A copy of the prepared model differed by rank](F10-a-copy-differs-by-rank.md)
 - [A spare or a resumed job waited for nobody's data](M1-a-spare-waits-for-nobodys-data.md)
 - [Under TorchTitan, a batch without labels ended its replica](M10-a-batch-without-labels.md)
 - [A typed buffer in the state healed as raw bytes](B11-a-typed-buffer-heals-as-bytes.md)
