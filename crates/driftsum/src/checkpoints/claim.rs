@@ -3,14 +3,16 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use driftsum_protocol::{Generation, Listing, StateName, digest};
+use driftsum_protocol::{Generation, Listing, StateName, Step, digest};
 use parking_lot::Mutex;
 use rustix::fs::Access;
 
-use super::lease::{self, Lease, Rivals};
+use super::lease::{self, Lease, Rivals, Standing};
 use super::lock::{LOCK, Lock};
 use super::mark::{self, Mark};
 use super::mount::Mount;
@@ -45,6 +47,7 @@ pub(crate) struct Claim {
     mark: Mark,
     mount: Option<Mount>,
     rivals: Mutex<Rivals>,
+    standing: Arc<Standing>,
     guards: Mutex<(Option<Lock>, Option<Lease>)>,
 }
 
@@ -85,13 +88,15 @@ impl Claim {
         // One rank of each replica is enough, and spares the file server.
         lock.iter().filter(|_| folder.shard == 0).for_each(Lock::take);
         let is_keeper = lease::is_keeper(who.rank, who.world_size);
-        let lease = is_keeper.then(|| Lease::take(path, &mark, who.rank)).transpose()?;
+        let standing = Arc::<Standing>::default();
+        let lease =
+            is_keeper.then(|| Lease::take(path, &mark, who.rank, standing.clone())).transpose()?;
         if is_locked() || is_keeper && rivals.has_any_come()? {
             return Err(in_use(is_locked()));
         }
         let (mount, rivals, guards) = (Mount::of(path), rivals.into(), (lock, lease).into());
         let Claimant { program, arguments, .. } = who;
-        Ok(Claim { folder, program, arguments, is_keeper, mark, mount, rivals, guards })
+        Ok(Claim { folder, program, arguments, is_keeper, mark, mount, rivals, standing, guards })
     }
 
     /// Makes the checkpoints of this run, which has admitted the rank, its program's. `is_afresh`: it begins from nothing.
@@ -118,14 +123,21 @@ impl Claim {
         }
         let foreseen = generations::foreseen(&self.folder.path)?;
         let listing = Listing::from_iter(self.read()?.entries().iter().cloned().chain(foreseen));
-        Ok(listing.with_live(lease::live_ranks(&self.folder.path, self.mark.launch)?))
+        Ok(listing.with_signs(lease::signs(&self.folder.path, self.mark.launch)?))
     }
 
     /// This rank is in a run of that generation. A job must be able to go on beside a full disk, so this may do nothing.
     pub fn note_generation(&self, generation: Generation) {
+        self.standing.generation.fetch_max(generation, Ordering::Relaxed);
         if self.mark.is_on(&self.folder.path) {
             let _ = generations::note(&self.folder.path, generation);
         }
+    }
+
+    /// Whether a lease has shown a later run than this rank's, since this was last asked. It doesn't touch the disk.
+    pub fn has_seen_a_later_run(&self) -> bool {
+        let own = self.standing.generation.load(Ordering::Relaxed);
+        (1..self.standing.newest.swap(0, Ordering::Relaxed)).contains(&own)
     }
 
     /// Succeeds only if a job that resumes would find the file. `generation` gives that of the rank's present run.
@@ -167,8 +179,10 @@ impl Claim {
             || self.renew().and_then(|()| self.folder.pledge(state)).unwrap_or(false)
     }
 
-    /// The program has closed a job that has trained, so its next `init` begins another.
-    pub fn finish(&self) {
+    /// The program has closed a job that has trained, so its next `init` begins another. `done_at` are its commits,
+    /// unless the next launch is to go on.
+    pub fn finish(&self, done_at: Option<Step>) {
+        self.standing.closed_at.store(done_at.unwrap_or(0), Ordering::Relaxed);
         FINISHED.lock().insert(self.mark.text.clone());
     }
 

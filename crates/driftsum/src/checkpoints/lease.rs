@@ -3,16 +3,21 @@
 //! A few ranks each keep an empty file, `.live-LAUNCH-RANK-MACHINE-PID-RANDOM`, and change its time twice a second. Another
 //! launch watches those. It may take a paused launch for dead, but that is safe: it makes its own files before it lists the
 //! checkpoints, and a writer looks for such files after its rename. So the save is seen, or else it is not confirmed.
+//!
+//! Leases also reach across a cut within one launch. A file's length is the generation of its rank's run, and a rank whose
+//! program closes the job leaves `.closed-LAUNCH-GENERATION-COMMITS` in its place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use driftsum_protocol::{Bits, MAX_RANKS};
+use driftsum_protocol::{Generation, MAX_RANKS, Signs, Step};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -23,7 +28,10 @@ use super::mark::Mark;
 use crate::session::sweeper::{main_thread_has_ended, with_signals_blocked};
 
 const PREFIX: &str = ".live-";
+const CLOSED: &str = ".closed-";
 const RENEW_EVERY: Duration = Duration::from_millis(500);
+/// How often a rank reads the other leases of its launch.
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// A launch that follows a crash on other machines waits this long.
 const EXPIRES_AFTER: Duration = Duration::from_secs(5);
 /// A disk that hangs must not hold up a rank's exit.
@@ -36,6 +44,16 @@ pub(super) fn is_keeper(rank: u32, world_size: u32) -> bool {
     rank.is_multiple_of((world_size / KEEPERS).max(1))
 }
 
+/// What a rank and the thread of its lease tell each other, with no lock.
+#[derive(Default)]
+pub(super) struct Standing {
+    pub generation: AtomicU32,
+    /// The rank's commits, once its program has closed the job.
+    pub closed_at: AtomicU64,
+    /// The newest run that the folder has shown.
+    pub newest: AtomicU32,
+}
+
 /// One rank's file, which a thread renews until this is dropped.
 pub(super) struct Lease {
     keep_going: mpsc::Sender<BTreeSet<String>>,
@@ -43,7 +61,7 @@ pub(super) struct Lease {
 }
 
 impl Lease {
-    pub fn take(folder: &Path, mark: &Mark, rank: u32) -> io::Result<Lease> {
+    pub fn take(folder: &Path, mark: &Mark, rank: u32, own: Arc<Standing>) -> io::Result<Lease> {
         let stem = format!("{PREFIX}{:08x}-{rank}-", mark.launch);
         for predecessor in names_in(folder)?.iter().filter(|it| it.starts_with(&stem)) {
             let _ = fs::remove_file(folder.join(predecessor));
@@ -56,14 +74,21 @@ impl Lease {
         let ((keep_going, stop), (running, ended)) = (mpsc::channel(), mpsc::channel());
         let (folder, mark, has_proc) = (folder.to_owned(), mark.clone(), !main_thread_has_ended());
         let mut earlier = mark.other_launches(&folder)?;
+        let mut compared_at = Instant::now();
         let keep = move || {
             while let news @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
                 stop.recv_timeout(RENEW_EVERY)
                 && !(has_proc && main_thread_has_ended())
             {
                 earlier = news.unwrap_or(earlier);
-                let _ = renew(&folder, &path, &mark, &earlier);
+                let _ = renew(&folder, &path, &mark, &earlier, &own);
+                if compared_at.elapsed() >= COMPARE_EVERY {
+                    let newest = newest_run(&folder, mark.launch).unwrap_or(0);
+                    own.newest.fetch_max(newest, Ordering::Relaxed);
+                    compared_at = Instant::now();
+                }
             }
+            let _ = note_closing(&folder, &mark, &own);
             let _ = fs::remove_file(path);
             drop(running);
         };
@@ -84,7 +109,13 @@ impl Lease {
 }
 
 /// A launch that has lost its lease to another must not keep that one's replacements out, even while that has no rank.
-fn renew(folder: &Path, path: &Path, mark: &Mark, earlier: &BTreeSet<String>) -> io::Result<()> {
+fn renew(
+    folder: &Path,
+    path: &Path,
+    mark: &Mark,
+    earlier: &BTreeSet<String>,
+    own: &Standing,
+) -> io::Result<()> {
     // Once the disk has room, a replacement would draw a length that the job doesn't have.
     if mark.had_no_room() && mark.is_on(folder) {
         let _ = mark.insist(folder);
@@ -94,9 +125,34 @@ fn renew(folder: &Path, path: &Path, mark: &Mark, earlier: &BTreeSet<String>) ->
             && mark.other_launches(folder)?.is_subset(earlier)
             && of_others(folder, mark.launch)?.is_empty()
     {
-        File::create(path)?.set_modified(SystemTime::now())?;
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        // A full disk may refuse the length, and the lease must live all the same.
+        let _ = file.set_len(own.generation.load(Ordering::Relaxed).into());
+        file.set_modified(SystemTime::now())?;
     }
     Ok(())
+}
+
+/// Only the furthest note is of use, and only to its own launch.
+fn note_closing(folder: &Path, mark: &Mark, own: &Standing) -> io::Result<()> {
+    let closed = (own.generation.load(Ordering::Relaxed), own.closed_at.load(Ordering::Relaxed));
+    if closed.1 > 0 && mark.is_on(folder) {
+        File::create(
+            folder.join(format!("{CLOSED}{:08x}-{}-{}", mark.launch, closed.0, closed.1)),
+        )?;
+        for name in names_in(folder)?.iter().filter(|it| it.starts_with(CLOSED)) {
+            if parse_closing(name, mark.launch) < Some(closed) {
+                let _ = fs::remove_file(folder.join(name));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn parse_closing(name: &str, launch: u32) -> Option<(Generation, Step)> {
+    let (generation, commits) =
+        name.strip_prefix(&format!("{CLOSED}{launch:08x}-"))?.split_once('-')?;
+    Some((generation.parse().ok()?, commits.parse().ok()?))
 }
 
 /// Watches the leases of all launches but one.
@@ -148,23 +204,59 @@ impl Rivals {
     }
 }
 
-/// The ranks of this launch whose leases may be live. It doesn't wait: a lease counts until this process has seen it expire.
-pub(super) fn live_ranks(folder: &Path, launch: u32) -> io::Result<Bits> {
+/// What the folder shows of this launch. It doesn't wait: a lease counts until this process has seen it expire.
+pub(super) fn signs(folder: &Path, launch: u32) -> io::Result<Signs> {
     static SEEN: Mutex<BTreeMap<PathBuf, (SystemTime, Instant)>> = Mutex::new(BTreeMap::new());
-    let own = format!("{PREFIX}{launch:08x}-");
-    let live = |name: &String| {
-        let rank = name.strip_prefix(&own)?.split('-').next()?.parse().ok();
-        let rank = rank.filter(|&it| it < MAX_RANKS && has_ended(name) != Some(true))?;
-        let (path, now) = (folder.join(name), Instant::now());
-        let time = File::open(&path).and_then(|it| it.metadata()?.modified()).ok()?;
+    let (now, mut signs) = (Instant::now(), Signs::default());
+    for Found { path, rank, generation, time } in of_launch(folder, launch)? {
         let mut seen = SEEN.lock();
         let last = seen.entry(path).or_insert((time, Instant::now()));
         if last.0 != time {
             *last = (time, Instant::now());
         }
-        (now < last.1 + EXPIRES_AFTER).then_some(rank)
+        if now < last.1 + EXPIRES_AFTER {
+            signs.live.insert(rank);
+            signs.generation = signs.generation.max(generation);
+        }
+    }
+    // A rank makes its note before it removes its lease, so in this order one of the two is seen.
+    Ok(Signs { closed: furthest_closing(folder, launch)?, ..signs })
+}
+
+/// At least [`Signs::newest`]. It takes no lock, which a forked child would inherit.
+fn newest_run(folder: &Path, launch: u32) -> io::Result<Generation> {
+    let leases = of_launch(folder, launch)?.into_iter().map(|it| it.generation);
+    Ok(leases.fold(furthest_closing(folder, launch)?.0, Generation::max))
+}
+
+fn furthest_closing(folder: &Path, launch: u32) -> io::Result<(Generation, Step)> {
+    let closings = names_in(folder)?.into_iter().filter_map(|it| parse_closing(&it, launch));
+    Ok(closings.max().unwrap_or_default())
+}
+
+/// A lease whose process is not known to have ended.
+struct Found {
+    path: PathBuf,
+    rank: u32,
+    generation: Generation,
+    time: SystemTime,
+}
+
+fn of_launch(folder: &Path, launch: u32) -> io::Result<Vec<Found>> {
+    let own = format!("{PREFIX}{launch:08x}-");
+    let read = |name: &String| {
+        let rank = name.strip_prefix(&own)?.split('-').next()?.parse().ok();
+        let rank = rank.filter(|&it| it < MAX_RANKS && has_ended(name) != Some(true))?;
+        let path = folder.join(name);
+        let file = File::open(&path).and_then(|it| it.metadata()).ok()?;
+        Some(Found {
+            path,
+            rank,
+            generation: file.len().try_into().ok()?,
+            time: file.modified().ok()?,
+        })
     };
-    Ok(names_in(folder)?.iter().filter_map(live).collect())
+    Ok(names_in(folder)?.iter().filter_map(read).collect())
 }
 
 fn of_others(folder: &Path, launch: u32) -> io::Result<Vec<String>> {

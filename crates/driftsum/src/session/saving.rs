@@ -194,6 +194,14 @@ impl Session {
         }
     }
 
+    /// For the sweeper. An agent that is cut off from a later run can learn of it only from a listing.
+    pub(super) fn watch_folder(&self) {
+        if let Some(saver) = self.saver.get().filter(|it| it.claim.has_seen_a_later_run()).cloned()
+        {
+            let _ = in_background(move || saver.list());
+        }
+    }
+
     /// Starts to list the folder, if the agent has asked.
     pub(super) fn list_if_asked(&self, client: &mut Client) {
         if let Some(saver) = self.saver.get().filter(|_| client.poll_listing()).cloned()
@@ -286,7 +294,8 @@ impl Session {
             && !participant.is_aborted()
             && participant.failure().is_none()
         {
-            saver.claim.finish();
+            let is_done = !saver.is_pre_empted.load(Ordering::Relaxed);
+            saver.claim.finish(is_done.then(|| state.client.committed()));
         }
         let deadline = Instant::now() + self.options.agent.timeout;
         while state.client.is_saving() && Instant::now() < deadline {

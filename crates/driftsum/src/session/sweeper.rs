@@ -45,6 +45,7 @@ impl Sweeper {
                 crate::reprieve::renew();
                 session.limit_deferral();
                 session.watch_write();
+                session.watch_folder();
                 sweeps_without_agent =
                     if session.lacks_an_agent() { sweeps_without_agent + 1 } else { 0 };
                 if sweeps_without_agent >= SWEEPS_WITHOUT_AGENT {

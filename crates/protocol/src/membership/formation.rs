@@ -43,7 +43,7 @@ impl Membership {
     /// Begins or ends this agent's part in a formation, as its run's condition demands.
     pub(super) fn review_formation(&mut self, now: Time) {
         self.out.is_broken = self.local.post.as_ref().is_some_and(|post| post.is_broken);
-        let is_wanted = self.pledges.is_bound()
+        let is_wanted = self.is_out_of_its_run()
             || self
                 .run
                 .as_ref()
@@ -94,9 +94,17 @@ impl Membership {
         awaits_it || self.local.linger.job_is_open(now)
     }
 
-    /// Answers [`Action::List`].
-    pub fn handle_listing(&mut self, listing: Listing) {
-        self.files = Some(listing.shortened(self.local.settings.replica_size.unwrap_or(1)));
+    /// Answers [`Action::List`]. A rank also lists the folder unasked, if it finds the sign of a later run there.
+    pub fn handle_listing(&mut self, now: Time, listing: Listing) {
+        let listing = listing.shortened(self.local.settings.replica_size.unwrap_or(1));
+        // Two runs can both go on only after a false `evict`. The later one's checkpoints count, so the earlier gives way.
+        if let Some(run) = self.run.as_mut().filter(|_| self.start.is_none())
+            && run.view().origin.generation < listing.signs().newest()
+        {
+            run.handle_outranked(&mut self.out);
+            self.review_at = now;
+        }
+        self.files = Some(listing);
     }
 
     /// Files come and go, so a listing serves one formation, and is renewed while that lasts.
@@ -160,7 +168,7 @@ impl Membership {
             known: local.known,
             epoch: entered.map(|holding| holding.epoch).chain(view.map(|view| view.epoch)).max(),
             promised: pledges.announced().max(view.map_or(0, |view| view.origin.generation)),
-            votes: run.as_ref().is_some_and(|run| run.votes()) && may_return,
+            votes: run.as_ref().is_some_and(|run| run.votes() && !run.is_outranked) && may_return,
             anchor: run.as_ref().and_then(|run| run.anchor()),
             remembers: local.remembers,
             may_have_forgotten: local.may_have_forgotten(),
@@ -169,6 +177,7 @@ impl Membership {
             is_unsettled: local.is_unsettled(),
             is_over: condition >= Condition::Over,
             is_broken: condition == Condition::Broken,
+            is_outranked: run.as_ref().is_some_and(|run| run.is_outranked),
             goes_back: match local.settings.checkpoints {
                 Some(it) if only_from == Some(it.folder) => GoesBack::OnlyToACheckpoint,
                 _ if has_run && !local.may_go_back() => GoesBack::Never,

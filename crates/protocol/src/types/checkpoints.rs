@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bits, Generation, MAX_STEPS, StateName};
+use crate::{Bits, Generation, MAX_STEPS, StateName, Step};
 
 /// The newest may turn out to be damaged.
 const WHOLE_KEPT: usize = 2;
@@ -53,9 +53,28 @@ pub struct Stored {
     pub was_whole: bool,
 }
 
+/// What the folder shows of this launch's ranks, whether they can be reached or not. Only a few ranks of a large job leave
+/// such signs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signs {
+    /// The ranks that are alive.
+    pub live: Bits,
+    /// The newest run that any of those has been in, or 0.
+    pub generation: Generation,
+    /// The furthest that a rank had come when its program closed the job: its run's generation, and its commits.
+    pub closed: (Generation, Step),
+}
+
+impl Signs {
+    /// The newest run that is alive, or has closed the job.
+    pub fn newest(&self) -> Generation {
+        self.generation.max(self.closed.0)
+    }
+}
+
 /// What a rank has seen in the folder, newest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing(Vec<Stored>, Bits);
+pub struct Listing(Vec<Stored>, Signs);
 
 /// Entries for one state are merged.
 impl FromIterator<Stored> for Listing {
@@ -69,7 +88,7 @@ impl FromIterator<Stored> for Listing {
             }
             next.state == kept.state
         });
-        Listing(entries, Bits::default())
+        Listing(entries, Signs::default())
     }
 }
 
@@ -125,17 +144,18 @@ impl Listing {
                 && (1..=MAX_STEPS).contains(&it.state.count)
                 && it.state.generation < Generation::MAX / 2
         };
-        let live = Some(self.1).filter(|it| it.fits(crate::MAX_RANKS)).unwrap_or_default();
-        Listing::from_iter(self.0.into_iter().filter(is_sound).filter(is_kept)).with_live(live)
+        let fits = |it: &Signs| it.live.fits(crate::MAX_RANKS) && it.newest() < Generation::MAX / 2;
+        let signs = Some(self.1).filter(fits).unwrap_or_default();
+        Listing::from_iter(self.0.into_iter().filter(is_sound).filter(is_kept)).with_signs(signs)
     }
 
-    /// The same, with these as [`Listing::live`].
-    pub fn with_live(self, ranks: Bits) -> Listing {
-        Listing(self.0, ranks)
+    /// The same, with these as [`Listing::signs`].
+    pub fn with_signs(self, signs: Signs) -> Listing {
+        Listing(self.0, signs)
     }
 
-    /// The ranks of this launch that the folder shows to be alive. Only a few ranks of a large job leave such a sign.
-    pub fn live(&self) -> &Bits {
+    /// What the folder shows besides checkpoints.
+    pub fn signs(&self) -> &Signs {
         &self.1
     }
 

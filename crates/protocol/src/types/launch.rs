@@ -254,6 +254,10 @@ pub enum Need {
     History,
     /// Hosts hold states of runs that knew nothing of each other, and too few are left to show which is the newer.
     Choice,
+    /// The folder of checkpoints shows that a later run is alive, on hosts that are out of reach.
+    LaterRun,
+    /// It shows that such hosts have gone on, and closed the job.
+    ClosedElsewhere,
 }
 
 impl fmt::Display for Stall {
@@ -265,6 +269,16 @@ impl fmt::Display for Stall {
                 f,
                 "the job waits until the evicted hosts stop using its folder of checkpoints, since \
                  they may only be cut off. End their launchers, or repair the network"
+            ),
+            Need::LaterRun => write!(
+                f,
+                "these hosts have stopped, since the folder of checkpoints shows that others run \
+                 the job without them. Repair the network, or end the launchers on one side"
+            ),
+            Need::ClosedElsewhere => write!(
+                f,
+                "the folder of checkpoints shows that other hosts have trained on and closed the \
+                 job. End this launcher. To train again from here, delete .closed-* there"
             ),
             Need::AbsentHosts => write!(
                 f,

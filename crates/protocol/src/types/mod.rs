@@ -16,7 +16,7 @@ mod settings;
 mod signature;
 
 pub use self::bits::Bits;
-pub use self::checkpoints::{Checkpoints, Listing, SaveMark, Stored};
+pub use self::checkpoints::{Checkpoints, Listing, SaveMark, Signs, Stored};
 pub use self::coding::{Coder, Coding, PayloadKind};
 pub(crate) use self::electorate::{Electorate, MAX_SEATS, Term};
 pub use self::electorate::{Electors, Lineage};

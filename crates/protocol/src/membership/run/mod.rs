@@ -85,6 +85,8 @@ pub(super) struct Run {
     pub condition: Condition,
     /// It has installed a view since then.
     pub has_new_view: bool,
+    /// The folder of checkpoints has shown a later run while this one could go on, so the agent has left this one for good.
+    pub is_outranked: bool,
 }
 
 impl Run {
@@ -123,6 +125,7 @@ impl Run {
             unheard_spares: BTreeMap::new(),
             condition: Condition::Well,
             has_new_view: true,
+            is_outranked: false,
         };
         run.departures.set(local.post.iter().flat_map(|post| &post.finished).copied(), true);
         run.departures.announce_again();
@@ -271,6 +274,14 @@ impl Run {
         let addresses = Vec::from_iter(agents.flat_map(|addr| addr.rails.iter().copied()));
         self.former_probes = (self.former_probes + 1).checked_rem(addresses.len())?;
         Some(addresses[self.former_probes])
+    }
+
+    /// Stops this run, here and on all hosts that this one can reach.
+    pub fn handle_outranked(&mut self, out: &mut Actions) {
+        if !std::mem::replace(&mut self.is_outranked, true) {
+            tracing::debug!("leaves a run that a later one outranks");
+            self.peers().for_each(|addr| out.send(addr, Body::Outranked));
+        }
     }
 
     pub fn ranks_changed(&mut self) {

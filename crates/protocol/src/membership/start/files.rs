@@ -14,7 +14,7 @@ use super::planner::{Planner, require};
 use super::roster::{GoesBack, Offer};
 use crate::membership::deaths::Deaths;
 use crate::view::{Replicas, View};
-use crate::{Bits, Head, Need, Settings, StateName};
+use crate::{Bits, Head, Need, Settings, Signs, StateName};
 
 /// How often an agent that offers has its ranks list the folder. All of a job's then do so about 2,000 times a second.
 pub fn list_every(settings: &Settings) -> Duration {
@@ -22,6 +22,50 @@ pub fn list_every(settings: &Settings) -> Duration {
 }
 
 impl Planner<'_> {
+    /// Keeps a second run from forming beside one that the folder shows. `rests_on_word`: too many hosts are away, but for
+    /// the operator's word that they are dead.
+    pub(super) fn heed_signs(&self, rests_on_word: bool) -> Result<(), Need> {
+        let later_has_ended = self.signs().any(|it| it.generation <= self.head.generation);
+        let is_outranked = self.current().any(|it| it.offer.is_outranked);
+        require(!is_outranked || later_has_ended, Need::LaterRun)?;
+
+        let here = Bits::from_iter(self.entries.iter().filter_map(|it| it.place_in(&self.layout)));
+        let is_elsewhere = |rank| self.layout.find_home(rank).is_some_and(|it| !here.contains(it));
+        let is_refuted = rests_on_word && self.all_show(|it| it.live.iter().any(is_elsewhere));
+        require(!is_refuted, Need::EvictedHosts)?;
+
+        let shards = self.settings.replica_size.unwrap_or(1);
+        let saved = self.files.as_ref().and_then(|it| it.whole(shards).next());
+        let is_past_us = |&Signs { closed, .. }: &Signs| {
+            self.head.state.is_some_and(|it| (self.head.generation, it.count) < closed)
+                && saved.is_none_or(|it| it.count < closed.1)
+        };
+        require(
+            !((rests_on_word || is_outranked) && self.all_show(is_past_us)),
+            Need::ClosedElsewhere,
+        )
+    }
+
+    /// Whether a rank is alive that has been in a run, though the hosts here take the launch for new.
+    pub(super) fn shows_a_forgotten_run(&self) -> bool {
+        self.restarts == 0 && self.all_show(|it| it.generation > 0)
+    }
+
+    /// Whether a run that nobody here knows of has saved.
+    pub(super) fn shows_a_later_checkpoint(&self, shards: u32) -> bool {
+        let saved = self.files.as_ref().and_then(|it| it.whole(shards).next());
+        saved.is_some_and(|it| it.generation > self.head.generation)
+    }
+
+    /// All listings must show it, since a paused rank's is never renewed.
+    fn all_show(&self, test: impl Fn(&Signs) -> bool) -> bool {
+        self.signs().next().is_some() && self.signs().all(test)
+    }
+
+    fn signs(&self) -> impl Iterator<Item = &Signs> {
+        self.entries.iter().filter_map(|it| Some(it.offer.files.as_ref()?.signs()))
+    }
+
     /// The run for ranks that hold nothing. `view` is its first if there is no checkpoint.
     pub(super) fn begin_from_files(&self, mut view: View) -> Result<Aim, Need> {
         let (Some(shards), Some(checkpoints)) =

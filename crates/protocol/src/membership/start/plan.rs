@@ -178,7 +178,8 @@ pub fn decide(
     };
     let newest = offers().map(|offer| offer.promised.max(offer.known.generation)).max();
     let files = roster.files(settings);
-    let newest = newest.max(files.as_ref().map(Listing::generation));
+    let signed = offers().filter_map(|offer| Some(offer.files.as_ref()?.signs().newest())).max();
+    let newest = newest.max(files.as_ref().map(Listing::generation)).max(signed);
     let mut generation = newest.unwrap_or(0).max(promised).saturating_add(1);
     if let Some(files) = files.as_ref().filter(|_| !away.is_empty())
         && !(by_electors && head.state.is_some())

@@ -75,21 +75,12 @@ impl<'a> Planner<'a> {
         let count = Count::new(&self.layout, self.settings);
         require(self.retired.is_some() || count.outnumbers(self.absent.len()), Need::AbsentHosts)?;
         let rests_on_word = self.retired.is_none() && !count.outnumbers(self.away.len() as usize);
-        require(!(rests_on_word && self.has_live_rank_elsewhere()), Need::EvictedHosts)?;
+        self.heed_signs(rests_on_word)?;
         match (self.head.state, self.settings.replica_size) {
             (None, _) => self.begin(),
             (Some(_), None) => self.end_plain_run(&count),
             (Some(newest), Some(shards)) => self.go_on(newest, shards, &count),
         }
-    }
-
-    /// Whether the folder shows a live rank that no agent here runs. The operator may then have evicted a host that is only
-    /// cut off. All listings must show one, since a paused rank's is never renewed.
-    fn has_live_rank_elsewhere(&self) -> bool {
-        let here = Bits::from_iter(self.entries.iter().filter_map(|it| it.place_in(&self.layout)));
-        let is_elsewhere = |rank| self.layout.find_home(rank).is_some_and(|it| !here.contains(it));
-        let listings = || self.entries.iter().filter_map(|it| it.offer.files.as_ref());
-        listings().next().is_some() && listings().all(|it| it.live().iter().any(is_elsewhere))
     }
 
     /// A run from nothing needs every rank, but for the replicas that it may do without and that lack a host.
@@ -134,6 +125,7 @@ impl<'a> Planner<'a> {
         // If the job has gone back, a few hosts that remember only that may have been absent from the next run.
         let are_few = Count::new(&self.layout, self.settings).outnumbers(sure);
         let is_ruled_out = sure == self.entries.len() || self.head.generation > 0 && !are_few;
+        let is_ruled_out = is_ruled_out && !self.shows_a_forgotten_run();
         self.settings.replica_size.is_some() && !self.absent.is_empty() && !is_ruled_out
     }
 
@@ -193,7 +185,7 @@ impl<'a> Planner<'a> {
             return if may_go_back { self.go_back() } else { Ok(self.end(newest, shards)) };
         }
         let is_sure = self.without_memory() < count.to_commit || self.is_anchored(count);
-        if is_sure && self.is_whole(newest, shards) {
+        if is_sure && !self.shows_a_later_checkpoint(shards) && self.is_whole(newest, shards) {
             return self.resume(newest, shards, false);
         }
         require(is_complete || self.has_given_up(), Need::State)?;

@@ -54,6 +54,8 @@ pub struct Offer {
     pub is_over: bool,
     /// It knows that the ranks can't go on either, and have to start again.
     pub is_broken: bool,
+    /// It has left its run, since the folder of checkpoints showed a later one.
+    pub is_outranked: bool,
     pub goes_back: GoesBack,
     /// Its own ranks that have left for good, and how many commits it knew of when it last heard that any rank had.
     pub finished: Ranks,
