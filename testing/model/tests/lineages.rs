@@ -47,6 +47,7 @@ fn each_rule_is_needed() {
     use {Mutant::*, Violation::*};
     for (mutant, job, violation) in [
         (SeatsAreElectors, job(5, 3, 1), IsWronglySure),
+        (BootsExcuse, job(5, 3, 1), IsWronglySure),
         (DoubtIsIgnored, job(3, 3, 1), IsWronglySure),
         (MajorityIsEnough, job(3, 2, 0), IsWronglySure),
         (AnyViewRetires, job(3, 3, 2), TwoRunsCommit),

@@ -123,7 +123,13 @@ impl Job {
         let newest = winners.iter().copied().max();
         let by_electors = newest.is_some_and(|at| {
             let here = size(hosts & world.electors(at));
-            let others = world.views[at].electors - here;
+            let view = world.views[at];
+            let anchors = 2 * size(hosts & world.voters(at)) >= view.voters && view.voters > 0;
+            // The model doesn't know the seats of dead electors, so it takes them all to be here with new launchers.
+            let others = match anchors && !view.is_stranded || self.has(Mutant::BootsExcuse) {
+                true => size(world.electors(at)) - here,
+                false => view.electors - here,
+            };
             others < enough
                 && if self.has(Mutant::MajorityIsEnough) { here > others } else { here >= enough }
         });

@@ -34,6 +34,8 @@ pub enum Mutant {
     GossipExcuses,
     /// A host that has booted counts for the launcher that was listed.
     SeatsAreElectors,
+    /// An elector that has booted counts on neither side, though a later view may have followed.
+    BootsExcuse,
     /// An elector counts though it has agreed to add others.
     DoubtIsIgnored,
     /// More electors here than elsewhere are enough.
@@ -136,11 +138,15 @@ impl Job {
 
     /// A view only ever loses voters and electors, so those that are too few for anything can be forgotten.
     fn tidy(&self, mut world: World) -> World {
-        let may_count = self.has(Mutant::SeatsAreElectors) || self.has(Mutant::MajorityIsEnough);
+        let may_count = [Mutant::SeatsAreElectors, Mutant::MajorityIsEnough, Mutant::BootsExcuse]
+            .into_iter()
+            .any(|it| self.has(it));
         for at in (0..world.views.len()).filter(|_| !may_count) {
             let (voters, electors) = (world.voters(at), world.electors(at));
             let (can_commit, view) = (self.can_commit(&world, at), &mut world.views[at]);
-            if 2 * size(voters) <= view.voters && !can_commit {
+            let is_half = 2 * size(voters) == view.voters && view.voters > 0;
+            let may_anchor = is_half && size(electors) >= self.enough();
+            if 2 * size(voters) <= view.voters && !can_commit && !may_anchor {
                 members(voters).for_each(|it| world.hosts[it].votes = false);
                 *view = View { voters: 0, open: 0, is_wedged: false, is_stranded: false, ..*view };
                 if size(electors) < self.enough() || view.electors - size(electors) >= self.enough()

@@ -7,7 +7,8 @@ use super::count::Count;
 use super::roster::{Entry, Offer};
 use crate::membership::deaths::Deaths;
 use crate::types::Term;
-use crate::{Bits, Lineage, Seat};
+use crate::view::Layout;
+use crate::{Bits, Lineage, Seat, Settings};
 
 /// The lineage to go on from. Nothing if several hold a state, and the offers don't show which is the newest.
 pub fn newest_lineage(entries: &[Arc<Entry>], count: Option<&Count>) -> Option<Lineage> {
@@ -44,7 +45,11 @@ pub struct Census {
     /// The electors that take part.
     pub here: Bits,
     /// How many others there are, not counting those that have said that they leave.
-    pub elsewhere: usize,
+    elsewhere: usize,
+    /// How many of those may be alive, if the voters here show that no view has followed theirs.
+    elsewhere_since_last_view: Option<usize>,
+    /// The electors are the launchers that are surely the first on their hosts.
+    is_first_term: bool,
     pub retired: Bits,
 }
 
@@ -72,7 +77,33 @@ impl Census {
         let here = Bits::from_iter(kin().filter(|it| is_elector(it.1)).map(|it| it.0));
         let here = here.and(&Bits::below(seats)).minus(&retired);
         let others = Bits::below(seats).minus(&retired).minus(&here);
-        let elsewhere = others.iter().filter(|&seat| !deaths.has_left_in(seat, term)).count();
-        Census { here, elsewhere, retired }
+        let others = Vec::from_iter(others.iter().filter(|&seat| !deaths.has_left_in(seat, term)));
+
+        let in_term = || kin().map(|it| it.1).filter(|offer| offer.electorate.term == term);
+        let epoch = in_term().filter_map(|offer| offer.epoch).max();
+        let in_view = in_term().filter(|offer| offer.epoch == epoch && offer.launch.is_some());
+        let anchors = Vec::from_iter(in_view.filter_map(|offer| offer.anchor));
+        let is_last_view = anchors.iter().any(|it| 2 * anchors.len() >= it.voters as usize);
+        let taken = Bits::from_iter(present.iter().map(|it| it.0));
+        let away = others.iter().filter(|&&seat| !taken.contains(seat)).count();
+        Census {
+            here,
+            elsewhere: others.len(),
+            elsewhere_since_last_view: is_last_view.then_some(away),
+            is_first_term: term == Term::default()
+                && present.iter().all(|it| it.1.launch.is_some()),
+            retired,
+        }
+    }
+
+    /// Whether the electors that are here may form a run, whoever else is absent.
+    pub fn suffices(&self, layout: &Layout, settings: &Settings) -> bool {
+        let here = self.here.len() as usize;
+        let is_enough = |count: Count, elsewhere| count.is_electorate(here, elsewhere);
+        let since_last_view =
+            self.elsewhere_since_last_view.filter(|_| settings.replica_size.is_some());
+        is_enough(Count::new(layout, settings), since_last_view.unwrap_or(self.elsewhere))
+            || self.is_first_term
+                && is_enough(Count::before_any_run(layout, settings), self.elsewhere)
     }
 }

@@ -14,6 +14,15 @@ pub struct Count {
 
 impl Count {
     pub fn new(layout: &Layout, settings: &Settings) -> Count {
+        Count::of(layout, settings, settings.replica_size.is_some())
+    }
+
+    /// For a launch that has had no run, so that no view has closed a place.
+    pub fn before_any_run(layout: &Layout, settings: &Settings) -> Count {
+        Count::of(layout, settings, false)
+    }
+
+    fn of(layout: &Layout, settings: &Settings, may_have_closed: bool) -> Count {
         let mut sizes = Vec::from_iter(layout.hosts().iter().map(|ranks| ranks.len() as u32));
         sizes.sort_unstable_by(|a, b| b.cmp(a));
         let fewest_with = |ranks: u32| {
@@ -24,7 +33,7 @@ impl Count {
         let needed = settings.world_size.saturating_sub(settings.max_missing / unit * unit);
         // The smallest view is home to most ranks, and a majority of it chooses the next. A run that forms with half of
         // the ranks or fewer counts only those.
-        let may_close = settings.replica_size.is_some() && 2 * needed <= settings.world_size;
+        let may_close = may_have_closed && 2 * needed <= settings.world_size;
         let open = if may_close { needed.max(unit) } else { settings.world_size };
         let smallest_view = fewest_with(open / 2 + 1);
         let to_change_a_view = smallest_view / 2 + 1;

@@ -149,9 +149,8 @@ pub fn decide(
     let (seats, present) = find_present(entries, cx, head, layout.as_deref());
     let census = Census::new(seats, &present, lineage, &deaths);
     let count = settings.zip(layout.as_deref()).map(|(settings, it)| Count::new(it, settings));
-    let by_electors = count
-        .as_ref()
-        .is_some_and(|it| it.is_electorate(census.here.len() as usize, census.elsewhere));
+    let by_electors =
+        settings.zip(layout.as_deref()).is_some_and(|(settings, it)| census.suffices(it, settings));
     let away = Bits::below(seats).minus(&present.iter().map(|it| it.0).collect());
     // A seat that died may have been let in again since, unless the electors show that nobody has. If the job has yet to run,
     // and the seats that are away are too few to begin it, there was nothing to let it into.
