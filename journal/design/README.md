@@ -104,6 +104,7 @@
 | [repeat-the-sums](repeat-the-sums.md) | When may an attempt go on in the next view? |
 | [automatic-checkpoints](automatic-checkpoints.md) | How a job saves itself, and resumes |
 | [whose-checkpoint](whose-checkpoint.md) | Which of two runs has saved later, and which program may resume? |
+| [the-folder-as-a-fence](the-folder-as-a-fence.md) | What can a shared folder do against a false `evict` or `--new`? |
 | [knowing-the-folder](knowing-the-folder.md) | How does a job tell a lost mount from a new folder, and a live rival from a dead one? |
 | [keeping-the-last-copy](keeping-the-last-copy.md) | When may a timeout, an error or a signal end a rank that holds the state? |
 | [saving-in-a-vote](saving-in-a-vote.md) | How does a pre-empted rank save while its vote may yet commit? |
