@@ -56,11 +56,7 @@ def test_every_function(build, compiler, kind, compute_ms):
 def test_a_program_resumes_from_its_jobs_own_checkpoint(build, tmp_path):
     launcher = ["driftsum", "run", "-n2", build("crates/capi/tests/resume.c", "cc", "-std=c11")]
     settings = {"replica_size": 1, "checkpoints": tmp_path / "saved", "checkpoint_every": "1ns"}
-    outputs = []
-    for count in (20, 40, 1):
-        outputs.append(run_together([*launcher, count], **settings))
-        for note in tmp_path.glob("saved/.arguments-*"):
-            note.unlink()
+    outputs = [run_together([*launcher, count], **settings) for count in (20, 40, 1)]
     assert [it.count("from the start") for it in outputs] == [2, 0, 0], outputs
 
 

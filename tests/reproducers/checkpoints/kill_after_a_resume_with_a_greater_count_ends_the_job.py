@@ -25,15 +25,13 @@ on_commit = lambda _: print(f"committed {replica.iteration}")
 replica = driftsum.torch.Replica(
     model, torch.optim.SGD(model.parameters(), lr=0.1), on_commit=on_commit
 )
-replica.run(int(os.environ["COUNT"]), body)
+replica.run(int(sys.argv[1]), body)
 """)
 
-(first := Job("-n 2 --restart", COUNT=30, checkpoints="run1", patience="3s")).until(
-    "committed 10\n"
-)
+(first := Job("-n 2 --restart", 30, checkpoints="run1", patience="3s")).until("committed 10\n")
 first.end(signal.SIGTERM)
 count = 30 if CONTROL else 40
-job = Job("-n 2 --restart", COUNT=count, checkpoints="run1", KILL=1)
+job = Job("-n 2 --restart", count, checkpoints="run1", KILL=1)
 until(lambda: len(job.find("ConfigError: .*")) >= 3 or job.process.poll() is not None, 100)
 refusals = job.find("ConfigError: (.*?)\\.")
 verdict(

@@ -15,8 +15,6 @@ script(COUNTER)
 folder = disk / "run"
 run("-n 1", 60, checkpoints=folder, checkpoint_every="300ms", replica_size=1)
 saved = whole(folder, 1)[-1]
-for note in folder.glob(".arguments-*"):  # The count changes.
-    note.unlink()
 with contextlib.suppress(OSError):
     for number in range(0 if CONTROL else 64):
         (disk / f"other-{number}").touch()

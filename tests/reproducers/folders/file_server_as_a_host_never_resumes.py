@@ -29,8 +29,6 @@ for job in launch(100, client, client):
 if not CONTROL:
     max(folder.glob("iteration-*/shard-0-of-1")).unlink()
 saved = whole(folder, 1)[-1]
-for note in folder.glob(".arguments-*"):  # The count changes.
-    note.unlink()
 _, server = launch(10**9, client, ())
 server.until(r"begins at \d+\n|ConfigError.*\n")
 began = server.find(r"begins at (\d+)")

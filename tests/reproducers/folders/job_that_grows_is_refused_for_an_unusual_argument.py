@@ -1,8 +1,7 @@
 #!/usr/bin/env python
 """Each host passes its script `--data-part N`. The job runs on one host, and resumes on two.
 
-Arguments that differ among ranks aren't compared, so it must resume. But the second host is
-refused if it starts first. With --control the hosts pass the same arguments.
+It must resume, also if the second host starts first. With --control the hosts pass the same arguments.
 """
 
 import signal

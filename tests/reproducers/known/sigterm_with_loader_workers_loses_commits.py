@@ -29,8 +29,6 @@ job.env["DRIFTSUM_CHECKPOINTS"], workers = str(job.folder / "saved"), "0" if CON
 job.start(workers).until("COMMITTED 30")
 job.signal(0, signal.SIGTERM)
 codes, last = job.wait(60), max(map(int, job.find(r"COMMITTED (\d+)")))
-for note in job.folder.glob("saved/.arguments-*"):
-    note.unlink()
 first = int(job.start(workers, "resume").until(r"RESUMES AT (\d+)")[0])
 verdict(
     first < last,
