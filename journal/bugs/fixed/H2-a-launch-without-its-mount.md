@@ -12,4 +12,6 @@
 
 **Cost.** One small file for each folder. With a new home and new hosts, nothing can tell.
 
-**Second fix.** A host also waits if its `/etc/fstab` puts the folder on a network file system that isn't mounted: `folders/new_host_takes_a_bare_mount_point_for_a_new_folder.py`. Without that line (`--unlisted`) the launch sees exactly what a first launch does, so no fix is possible.
+**Second fix.** A host also waits if its `/etc/fstab` puts the folder on a network file system that isn't mounted: `folders/new_host_takes_a_bare_mount_point_for_a_new_folder.py`.
+
+**What is left, and why no fix is possible.** Without that line, a new host with a new home sees an empty directory on its own disk, no note and no peer that remembers. So does the first launch of a job that is meant to save there, which must start. Refusing the root's file system would refuse every laptop, and a container's volume is a mount even where its host has only the bare point. `folders/unlisted_mount_passes_for_a_new_folder.py` shows it, and is expected to fail.

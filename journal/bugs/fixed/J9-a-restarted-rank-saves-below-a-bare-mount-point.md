@@ -10,6 +10,10 @@
 
 **Test.** The reproducer.
 
-**Cost.** One small local file is read for each save. A host that has lost the mount before its rank starts, and has never tried to save in this launch, still can't tell. Nor can one whose launcher was started again.
+**Cost.** One small local file is read for each save.
 
-**Second fix.** Any rank that joins late heeds that note, also under a new launcher: `folders/new_launchers_rank_saves_below_a_bare_mount_point.py`. Each save also reads `/etc/fstab`, as for H2. A new launch or host with no such line still can't tell.
+**Second fix.** Any rank that joins late heeds that note, also under a new launcher: `folders/new_launchers_rank_saves_below_a_bare_mount_point.py`. Each save also reads `/etc/fstab`, as for H2.
+
+**Third fix.** A new launch heeds the note too, if nothing is mounted at that point: `folders/new_launch_saves_below_a_bare_mount_point.py`. The error names the note, for a user who has given the mount up.
+
+**What is left, and why no fix is possible.** A host that has no such note and no such line sees just what it would if the folder were meant to be on its own disk, [as for H2](H2-a-launch-without-its-mount.md). Its peers can't tell it, since a folder on each host's disk is allowed too. `folders/new_host_saves_below_a_bare_mount_point.py` shows it, and is expected to fail.

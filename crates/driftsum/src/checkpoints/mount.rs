@@ -1,6 +1,6 @@
 //! The mount that a folder is on. It tells a folder that has been deleted from one that is only out of reach.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
@@ -85,32 +85,35 @@ pub(crate) fn note_late_start() {
 }
 
 /// For a library's own checkpoints: fails if the folder's file system has been unmounted since the first `init`, or
-/// since a replacement's predecessor saved there, or has yet to be mounted.
+/// since this host last saved there, or has yet to be mounted.
 #[doc(hidden)]
 pub fn check_mount(folder: &Path) -> io::Result<()> {
     let Some(start) = AT_START.get() else { return Ok(()) };
-    let mut mounts = start.mounts.clone();
-    mounts.extend(
-        start.is_replacement.load(Relaxed).then(|| used_by(start.launch, folder)).flatten(),
-    );
+    // Between launches, another file system may have been put in its place on purpose.
+    let counts = |(launch, mount): &(u32, Mount)| {
+        *launch == start.launch && start.is_replacement.load(Relaxed)
+            || start.mounts.iter().all(|it| it.point != mount.point)
+    };
+    let (used, file) = last_used(folder).filter(|it| counts(&it.0)).unzip();
+    let mounts = Vec::from_iter(start.mounts.iter().cloned().chain(used.map(|it| it.1)));
     let mount = Mount::among(&mounts, folder).filter(|it| it.kind != "autofs");
     if let Some(mount) = &mount {
         note::keep(&(start.launch, mount.clone()), note::on_host(mount.point.as_ref(), USED));
     }
     let missing = mount.filter(Mount::is_missing).or_else(|| Mount::awaited(folder));
     missing.map_or(Ok(()), |Mount { point, .. }| {
+        let remedy = file.map(|it| format!(". If that is meant, delete {}", it.display()));
         Err(io::Error::other(format!(
-            "{point} is no longer mounted, so {folder:?} is on this host's own disk"
+            "{point} is no longer mounted, so {folder:?} is on this host's own disk{}",
+            remedy.unwrap_or_default()
         )))
     })
 }
 
-/// The nearest mount above the folder on which this launch has saved from this host.
-fn used_by(launch: u32, folder: &Path) -> Option<Mount> {
+/// The nearest mount above the folder on which this host has saved, with the launch that did, and the note's file.
+fn last_used(folder: &Path) -> Option<((u32, Mount), PathBuf)> {
     let folder = folder.ancestors().find_map(|it| it.canonicalize().ok())?;
-    let mut notes =
-        folder.ancestors().filter_map(|it| note::newest::<(u32, Mount)>(note::on_host(it, USED)));
-    notes.find_map(|((user, mount), _)| (user == launch).then_some(mount))
+    folder.ancestors().find_map(|it| note::newest(note::on_host(it, USED)))
 }
 
 fn all() -> Option<Vec<Mount>> {
