@@ -31,4 +31,14 @@ That was [shown, and the first look now uses the files' own times](../bugs/fixed
 
 The names are empty files beside the checkpoints. So the format is the same, a job's ranks may run several programs, and `rm` hands a folder over. Two experiments with one `train.py` still need two folders.
 
-Refusing other arguments (K21) was weighed again, and not built. A count, a learning rate and a scheduler's job id look alike on a command line. The manual promises that the first may change, and a requeue that nobody watches changes the last.
+## May a launch with other arguments resume?
+
+A count, a learning rate and a scheduler's job id look alike on a command line. 0.1.0's manual says that a script "resumes whatever its arguments", and that its count may change.
+
+| option | verdict |
+|---|---|
+| Refuse, until a note in the folder is deleted | Built, and undone. It broke that promise, five of our own tests, a job that grows (SV3), and any requeue whose command has a time stamp, with nobody there to delete the note |
+| Allow numbers to grow | A sweep over rates or seeds does just that |
+| Compare the state that the script builds before it loads | It differs in every launch of a script with no seed, and a longer schedule changes it too |
+| Keep the last checkpoint of each set of arguments | A command with a time stamp would fill the disk |
+| **Resume, and say that the arguments differ** | Built. The note is in the checkpoint's subfolder, so a launch that saves nothing can't make it its own |

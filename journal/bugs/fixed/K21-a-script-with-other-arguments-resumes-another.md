@@ -6,8 +6,10 @@
 
 **Cause.** A folder knew its program only by the file's name.
 
-**Fix.** It also keeps a digest of the arguments (`checkpoints/arguments.rs`), and a launch with others is refused. A replacement is not, since a wrapper may give it a new time stamp. Nor is a job whose ranks had different arguments.
+**Fix.** Each checkpoint keeps a digest of its writers' arguments (`checkpoints/arguments.rs`). A launch with others says so in `init`, before it joins the job, and says what follows.
+
+**A fix that failed.** Such a launch was refused. But 0.1.0's manual offers it, as for a greater count. See [the decision](../../design/whose-checkpoint.md#may-a-launch-with-other-arguments-resume).
 
 **Test.** `tests/checkpoint/test_experiments.py`.
 
-**Cost.** To resume with a greater count among the arguments, one deletes `.arguments-*` first. Five of our own tests needed that. Experiments that differ only in a variable or a file still look alike.
+**What is left, and why no fix is possible.** The second experiment still resumes. One user gives `train.py` another value and the same folder to go on, as the manual offers. Another does so to begin a new experiment. The two launches are the same in every byte, so whatever serves one fails the other. Only the folder's name can say which is meant. If the value is in a variable or a file, only the line that any resume prints shows it: `tests/reproducers/folders/second_experiment_resumes_the_first.py`, expected to fail.

@@ -1,7 +1,7 @@
-//! Which experiment a folder's checkpoints belong to. Another would resume them, and their settings would override its own.
+//! The arguments with which a checkpoint was saved. They may change at a resume, as for a greater count. But so they do if
+//! another experiment has been given the folder by mistake, so the user is told.
 //!
-//! Each is known by its program's arguments. They may hold a secret, so only their digest is kept, in the name of an empty
-//! file, `.arguments-RUN-DIGEST`. Arguments that differ within a run, as by a host's name, tell nothing and aren't compared.
+//! They may hold a secret, so only their digest is kept, in the name of an empty file, `.arguments-DIGEST`.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -11,9 +11,7 @@ use std::path::Path;
 use super::folder::names_in;
 
 const PREFIX: &str = ".arguments-";
-/// In place of a run. A launcher may restart a rank that has been refused, and that must not let it in.
-const REFUSED: &str = "refused";
-/// The usual options for a process's place in its job. A job of one host can't show that they differ among ranks.
+/// The usual options for a process's place in its job. Any rank may read what another has saved.
 const PLACES: [&str; 3] = ["--local-rank", "--node-rank", "--machine-rank"];
 
 pub(super) fn digest(arguments: &[OsString]) -> String {
@@ -29,47 +27,16 @@ pub(super) fn digest(arguments: &[OsString]) -> String {
     driftsum_ipc::fingerprint(&texts.join("\0"))
 }
 
-/// For a folder that has a checkpoint. Only a launch's start is checked: a wrapper may give a replacement other arguments.
-pub(super) fn check(
-    folder: &Path,
-    digest: &str,
-    is_restarted: bool,
-    is_running: impl FnOnce() -> io::Result<bool>,
-) -> io::Result<()> {
-    let (refused, notes): (Vec<_>, Vec<_>) = notes(folder)?.partition(|it| it.0 == REFUSED);
-    let fits = |(run, noted): &(String, String)| {
-        noted == digest || notes.iter().any(|it| it.0 == *run && it.1 != *noted)
-    };
-    let is_replacement = is_restarted && refused.iter().all(|it| it.1 != digest);
-    if notes.is_empty() || notes.iter().any(fits) || is_replacement || is_running()? {
-        return Ok(());
-    }
-    let _ = File::create(folder.join(format!("{PREFIX}{REFUSED}-{digest}")));
-    Err(io::Error::other(format!(
-        "it has the checkpoints of a run with other arguments, whose saved settings would override \
-         this one's. To start afresh, name another folder. To go on from them, delete the files \
-         {PREFIX}* there"
-    )))
+/// Notes in a checkpoint's subfolder that one of its writers has these arguments.
+pub(super) fn note(subfolder: &Path, digest: &str) -> io::Result<()> {
+    // An error shows in the next line.
+    let _ = fs::create_dir(subfolder);
+    File::create(subfolder.join(format!("{PREFIX}{digest}"))).map(drop)
 }
 
-/// Notes that this run has a rank with these arguments, and forgets the earlier runs.
-pub(super) fn note(folder: &Path, digest: &str, run: u64) -> io::Result<()> {
-    let run = format!("{run:016x}");
-    let (own, earlier): (Vec<_>, Vec<_>) = notes(folder)?.partition(|it| it.0 == run);
-    if own.len() < 2 && own.iter().all(|it| it.1 != digest) {
-        File::create(folder.join(format!("{PREFIX}{run}-{digest}")))?;
-    }
-    for (run, digest) in earlier {
-        // Other ranks do the same.
-        let _ = fs::remove_file(folder.join(format!("{PREFIX}{run}-{digest}")));
-    }
-    Ok(())
-}
-
-/// Each file's run and digest.
-fn notes(folder: &Path) -> io::Result<impl Iterator<Item = (String, String)>> {
-    Ok(names_in(folder)?.into_iter().filter_map(|file| {
-        let (run, digest) = file.strip_prefix(PREFIX)?.split_once('-')?;
-        Some((run.into(), digest.into()))
-    }))
+/// Whether all writers of a checkpoint are known to have had other arguments.
+pub(super) fn differ(subfolder: &Path, digest: &str) -> bool {
+    let names = names_in(subfolder).unwrap_or_default();
+    let noted = Vec::from_iter(names.iter().filter_map(|it| it.strip_prefix(PREFIX)));
+    !noted.is_empty() && !noted.contains(&digest)
 }

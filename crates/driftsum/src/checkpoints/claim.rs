@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -74,9 +75,6 @@ impl Claim {
         }
         if folder.list()?.whole(folder.shards).next().is_some() {
             programs::check(&folder, &who.program)?;
-            // No other launch is alive, so any lease that a stranger would see is this one's.
-            let is_running = || Rivals::new(path, !who.launch).is_any_alive();
-            arguments::check(path, &who.arguments, who.is_restarted, is_running)?;
         }
         let mark = Mark::read_or_draw(path, who.launch)?;
         if FINISHED.lock().contains(&mark.text) {
@@ -104,9 +102,14 @@ impl Claim {
         if let Ok(listing) = self.read() {
             // Each write tries again, and reports a failure.
             let _ = programs::note(&self.folder, &self.program, run, is_afresh);
-            let _ = arguments::note(&self.folder.path, &self.arguments, run);
             self.note(&listing);
         }
+    }
+
+    /// The newest checkpoint, if it was saved with other arguments. Only a few ranks of a large job look.
+    pub fn saved_with_other_arguments(&self) -> Option<PathBuf> {
+        let newest = self.is_keeper.then(|| self.folder.newest())??;
+        Some(self.folder.subfolder(newest)).filter(|it| arguments::differ(it, &self.arguments))
     }
 
     /// The same on all ranks that share the folder, whatever its path is on each.
@@ -152,6 +155,7 @@ impl Claim {
         let earlier = self.mark.other_launches(&self.folder.path)?;
         self.check_is_alone()?;
         programs::note(&self.folder, &self.program, state.run, false)?;
+        let _ = arguments::note(&self.folder.subfolder(state), &self.arguments);
         let written = self.folder.write(state, copy);
         self.check_is_alone()?;
         self.folder.tidy_up();

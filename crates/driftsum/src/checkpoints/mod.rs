@@ -2,7 +2,7 @@
 //!
 //! | part | owns |
 //! |---|---|
-//! | `arguments` | which experiment may resume from the folder |
+//! | `arguments` | whether a launch has the arguments of the run that it resumes |
 //! | `claim` | that all ranks have one folder, and that no other job uses it |
 //! | `fingerprint` | whether a program that ends has changed its state since its last commit |
 //! | `folder` | the files' names, and the order of writes, syncs and renames |

@@ -72,6 +72,14 @@ impl Resolved {
                 outcome => break outcome.map_err(refuse)?,
             }
         };
+        if let Some(newest) = claim.saved_with_other_arguments() {
+            self.say(&format!(
+                "has OTHER ARGUMENTS than the run that saved {}. The job goes on from that run, \
+                 whose saved settings override this one's. For another experiment, end this launch \
+                 and name another folder",
+                newest.display()
+            ));
+        }
         self.agent.settings.checkpoints = Some(Checkpoints { folder: claim.id(), every });
         self.claim = Some(claim.into());
         Ok(())
