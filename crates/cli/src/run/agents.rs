@@ -163,6 +163,11 @@ impl Agents {
         self.agents.is_empty() && self.wanted.is_none()
     }
 
+    /// Whether a job has ended that the program has named itself, as one must that runs several.
+    pub fn has_ended_a_named_job(&self) -> bool {
+        self.ended_jobs.keys().any(|job| job != self.plan.guess.token.job())
+    }
+
     /// Replaces the agents with one that looks for the launch's next job.
     pub fn look_again(&mut self) {
         self.tell(&FromLauncher::Dismissed);

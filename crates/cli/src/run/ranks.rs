@@ -76,6 +76,8 @@ struct Rank {
     is_excused: bool,
     /// The job has finished without it, which is no failure.
     was_out: bool,
+    /// It has been started again since the job finished, in case the program has another.
+    has_looked_ahead: bool,
     /// What it has told the agents of all its jobs.
     ends_by: Option<EndsBy>,
     /// The longest that a process of this rank has taken to join a job, or has been given for that.
@@ -141,6 +143,7 @@ impl Ranks {
             budget,
             is_excused: false,
             was_out: false,
+            has_looked_ahead: false,
             ends_by: None,
             slowest_start: None,
         };
@@ -318,11 +321,23 @@ impl Ranks {
     /// The program has begun another job, which needs every rank.
     pub fn revive(&mut self) {
         for rank in &mut self.ranks {
-            rank.was_out = false;
+            (rank.was_out, rank.has_looked_ahead) = (false, false);
             if matches!(rank.state, State::Idle | State::Failed)
                 && rank.budget.spend(self.began.elapsed())
             {
                 say(&format!("starting rank {} again, for the next job", rank.number));
+                rank.state = State::Due(Instant::now());
+            }
+        }
+    }
+
+    /// The job has finished, and only a process can find out whether the program has another. Each idle rank gets one try.
+    pub fn look_ahead(&mut self) {
+        for rank in self.ranks.iter_mut().filter(|it| matches!(it.state, State::Idle)) {
+            if !std::mem::replace(&mut rank.has_looked_ahead, true)
+                && rank.budget.spend(self.began.elapsed())
+            {
+                say(&format!("starting rank {} again, in case another job follows", rank.number));
                 rank.state = State::Due(Instant::now());
             }
         }
