@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** The launcher tells its agent of a rank that it gives up. If the job has one host and no folder, and `max_missing` doesn't cover that rank, waits end at `timeout`: a repair would end the other ranks anyway.
 
-**Cost.** None. On several hosts the holders still wait, since a new launcher can bring the rank back.
+**Cost.** None.
+
+**What is left, and why it must stay.** On several hosts the holders still wait. They have the only state, and a new launcher on the failed host brings the rank back, at any later time. To end them would trade a wait for a loss. Their log says so each minute. `copies/job_on_two_hosts_outlives_a_rank_that_was_given_up.py` shows it, and is expected to fail.
 
 **Test.** `tests/reproducers/copies/job_outlives_a_rank_that_was_given_up.py`.

@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** Its view has no quorum, and only a transactional job can form a new run from live ranks.
 
+**Why it stays.** No fix was built. The last host can't know whether the other two had left it out and gone on, so it can't know which step of each group is next. A formation for plain jobs would have to agree on that, or end every group. P43 promises a whole job only while a quorum lives. `--restart-job` starts such a job again.
+
 **Test.** `tests/reproducers/known/plain_job_stalls_though_its_hosts_are_back.py`, expected to fail.

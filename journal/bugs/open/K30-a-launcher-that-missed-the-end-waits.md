@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** Nobody is left to tell it, and [the first host of the next launch sees the same](../fixed/launcher-that-missed-the-end-restarts-its-ranks.md).
 
+**Why no fix is possible.** That page has the argument. The note that a closing rank now leaves in the folder doesn't change it: the next launch may have the same name, and finds the same note.
+
 **Test.** `tests/reproducers/known/launcher_that_missed_the_end_waits.py`, expected to fail.

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A host is paused just after its rank has voted, and the job finishes without it. Once awake, it
-waits for ever. P6, P51, P61.
+waits for ever. P6, P51, P61. With --folder the job has a folder of checkpoints.
 """
 
 import signal
+import sys
 import time
 
 from _job import CONTROL, Job, cannot_run, verdict
@@ -26,6 +27,7 @@ say("FINISHED")
     max_missing=1,
     timeout="10s",
     patience="3s",
+    **{"checkpoints": "saved"} if "--folder" in sys.argv else {},
 ).start()
 job.until("VOTING")
 time.sleep(0.4)

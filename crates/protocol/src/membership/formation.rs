@@ -14,7 +14,7 @@ use super::{Action, Membership, watch};
 use crate::types::Term;
 use crate::view::View;
 use crate::{
-    Assignment, Fault, Head, Listing, PeerAddress, Ranks, Seating, Settings, Time, Verdict,
+    Assignment, Fault, Head, Listing, PeerAddress, Ranks, Seating, Settings, Signs, Time, Verdict,
 };
 
 /// How long a failed start is reported for, from when any agent first found it. Ranks that are restarted out of step would
@@ -105,6 +105,29 @@ impl Membership {
             self.review_at = now;
         }
         self.files = Some(listing);
+    }
+
+    /// Nobody is left to tell a host that has slept through the job's end, so the folder does. Ranks that close may yet fail
+    /// and be started again, so it must show none elsewhere for all of `timeout`.
+    pub(super) fn end_if_left_behind(&mut self, now: Time) {
+        let Local { known, ranks, .. } = &self.local;
+        let is_behind = |it: &&Signs| {
+            known.state.is_some_and(|state| (known.generation, state.count) < it.closed)
+                && it.live.iter().all(|rank| ranks.incarnations.contains_key(&rank))
+        };
+        let is_alone = self.stall(now).is_some_and(|it| !it.absent.is_empty());
+        let signs = self.files.as_ref().map(Listing::signs).filter(|it| is_alone && is_behind(it));
+        self.left_behind_since = signs.map(|_| self.left_behind_since.unwrap_or(now));
+        if let Some((signs, since)) = signs.zip(self.left_behind_since)
+            && since.saturating_add(self.timeout) <= now
+        {
+            let fault = Fault::Finished { committed: signs.closed.1 };
+            if let Some(post) = &mut self.local.post {
+                let text = "the folder of checkpoints shows that other hosts have closed it";
+                post.verdict.get_or_insert(Verdict::NoJob(text.into()));
+            }
+            self.local.refuse(now, &mut self.out, |_| Some(fault.clone()));
+        }
     }
 
     /// Files come and go, so a listing serves one formation, and is renewed while that lasts.
