@@ -1,7 +1,8 @@
 #!/usr/bin/env python
 """Each host passes its script `--data-part N`. The job runs on one host, and resumes on two.
 
-It must resume, also if the second host starts first. With --control the hosts pass the same arguments.
+It must resume, also if the second host starts first. With --control the hosts pass the same
+arguments.
 """
 
 import signal
