@@ -128,6 +128,7 @@
 | [a-contract-in-place-of-guesses](a-contract-in-place-of-guesses.md) | Should the PyTorch layer guess what a script means, or state a contract? |
 | [a-kill-at-a-break](a-kill-at-a-break.md) | What follows when a rank is killed in the iteration of a `break`? |
 | [replays-and-hooks](replays-and-hooks.md) | What does a script see outside its bodies, after a fault? |
+| [phases-under-accelerate](phases-under-accelerate.md) | Which call of `epochs` goes on from a checkpoint? |
 | [outvoting-a-rank](outvoting-a-rank.md) | Must a replica that differs end the job? |
 | [which-job-a-group-is-in](which-job-a-group-is-in.md) | Which job is a process group in, and how do its members find each other? |
 | [a-gather-while-a-replica-is-out](a-gather-while-a-replica-is-out.md) | What does a gather give while a replica is out? |

@@ -5,4 +5,5 @@
 - **Cause.** F8's fix took every later call of `epochs` for a new phase.
 - **Fix.** A call with the checkpoint's count goes on from it, if the last call was left early.
 - **Test.** Its reproducer.
-- **Cost, and what is left.** [A new phase of the same count, after an early stop, looks the same](../open/F8-equal-phases-are-not-told-apart.md).
+- **Cost, and what is left.** [A new phase of the same count, after an early stop, looks the same](F8-equal-phases-are-not-told-apart.md).
+- **Since then** such a script [numbers its calls, or is refused](../../design/phases-under-accelerate.md).

@@ -22,12 +22,18 @@ import accelerate
 from accelerate.optimizer import AcceleratedOptimizer
 from torch import nn
 
-from driftsum import ConfigError
+from driftsum import ConfigError, InvalidArgument
+from driftsum.torch._backend.registration import communicator
 from driftsum.torch._frameworks import files
-from driftsum.torch._frameworks.accelerate_loops import Counts, Run, number_of_checkpoint
+from driftsum.torch._frameworks.accelerate_loops import (
+    Run,
+    number_of_checkpoint,
+    refuse_what_cannot_be_healed,
+)
 from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
 from driftsum.torch._frameworks.notice import handlers_put_off
 from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.phases import Call, Counts, in_doubt, readings
 from driftsum.torch._replica.saving import tell_of_two_checkpoints
 
 __all__ = ["Accelerator"]
@@ -43,11 +49,14 @@ class Accelerator(TeamAccelerator):
         self._run: Run | None = None
         self._wrapped_models: dict[nn.Module, None] = {}
         self._has_skipped_checkpoint = self._is_sharing = self._has_broken_off = False
+        self._is_numbered = False
         self._skipped: tuple[Any, Any, Any] | None = None
         # Since the last training step: whether every rank is reading all of a loader, or has.
         self._reads_all = self._has_read_all = False
-        # The counts of this process's calls of `epochs`, and the loader of the last.
-        self._loops: list[int] = []
+        # The place that `load_state` has found since the last call of `epochs`, even to skip it.
+        self._loaded = Counts()
+        # The phases so far, and the loader of the last.
+        self._calls: tuple[Call, ...] = ()
         self._trained_from = weakref.WeakSet[Loader]()
         # Whether a loader's last pass was over all of it.
         self._was_whole = weakref.WeakKeyDictionary[Loader, bool]()
@@ -62,34 +71,29 @@ class Accelerator(TeamAccelerator):
         """How often the optimizer has stepped. Unlike a counter of the script's, it is healed."""
         return self._counts.steps
 
-    def epochs(self, count: int, loader: Any) -> Iterator[int]:
+    def epochs(self, count: int, loader: Any, *, phase: int | None = None) -> Iterator[int]:
         """Takes the place of `range(count)`, round a loop over the prepared `loader`.
 
         Both loops begin where the job is, or where `load_state` has put them. After a fault
         `optimizer.step()` does nothing and turns `sync_gradients` off, and the loader gives that
         training step's batches again. Objects in `register_for_checkpointing` are put back.
+
+        Args:
+            phase: which call this is in a run from the start, counted from 0. A script needs it if
+                its counts and its datasets' lengths don't say which call a checkpoint is of.
         """
         self._settle()
-        counts, number = self._counts, len(self._loops)
-        known_as = int(min(count, sys.maxsize))
-        # The first call after `load_state` is the checkpoint's own, if it has the same count.
-        resumes = not self._run and counts.count == known_as
-        if len(counts.loops) < number and not (resumes and self._has_broken_off):
-            counts.epoch, counts.batch, counts.undealt = 0, 0, -1
-        # A call that a checkpoint has behind it returns at once, unless the script leaves it out.
-        may_be_past = list(counts.loops[number : number + 1]) == [known_as]
-        if resumes and may_be_past:
-            warnings.warn(
-                f"this call of epochs() goes on from the checkpoint, which is of call "
-                f"{len(counts.loops) + 1}. The script must leave the calls before that out",
-                stacklevel=2,
-            )
-        self._run = Run(self, loader, number)
-        if resumes or not may_be_past:
-            rows = self._run.batch_size() * self.team.world_size
-            counts.batch = counts.batch * (counts.rows or rows) // rows
-            counts.loops, counts.count, counts.rows = tuple(self._loops), known_as, rows
-        self._loops.append(known_as)
+        refuse_what_cannot_be_healed(self, loader)
+        call, made = (int(min(count, sys.maxsize)), _length_of(loader.whole.dataset)), self._calls
+        self._is_numbered = phase is not None
+        if (phase := self._phase_of(call) if phase is None else phase) < 0:
+            raise InvalidArgument(f"phase must be 0 or more, not {phase}")
+        known = made + self._loaded.calls[len(made) :] + ((0, 0),) * phase
+        self._calls, self._loaded = (*known[:phase], call), Counts()
+        self._counts.calls = self._counts.calls or self._calls
+        for left_out in range(len(made), phase):
+            Run(self, loader, self._calls[: left_out + 1]).leave_out()
+        self._run = Run(self, loader, self._calls)
         self._trained_from, self._was_whole[loader] = weakref.WeakSet([loader]), False
         return self._run.epochs(count)
 
@@ -109,7 +113,8 @@ class Accelerator(TeamAccelerator):
 
     def free_memory(self, *objects: Any) -> Any:
         self._settle()
-        self._wrapped_models, self._counts, self._run, self._loops = {}, Counts(), None, []
+        self._wrapped_models, self._counts, self._run = {}, Counts(), None
+        self._loaded, self._calls = Counts(), ()
         return super().free_memory(*objects)
 
     def prepare_optimizer(self, *arguments: Any, **options: Any) -> Any:
@@ -154,6 +159,12 @@ class Accelerator(TeamAccelerator):
             output_dir = Path(self.project_dir, "checkpoints", f"checkpoint_{project.iteration}")
             self._refuse_to_replace(output_dir)
         counts = self._run.counts_to_resume() if self._run else self._counts
+        if self._calls[1:] and self._calls[0] == self._calls[-1] and not self._is_numbered:
+            warnings.warn(
+                "this call of epochs() is like the script's first, so a resume from its checkpoint "
+                "will be refused. Number the calls with epochs(count, loader, phase=...)",
+                stacklevel=2,
+            )
 
         def write(draft: Path) -> None:
             unnamed = patched(project, automatic_checkpoint_naming=False, iteration=0)
@@ -172,39 +183,47 @@ class Accelerator(TeamAccelerator):
         return Path(output_dir)
 
     def load_state(self, input_dir: Any = None, *arguments: Any, **options: Any) -> None:
-        """A replacement reads nothing, since it takes the job's state."""
+        """A replacement reads only the place, since it takes the job's state."""
         self._settle()
-        if self.team.is_aside:
-            self._has_skipped_checkpoint = True
-            self._skipped = input_dir, arguments, options
-            return
         is_training = self._run and not self._run.driver.is_over
-        if (counts := self._load(input_dir, *arguments, **options)) and not is_training:
+        if self.team.is_aside:
+            if not input_dir and self.project_configuration.automatic_checkpoint_naming:
+                input_dir = next(reversed(self._numbered(sys.maxsize)), None)
+            self._has_skipped_checkpoint, self._skipped = True, (input_dir, arguments, options)
+            if input_dir and not is_training:
+                self._loaded = _counts_in(input_dir) or Counts()
+        elif (counts := self._load(input_dir, *arguments, **options)) and not is_training:
             if self._run:
                 self._has_broken_off = not self._run.has_ended
-            self._counts, self._run = counts, None
+            self._counts, self._loaded, self._run = counts, counts, None
 
     def end_training(self) -> None:
         self._settle()
         super().end_training()
 
-    def _load_if_later(self) -> bool:
-        """Reads the checkpoint that `load_state` has skipped, if that is ahead in the same loop."""
+    def _phase_of(self, call: Call) -> int:
+        phases = readings(call, len(self._calls), self._loaded, self._has_broken_off)
+        # An error in a replay would cost a running job its state. It makes the job's own calls.
+        is_resuming = not self._calls and communicator()._native.has_resumed()
+        if phases[1:] and (is_resuming or not self.team.is_aside):
+            raise in_doubt(phases, self._loaded)
+        return phases[0]
+
+    def _load_if_later(self, epoch: int) -> bool:
+        """Reads the checkpoint that `load_state` has skipped, if that is ahead of the job's own."""
         if not self._skipped:
             return False
         (folder, arguments, options), own = self._skipped, self._counts
-        if not folder and self.project_configuration.automatic_checkpoint_naming:
-            folder = next(reversed(self._numbered(sys.maxsize)), None)
-        if not (named := folder and self._counts_in(folder)) or len(named.loops) != len(own.loops):
+        if not (named := folder and _counts_in(folder)):
             return False
-        if self.team.rank == 0 and named.steps != own.steps:
+        named.calls = named.calls or self._calls
+        if self.team.rank == 0 and named.steps != own.steps and named.phase >= own.phase:
             tell_of_two_checkpoints(folder, named.steps, own.steps)
-        if named.steps <= own.steps:
+        if (named.phase, named.steps, named.epoch) <= (own.phase, own.steps, epoch):
             return False
         with patched(self, _run=None):
             self._load(folder, *arguments, **options)
-        own.steps, own.epoch, own.undealt = named.steps, named.epoch, named.undealt
-        own.batch = named.batch * (named.rows or own.rows) // own.rows
+        vars(own).update(vars(named))
         return True
 
     def _load(self, input_dir: Any, *arguments: Any, **options: Any) -> Counts | None:
@@ -219,18 +238,7 @@ class Accelerator(TeamAccelerator):
         # Each training step is seeded by its number, from the script's own seeds.
         with patched(accelerate.checkpointing, RNG_STATE_NAME="unused"):
             super().load_state(input_dir, *arguments, **options)
-        return self._counts_in(input_dir)
-
-    def _counts_in(self, folder: Any) -> Counts | None:
-        files.finish_moves(folder := os.path.expanduser(folder))
-        if not (file := Path(folder, PLACE_FILE)).exists():
-            return None
-        place = json.loads(file.read_text())
-        if "loops" not in place:
-            # An earlier release has written it.
-            place["loops"] = tuple(self._loops)
-            place["undealt"] = place["epoch"] if place["batch"] else -1
-        return Counts(**place)
+        return _counts_in(input_dir)
 
     def _refuse_to_replace(self, folder: Path) -> None:
         """As Accelerate does, unless `total_limit` would have it delete that checkpoint first."""
@@ -314,6 +322,21 @@ class Accelerator(TeamAccelerator):
         # In an exception's handler, the loops have ended on this rank alone.
         if self._run and sys.exc_info()[1] is None:
             self._run.settle()
+
+
+def _counts_in(folder: Any) -> Counts | None:
+    files.finish_moves(folder := os.path.expanduser(folder))
+    try:
+        return Counts.parse(json.loads(Path(folder, PLACE_FILE).read_text()))
+    except FileNotFoundError:
+        return None
+
+
+def _length_of(dataset: Any) -> int:
+    try:
+        return len(dataset)
+    except (TypeError, NotImplementedError):
+        return 0
 
 
 class _Optimizer(AcceleratedOptimizer):

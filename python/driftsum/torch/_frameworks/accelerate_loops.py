@@ -20,29 +20,8 @@ from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccel
 from driftsum.torch._frameworks.driver import Driver, Place, Progress, Rewind, Stage
 from driftsum.torch._frameworks.epochs import Epochs
 from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.phases import Call, Counts
 from driftsum.torch._frameworks.team import Team
-
-
-@dataclasses.dataclass
-class Counts:
-    steps: int = 0
-    epoch: int = 0
-    batch: int = 0
-    """The next one that the loader gives."""
-    loops: tuple[int, ...] = ()
-    """The counts of the calls of `epochs` before the one that the place is in."""
-    count: int | None = None
-    """That of the call which it is in."""
-    rows: int = 0
-    """In one batch of every rank's, or 0 if that isn't known."""
-    undealt: int = -1
-    """See `Loader.for_training`."""
-
-    def in_next_epoch(self) -> "Counts":
-        return dataclasses.replace(self, epoch=self.epoch + 1, batch=0)
-
-    def write(self, file: Path) -> None:
-        file.write_text(json.dumps(dataclasses.asdict(self)))
 
 
 class Run(Progress):
@@ -52,10 +31,11 @@ class Run(Progress):
     until it asks for the right batch, and what it has done to the state meanwhile is undone.
     """
 
-    def __init__(self, accelerator: Any, loader: Any, number: int) -> None:
-        self._accelerator, self.loader, self._number = accelerator, loader, number
+    def __init__(self, accelerator: Any, loader: Any, calls: tuple[Call, ...]) -> None:
+        """The last of `calls` is this one."""
+        self._accelerator, self.loader, self._calls = accelerator, loader, calls
         self._counts: Counts = accelerator._counts
-        self._refuse_what_cannot_be_healed()
+        self._counts.enter(calls, self._rows)
         models = list(accelerator._wrapped_models)
         state = [*accelerator._schedulers, *accelerator._custom_objects, accelerator.scaler]
         self.driver = Driver(
@@ -77,14 +57,22 @@ class Run(Progress):
         self._after_break: dict[Path, Counts] = {}
         self._ended_at: int | None = None
 
+    def leave_out(self) -> None:
+        self._start()
+        if self.driver.has_state and self.driver.place.stage is Stage.STEP:
+            raise ConfigError(
+                f"the job is in phase {self._counts.phase}, and this script has left that call of "
+                "epochs() out. To go on from the script's own checkpoint, launch it with an empty "
+                "folder in DRIFTSUM_CHECKPOINTS"
+            )
+        list(self.epochs(0))
+
     def epochs(self, count: int) -> Iterator[int]:
         driver, counts = self.driver, self._counts
-        while driver.place.stage is Stage.START and not (driver.is_over or self._try(driver.start)):
-            pass
+        self._start()
         try:
             while not driver.is_over:
-                is_past = len(counts.loops) > self._number
-                if is_past or counts.epoch >= count or driver.place.stage is Stage.END:
+                if self._is_past or counts.epoch >= count or driver.place.stage is Stage.END:
                     self._try(driver.finish)
                     continue
                 if not (self._undo_vain or self._try(driver.end_epoch)):
@@ -103,7 +91,7 @@ class Run(Progress):
                     counts.epoch, counts.batch = counts.epoch + 1, 0
                 self._has_read_epoch = False
             self.has_ended = True
-            if len(counts.loops) > self._number:
+            if self._is_past:
                 driver._position.shortfall = ConfigError(
                     "nothing was trained, since the checkpoint is of a later call of epochs(). "
                     "Make the same calls as the run that wrote it: the earlier ones return at once"
@@ -209,10 +197,9 @@ class Run(Progress):
 
     def load(self, saved: Any, place: Place) -> None:
         self._restore(saved[:2], is_triggered=any(saved[3:]))
-        if "loops" not in saved[0] and place.batch:
-            self._counts.undealt = place.epoch
-        if len(self._counts.loops) <= self._number:
-            self._counts.rows = self.batch_size() * self._accelerator.team.world_size
+        self._counts.calls = self._counts.calls or self._calls
+        if not self._is_past:
+            self._counts.rows = self._rows
         if saved[2:] and saved[2]:
             self._load_by_hooks(saved[2])
         # If only rank 0 saves, the donor has not counted the checkpoints.
@@ -229,15 +216,12 @@ class Run(Progress):
         return functools.partial(self._restore, self._counters(), self._is_triggered())
 
     def resume_anew(self, place: Place) -> int | None:
-        counts, count = self._counts, self._accelerator._loops[self._number]
-        if len(counts.loops) != self._number or counts.count is None:
-            return None
-        planned, counts.count = counts.count, count
-        if self._accelerator._load_if_later():
-            return counts.steps
-        return (
-            counts.steps if place.stage is Stage.END and planned <= counts.epoch < count else None
-        )
+        counts, has_ended = self._counts, place.stage is Stage.END
+        planned = counts.calls[-1][0]
+        has_loaded = self._accelerator._load_if_later(sys.maxsize if has_ended else counts.epoch)
+        counts.enter(self._calls, self._rows)
+        has_more = has_ended and planned <= counts.epoch < self._calls[-1][0]
+        return counts.steps if has_loaded or (has_more and not self._is_past) else None
 
     def resize(self, place: Place, batch: int) -> Place:
         self._counts.batch = batch
@@ -245,6 +229,19 @@ class Run(Progress):
 
     def log_late(self, record: Any) -> None:
         TeamAccelerator.log(self._accelerator, *record)
+
+    @property
+    def _is_past(self) -> bool:
+        return len(self._counts.calls) > len(self._calls)
+
+    @property
+    def _rows(self) -> int:
+        return self.batch_size() * int(self._accelerator.team.world_size)
+
+    def _start(self) -> None:
+        driver = self.driver
+        while driver.place.stage is Stage.START and not (driver.is_over or self._try(driver.start)):
+            pass
 
     @property
     def _has_broken(self) -> bool:
@@ -313,7 +310,7 @@ class Run(Progress):
     def _restore(self, saved: Any, is_triggered: bool) -> None:
         self._set_trigger(is_triggered)
         counts, self._accelerator.project_configuration.iteration = saved
-        vars(self._counts).update(counts)
+        vars(self._counts).update(vars(Counts.parse(counts)))
 
     @functools.cached_property
     def _data_of(self) -> Callable[[int], Epochs]:
@@ -345,20 +342,21 @@ class Run(Progress):
             self._undo_vain = undo.close
         return not self._undo_vain
 
-    def _refuse_what_cannot_be_healed(self) -> None:
-        accelerator, optimizers = self._accelerator, self._accelerator._optimizers
-        if type(self.loader) is not Loader or len(optimizers) != 1 or not accelerator._models:
-            raise ConfigError(
-                "epochs() needs a loader, a model and exactly one optimizer that have been "
-                "prepared. For several optimizers, use driftsum.torch.Replica"
-            )
-        if not accelerator.gradient_state.sync_with_dataloader:
-            raise ConfigError("a training step can't span epochs, so leave sync_with_dataloader on")
-        if accelerator.project_configuration.save_on_each_node:
-            raise ConfigError("any host may have to write, so turn save_on_each_node off")
-        is_scheduled = hasattr(optimizers[0].step, "_wrapped_by_lr_sched")
-        if is_scheduled and not (accelerator._schedulers or accelerator._custom_objects):
-            raise ConfigError("a replacement would start the scheduler again. Pass it to prepare()")
+
+def refuse_what_cannot_be_healed(accelerator: Any, loader: object) -> None:
+    optimizers = accelerator._optimizers
+    if type(loader) is not Loader or len(optimizers) != 1 or not accelerator._models:
+        raise ConfigError(
+            "epochs() needs a loader, a model and exactly one optimizer that have been "
+            "prepared. For several optimizers, use driftsum.torch.Replica"
+        )
+    if not accelerator.gradient_state.sync_with_dataloader:
+        raise ConfigError("a training step can't span epochs, so leave sync_with_dataloader on")
+    if accelerator.project_configuration.save_on_each_node:
+        raise ConfigError("any host may have to write, so turn save_on_each_node off")
+    is_scheduled = hasattr(optimizers[0].step, "_wrapped_by_lr_sched")
+    if is_scheduled and not (accelerator._schedulers or accelerator._custom_objects):
+        raise ConfigError("a replacement would start the scheduler again. Pass it to prepare()")
 
 
 def _steps_in(checkpoint: Path) -> object:

@@ -1,0 +1,88 @@
+"""Accelerate's place in a script, and which call of `epochs` goes on from a checkpoint's.
+
+A *phase* is a call, numbered as in a run from the start. A process that leaves some out makes them
+as empty ones, so that a phase is the same `Replica` in every process and every launch.
+"""
+
+import dataclasses
+import json
+from pathlib import Path
+from typing import Any
+
+from driftsum import ConfigError
+
+Call = tuple[int, int]
+"""Its count, and the length of its dataset or 0."""
+
+
+@dataclasses.dataclass
+class Counts:
+    steps: int = 0
+    epoch: int = 0
+    batch: int = 0
+    """The next one that the loader gives."""
+    calls: tuple[Call, ...] = ()
+    """Each phase's, up to the one that the place is in. If there is none, any call goes on."""
+    rows: int = 0
+    """In one batch of every rank's, or 0 if that isn't known."""
+    undealt: int = -1
+    """See `Loader.for_training`."""
+
+    @classmethod
+    def parse(cls, place: dict[str, Any]) -> "Counts":
+        if "calls" not in place:
+            # An earlier release has written it.
+            place = {"calls": (), "undealt": place["epoch"] if place["batch"] else -1, **place}
+        return cls(**place | {"calls": tuple(map(tuple, place["calls"]))})
+
+    @property
+    def phase(self) -> int:
+        return len(self.calls) - 1
+
+    def enter(self, calls: tuple[Call, ...], rows: int) -> None:
+        """The script has come to the last of `calls`. A later phase's place stays as it is."""
+        if len(calls) > len(self.calls):
+            self.epoch, self.batch, self.undealt = 0, 0, -1
+        if len(calls) >= len(self.calls):
+            self.batch = self.batch * (self.rows or rows) // rows
+            self.calls, self.rows = calls, rows
+
+    def in_next_epoch(self) -> "Counts":
+        return dataclasses.replace(self, epoch=self.epoch + 1, batch=0)
+
+    def write(self, file: Path) -> None:
+        file.write_text(json.dumps(dataclasses.asdict(self)))
+
+
+def readings(call: Call, following: int, loaded: Counts, has_broken_off: bool) -> list[int]:
+    """The phases that the first call after `load_state` may be.
+
+    `following` is the one after the script's last call. It comes first if it fits no worse.
+    """
+    if not loaded.calls:
+        return [following]
+    own, saved = loaded.phase, loaded.calls[-1]
+    if own < following:
+        may_go_back = has_broken_off and call == saved and (loaded.epoch or loaded.batch)
+        return [following, own] if may_go_back else [following]
+    if loaded.epoch >= saved[0] and call[1] != saved[1] and call != loaded.calls[following]:
+        # The phase is over, and this call has other data.
+        return [own + 1, own]
+    if own == following:
+        return [own]
+    # A resumed script may have changed a count or its data, so only what differs says anything.
+    fields = list(zip(call, loaded.calls[following], saved, strict=True))
+    is_following = any(it == first != last for it, first, last in fields)
+    is_own = any(it == last != first for it, first, last in fields)
+    if is_following != is_own:
+        return [following if is_following else own]
+    return [following, own] if is_own or call[0] == saved[0] else [own]
+
+
+def in_doubt(phases: list[int], loaded: Counts) -> ConfigError:
+    return ConfigError(
+        f"this call of epochs() may be phase {min(phases)} or {max(phases)} of the script, and the "
+        f"checkpoint is at epoch {loaded.epoch} of phase {loaded.phase}. Say which with "
+        "epochs(count, loader, phase=...), counting the calls of a whole run from 0. The "
+        "checkpoint's phase goes on, an earlier one returns at once, and a later one begins anew"
+    )
