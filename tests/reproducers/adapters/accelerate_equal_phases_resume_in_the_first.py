@@ -1,7 +1,8 @@
 #!/usr/bin/env python
 """A script of two phases, of 2 epochs each, resumes in the second by making both calls again.
 
-It must end after as many steps as the first run. With `--control` the phases have 1 and 3 epochs.
+With `phase=` it must end after as many steps as the first run. Without, it may instead be refused
+before it trains. With `--control` the phases have 1 and 3 epochs.
 """
 
 import os
@@ -9,8 +10,11 @@ import os
 from _job import CONTROL, OUT, ROLE, Job, report, verdict
 
 if not ROLE:
-    due, got = Job(launches=2).must_work().all("steps")
-    verdict(got != due, f"{got} steps for {due}")
+    due, got = Job(launches=2, NUMBERED=1).must_work().all("steps")
+    job = Job(launches=2)
+    is_refused = job.was_refused and "phase=" in job.log and "1" not in job.all("launch")
+    is_right = is_refused or job.all("steps") == [due, due]
+    verdict(got != due or not is_right, f"{got} and {job.all('steps')[1:]} steps for {due}")
 
 import _loop
 import _toy
@@ -19,8 +23,9 @@ accelerator = _toy.accelerator()
 model, train, loader = _loop.prepare(accelerator, _toy.loader(24, 0))
 if os.environ["LAUNCH"] == "1":
     accelerator.load_state(OUT / "0-9")
-for count in (1, 3) if CONTROL else (2, 2):
-    for _ in accelerator.epochs(count, loader):
+for phase, count in enumerate((1, 3) if CONTROL else (2, 2)):
+    for _ in accelerator.epochs(count, loader, phase=phase if os.getenv("NUMBERED") else None):
+        report(launch=os.environ["LAUNCH"])
         for batch in loader:
             train(*batch)
         accelerator.save_state(OUT / f"{os.environ['LAUNCH']}-{accelerator.global_step}")

@@ -1,14 +1,19 @@
 #!/usr/bin/env python
 """After a bad epoch a script leaves the loop, loads its last checkpoint, and calls `epochs` again.
 
-That must begin "where `load_state` has put" it. With `--control` no epoch is bad.
+That must begin "where `load_state` has put" it. Without `phase=` it may instead be refused before
+it trains. With `--control` no epoch is bad.
 """
+
+import os
 
 from _job import CONTROL, OUT, ROLE, Job, report, verdict
 
 if not ROLE:
-    job = Job().must_work()
-    verdict(job.last("steps") != 12, f"{job.last('steps')} steps for 12, epochs {job.all('epoch')}")
+    steps, job = Job(NUMBERED=1).must_work().last("steps"), Job()
+    is_refused = job.was_refused and "phase=" in job.log and job.all("epoch") == [0, 1, 2]
+    is_right = is_refused or (job.code, job.last("steps")) == (0, 12)
+    verdict(steps != 12 or not is_right, f"{steps} and {job.last('steps')} steps for 12")
 
 import _loop
 import _toy
@@ -18,7 +23,7 @@ model, train, loader = _loop.prepare(accelerator, _toy.loader(24, 0))
 
 
 def succeeds(bad_epoch):
-    for epoch in accelerator.epochs(4, loader):
+    for epoch in accelerator.epochs(4, loader, phase=0 if os.getenv("NUMBERED") else None):
         for batch in loader:
             train(*batch)
         report(epoch=epoch)
