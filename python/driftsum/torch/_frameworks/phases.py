@@ -30,10 +30,12 @@ class Counts:
 
     @classmethod
     def parse(cls, place: dict[str, Any]) -> "Counts":
-        if "calls" not in place:
+        counts = cls(**place)
+        counts.calls = tuple((count, length) for count, length in counts.calls)
+        if "calls" not in place and counts.batch:
             # An earlier release has written it.
-            place = {"calls": (), "undealt": place["epoch"] if place["batch"] else -1, **place}
-        return cls(**place | {"calls": tuple(map(tuple, place["calls"]))})
+            counts.undealt = counts.epoch
+        return counts
 
     @property
     def phase(self) -> int:
