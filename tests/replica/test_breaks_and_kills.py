@@ -193,7 +193,45 @@ def test_a_survivors_own_exception_at_a_kill_does_not_pass_for_a_break(launch, t
 
     outcome = run(launch, tmp_path / "job", script, 2, [(1, "body")], 1)
     assert outcome.results == [None] * 2
-    assert any("may have been an exception" in it for it in outcome.errors)
+    # The replacement has run the body itself, and no process has gone on from the loop.
+    assert set(outcome.errors) == {"MemoryError: "}
+
+
+@pytest.mark.parametrize("ranks", [2, 3])
+def test_the_job_trains_on_if_that_exception_has_passed(launch, tmp_path, ranks):
+    def script():
+        model, replica = linear()
+        for i in replica.iterations(6):
+            if i == 3 and MEMORY.kills and not MEMORY.comm.joined_late:
+                (MEMORY.folder / f"has come {replica.index}").touch()
+                until(lambda: len(list(MEMORY.folder.glob("has *"))) == ranks)
+                point("body")
+                raise MemoryError
+            loss(model, i).backward()
+        assert replica.iteration == 6
+        return finish(replica, model)
+
+    outcome = assert_same_with_kills(launch, tmp_path, script, [(0, "body")], ranks=ranks)
+    assert outcome.errors == ["MemoryError: "] * (ranks - 1)
+
+
+def test_without_restarts_a_break_in_doubt_may_save_but_not_train_on(launch, tmp_path):
+    def script():
+        model, replica = linear()
+        for i in replica.iterations(6):
+            (own := loss(model, i)).backward()
+            point(f"body {i}")
+            mean(own)
+            if i == 3:
+                break
+        replica.wait_for_all(0)
+        replica.save_checkpoint("saved")
+        replica.run(9, lambda i: loss(model, i).backward())
+
+    options = {"restarts": 0, "max_missing": 1, "replacements": False}
+    outcome = run(launch, tmp_path / "job", script, 3, [(2, "body 3")], **options)
+    assert (tmp_path / "job" / "saved" / ".metadata").exists()
+    assert outcome.results == [None] * 3 and all("had aborted" in it for it in outcome.errors)
 
 
 ENDS_AT_ONCE = """

@@ -110,6 +110,7 @@ class Context:
         self.ledger.fence()
 
     def _origin(self) -> "Origin":
+        self.policy.before_call()
         self.policy.direct_calls += 1
         return origins.origin()
 

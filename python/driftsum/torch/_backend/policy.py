@@ -81,6 +81,8 @@ class Policy:
         """Hears of each barrier of all ranks in the set-up, and may hold a replacement there."""
         self.unspread: dict[object, Exception] = {}
         """Each DDP whose first broadcast a lost rank has cut short. Only `Replica` mends that."""
+        self.before_call: Callable[[], None] = lambda: None
+        """Precedes each call and each loop."""
         self.seed_broadcast = setup.SeedBroadcast()
         self.results = Results()
 
@@ -134,6 +136,7 @@ class Policy:
         self, name: str, need: Need, ranks: Sequence[int], spans: bool, tensors: Sequence[Tensor]
     ) -> bool:
         """Says whether to make a call or leave it out, or raises. `spans`: it crosses replicas."""
+        self.before_call()
         self.calls += 1
         if self.refusal:
             raise self.refusal

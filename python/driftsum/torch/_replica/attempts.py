@@ -154,6 +154,7 @@ class Attempts:
         self, kind: str, name: str = "", count: int = 0, body: object = None
     ) -> Iterator[None]:
         position = self.position
+        self.policy.before_call()
         self.policy.results.begin(None)
         old_files.files.release()
         position.open(self.number, kind, name, count, self.updates.value, body)

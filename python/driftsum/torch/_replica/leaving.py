@@ -6,12 +6,16 @@ each has observed, before the script's next line runs:
 
 - If all leave in an attempt that commits, the loop has ended.
 - After an abort they make empty attempts. The loop has ended if no rank is still in it, and some
-  rank had only real results when it left. A replacement takes their word for it.
+  rank had only real results when it left. A replacement takes their word for it, once one of them
+  has come to its next call or to a clean exit. If they all fail instead, it trains on.
 - Otherwise those that have left must fail, and be restarted. But first they pass their state on.
+  If nothing restarts them, their scripts may save it, and fail only at their end.
 """
 
+import contextlib
 import enum
 import logging
+import sys
 import time
 
 import numpy as np
@@ -19,7 +23,7 @@ import numpy as np
 import driftsum
 from driftsum._native import running_time
 from driftsum.torch._replica.attempts import IDLE_S, Attempts
-from driftsum.torch._replica.position import USE_STOP
+from driftsum.torch._replica.position import IN_DOUBT, USE_STOP
 
 # How long a rank that leaves a body early waits for all others to do so, before it aborts. Any time
 # gives the right state. The wait only spares a slower rank the stand-ins of an abort.
@@ -44,7 +48,7 @@ class Leaving:
         self._heals = self._position.heals
         self._stance = _Stance.STAYS
         self._left_at, self._direct_calls, self._deadline = 0, 0, 0.0
-        self._is_waiting = self._is_plain = False
+        self._is_waiting = self._is_plain = self._needs_word = False
 
     @property
     def has_left(self) -> bool:
@@ -92,16 +96,21 @@ class Leaving:
             return False
         if bounds["is_sure"][1] and not bounds["stays"][1]:
             self._is_plain = bool(bounds["is_plain"][1])
-            attempts.at_commit(self._end)
+            # With `max_missing`, a rank that took long to give its word would be dropped.
+            needs_word = not (bounds["has_left"][0] or attempts.policy.may_lose_replicas)
+            attempts.at_commit(self._end_on_a_word if needs_word else self._end)
             return True
         comm = attempts.comm
+        may_wait = (comm.replica_size or 1) < comm.world_size and comm._native.is_restarted()
+        if bounds["has_left"][0] and not may_wait:
+            attempts.at_commit(self._end_in_doubt)
+            return True
         has_leaver = np.zeros(comm.world_size // (comm.replica_size or 1), np.uint8)
         has_leaver[comm.replica] = self.has_left
         attempts.together(lambda: self._position.world.all_reduce(has_leaver, op="max"))
         # The first replica keeps the state until another, whose ranks all remain, has it too.
         first, *others = attempts.present
         is_needed = comm.replica == first and all(has_leaver[it] for it in others)
-        may_wait = len(has_leaver) > 1 and comm._native.is_restarted()
         if self.has_left and not (is_needed and may_wait and running_time() < self._deadline):
             attempts.at_commit(self._fail)
             return True
@@ -114,6 +123,12 @@ class Leaving:
             )
         time.sleep(IDLE_S)
         return True
+
+    def await_word(self) -> None:
+        """Follows each attempt."""
+        needs_word, self._needs_word = self._needs_word, False
+        if needs_word and self._exchange_word():
+            self._end()
 
     def give_up(self, error: BaseException) -> None:
         """The ranks could not decide, as for lack of a quorum."""
@@ -130,6 +145,45 @@ class Leaving:
         if self._is_plain:
             history.plain_breaks.append(tuple(self._position.here))
 
+    def _end_on_a_word(self) -> None:
+        def give() -> None:
+            policy.before_call = position.before_exit = lambda: None
+            if not self._exchange_word():
+                raise self._refuse()
+
+        def give_unless_failing() -> None:
+            if not isinstance(sys.exc_info()[1], Exception | KeyboardInterrupt):
+                with contextlib.suppress(driftsum.ConfigError):
+                    give()
+
+        policy, position = self._attempts.policy, self._position
+        self._needs_word = not self.has_left
+        if self.has_left:
+            self._end()
+            policy.before_call, position.before_exit = give, give_unless_failing
+
+    def _exchange_word(self) -> bool:
+        """Whether a rank that was sure is still there. If that can't be learnt, it may be."""
+        comm, policy = self._attempts.comm, self._attempts.policy
+        ranks, is_sure = set(range(comm.world_size)), self._stance is _Stance.HAS_LEFT
+        while True:
+            try:
+                group = comm.group(sorted(ranks), name="replica's word on a break")
+                group.all_reduce(word := np.array([is_sure], np.uint8), op="max")
+                return bool(word[0])
+            except driftsum.Error as error:
+                lost = policy.whole_replicas(error.ranks) & ranks
+                if not (isinstance(error, driftsum.Incomplete) and lost) or comm.rank in lost:
+                    return True
+                ranks -= lost
+
+    def _end_in_doubt(self) -> None:
+        # The job's own checkpoints keep the loop open.
+        self._attempts.on_pre_empted()
+        self._attempts.end_loop()
+        self._position.history.is_in_doubt = True
+        _log.error("%s", IN_DOUBT)
+
     def _fail(self) -> None:
         _log.error("%s", self._refuse())
         self._attempts.is_cut_off = True
@@ -142,10 +196,7 @@ class Leaving:
                 "after an error of this rank's own, use replica.run()"
             )
         else:
-            text = (
-                "this rank has left its loop from a body that a fault had aborted, perhaps because "
-                "of a stand-in for a result. Use replica.run(), which tries such a body again"
-            )
+            text = IN_DOUBT
         refusal = driftsum.ConfigError(f"{text}. {USE_STOP}")
         self._position.refusal = self._attempts.policy.refusal = refusal
         return refusal

@@ -28,6 +28,10 @@ _SAME_COUNTS = (
     "A resumed script must give the loops that had ended their old counts. If those depend on the "
     "number of replicas, as len(loader) does, resume on the old number or write the counts out"
 )
+IN_DOUBT = (
+    "this rank has left its loop from a body that a fault had aborted, perhaps because of a "
+    "stand-in for a result. Use replica.run(), which tries such a body again"
+)
 TORN = "this rank is in the middle of an update or a load, so its state is that of no iteration"
 _BEFORE_TRAINING = -1
 # In a checkpoint's `past`, it stands for the `Replica` of the entry that is a `SavePlace`.
@@ -96,6 +100,8 @@ class History:
     """Whether an exception has led from one training loop to another."""
     is_hearsay: bool = False
     """Whether this rank knows of the last `break` only from others: see `leaving`."""
+    is_in_doubt: bool = False
+    """Whether a stand-in may have ended the last loop. The script may only wait, save and fail."""
     outvoted: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
     """For each rank with this shard, each `Replica` and iteration at which it was outvoted."""
     teachers_differ: bool = False
@@ -139,6 +145,7 @@ class Position:
         self.finals = Finals(comm.replica_size or 1)
         self.end_open_loop: Callable[[], None] = lambda: None
         """After a `break`, Python leaves an iterator open if the script has it in a variable."""
+        self.before_exit: Callable[[], None] = lambda: None
         self.has_left_early = False
         """Whether `break`, or an exception that no generator can see, has ended `here`."""
         self.folder_uses = (0, 0), Counter[tuple[str, int]]()
@@ -167,6 +174,8 @@ class Position:
         """Only a training loop has a `count`. `iteration` is the model's."""
         if self.refusal:
             raise self.refusal
+        if self.history.is_in_doubt and self.has_state and kind == TRAIN:
+            raise driftsum.ConfigError(f"{IN_DOUBT}. {USE_STOP}")
         # A replacement loads no checkpoint, so its own iteration would not name the job's loop.
         until = count if kind == TRAIN else self._trained_to.get(replica, _BEFORE_TRAINING)
         retry, self._retry = self._retry, None
@@ -251,6 +260,9 @@ class Position:
 
     def why_unfinished(self) -> Exception | None:
         self.end_open_loop()
+        self.before_exit()
+        if self.history.is_in_doubt:
+            return driftsum.ConfigError(f"{IN_DOUBT}. {USE_STOP}")
         if self._skipped and not self.refusal:
             return driftsum.ConfigError(
                 f"{self._skipped} was skipped, since the run that wrote the checkpoint had ended "

@@ -81,6 +81,7 @@ class Training:
                     # If the script has left a body, further attempts decide what follows.
                     with contextlib.suppress(GeneratorExit):
                         updates += yield from self._attempt(count, updates, exits)
+                    exits.await_word()
             except BaseException as error:
                 # The script has gone from the loop, and can't be given an exception any more.
                 if not exits.has_left:
