@@ -70,3 +70,81 @@ def test_it_does_not_replace_the_checkpoints_of_its_past(launch, tmp_path):
 
     assert run(launch, tmp_path / "a", lambda: script([2, 4])).results[0] == [True, True]
     assert run(launch, tmp_path / "b", lambda: script([2, 4, 6])).results[0] == [False, True, True]
+
+
+def assert_resumes(launch, tmp_path, script):
+    """`script` takes a folder, and whether to save there and end."""
+    whole = run(launch, tmp_path / "whole", lambda: script(tmp_path / "none", False))
+    run(launch, tmp_path / "cut", lambda: script(tmp_path / "saved", True))
+    rest = run(launch, tmp_path / "rest", lambda: script(tmp_path / "saved", False), restarts=0)
+    assert None not in whole.results and rest.results == whole.results, rest.errors
+
+
+@pytest.mark.parametrize(
+    "fall",
+    [
+        0.5,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="U15's remainder")
+        ),
+    ],
+)
+def test_a_rate_that_epochs_set_and_iterations_lower_goes_on_from_the_file(launch, tmp_path, fall):
+    def script(folder, is_cut):
+        def update():
+            optimizer.step()
+            optimizer.param_groups[0]["lr"] *= 0.9
+
+        def on_commit(_):
+            if is_cut and replica.iteration == 7:
+                replica.save_checkpoint(folder)
+
+        model = linear()[0]
+        optimizer = torch.optim.SGD(model.parameters())
+        replica = driftsum.torch.Replica(model, optimizer, update=update, on_commit=on_commit)
+        if folder.exists():
+            replica.load_checkpoint(folder)
+        for epoch in (1, 2, 3):
+            optimizer.param_groups[0]["lr"] = 0.1 * fall**epoch
+            replica.run(3 * epoch, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    assert_resumes(launch, tmp_path, script)
+
+
+def saves_by_a_clock(later, folder, is_cut):
+    model, replica = linear()
+    settings = replica._optimizer.param_groups[0]
+    if folder.exists():
+        replica.load_checkpoint(folder)
+    for epoch in (1, 2, 3):
+        replica.run(3 * epoch, lambda i: loss(model, i).backward())
+        settings["lr"] *= 0.5
+        if is_cut and epoch == 2:
+            return replica.save_checkpoint(folder)
+        if later == "the weights":
+            model.bias.data.mul_(0.5)
+        elif later == "the rate":
+            settings["lr"] *= 0.9
+    return finish(replica, model)
+
+
+@pytest.mark.parametrize(
+    "later",
+    [
+        "nothing",
+        pytest.param(
+            "the rate",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="S4's remainder"),
+        ),
+    ],
+)
+def test_a_script_need_not_come_to_its_save_again(launch, tmp_path, later):
+    assert_resumes(launch, tmp_path, functools.partial(saves_by_a_clock, later))
+
+
+def test_it_is_refused_if_it_would_lose_a_later_change(launch, tmp_path):
+    script = functools.partial(saves_by_a_clock, "the weights", tmp_path / "saved")
+    run(launch, tmp_path / "cut", lambda: script(True))
+    outcome = run(launch, tmp_path / "rest", lambda: script(False), restarts=0)
+    assert outcome.results == [None] * 2 and "which that save lacks" in outcome.errors[0]

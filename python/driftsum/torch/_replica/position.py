@@ -36,6 +36,8 @@ TORN = "this rank is in the middle of an update or a load, so its state is that 
 _BEFORE_TRAINING = -1
 # In a checkpoint's `past`, it stands for the `Replica` of the entry that is a `SavePlace`.
 _NO_REPLICA = 0
+# And for that of the entry with `Resuming.notes`.
+_NOTES = -1
 THE_JOB, THE_SCRIPT, THE_JOBS_FILE = 0, 1, 2
 """Where a rank's state may come from. Greater numbers stand for saves that the script loads."""
 NO_HOOKS, OPEN, ENDED, UNDONE = range(4)
@@ -275,7 +277,7 @@ class Position:
             f"job's. {_NEXT_LOOP}"
         )
 
-    def past(self, replica: int, iteration: int, place: SavePlace | None) -> str:
+    def past(self, replica: int, iteration: int, place: SavePlace | None, notes: object) -> str:
         """For a checkpoint: the loops that a resumed script must not go through again.
 
         A loop that was stopped at this very iteration goes on, so a job can stop, save and resume.
@@ -292,24 +294,28 @@ class Position:
         ]
         if place:
             entries.append((_NO_REPLICA, *place.loop[1:], place.saves, None))
+        if entries:
+            entries.append((_NOTES, "", "", 0, 0, 0, notes))
         return json.dumps(entries)
 
-    def resume(self, replica: int, past: str) -> tuple[dict[Loop, int], SavePlace | None]:
-        """Gives the loops that it has taken over, with their ends, and the place of the save.
+    def resume(self, replica: int, past: str) -> tuple[dict[Loop, int], SavePlace | None, Any]:
+        """Gives the loops that it has taken over, with their ends, and the save's place and notes.
 
         A `Replica` that has trained already is going back, and keeps its own history.
         """
         if replica in self.history.starts:
-            return {}, None
-        taken, place = {}, None
+            return {}, None, {}
+        taken, place, notes = {}, None, {}
         for *loop, end, result in json.loads(past):
-            if loop[0] == _NO_REPLICA:
+            if loop[0] == _NOTES:
+                notes = result
+            elif loop[0] == _NO_REPLICA:
                 place = SavePlace(Loop(replica, *loop[1:]), end)
             elif Loop(*loop).replica == replica:
                 self.history.ended[tuple(loop)] = taken[Loop(*loop)] = end
                 if result is not None:
                     self.history.results[tuple(loop)] = result
-        return taken, place
+        return taken, place, notes
 
     def furthest(self, replica: int, iteration: int) -> int:
         """How far a `Replica` has ever come, which may have gone back to `iteration` since."""

@@ -12,10 +12,12 @@ from typing import Any
 from torch import nn
 from torch.optim import Optimizer
 
+import driftsum
 from driftsum.torch._replica import old_files
 from driftsum.torch._replica.fsdp import ShardedModules
-from driftsum.torch._replica.position import WAIT, Loop, SavePlace
+from driftsum.torch._replica.position import TRAIN, WAIT, Loop, SavePlace
 from driftsum.torch._state.carried import SharedState, groups_of
+from driftsum.torch._state.digest import Facts
 
 
 class Resuming:
@@ -24,7 +26,7 @@ class Resuming:
         shared: SharedState,
         sharded: ShardedModules,
         parts: list[Any],
-        facts: Callable[[], object],
+        facts: Callable[[], Facts],
     ) -> None:
         """`parts` are those of the state. `facts` describes what all replicas share of it."""
         self._shared, self._sharded, self._parts, self._facts = shared, sharded, parts, facts
@@ -36,20 +38,33 @@ class Resuming:
         self._loaded: list[Any] = []
         # Between loops: the last loop with the number of saves since, and the facts at its end.
         self._here: SavePlace | None = None
-        self._ended_with: object = None
+        self._ended_with: Facts | None = None
+        self.notes: dict[str, list[str]] = {}
+        """For a checkpoint: the optimizers' settings as the last training loop `began`, and what
+        has `changed` between the last loop's end and the save.
+        """
+        self._files_notes: dict[str, list[str]] = {}
 
     @property
     def is_replaying(self) -> bool:
         """Whether the script may have made changes that are to be undone."""
         return self._kept is not None
 
-    def begin(self, past: dict[Loop, int], place: SavePlace | None) -> None:
+    def begin(
+        self, past: dict[Loop, int], place: SavePlace | None, notes: dict[str, list[str]]
+    ) -> None:
         """After a load. `past` has the loops that the checkpoint has behind it, with their ends."""
         self._past, self._place, self._kept, self.iteration = past, place, None, None
         self._loaded = self._settings() if past else []
+        self._files_notes = notes
 
     def open(self, loop: Loop) -> None:
+        self._check_skipped_save(loop)
         self._here, self.iteration = None, self._past.get(loop)
+        if loop.kind == TRAIN:
+            self.notes["began"] = [
+                repr(it) for owner, _, it in self._settings() if type(owner) is dict
+            ]
         if self.iteration is not None and self._kept is None:
             self._sharded.reshard()
             self._kept = copy_of(self._shared.save())
@@ -59,7 +74,8 @@ class Resuming:
 
     def close(self, loop: Loop) -> None:
         self._reach(SavePlace(loop, 0))
-        self._ended_with = None if self.is_replaying else self._facts()
+        is_last = self._place and self._place.loop == loop
+        self._ended_with = None if self.is_replaying and not is_last else self._facts()
 
     def reach_save(self) -> SavePlace | None:
         """Gives the place to store, if the script is between loops.
@@ -70,8 +86,27 @@ class Resuming:
         if not self._here:
             return None
         self._reach(here := self._here._replace(saves=self._here.saves + 1))
-        is_same = not self.is_replaying and self._facts() == self._ended_with
-        return here._replace(saves=0) if is_same else here
+        if self.is_replaying:
+            return here
+        self.notes["changed"] = self._changed()
+        return here if self.notes["changed"] else here._replace(saves=0)
+
+    def _changed(self) -> list[str]:
+        """Since the last loop's end."""
+        now, then = self._facts(), self._ended_with or {}
+        return [it for it in now | then if now.get(it) != then.get(it)]
+
+    def _check_skipped_save(self, loop: Loop) -> None:
+        """Its changes since the last loop will be undone, which is right only for the earlier."""
+        here, place, before = self._here, self._place, self._files_notes.get("changed")
+        if not (self.is_replaying and before and here and place and here.loop == place.loop):
+            return
+        if later := [it for it in self._changed() if it not in before]:
+            raise driftsum.ConfigError(
+                f"the script has come to {loop} without the save that it resumes from, and has "
+                f"changed {later[0]}, which that save lacks. Make that call of save_checkpoint() "
+                "again, where it writes nothing, or save before any change between loops"
+            )
 
     def _reach(self, place: SavePlace) -> None:
         self._here = place
@@ -82,7 +117,7 @@ class Resuming:
         """The copy has the script's changes from before its first loop, which are meant to stay.
 
         But those may also be the first epoch's settings. So the file's own value holds wherever
-        the replay has arrived at it.
+        the replay has arrived at it, or has changed it to what the file's last loop began with.
         """
         if self._kept is None:
             return
@@ -90,8 +125,13 @@ class Resuming:
         replayed = self._settings()
         self._shared.load(copy_of(self._kept))
         loaded = {(id(owner), name): value for owner, name, value in self._loaded}
+        began = iter(self._files_notes.get("began", ()))
         for owner, name, value in replayed:
-            if repr(loaded.get((id(owner), name))) == repr(value):
+            files = loaded.get((id(owner), name), value)
+            is_as_then = type(owner) is dict and next(began, None) == repr(value)
+            is_as_then = is_as_then and owner.get(name) != value
+            if (is_as_then or repr(files) == repr(value)) and (id(owner), name) in loaded:
+                value = files
                 owner.update({name: value}) if type(owner) is dict else setattr(owner, name, value)
         if is_final:
             self._kept = self._place = self.iteration = None

@@ -57,7 +57,9 @@ class Saving:
             # An error would hide the one that the script is handling.
             warnings.warn(f"{folder} keeps the checkpoint that it had: {TORN}", stacklevel=3)
             return False
-        self._contents.loops = attempts.position.past(attempts.number, iteration, place)
+        self._contents.loops = attempts.position.past(
+            attempts.number, iteration, place, self._resuming.notes
+        )
         self._contents.commit = comm._native.last_commit()
         policy, uses, name = attempts.policy, self._uses(), absolute(folder)
         attempt = attempts.epoch + 1 if policy.phase is Phase.BODY else 0

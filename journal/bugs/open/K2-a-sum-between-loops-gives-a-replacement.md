@@ -1,4 +1,6 @@
-# A sum between loops gives a replacement its own input
+# A call between loops gives a replacement its own input, if its result is over 64 MiB or differs by rank
+
+Status: open
 
 **Found by** an independent check of what the project admitted.
 
@@ -8,8 +10,11 @@
 
 **Cause.** As for K1.
 
-**Fix.** The job records the results of `all_reduce`, `all_gather` and `broadcast` across replicas. See [the design](../../design/replays-and-hooks.md).
+**Fix so far.** The job records the results of `all_reduce`, `all_gather` and `broadcast` across replicas. See [the design](../../design/replays-and-hooks.md).
 
 **Cost.** Up to 64 MiB in each heal and automatic checkpoint. **What is left:** larger results, calls within a replica and results that differ by rank are still left out, with a warning.
+
+**Why no refusal ends it.** A replacement that raises there can never join, and a resumed job never start. NaN in place of the result would reach the gradients of all replicas.
+A healthy run reaches the bound only after many epochs, on all ranks at once, so to raise there loses the job's state. No donor has a result that differs by rank. `record` has none of these limits.
 
 **Test.** Its reproducer, and `tests/replica/test_replays.py`, where the remainder is expected to fail.
