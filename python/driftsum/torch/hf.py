@@ -436,8 +436,9 @@ class _Run(Progress):
 
     def _begin_epoch(self, epoch: int) -> None:
         if epoch != self._begun:
-            self._begun, it = epoch, self._trainer
+            # This may lead back to the last epoch's last step.
             self.driver.seed_epoch(epoch)
+            self._begun, it = epoch, self._trainer
             it.control = it.callback_handler.on_epoch_begin(it.args, it.state, it.control)
 
     @functools.cached_property

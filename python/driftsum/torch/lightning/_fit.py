@@ -117,12 +117,12 @@ class Fit:
             with patched(epoch_loop, reset=lambda: None):
                 self._finish_epoch()
         while not loop.done:
-            self._progress.begun = self._trainer.current_epoch
             loop.on_advance_start()
             self._finish_epoch()
 
     def _begin_epoch(self, begin: Callable[[], None]) -> None:
         self._driver.seed_epoch(self._trainer.current_epoch)
+        self._progress.begun = self._trainer.current_epoch
         begin()
 
     def _finish_epoch(self) -> None:
