@@ -8,6 +8,8 @@
 
 **Fix.** As for T22: the step is made again with rank 0's replacement. See [the design](../../design/replays-and-hooks.md).
 
-**Cost.** As for T22. **What is left:** jobs with `max_missing`, and lines that follow a `break` from the loader.
+With `max_missing`, or after a `break` from the loader, the step can't be made again. There the first rank that is present writes for `accelerator.save`, once rank 0 is known to be out.
 
-**Test.** Its reproducer.
+**Cost.** As for T22. **What is left:** [a save that only rank 0 can make](../open/F2-a-save-that-only-rank-0-makes-may-be-missed.md).
+
+**Test.** Its two reproducers.

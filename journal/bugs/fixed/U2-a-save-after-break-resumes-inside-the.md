@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A `break` may end an epoch, or pause it at a pre-emption, and a save can't tell which. So the place in such a save moves on once the script asks for the next epoch. A save at the batch at which the last epoch ended has that place at once.
 
-**Cost, and what is left.** One more small write. If the job dies between the first such save and the end of that epoch's lines, the save still resumes inside its epoch.
+**Cost, and what is left.** One more small write. If the job dies between the first such save and the end of that epoch's lines, the save [still resumes inside its epoch](../open/U2-a-job-that-ends-just-after-a-break-and-a-save.md).
 
 **Test.** `tests/reproducers/scripts/accelerate_resumes_inside_an_epoch_that_break_ended.py`.

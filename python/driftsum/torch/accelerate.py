@@ -146,6 +146,16 @@ class Accelerator(TeamAccelerator):
             figures = {name: it for name, it in values.items() if isinstance(it, int | float | str)}
             self._run.driver.log((figures, step))
 
+    def save(self, obj: Any, f: Any, safe_serialization: bool = False) -> None:
+        """While rank 0 is out, the first rank that is present writes."""
+        team, save = self.team, super().save
+        is_in_job = self._is_in_epochs and not (team.is_aside or team.is_cut_off)
+        stands_in = is_in_job and not self.is_main_process and team.ranks[0] == team.rank
+        if stands_in and isinstance(f, str | os.PathLike) and not Path(f).is_char_device():
+            self.publish(os.path.realpath(f), lambda draft: save(obj, draft, safe_serialization))
+        else:
+            save(obj, f, safe_serialization)
+
     def save_model(self, model: Any, save_directory: Any, *rest: Any, **options: Any) -> None:
         self._settle()
         save = super().save_model
@@ -286,6 +296,13 @@ class Accelerator(TeamAccelerator):
     def _readers(self, loader: Loader) -> tuple[int, int]:
         """As in its last pass. Outside `epochs`, one that has had none may be for training."""
         is_shared = self._is_sharing or loader in self._trained_from
+        is_misfit = is_shared and not self._is_sharing and self._was_whole.get(loader)
+        if is_misfit and self.team.world_size > 1:
+            warnings.warn(
+                "this is the length of one rank's share, but the last pass gave all batches. To "
+                "divide a total by it, make the pass in a function for accelerator.evaluate()",
+                stacklevel=3,
+            )
         if is_shared or not self._was_whole.get(loader, self._is_in_epochs):
             return super()._readers(loader)
         return 1, self.team.world_size
