@@ -509,3 +509,9 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A job that grew was refused for its host's own argument](SV3-a-job-that-grows-is-refused.md)
 - [`close()` after SIGTERM did not save a state that has a clock in it](SV5-close-skips-a-state-with-a-clock.md)
 - [Two groups of the same ranks, each made at its first use, ended a healthy job](SV4-groups-made-at-first-use-are-refused.md)
+- [A kill of rank 0 changed a buffer](F17-a-kill-of-rank-0-changes-a.md)
+- [A replica's own buffers became another's in a heal](K19-a-replicas-own-buffers-become-anothers-in.md)
+- [With a torchrun for each replica, a replacement could lack state](M5-with-a-torchrun-for-each-replica-a.md)
+- [An abort didn't undo a change to `optimizer.state`](U12-an-abort-doesnt-undo-a-change-to.md)
+- [A save under `eval()` forgot a lasting freeze](CN5-a-save-forgets-a-lasting-freeze.md)
+- [A death before DDP was built ended the job](U7-a-death-before-ddp-is-built-ends.md)

@@ -1,4 +1,4 @@
-# Under DDP, rank 0's death before the first iteration can end the job
+# If a script reads `joined_late`, a death in the first replica before the first iteration ends the job
 
 Status: open
 
