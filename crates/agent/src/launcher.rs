@@ -192,14 +192,17 @@ impl Launcher {
     /// Returns whether the node should hear of the request. If not, it should count the rank as lost.
     pub fn handle_request(&mut self, rank: Rank, request: &Request<Input>) -> bool {
         self.is_urgent |= matches!(request, Request::Close | Request::Closing | Request::Ends(_));
+        let has_finished =
+            self.progress.get(&rank).is_some_and(|it| it.ends_by == Some(EndsBy::Itself));
+        let is_stopped = self.is_stopping && !has_finished;
         match request {
             Request::Ends(cause) => self.progress.entry(rank).or_default().ends_by = Some(*cause),
             Request::TiedToReplica => self.tied_replica_size = self.replica_size,
-            Request::Closing if !self.is_stopping => drop(self.closing.insert(rank)),
+            Request::Closing if !is_stopped => drop(self.closing.insert(rank)),
             _ => {}
         }
         // A host that is being drained leaves its place to a spare, or to its own next launcher.
-        let is_drained = self.is_stopping && self.launch.slots.len() > 1;
+        let is_drained = is_stopped && self.launch.slots.len() > 1;
         !(is_drained && matches!(request, Request::Close | Request::Closing))
     }
 

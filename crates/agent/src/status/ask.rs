@@ -8,6 +8,7 @@ use driftsum_ipc::{DEFAULT_PORT, FALLBACK_PORTS, Token, version};
 use driftsum_protocol::health::{Scope, Status};
 use driftsum_protocol::{AgentId, Host, PeerAddress, Rail, Seat};
 use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 
 use super::{Check, HostNics, Report};
 use crate::net::cipher::{Cipher, Part};
@@ -18,6 +19,8 @@ use crate::net::{Trial, seeds};
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// A trial may go through several ways, each of which takes seconds to fail.
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(40);
+/// A host that is being drained is given up once its kernel has missed this many probes, one in each [`TIMEOUT`].
+const UNANSWERED_PROBES: u32 = 5;
 const MAX_ANSWER_BYTES: u64 = 256 << 20;
 
 /// Why there is no answer.
@@ -181,6 +184,8 @@ fn request<T: DeserializeOwned>(
     // A drain lasts as long as an iteration and a save, and the agent has a limit for those.
     if let Purpose::Drain = purpose {
         socket.set_read_timeout(None)?;
+        let probes = TcpKeepalive::new().with_time(TIMEOUT).with_interval(TIMEOUT);
+        SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(UNANSWERED_PROBES))?;
     }
     let mut answer = Vec::new();
     socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;

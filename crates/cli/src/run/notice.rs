@@ -64,6 +64,11 @@ impl Notice {
         matches!(self.stage, Stage::Held { .. })
     }
 
+    /// Whether it is held, and the ranks have not had it or have put it off.
+    pub fn is_kept_from_ranks(&self) -> bool {
+        matches!(self.stage, Stage::Held { owes, .. } if owes || !self.callers.is_empty())
+    }
+
     /// Holds the first SIGTERM back, and any that follows meanwhile. Says whether it does.
     pub fn hold(&mut self, is_owed: bool) -> bool {
         match &mut self.stage {
@@ -96,9 +101,7 @@ impl Notice {
 
     /// All ranks have closed unsignalled. Says whether they may still be left to exit.
     pub fn lets_finish(&mut self) -> bool {
-        matches!(self.stage, Stage::Held { owes: true, .. })
-            && self.callers.is_empty()
-            && self.finishing_since.get_or_insert_with(Instant::now).elapsed() < EXIT_WITHIN
+        self.finishing_since.get_or_insert_with(Instant::now).elapsed() < EXIT_WITHIN
     }
 
     /// Gives the exits that count by now. A scheduler's signal ends a rank's shell script at once, and may have yet to reach the
