@@ -322,7 +322,7 @@ impl Launcher {
         for (rank, fate) in self.fates.drain(..) {
             self.sender.push(&ToLauncher::Fate(rank, fate));
         }
-        (self.sent, self.next_report) = (report, now + REPORT_GAP);
+        (self.sent, self.next_report) = (report, now + node.between_orders(REPORT_GAP));
         if !self.flush() {
             self.wake_at = Some(self.next_report);
         }
