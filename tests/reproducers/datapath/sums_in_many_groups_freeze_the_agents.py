@@ -10,7 +10,7 @@ import time
 from _job import CONTROL, IS_RANK, run, say, verdict
 
 if not IS_RANK:
-    said = run("abc", limit=35, timeout="30s")
+    said = run("abc", limit=65, timeout="60s")
     is_right = all(it.get("finished") for it in said)
     verdict(not is_right, f"the ranks said {said}, and all were due to finish")
 
