@@ -407,6 +407,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A silent last copy was given up by default, with no checkpoint to go back to](K16-a-last-copy-is-given-up-by-default.md)
 - [A false `evict` trained a finished job again](LA4-a-refuted-evict-trains-a-finished-job.md)
 - [A host's only rank that died between two jobs was not restarted](LA5-a-rank-that-dies-between-two-jobs.md)
+- [Spares missed that the hosts had left](spares-miss-that-the-hosts-leave.md)
 - [Two reboots stalled a job that runs on half of its hosts](LA2-two-reboots-stall-a-job-on-half.md)
 - [A very high `max_missing` needed more hosts to start](Q6-a-very-high-max-missing-needs-more.md)
 - [Spares with a longer hostfile were let in, and split the job](L6-another-hostfile-splits-the-job.md)

@@ -534,6 +534,10 @@ impl Membership {
                     tracing::warn!("the job gives up any newer state that is on {hosts}");
                 }
                 self.local.remembers |= has_consented;
+                for addr in self.start.iter().flat_map(|start| start.relatives()) {
+                    let seats = view.electors.spares.iter().filter(|it| *it.1 == addr.id);
+                    self.spares_met.extend(seats.map(|it| (*it.0, addr.clone())));
+                }
                 self.join(now, view.clone(), &plan.settings);
                 self.start = None;
             }

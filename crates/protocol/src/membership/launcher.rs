@@ -9,7 +9,10 @@ use super::run::{Condition, Run};
 use super::start::Pledges;
 use super::{Action, Bits, Membership, Message, Waiting};
 use crate::view::{Ending, View};
-use crate::{Fate, Fault, Need, Orders, Rank, Ranks, Record, Seat, Settings, Stall, Time, Verdict};
+use crate::{
+    Fate, Fault, Need, Orders, PeerAddress, Rank, Ranks, Record, Seat, Settings, Stall, Time,
+    Verdict,
+};
 
 /// A stall is logged once it has lasted this long, and then again whenever it changes, or after the second time.
 const LOG_AFTER: Duration = Duration::from_secs(3);
@@ -169,9 +172,9 @@ impl Membership {
             self.announce_deaths();
             // A new agent may have learnt of its run from a spare, and the view may name no live agent.
             let is_outside = self.run.as_ref().is_some_and(|run| !run.votes()) && !is_through;
-            if let Some(informant) = self.informant.clone().filter(|_| is_outside) {
-                let deaths = Message(Kind::Deaths(self.local.deaths.clone()));
-                self.out.push(Action::Send(informant, deaths));
+            let informant = self.informant.iter().filter(|_| is_outside);
+            for addr in informant.chain(self.unreached_spares()).cloned().collect::<Vec<_>>() {
+                self.out.push(Action::Send(addr, Message(Kind::Deaths(self.local.deaths.clone()))));
             }
             (self.has_quit, self.leaving) = (true, true);
             self.out.push(Action::Exit);
@@ -255,6 +258,15 @@ impl Membership {
 
     pub(super) fn own_seat(&self) -> Option<Seat> {
         self.local.seat().or_else(|| self.run.as_ref()?.own_place())
+    }
+
+    /// The spares among the electors that have yet to call on this agent, or have not lately.
+    fn unreached_spares(&self) -> impl Iterator<Item = &PeerAddress> {
+        self.run.iter().flat_map(|run| {
+            let met = |(seat, id)| self.spares_met.get(seat).filter(|it| &it.id == id);
+            let spares = run.view().electors.spares.iter().filter_map(met);
+            spares.filter(|spare| run.peers().all(|it| it.id != spare.id))
+        })
     }
 
     pub(super) fn announce_deaths(&mut self) {
