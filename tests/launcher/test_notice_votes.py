@@ -128,3 +128,23 @@ def test_a_replica_saves_without_the_open_body(hosts, tmp_path, stops_at, due, h
     assert job.exit_codes(0) == [143], job.logs()
     resume(job)
     assert job.log(0).count("body 4") == 1 and f"ends with {due}" in job.log(0), job.logs()
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "replica.wait_for_all(60)",
+        "replica.record(lambda: model.bias.data.add_(1).sum())",
+        "for _ in replica.iterations(100): break",
+    ],
+)
+def test_a_replica_saves_in_a_vote_that_updates_nothing(hosts, tmp_path, line):  # noqa: F811
+    pytest.importorskip("torch")
+    loops = f"replica.run(5, body)\n    {line}\n    replica.run(8, body)"
+    script = REPLICA.replace("STOPS_AT", "-1").replace("replica.run(8, body)", loops)
+    script += "    print('bias', round(model.bias[0].item(), 2))\n"
+    job = beside_a_silent_host(hosts, tmp_path, [script], True, replica_size=1)
+    assert job.exit_codes(0) == [143], job.logs()
+    resume(job)
+    assert job.log(0).count("body 4") == 1 and "ends with 8" in job.log(0), job.logs()
+    assert f"bias {-0.6 if 'record' in line else -1.6}" in job.log(0), job.logs()

@@ -113,6 +113,10 @@ class Attempts:
         self._any_may_be_told = False
         self.undo: Undo | None = None
         """From a body's start until its attempt's outcome: what it must leave if it is aborted."""
+        self.can_hide_body = False
+        """Whether that body can still be applied after a save that has left it out."""
+        self.put_weights_back: Callable[[], object] | None = None
+        """If that body may change them, as a recorded function may. `undo` doesn't cover that."""
         self._at_commit: list[Callable[[], object]] = []
         self._epoch = -1
         self._is_split = False
@@ -215,7 +219,7 @@ class Attempts:
         if self.number < len(self.position.models):
             layout.check_earlier_replica(self.comm, self.policy)
         self.sharded.reset()
-        self._at_commit = []
+        self._at_commit, self.can_hide_body, self.put_weights_back = [], False, None
         try:
             with self.comm.iteration(self._update, agree=self.agree) as attempt:
                 self.current = self.policy.attempt = attempt
@@ -224,6 +228,8 @@ class Attempts:
                     pipelines.begin_again()
                 self._epoch = attempt._attempt.epoch
                 yield attempt
+                if self.position.has_state:
+                    self.comm._native.allow_save_in_vote(self.can_hide_body or not self.undo)
         except _Resigned:
             pass
         except driftsum.Error as error:
@@ -241,6 +247,8 @@ class Attempts:
     def as_committed(self) -> contextlib.AbstractContextManager[StateOf]:
         """Round a save. It hides what an open body has changed, and raises if the state is torn."""
         self.position.check_whole()
+        if self.undo and self.put_weights_back:
+            self.put_weights_back()
         return self.undo.as_before() if self.undo else contextlib.nullcontext(state_now)
 
     def at_commit(self, action: Callable[[], object]) -> None:

@@ -45,18 +45,16 @@ class Recording:
         self._training = training
         # Set once the function is known to need all replicas.
         self._deadline: float | None = None
-        self._put_weights_back: Callable[[], None] | None = None
 
     def result(self) -> Any:
         attempts = self._attempts
         with attempts.loop(RECORD, body=self._function), self._seeding.loop():
             while attempts.go_on():
-                self._put_weights_back = None
                 self._attempt()
                 if attempts.has_committed:
                     self._training.initial.raise_if_lost()
-                elif self._put_weights_back:
-                    self._put_weights_back()
+                elif attempts.put_weights_back:
+                    attempts.put_weights_back()
                 attempts.conclude()
         result = attempts.position.history.results[attempts.position.here]
         kind, rest = result[:1], result[1:]
@@ -100,7 +98,7 @@ class Recording:
         try:
             self._training.body.spread_initial_weights(undo)
             (weights := KeptWeights(attempts, self._training.model.parameters)).keep()
-            self._put_weights_back = weights.restore
+            attempts.put_weights_back = weights.restore
             with undo.watching():
                 value = self._function()
             self._training.fence()

@@ -147,7 +147,7 @@ class Training:
                         attempts.at_commit(attempts.keep_body)
                         attempts.at_commit(self.going_back.note_commit)
                         is_whole = True
-                        attempts.comm._native.allow_save_in_vote(self._can_hide_body())
+                        attempts.can_hide_body = self._can_hide_body()
         finally:
             if undo and not (is_whole and attempts.has_committed):
                 position.history.wants_stop = wanted_stop
@@ -184,7 +184,6 @@ class Training:
             self.attempts.at_commit(lambda: setattr(history, "wants_stop", True))
 
     def _can_hide_body(self) -> bool:
-        """Whether the open body can still be applied after a save that has left it out."""
         return True
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
