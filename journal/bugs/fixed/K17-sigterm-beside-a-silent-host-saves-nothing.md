@@ -15,6 +15,6 @@
 **Second fix.** In a training step's vote, an adapter undoes its framework's progress as for an abort, saves, and puts it back. `tests/frameworks/test_pre_emption.py` shows that all three resume to an undisturbed run's weights.
 
 **Third fix.** A host that has yet to acknowledge the commit [refuses it](../../design/saving-in-a-vote.md), so any rank goes on to an entry. If it has, a `stop()` now takes effect only with the commit, and TorchTitan's step is hidden like any other.
-A validation is undone for good, saved, and never applied, as with the plain API.
+A validation, a `record` or a body that has left its loop is undone for good, saved, and never applied, as with the plain API.
 
 **Test.** `tests/launcher/test_notice_votes.py`, and the tests of a vote in `tests/frameworks/test_pre_emption.py` and `titan_replicas.py`.

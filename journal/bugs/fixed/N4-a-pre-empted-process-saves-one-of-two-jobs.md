@@ -6,10 +6,15 @@
 
 **Cause.** The program's thread waited to enter the first job, which had paused, and so never came to the second's entry.
 
-**Fix.** Such a thread tells the agents of its other jobs that it is `WaitingElsewhere`, and saves for them. A second job under `Replica` still can't save there.
+**Fix.** Such a thread tells the agents of its other jobs that it is `WaitingElsewhere`, and saves for them.
 
 **Test.** Its reproducer.
 
 **Cost.** The second job pauses only after `patience`.
 
-**What is left.** `copies/preemption_saves_one_of_two_replica_jobs.py`, expected to fail. A `Replica`'s file names the loop that it is about to enter, and the second job's is unknown until the script comes to it.
+**Second fix.** A `Replica` that is between loops saves the state in which its last loop ended, which it keeps anyway for replacements. The file has that loop still open, so a resumed script ends it with a commit, and runs the lines after it once.
+We first wrote the loop as ended. The resumed ranks then left it by an abort, and the job hung at the script's next call.
+
+That serves a job's first `Replica`, outside a framework's adapter: the others have state that is not kept at a loop's end.
+
+**Test.** `copies/preemption_saves_one_of_two_replica_jobs.py`, and `tests/launcher/test_two_replica_jobs.py`.

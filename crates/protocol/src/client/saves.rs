@@ -255,7 +255,7 @@ impl<D: Driver> Client<D> {
 
     /// The program could not resume from a state that was taken as it closes. Nor does it load one before it enters.
     pub fn save_only_on_entry(&mut self) {
-        self.saves.saves_only_on_entry = true;
+        (self.saves.saves_only_on_entry, self.saves.also_saves) = (true, None);
     }
 
     /// Whether this rank's host is about to be ended, in a job that can then resume from its own checkpoint.

@@ -108,6 +108,7 @@ class Attempts:
         """An error of the script's that a fault may have caused, since the last `stay_in_step`."""
         self.on_open: Callable[[Loop], None] = lambda _: None
         self.on_close: Callable[[Loop], None] = lambda _: None
+        self.after_close: Callable[[], None] = lambda: None
         self.on_pre_empted: Callable[[], None] = lambda: None
         """Runs just before a training loop ends early, if the script `may_be_told_to_end`."""
         self._any_may_be_told = False
@@ -181,6 +182,7 @@ class Attempts:
 
     def close_loop(self) -> None:
         self.on_close(self.position.here)
+        self.after_close()
         self.policy.results.begin(repr(self.position.here))
 
     def protect_files(self, is_exact: bool) -> None:

@@ -14,7 +14,7 @@ from driftsum.torch._backend.policy import Policy
 from driftsum.torch._replica.attempts import Attempts, step_out
 from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.initial_weights import InitialWeights
-from driftsum.torch._replica.position import THE_JOB, position_in
+from driftsum.torch._replica.position import ENDED, THE_JOB, TRAIN, position_in
 from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write
 
 _PAST = 6
@@ -35,12 +35,24 @@ class Healing:
         self._modules = [it for it in parts if isinstance(it, nn.Module)]
         self.framework: Stateful | None = None
         """The place of a framework's loop. It is loaded first, and may disturb all other state."""
+        attempts.after_close = self._allow_save_between
 
     def save(self) -> list[Any]:
         if not self._attempts.comm._native.saves_to_file():
             return self._for_a_rank()
         place, _, *rest = self._position.before_stop or self._for_a_file()
         return [place, self._attempts.comm.committed, *rest]
+
+    def _allow_save_between(self) -> None:
+        """The script may wait in another job, and never come to this one's next loop."""
+        if self._has_final():
+            self._attempts.comm._native.allow_save_between()
+
+    def _has_final(self) -> bool:
+        """Whether the script is between loops, and all state is kept as the last one left it."""
+        position, here = self._position, self._position.here
+        is_plain = self._attempts.number == 1 and not self.framework and position.has_state
+        return is_plain and here in position.history.ended and here in position.finals.kept
 
     def keep_before_stop(self) -> None:
         """A stop that answers a pre-emption ends the launch, and not the training.
@@ -54,9 +66,15 @@ class Healing:
         return copy.deepcopy(self._for_a_file())
 
     def _for_a_file(self) -> list[Any]:
-        (here, history, _), *rest = self._for_a_rank()
+        (here, history, _), commits, are_spread, state, *rest = self._for_a_rank()
         history["wants_stop"] &= not self._attempts.may_be_told_to_end
-        return [[here, history], *rest]
+        if self._has_final():
+            # A resumed script ends the last loop with a commit, and runs the lines after it again.
+            loop, state = self._position.here, self._position.finals.take(here)[0]
+            ended = history["ended"] = dict(history["ended"])
+            is_early = ended.pop(loop) < loop.until
+            history |= {"wants_stop": is_early, "hooks": ENDED} if loop.kind == TRAIN else {}
+        return [[here, history], commits, are_spread, state, *rest]
 
     def _for_a_rank(self) -> list[Any]:
         assert self._position.has_state, "the library chooses a donor that has committed"

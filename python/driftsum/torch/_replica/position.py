@@ -327,6 +327,7 @@ class Position:
         """Lets a `Replica` resume from another checkpoint than the one that it has just taken."""
         history, self.job, self.has_state = self.history, None, True
         history.ended = {it: end for it, end in history.ended.items() if it[0] != replica}
+        history.results = {it: own for it, own in history.results.items() if it[0] != replica}
         history.starts.pop(replica, None)
         history.wants_stop = False
 

@@ -76,6 +76,10 @@ class Recording:
         with attempts.enter() as attempt:
             is_late = time.monotonic() > (self._deadline or math.inf)
             bounds = attempts.join(needs_all=self._deadline is not None, is_late=is_late)
+            # A checkpoint from between two loops has the last one open, with its result.
+            if attempts.position.here in attempts.position.history.results:
+                attempts.at_commit(attempts.end_loop)
+                return
             if bounds["needs_all"][1] and attempt.missing:
                 self._need_all()
                 if bounds["is_late"][1]:
