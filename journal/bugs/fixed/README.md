@@ -24,7 +24,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A donor fails if it heals in the middle of an FSDP2 pass after a `break`](a-heal-after-a-break-reshards-in-a-pass.md)
 - [A donor fails if it heals after a `break`, in a pass of one of FSDP2's registered methods](a-heal-after-a-break-spoils-a-registered-method.md)
 - [An outage that outlasted `timeout` ended every rank, unsaved](K4-an-outage-ends-every-rank-unsaved.md)
-- [SIGTERM to all processes killed a loader's workers, and so their ranks](K3-sigterm-kills-the-loaders-workers.md)
 - [A drain or a notice killed a rank in its evaluation, or in its final save](L4-a-leaving-host-kills-a-busy-rank.md)
 - [A suspended job timed out as it woke](A2-a-suspended-job-times-out-as-it-wakes.md)
 - [SIGTERM beside a silent host saved nothing](K17-sigterm-beside-a-silent-host-saves-nothing.md)
@@ -42,20 +41,19 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A healed rank that had the last copy refused to save it](B4-a-healed-rank-refuses-to-save.md)
 - [SIGTERM during an agent's pause saved nothing](B5-sigterm-while-an-agent-is-paused.md)
 - [After a handled SIGTERM, only `close()` saved the last commit](B7-only-close-saves-after-sigterm.md)
+- [A paused host splits a pre-emption's checkpoint](DR1-a-commit-after-a-save-in-its-vote-splits-the-checkpoint.md)
+- [A job that stops on the scheduler's warning exits with 0](DR2-a-stop-on-a-warning-exits-with-0.md)
 - [Pre-emption saves nothing without room for a copy](B14-preemption-saves-nothing-without-room-for-a.md)
 - [SIGTERM to a fork server's or `StatefulDataLoader`'s workers saves nothing](Z9-sigterm-to-a-fork-servers-or-statefuldataloaders.md)
 - [A script with other arguments resumes another experiment's checkpoint](K21-a-script-with-other-arguments-resumes-another.md)
 - [A corrupt rank that raised wrote the job's checkpoint](Z1-a-corrupt-rank-writes-the-checkpoint.md)
 - [A guard against NaN saved the NaN](Z2-a-guard-against-nan-saves-the-nan.md)
-- [Weights that an export had scaled became the last commit's checkpoint](Z3-an-export-becomes-the-checkpoint.md)
 - [An unfit host no longer gave way to a free spare](Z4-an-unfit-host-waits-for-its-ranks-to-rest.md)
-- [A rank that waited for its SIGTERM handler never got it](Z5-a-rank-waits-for-its-deferred-handler.md)
 - [One rank's exception beside a stalled folder stalled the job](Z6-an-exception-waits-for-a-stalled-folder.md)
 - [Two launchers gave up together, and killed every copy](B9-two-launchers-give-up-together.md)
 - [An unfit host with the last copy stalled the job beside a free spare](B10-an-unfit-host-blocks-a-spare.md)
 - [After one long stall, launchers never restarted a rank again](B15-no-restarts-after-a-long-stall.md)
 - [A drain beside a stalled folder lost a healthy job](M2-a-drain-beside-a-stalled-folder.md)
-- [A scheduler's SIGTERM ran the program's handler before the save](M3-a-handler-runs-before-the-save.md)
 - [A drain ended the whole training, with 0 everywhere](M4-a-drain-ends-the-training.md)
 - [A host that wakes alone ends a plain job that spares have begun](a-host-that-wakes-alone-ends-a-plain-job.md)
 - [A checkpoint's writer that began alone and then hung ended a job that could have spared it](a-hung-lone-writer-ends-the-job.md)
@@ -400,7 +398,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [Accelerate's save in a signal's handler skipped a batch](R9-a-save-amid-a-step-skips-a-batch.md)
 - [A fresh start overwrote numbered checkpoints](R11-a-fresh-start-overwrites-numbered-checkpoints.md)
 - [A corrupt replica's automatic checkpoint replaced the healthy majority](S12-a-corrupt-replica-is-saved.md)
-- [NFS could hide the newest checkpoint from a job that goes back](K20-nfs-hides-the-newest-checkpoint.md)
 - [A host that once left was believed dead for ever](L1-a-host-that-left-is-dead-for-ever.md)
 - [A host that was given up took the job back](L2-a-host-that-was-given-up-takes-the-job-back.md)
 - [`--give-up-after` ignored the program's `timeout`](L5-give-up-after-ignores-the-programs-timeout.md)
@@ -498,7 +495,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A host that woke from a pause vouched for a silent one](a-woken-host-vouches-for-a-silent-one.md)
 - [A call that was given up overwrote its array later](PA1-a-given-up-call-overwrites-its-array.md)
 - [An iteration committed what it had made of a missing sum](PA2-an-iteration-commits-without-a-sum.md)
-- [A save in a vote spoilt the update](PA3-a-save-in-a-vote-spoils-the-update.md)
 - [`done()` after `rejoin()` wrote an old sum](PA4-done-after-rejoin-writes-an-old-sum.md)
 - [A blocking retry on a worker thread was summed twice](PA5-a-blocking-retry-on-a-thread-sums-twice.md)
 - [A retry with a strided input was gathered twice](PA6-a-retry-of-a-strided-input-is-gathered-twice.md)

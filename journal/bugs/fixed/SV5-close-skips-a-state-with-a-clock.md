@@ -4,7 +4,7 @@
 
 **How it showed.** The last commit was lost, and the rank said so.
 
-**Cause.** `close()` took any change of the bytes since the commit for [an export's](Z3-an-export-becomes-the-checkpoint.md).
+**Cause.** `close()` took any change of the bytes since the commit for [an export's](../open/Z3-an-export-becomes-the-checkpoint.md).
 
 **Fix.** `save` runs twice at a commit that follows a notice. If the two differ, `close()` compares nothing and saves, as in 0.1.0.
 

@@ -1,4 +1,6 @@
-# Weights that an export had scaled became the last commit's checkpoint
+# A state that is changed after training may become the checkpoint
+
+Partly fixed. At first: weights that an export had scaled became the last commit's checkpoint.
 
 **Found by** an independent check of the fixes that keep the last copy. It was a regression.
 
@@ -10,8 +12,10 @@
 
 **Test.** Both reproducers.
 
-**Cost.** [B7](B7-only-close-saves-after-sigterm.md) was open again, until its second fix.
+**Cost.** [B7](../fixed/B7-only-close-saves-after-sigterm.md) was open again, until its second fix.
 
 **Second fix.** If the notice came before the last commit, `close()` compares the state with that commit's CRC, and leaves a changed one unsaved (`tests/launcher/test_notice_saves.py`).
 
 **What is left.** If it comes later there is no CRC: `copies/close_after_an_export_saves_the_exported_state.py`, expected to fail. That program makes the same calls as one that leaves its state alone, whose last copy must be saved. Only a pass over the state at every commit could tell them apart.
+
+So no fix is possible without that cost: see [the design](../../design/which-state-is-saved.md), which also says why a narrower rule was not taken. The program breaks the API's rule that only `update` and `load` change the state. To export a copy, or to close first, is safe.

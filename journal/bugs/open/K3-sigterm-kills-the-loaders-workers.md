@@ -1,4 +1,6 @@
-# SIGTERM to all processes killed a loader's workers, and so their ranks
+# An exception in every holder of a shard saves nothing
+
+Partly fixed. At first: SIGTERM to all processes killed a loader's workers, and so their ranks.
 
 **Found by** an independent check of the known bugs.
 
@@ -13,3 +15,8 @@
 **Cost.** With a folder, a rank that raises takes one save longer to exit. We replace two private functions of PyTorch's workers.
 
 **The save after an error was undone** (Z1 to Z3), and no sound one is known. A guard that refuses a NaN and a loader that loses its disk make the same calls and raise at the same place. The first must not save, and the second should. Its three tests are strict expected failures.
+
+**Under `Replica`,** `Undo` gives the last commit's state back, but can't say that it is good: a guard in the body raises because of that very state (Z2). Two narrower rules were thought through, and not built:
+
+- Save, and set the file aside if the resumed job fails again at once. A guard whose history is in a plain variable would not fire again, and the job would train on from the bad state.
+- Save only after an `OSError` that all ranks raise in one body. That looks sound, and is the fix left to try. It would serve only `run`, since a `for` loop never sees the exception.
