@@ -77,6 +77,8 @@ class Policy:
         """A call after the last loop that needed all replicas. That is fine at the script's end."""
         self.on_counted: Callable[[str, Sequence[Tensor]], None] = lambda name, tensors: None
         """Hears of each `SUM` across replicas in the body, and may refuse it."""
+        self.on_outputs: Callable[[Sequence[Tensor]], None] = lambda tensors: None
+        """Hears of what each call across replicas writes to, outside a body."""
         self.on_barrier: Callable[[], None] = lambda: None
         """Hears of each barrier of all ranks in the set-up, and may hold a replacement there."""
         self.unspread: dict[object, Exception] = {}

@@ -153,6 +153,8 @@ class TolerantGroup(ProcessGroup):
                 operation = _gather_statistics(channel, present, outputs, inputs)
             elif present is not channel:
                 operation = collectives.all_reduce(present, outputs, op_of(opts))
+        if spans and not in_body:
+            policy.on_outputs(outputs)
         is_root = name == "broadcast" and getattr(opts, "rootRank", opts) == channel.rank
         stretch = None if in_body or not spans else policy.results.stretch
         if (own := policy.results.stretch) and not spans:

@@ -109,6 +109,7 @@ class Attempts:
         self.on_open: Callable[[Loop], None] = lambda _: None
         self.on_close: Callable[[Loop], None] = lambda _: None
         self.after_close: Callable[[], None] = lambda: None
+        self.round_attempt: Callable[[], contextlib.AbstractContextManager[None]]
         self.on_pre_empted: Callable[[], None] = lambda: None
         """Runs just before a training loop ends early, if the script `may_be_told_to_end`."""
         self._any_may_be_told = False
@@ -218,6 +219,11 @@ class Attempts:
 
     @contextlib.contextmanager
     def enter(self) -> Iterator[driftsum.Iteration]:
+        with self.round_attempt(), self._enter() as attempt:
+            yield attempt
+
+    @contextlib.contextmanager
+    def _enter(self) -> Iterator[driftsum.Iteration]:
         if self.number < len(self.position.models):
             layout.check_earlier_replica(self.comm, self.policy)
         self.sharded.reset()

@@ -61,6 +61,8 @@ class Body:
         others = [it for it in model.modules() if not isinstance(it, _NormBase) and len(peers) > 1]
         group = context.comm.group(peers, name="replica's own buffers")
         self.own_buffers = OwnBuffers(model, others, group)
+        attempts.round_attempt = self.own_buffers.round_attempt
+        context.policy.on_outputs = self.own_buffers.note_outputs
         averaged = [it for it in parameters if not layout.spans_replicas(it, size)]
         self._clearing, self._replays = Clearing(parameters), Replays(averaged)
         self._counted = CountedCalls(parameters)

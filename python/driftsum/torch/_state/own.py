@@ -4,9 +4,10 @@ No donor has them, so all replicas exchange them before a commit. Each replica's
 rows are part of the shared state, and whoever loads that takes its own.
 """
 
+import contextlib
 import io
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ from driftsum.torch._state.carried import (
     gpus_of,
     has_values,
     local,
+    memory_of,
     unpickle,
     write,
 )
@@ -43,7 +45,9 @@ class OwnBuffers:
         self._rows: dict[int, Tensor] = {}
         # Digests of this rank's values at the last exchange. A later change is a hook's.
         self._marks: dict[_Key, str | None] = {}
-        self._has_warned = False
+        # Each marked buffer with its version, as the last attempt has left it.
+        self._watched: dict[_Key, tuple[Tensor, int]] = {}
+        self._is_in_attempt = self._has_warned = False
         self.are_anywhere = False
         """Whether any rank had such a buffer as the attempt began. If not, all skip `exchange`."""
 
@@ -52,6 +56,27 @@ class OwnBuffers:
 
     def hear(self, bounds: dict[str, tuple[int, int]]) -> None:
         self.are_anywhere = bool(bounds["has_buffers"][1])
+
+    @contextlib.contextmanager
+    def round_attempt(self) -> Iterator[None]:
+        """Any write outside one outdates the rows, since it may change only other replicas' values.
+
+        So it is with a maximum, a broadcast, or a reset of counters of which this one was 0.
+        """
+        self._note_writes()
+        self._watched, self._is_in_attempt = {}, True
+        try:
+            yield
+        finally:
+            self._is_in_attempt = False
+            self._watch()
+
+    def note_outputs(self, outputs: Iterable[Tensor]) -> None:
+        """Of a collective, which raises no tensor's version."""
+        memory = memory_of(outputs) if self._watched else set()
+        for key, (buffer, _) in self._watched.items():
+            if memory & memory_of([buffer]):
+                self._marks[key] = None
 
     def exchange(self, changed: set[nn.Module], is_first_shared: bool) -> Callable[[], None]:
         """All peers call it after a body. Gives what must be done if that commits.
@@ -85,6 +110,7 @@ class OwnBuffers:
     def state_dict(self) -> list[Any]:
         if not self._rows:
             return []
+        self._note_writes()
         now = _marks_of(self._values({at for at, _ in self._marks}))
         is_current = [(key, now.get(key, "") == it) for key, it in self._marks.items()]
         return [self._rows, is_current, self._form]
@@ -100,6 +126,19 @@ class OwnBuffers:
                     _put(self.modules[at], name, value)
         now = _marks_of(self._values({at for at, _ in is_current}))
         self._marks = {key: now.get(key) if it else None for key, it in is_current.items()}
+        self._watch()
+
+    def _watch(self) -> None:
+        self._watched = {
+            (at, name): (it, it._version)
+            for at, name in (() if self._is_in_attempt else self._marks)
+            if (it := self.modules[at]._buffers.get(name)) is not None and not it.is_inference()
+        }
+
+    def _note_writes(self) -> None:
+        for (at, name), (buffer, version) in self._watched.items():
+            if self.modules[at]._buffers.get(name) is not buffer or buffer._version != version:
+                self._marks[at, name] = None
 
     def _check_size(self, total: int) -> None:
         text = f"the body leaves the replicas with {total >> 20} MB of buffers that differ"
