@@ -170,14 +170,11 @@ def test_only_a_rank_that_has_missed_a_hook_runs_it_again(launch, tmp_path, deci
 
 
 @pytest.mark.parametrize("victim", [0, 1, 3])
-def test_a_shard_whose_mate_is_lost_before_a_mean_still_saves_and_stops(launch, tmp_path, victim):
-    """The mean is that of the other replica."""
-    script, kills = lambda: counts_and_decides(1, True), [(victim, "before mean 3")]
+def test_shards_make_a_step_again_whose_mean_has_lacked_a_replica(launch, tmp_path, victim):
+    script = functools.partial(counts_and_decides, 1, True)
+    kills = [(victim, f"before mean {it}") for it in (0, 3)]
     options = {"ranks": 4, "replica_size": 2}
-    calm = run(launch, tmp_path / "calm", script, **options)
-    outcome = run(launch, tmp_path / "job", script, kills=kills, **options)
-    ends = [[(state, set(files)) for state, files in it.results] for it in (calm, outcome)]
-    assert ends[0] == ends[1] and not outcome.errors
+    assert not assert_same_with_kills(launch, tmp_path, script, kills, **options).errors
 
 
 @pytest.mark.parametrize("victim", [0, 3])

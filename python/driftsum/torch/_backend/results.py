@@ -48,6 +48,8 @@ class Stretch:
         """How many of its calls every replica could replay from this rank's record."""
         self.own_calls = 0
         """How many a replica can make by itself."""
+        self.lacks_a_rank = False
+        """Whether a reduction has gone on without one."""
         self._taken = Counter[str]()
         self._room: int | None = None
 

@@ -56,7 +56,10 @@ class TolerantChannel(Channel):
     def all_reduce(self, out: Tensor | None, data: Tensor, op: Op) -> Step:
         policy, phase = self._policy, self._policy.phase
         report = yield from self._among_present(lambda it: it.all_reduce_members(out, data, op))
-        if op == "sum" and (report.missing or report.world_size < self.size):
+        is_partial = bool(report.missing) or report.world_size < self.size
+        if is_partial and policy.results.stretch:
+            policy.results.stretch.lacks_a_rank = True
+        if op == "sum" and is_partial:
             if phase in (Phase.BARE, Phase.SET_UP):
                 raise self._incomplete(report)
             if not policy.partial_sums:

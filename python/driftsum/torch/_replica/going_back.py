@@ -6,9 +6,9 @@ copies its state as a body begins, and the next attempt's first call says what b
 
 A hook that runs twice may count twice, or find its own files changed. So if the other replicas have
 ended an `on_commit` whose calls the job has recorded, only a replica that has met the fault runs it
-again, and all then take the state that it had left. Otherwise only unsharded ranks run their hooks
-again, all of them, and only if a fault has cut one short, or if rank 0, which by custom logs, saves
-and decides, has missed its own. No `on_commit` runs a third time.
+again, and all then take the state that it had left. All ranks run it again if a reduction there has
+lacked one. Unsharded ranks also do if a fault has cut a hook short, or if rank 0, which by custom
+logs, saves and decides, has missed its own. No `on_commit` runs a third time.
 """
 
 import enum
@@ -45,6 +45,8 @@ class _Hook(enum.IntEnum):
     RECORDED_ACROSS = enum.auto()
     """The same for a whole replica, since it makes calls within that too."""
     ENDED = enum.auto()
+    LACKING = enum.auto()
+    """It has had a reduction's result that is not an undisturbed run's."""
 
 
 class GoingBack:
@@ -151,6 +153,8 @@ class GoingBack:
         may_go = not (some["step_stands"] or bounds["undone"][0])
         if may_go and is_for_some and self._plan_for_some(most == _Hook.RECORDED_ACROSS):
             return True
+        if may_go and most == _Hook.LACKING:
+            is_for_all = self._has_all_shards()
         if may_go and (some["undone"] or is_for_all):
             if history.hooks == OPEN:
                 self._attempts.at_commit(self.go if self._has_copy else self._attempts.give_up)
@@ -172,10 +176,13 @@ class GoingBack:
         policy.results.begin(ON_COMMIT if self._any_has_hooks else None, is_replay)
         calls, stretch = policy.all_calls, policy.results.stretch
         try:
-            if not on_commit():
-                return _Hook.CUT
+            has_ended = on_commit()
         finally:
             policy.results.begin(None)
+        if stretch and stretch.lacks_a_rank:
+            return _Hook.LACKING
+        if not has_ended:
+            return _Hook.CUT
         if not stretch or stretch.common_calls + stretch.own_calls != policy.all_calls - calls:
             return _Hook.ENDED
         is_across = stretch.own_calls or self._attempts.agree
@@ -195,6 +202,13 @@ class GoingBack:
         if failure:
             warnings.warn(f"on_commit ran again after a fault, and ends: {failure}", stacklevel=1)
             self._attempts.drop(failure)
+
+    def _has_all_shards(self) -> bool:
+        """Whether some rank has a copy of each."""
+        copies = np.zeros(self._shards, np.uint8)
+        copies[self._attempts.comm.shard] = self._has_copy
+        self._attempts.together(lambda: self._position.world.all_reduce(copies, op="max"))
+        return bool(copies.all())
 
     def _plan_for_some(self, is_across: bool) -> bool:
         """False if some shard has no rank that has ended the hook, and can go back."""
