@@ -97,9 +97,15 @@ class Resuming:
         return [it for it in now | then if now.get(it) != then.get(it)]
 
     def _check_skipped_save(self, loop: Loop) -> None:
-        """Its changes since the last loop will be undone, which is right only for the earlier."""
+        """Its changes since the last loop will be undone, which is right only for the earlier.
+
+        The replay has begun from the save's state. If that has a changed part of `state`, such as
+        a scheduler or a best loss, the same lines may well change other things.
+        """
         here, place, before = self._here, self._place, self._files_notes.get("changed")
         if not (self.is_replaying and before and here and place and here.loop == place.loop):
+            return
+        if any(it.startswith("state[") for it in before):
             return
         if later := [it for it in self._changed() if it not in before]:
             raise driftsum.ConfigError(
