@@ -11,7 +11,9 @@ import sys
 import threading
 import warnings
 import zipfile
+from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from driftsum.torch._checkpoint.folder import PUBLISHED
@@ -22,6 +24,14 @@ _SAVERS = (
     ("safetensors.torch", "serialize_file", 1),
 )
 _MOVERS = ("shutil", "copyfile"), ("os", "rename"), ("os", "replace")
+# A script may count on its removal of what these make.
+_MAKERS = (
+    *(("os", name, 1) for name in ("rename", "replace", "link", "symlink")),
+    *(("shutil", name, 1) for name in ("copytree", "move")),
+    ("os", "mkdir", 0),
+)
+# A script that removes one path this often after a loop is waiting for it to go.
+_MOST_REMOVALS = 10
 _STAYS = "{} stays as it is. This rank only replays the line that would have changed it"
 
 
@@ -34,15 +44,19 @@ class _Files:
         self._caller = 0, 0
         # The paths that the replay has saved to, or would have, and those that it has made.
         self._saved, self._made = set[str](), set[str]()
+        self._unremoved = Counter[str]()
 
     def protect(self, is_needed: Callable[[], bool] = lambda: True) -> None:
         """`is_needed` is asked at each save."""
         self.release()
+        self._unremoved = Counter(dict.fromkeys(self._unremoved, 0))
         self._is_needed, self._caller = is_needed, (os.getpid(), threading.get_ident())
         for module, name, index in _SAVERS:
             self._patch(module, name, functools.partial(self._save, index))
         for module, name in _MOVERS:
             self._patch(module, name, functools.partial(self._move, module == "os"))
+        for module, name, index in _MAKERS:
+            self._patch(module, name, functools.partial(self._make, index, name))
         self._patch("os", "remove", self._remove)
         self._patch("os", "unlink", self._remove)
         self._patch("shutil", "rmtree", self._remove_folder)
@@ -55,6 +69,7 @@ class _Files:
         """The replay is over."""
         self._saved.clear()
         self._made.clear()
+        self._unremoved.clear()
 
     def _patch(self, module: str, name: str, instead: Callable[..., Any]) -> None:
         if write := getattr(owner := sys.modules.get(module), name, None):
@@ -95,19 +110,40 @@ class _Files:
             os.remove(arguments[0])
         return None if removes else arguments[1]
 
+    def _make(
+        self, index: int, name: str, make: Callable[..., Any], *arguments: Any, **options: Any
+    ) -> Any:
+        """What a removal has left stays in place of what the script would put there."""
+        target = arguments[index] if arguments[index:] else options.get("dst", options.get("path"))
+        if self._unremoved and (path := _path_of(target)) and os.path.exists(path):
+            is_left = any(Path(path).is_relative_to(it) for it in self._unremoved)
+            if is_left and (os.path.isdir(path) or name.endswith("link")):
+                return target if name in ("copytree", "move") else None
+        return make(*arguments, **options)
+
     def _remove(self, remove: Callable[..., Any], *arguments: Any, **options: Any) -> None:
         path = None if options or os.path.islink(arguments[0]) else _path_of(arguments[0])
         if not (path and _is_saved(path) and self._is_needed() and self._spares(path)):
             remove(*arguments, **options)
+        elif self._is_awaited(path):
+            # The file that is one too many may be an old one that the replay has made again.
+            kind = os.path.dirname(path), Path(path).suffix
+            made = [it for it in self._made if (os.path.dirname(it), Path(it).suffix) == kind]
+            remove(max(filter(os.path.isfile, made), key=os.path.getmtime, default=path))
 
     def _remove_folder(self, remove: Callable[..., Any], *arguments: Any, **options: Any) -> None:
         """A replayed `save_checkpoint` writes nothing, so this may be the only checkpoint."""
         path = _path_of(arguments[0]) if arguments else None
-        if path and glob.glob(f"save-*/{PUBLISHED}", root_dir=path):
+        if path and glob.glob(f"save-*/{PUBLISHED}", root_dir=path) and not self._is_awaited(path):
             warnings.warn(_STAYS.format(path), stacklevel=1)
         elif not path or os.path.lexists(path):
             # One that is missing may be a checkpoint that the job has removed long ago.
             remove(*arguments, **options)
+
+    def _is_awaited(self, path: str) -> bool:
+        """Counts a removal that is to be left out. `while len(files) > 3` would never end."""
+        self._unremoved[path] += 1
+        return self._unremoved[path] > _MOST_REMOVALS
 
     def _spares(self, path: str, is_lost: bool = False) -> bool:
         self._saved.add(path)
