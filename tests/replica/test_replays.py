@@ -180,6 +180,9 @@ def test_a_body_that_does_not_break_again_leaves_no_trace(launch, tmp_path):
                 break
             train(model, i)
             dist.all_reduce(torch.tensor([100.0]))
+            replica.average_gradients()
+            replica._attempts.comm.all_reduce(torch.ones(1).numpy())
+            replica._attempts.comm.barrier_async().wait()
             model.eval()
         dist.all_reduce(target := torch.ones(1))
         found = target.item(), model.bias.grad, model.bias.tolist()

@@ -7,7 +7,7 @@ import contextlib
 import functools
 import threading
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
@@ -24,7 +24,7 @@ def with_stand_ins(comm: driftsum.Communicator, policy: Policy) -> Iterator[None
     thread: int | None = threading.get_ident()
 
     def rescue(call: "Call", world_size: int, error: Exception) -> driftsum.Report | None:
-        is_in_body = policy.phase is Phase.BODY and thread == threading.get_ident()
+        is_in_body = policy.phase in (Phase.BODY, Phase.BEHIND) and thread == threading.get_ident()
         if not (is_in_body and isinstance(error, driftsum.Aborted | driftsum.AgentLost)):
             return None
         policy.disturbed = True
@@ -36,6 +36,21 @@ def with_stand_ins(comm: driftsum.Communicator, policy: Policy) -> Iterator[None
         yield
     finally:
         comm._hooks.rescue = thread = None
+
+
+@contextlib.contextmanager
+def left_out(comm: driftsum.Communicator, policy: Policy) -> Iterator[None]:
+    """For a body that a rank runs while it is behind, and so outside any attempt."""
+
+    def abort() -> NoReturn:
+        raise driftsum.Aborted("this rank only replays the body")
+
+    origin, comm._hooks.origin = comm._hooks.origin, abort
+    try:
+        with with_stand_ins(comm, policy):
+            yield
+    finally:
+        comm._hooks.origin = origin
 
 
 def _write(call: Any, world_size: int) -> Any:

@@ -271,7 +271,8 @@ class Replica:
 
     def average_gradients(self) -> None:
         """Averages now what `no_sync` has held back, as before clipping in a pipeline."""
-        self._body.gradients.finish()
+        if self._attempts.policy.phase is not Phase.BEHIND:
+            self._body.gradients.finish()
 
     def no_sync(self) -> contextlib.AbstractContextManager[None]:
         """Accumulates gradients locally. Wrap every `backward()` of an iteration but its last.

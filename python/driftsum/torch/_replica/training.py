@@ -106,7 +106,8 @@ class Training:
         is_plain = loop in position.history.plain_breaks
         if is_alone and is_plain and repr(loop) in attempts.policy.results.kept:
             attempts.policy.results.begin(None)
-            with self.seeding.loop(), contextlib.suppress(GeneratorExit):
+            calls = direct_calls.left_out(attempts.comm, attempts.policy)
+            with self.seeding.loop(), calls, contextlib.suppress(GeneratorExit):
                 self.seeding.seed(BODIES, attempts.updates.value)
                 attempts.policy.is_in_loop = True
                 yield attempts.updates.value
