@@ -71,6 +71,8 @@ class Policy:
         """Whether a fault has met a call since the body, or `on_commit`, began."""
         self.calls = self.direct_calls = 0
         """How many calls have come through `torch.distributed`, and straight to the library."""
+        self.calls_with_data = 0
+        """Those of `calls` that are no barriers."""
         self.refusal: Exception | None = None
         """Why this rank may make no more calls."""
         self.needed_all: str | None = None
@@ -140,6 +142,7 @@ class Policy:
         """Says whether to make a call or leave it out, or raises. `spans`: it crosses replicas."""
         self.before_call()
         self.calls += 1
+        self.calls_with_data += name != "barrier"
         if self.refusal:
             raise self.refusal
         if self.phase is Phase.SET_UP:

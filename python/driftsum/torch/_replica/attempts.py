@@ -192,12 +192,13 @@ class Attempts:
         Only a save that a fault may have cut short is made again. Later ones may have replaced
         any other, in lines that no replay runs.
         """
-        position, calls = self.position, self.policy.calls
+        position, calls = self.position, self.policy.calls_with_data
         had_passed = position.had_passed(self.comm.replica)
 
         def is_needed() -> bool:
             # A rank that is behind can't gather its replica's shards.
-            is_true = is_exact and (self.comm.replica_size == 1 or self.policy.calls == calls)
+            is_whole = self.comm.replica_size == 1 or self.policy.calls_with_data == calls
+            is_true = is_exact and is_whole
             if not (had_passed or is_true) and position.job and position.job.kind == WAIT:
                 position.shortfall = driftsum.ConfigError(
                     f"a fault may have cut short a save after {position.here}, and this rank could "
