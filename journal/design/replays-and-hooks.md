@@ -18,8 +18,8 @@ The next attempt's first call carries the votes, so a healthy step gains no call
 | go back in place after the next epoch's first hooks | `if epoch == 3: self.flag = True` would stay set for the step of epoch 2. So the ranks meet before those hooks. After that, only new processes go back |
 | under Accelerate, give the failed call a stand-in | the script would save a best model by a wrong figure. The survivors hand the earlier state on, and are restarted |
 | a shard goes back as soon as its hook is cut short | another shard may not have, and an automatic checkpoint would mix them. So shards go back only in a commit. Until then a second copy keeps swapped weights out of a save |
-| a shard's mean raises if it lacks a rank | other shards' means may have ended, and those ranks would wait in their next gather. So the hook runs on among the rest, and only the replica that was hit runs it again, with those results |
-| all ranks of a sharded job run a disturbed hook again | it was built, and gave an undisturbed run's mean. But independent checks then showed what a second run does to survivors (GS4 to GS6) |
+| a shard's mean raises if it lacks a rank | other shards' means may have ended, and those ranks would wait in their next gather. So the hook runs on among the rest, and is then made again |
+| only the replica that was hit runs that hook again, with the others' mean | it was built, to spare survivors a second run (GS4 to GS6). But a rate that the mean had set then changed the weights in silence (ST5) |
 | a barrier in a hook opens for the rest, so that nobody repeats it | rank 0 may then merge the ranks' files, and lack one in silence |
 | survivors skip a repeated hook if a digest shows that it changed no state | a GPU's second pass may differ in its bits, and they would then never skip. So they keep the state that the hook had left, and all ranks load that |
 | copy the weights only once a hook writes to them | a `TorchFunctionMode` changes how evaluations compile and which kernels they use. A copy on write moves the weights' memory, which CUDA graphs hold. Neither was built |

@@ -79,3 +79,38 @@ def test_buffers_that_no_heal_could_carry_are_refused_and_the_state_stays(launch
         return replica.iteration, model.centre.any().item()
 
     assert started(launch, [[0], [1]]).run(script) == [(1, False)] * 2
+
+
+@pytest.mark.parametrize(
+    "reset",
+    [
+        lambda model: model.count.zero_(),
+        lambda model: setattr(model, "count", torch.zeros(())),
+        lambda model: torch.distributed.broadcast(model.count.data, 0),
+        pytest.param(
+            lambda model: model.count.data.zero_(),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST1's remainder"),
+        ),
+    ],
+    ids=["in place", "by a new tensor", "by a broadcast", "through data"],
+)
+def test_a_reset_counts_that_leaves_the_donors_value_as_it_was(launch, reset):
+    def script(victim):
+        model = nn.Linear(8, 8)
+        model.register_buffer("count", torch.zeros(()))
+
+        def body(iteration):
+            if iteration == 2:
+                die(victim)
+            model(batch(iteration, replica.index)).square().mean().backward()
+            model.count += replica.index
+
+        def on_commit(commit):
+            if commit.iteration == 1:
+                reset(model)
+
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1), on_commit=on_commit)
+        replica.run(4, body)
+        return model.count.item()
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)

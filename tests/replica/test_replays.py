@@ -263,3 +263,41 @@ def test_a_replay_removes_no_later_file(launch, tmp_path):
         ]
 
     assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 8")]).errors
+
+
+def rotates(replica, _):
+    if dist.get_rank() == 0 and Path("last").exists():
+        shutil.rmtree("earlier", ignore_errors=True)
+        os.rename("last", "earlier")
+    dist.barrier()
+    replica.save_checkpoint("last")
+
+
+def empties(replica, _):
+    if dist.get_rank() == 0:
+        shutil.rmtree("last", ignore_errors=True)
+        os.makedirs("last")
+    dist.barrier()
+    replica.save_checkpoint("last")
+
+
+def makes_room(replica, epoch):
+    while dist.get_rank() == 0 and len(folders := sorted(Path().glob("epoch *"))) >= 2:
+        shutil.rmtree(folders[0])
+    dist.barrier()
+    replica.save_checkpoint(f"epoch {epoch}")
+
+
+@pytest.mark.parametrize("save", [rotates, empties, makes_room])
+def test_a_replay_gets_past_what_counts_on_a_removal(launch, tmp_path, save):
+    def script():
+        model, replica = linear()
+        for epoch in (1, 2, 3):
+            replica.run(3 * epoch, functools.partial(train, model))
+            if epoch < 3:
+                save(replica, epoch)
+        result = finish(replica, model)
+        replica.load_checkpoint("epoch 2" if save is makes_room else "last")
+        return result, replica.iteration
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(0, "body 8")]).errors

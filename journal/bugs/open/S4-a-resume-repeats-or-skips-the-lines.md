@@ -1,4 +1,4 @@
-# A resume can be wrong if the script skips the save that it came from, and changes one value on both sides of it
+# A resume can be wrong if the script skips the save that it came from, and changes the state on both sides of it
 
 Status: open
 
@@ -12,8 +12,8 @@ Status: open
 
 **Cost.** A digest of the state at each loop's end.
 
-A save also notes what has changed since the loop's end. A resumed script that skips it, and has changed anything else, gets `ConfigError` with the remedy, and the checkpoint stays.
+A save also notes what has changed since the loop's end. A resumed script that skips it, and has changed anything else, may get `ConfigError` with the remedy, and the checkpoint stays.
 
-**What is left:** one value that changes both before and after the skipped save. The replay shows only the two changes together, and to refuse them all would refuse a scheduler's step before a save by the clock.
+**What is left:** one value that changes both before and after the skipped save. The replay shows only the two changes together, and to refuse them all would refuse a scheduler's step before a save by the clock. So is any change after a skipped save that has a changed part of `state`: to refuse those [refused sound scripts](../fixed/ST2-a-resume-from-the-best-epoch-is-refused.md).
 
 **Tests.** Its reproducer, and `tests/replica/test_resuming.py`, where the remainder is expected to fail.

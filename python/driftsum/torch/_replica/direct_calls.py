@@ -19,12 +19,14 @@ if TYPE_CHECKING:
 
 
 @contextlib.contextmanager
-def with_stand_ins(comm: driftsum.Communicator, policy: Policy) -> Iterator[None]:
+def with_stand_ins(
+    comm: driftsum.Communicator, policy: Policy, phase: Phase = Phase.BODY
+) -> Iterator[None]:
     """Another thread still gets the error, as does a later wait: their results may outlast it."""
     thread: int | None = threading.get_ident()
 
     def rescue(call: "Call", world_size: int, error: Exception) -> driftsum.Report | None:
-        is_in_body = policy.phase in (Phase.BODY, Phase.BEHIND) and thread == threading.get_ident()
+        is_in_body = policy.phase is phase and thread == threading.get_ident()
         if not (is_in_body and isinstance(error, driftsum.Aborted | driftsum.AgentLost)):
             return None
         policy.disturbed = True
@@ -47,7 +49,7 @@ def left_out(comm: driftsum.Communicator, policy: Policy) -> Iterator[None]:
 
     origin, comm._hooks.origin = comm._hooks.origin, abort
     try:
-        with with_stand_ins(comm, policy):
+        with with_stand_ins(comm, policy, Phase.BEHIND):
             yield
     finally:
         comm._hooks.origin = origin
