@@ -13,13 +13,17 @@ An attribute is either a *count*, which only the job knows, or a *mark* of what 
 | refuse a script whose attributes change | that is nearly every script, if only for a timer |
 | carry the effects too | they may be anywhere: in a global, a data set or a hook. A submodule's number may be the length of a cache |
 | leave out the numbers that seldom change | a schedule that has reached its floor looks the same |
+| rehearse a step with the replacement's own values, abort it, and go on with the job's | we built it, and it failed: see below |
+| compare the ranks' settings after a heal, and raise | not built. Settings may differ by rank, or be outside the model, and a raise would end a job that has no other way on |
 | pad a short list with NaN | a running mean that steers would then ruin the weights |
 
 ## What we chose
 
-A replacement does both. It runs one step with its own values, which makes the settings as a resumed process would. It aborts that, and takes the job's values for the real step.
-It keeps its own only for numbers that some steps have changed before their commit, and others have not. A count of batches is the job's in both runs, so a stage that follows from it is right. A best loss is never stale, so no worse model is saved over the best.
-The state is put back after the rehearsal, since a stage may also cut the rate. A validation is not rehearsed.
+A replacement gets the job's numbers, and AD1 stays open.
+
+The rehearsal took any number that only some steps change for a mark. We guessed that a step in vain is harmless, as after a resume. But it ran the script on a state that the job never had, and an abort undoes only the state.
+A finished warm-up made its first setting again (HK1), a best loss of infinity saved a worse model (HK2), an attribute was missing (HK3), and one rank made a collective alone (HK4).
+A warm-up's count and a stage's number take the same values, and need opposite treatment. So no rule on the values alone is right for both.
 
 Lists go to all ranks, item by item, before each commit and after its hooks. If a rank is lost between the two, and its own values change there, the step is made again.
 Where that can't be, its copy is dropped. Our first rule kept it, so a sum that the others had reset at an epoch's end came back in the replacement.

@@ -43,7 +43,6 @@ from driftsum.torch._state.digest import digest, number_of
 
 # How long the end of training waits for a rank that is being restarted, other than rank 0.
 _LAST_WAIT_S = 60
-_REHEARSED = "after its heal it has run a step in vain, so that its hooks make their settings"
 
 
 class Rewind(BaseException):
@@ -264,10 +263,6 @@ class Driver(Replica):
         self.is_in_body, self._policy.phase = True, Phase.BODY
         self._undo = self._progress.note(place)
         self._going_back.on_back = functools.partial(self._return, place, self._undo)
-        if self._numbers and self._numbers.begin_step():
-            self._undo = functools.partial(
-                self._end_rehearsal, self._undo, copy_of(self._shared.save())
-            )
         self._in_step = 0
         self.seed_body()
         self.team.regroup(lambda: self._attempts.present)
@@ -279,8 +274,9 @@ class Driver(Replica):
                 "the optimizer has been stepped, or has called its closure, twice for one batch. "
                 "Only one step can follow a commit"
             )
-        is_real = not self._numbers or self._numbers.end_step()
-        if self._advance(None if is_real else driftsum.Aborted(_REHEARSED)) != COMMITTED:
+        if self._progress.numbers and self.place.stage is Stage.STEP:
+            self._progress.numbers.share()
+        if self._advance() != COMMITTED:
             raise Rewind
         self._was_resized = False
         if self._began_apart and self.iteration == 1 and self._position.history.teachers_differ:
@@ -433,16 +429,6 @@ class Driver(Replica):
             position.history.starts[number] = self._attempts.updates.value = steps
             position.source = number_of([steps])
             self._go_to(Place(Stage.START))
-
-    @property
-    def _numbers(self) -> Numbers | None:
-        return self._progress.numbers if self.place.stage is Stage.STEP else None
-
-    def _end_rehearsal(self, undo: Callable[[], object], state: list[Any]) -> None:
-        """A hook may have changed the rate or the weights, as it has in the job long ago."""
-        with self._position.changing_state():
-            undo()
-            self._shared.load(copy_of(state))
 
     def _restart_if_misled(self) -> None:
         """All ranks have the state now, so a new process can replay this one's lines."""

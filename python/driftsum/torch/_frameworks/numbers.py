@@ -2,10 +2,6 @@
 
 Round each body the ranks tell each other of those that training has changed. A replacement takes
 the job's value of each, or its own rank's last if the ranks have ever differed in that.
-
-One that only some training steps change may be a *mark* of what this process has done, as the stage
-whose settings are in force. With the job's value a replacement would never do that. So it first
-*rehearses* a step with its own marks, as after the framework's own resume, and aborts that.
 """
 
 import contextlib
@@ -21,8 +17,6 @@ from torch import Tensor, nn
 
 from driftsum.torch._frameworks.lists import Key, Lists, begins_with, is_list
 from driftsum.torch._frameworks.team import Team
-
-_UNSET = object()
 
 
 def is_scripts(owner: object, base: type) -> bool:
@@ -45,12 +39,6 @@ class Numbers:
         self._differing: frozenset[Key] = frozenset()
         self._copies: dict[int, dict[Key, Any]] = {}
         self.lists = Lists(self._lists(), team, model)
-        # How many training steps there have been, and how many have changed each before its commit.
-        self._steps = 0
-        self._moves: dict[Key, int] = {}
-        self._before_step: dict[Key, Any] = {}
-        # This process's own marks, until it has rehearsed. No undo brings them back.
-        self._marks: dict[Key, Any] = {}
 
     def share(self) -> None:
         """All ranks call it, since only some may have callbacks."""
@@ -71,26 +59,6 @@ class Numbers:
         self._copies = self._copies | {rank: it[0] for rank, it in by_rank.items()}
         self._differing |= self.lists.take({rank: it[1] for rank, it in by_rank.items()})
         self._differing |= {key for it, _ in tables.values() for key in _changes(it, own)}
-
-    def begin_step(self) -> bool:
-        """After `note`. Says whether this training step is a rehearsal."""
-        self._before_step = self._outline()
-        for (owner, name), it in self._marks.items():
-            vars(self._owners[owner])[name] = _copy(it)
-            if it is _UNSET:
-                del vars(self._owners[owner])[name]
-        return bool(self._marks)
-
-    def end_step(self) -> bool:
-        """Before its commit. Says whether it may commit, which a rehearsal may not."""
-        if self._marks:
-            self._marks.clear()
-            return False
-        moved = _changes(self._outline(), self._before_step)
-        self._steps += 1
-        self._moves = self._moves | {key: self._moves.get(key, 0) + 1 for key in moved}
-        self.share()
-        return True
 
     def note(self) -> Callable[[], None]:
         fields = vars(self) | {"lists": copy.copy(self.lists)}
@@ -119,12 +87,11 @@ class Numbers:
             {key: it for key, it in table.items() if key not in self._differing}
             for table in (self._news(), self.lists.own)
         )
-        marks = self._steps, self._moves
         if not self._team._comm._native.saves_to_file():
-            return common, list(self._differing), self._copies, lists, self.lists.copies, *marks
+            return common, list(self._differing), self._copies, lists, self.lists.copies
         if len(self._copies) < 2:
             common = {key: it for key, it in common.items() if type(it) is not float}
-        return common, [], {}, lists, {}, *marks
+        return common, [], {}, lists, {}
 
     @contextlib.contextmanager
     def loading(self, saved: Any) -> Iterator[None]:
@@ -139,18 +106,9 @@ class Numbers:
             for old, items in [lists.get(key, (None, []))]
             if it is not old or len(it) != len(items) or not begins_with(it, items)
         }
-        rest: Any = saved[3:] or ({}, {}, 0, {})
-        common, copies, self._steps, self._moves = rest
-        before = self._outline()
-        marks = {
-            (owner, name): _copy(vars(self._owners[owner]).get(name, _UNSET))
-            for (owner, name), count in self._moves.items()
-            if owner in self._owners and count < max(self._steps, 2)
-        }
+        common, copies = saved[3:5] or ({}, {})
         self._load_numbers(*saved[:3])
         self._load_lists(common, copies, declared)
-        for key in marks.keys() & _changes(self._outline(), before):
-            self._marks.setdefault(key, marks[key])
 
     def _load_numbers(self, common: Any, differing: Any, copies: Any) -> None:
         self._differing, self._copies = frozenset(differing), copies
@@ -174,9 +132,6 @@ class Numbers:
     def _own_of(self, copies: Any) -> dict[Key, Any]:
         own = copies.get(self._team.rank, {})
         return {key: it for key, it in own.items() if key in self._differing}
-
-    def _outline(self) -> dict[Key, Any]:
-        return self._values() | {key: len(it) for key, it in self._lists().items()}
 
     def _lists(self) -> dict[Key, list[Any]]:
         return {
@@ -208,10 +163,6 @@ class Numbers:
 
 def _changes(new: dict[Key, Any], old: dict[Key, Any]) -> set[Key]:
     return {key for key in new.keys() | old.keys() if _differ(new.get(key), old.get(key))}
-
-
-def _copy(it: Any) -> Any:
-    return it.detach().clone() if type(it) is Tensor else list(it) if type(it) is list else it
 
 
 def _plain(it: Any) -> Any:

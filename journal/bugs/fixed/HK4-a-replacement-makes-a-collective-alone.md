@@ -1,0 +1,11 @@
+# A replacement made a collective alone, and the job hung
+
+**Found by** an independent check of the fixes to the adapters.
+
+**How it showed.** A step calls `all_reduce` if the last call is four steps ago. Only the replacement called.
+
+**Cause.** The fix of [AD1](../open/AD1-replacement-gets-a-callbacks-stage-without-its-effect.md) had a replacement rehearse a step with its own first values. That ran the script on a state which the job never had.
+
+**Fix.** The rehearsal is gone, so AD1 is open again. See [the design](../../design/a-callbacks-plain-state.md).
+
+**Test.** `tests/reproducers/scripts/rehearsal_makes_a_collective_alone.py`.
