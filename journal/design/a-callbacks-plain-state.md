@@ -28,6 +28,9 @@ A warm-up's count and a stage's number take the same values, and need opposite t
 Lists go to all ranks, item by item, before each commit and after its hooks. If a rank is lost between the two, and its own values change there, the step is made again.
 Where that can't be, its copy is dropped. Our first rule kept it, so a sum that the others had reset at an epoch's end came back in the replacement.
 
+We first copied every list of data, and told a declared one by whether the load had replaced its items. An average that is written and loaded in place then got a stale copy (HK5).
+A tensor's version can't show that, since writes through `.data` leave it alone, and nothing shows that a tensor is another object's too. So only a list that collects has its tensors copied.
+
 ## What it costs
 
 Two small exchanges in each step. Every rank keeps up to 16 MiB for each list that changes, and a list's new tensors are copied from the GPU.

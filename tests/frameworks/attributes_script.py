@@ -1,6 +1,7 @@
 """Lightning scripts whose state is in plain attributes. An epoch has 5 training steps."""
 
 import contextlib
+import pickle
 
 import lightning
 import torch
@@ -221,6 +222,72 @@ class Both(torchmetrics.Metric):
 
     def compute(self):
         return torch.cat([self.counts.flatten(), self.more.flatten(), dim_zero_cat(self.seen)])
+
+
+class Windows(Model):
+    """Its lists are another object's tensors, a lone average, and a long sliding window."""
+
+    weight = 1.0
+
+    def __init__(self):
+        super().__init__()
+        self.sums, self.window = {"a": torch.zeros(2), "b": torch.zeros(2)}, [0.0] * 2000
+        self.aliases, self.lone = [], []
+
+    def on_train_epoch_start(self):
+        self.lone = self.lone or [torch.zeros(2)]
+
+    def on_train_batch_end(self, *_):
+        self.aliases = self.aliases or list(self.sums.values())
+        for it in (*self.aliases, *self.lone):
+            it.lerp_(self.layer.bias.detach(), 0.1)
+        self.window = [*self.window[1:], 1.0]
+        if self.global_step % 3 == 0:
+            self.weight /= 2
+        point(f"batch end {self.global_step}")
+
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["sums"] = [*self.sums.values(), *self.lone]
+
+    def on_load_checkpoint(self, checkpoint):
+        for it, saved in zip((*self.sums.values(), *self.lone), checkpoint["sums"], strict=False):
+            it.copy_(saved)
+
+    def result(self):
+        return self.weight, [it.tolist() for it in (*self.sums.values(), *self.lone)]
+
+
+class Counted(list):
+    passes = 0
+
+    def __iter__(self):
+        self.passes += 1
+        return super().__iter__()
+
+
+class HasTables(Model):
+    """It has a large constant, a metric that is too large to copy, and a long sliding window."""
+
+    def __init__(self):
+        super().__init__()
+        self.table, self.window = Counted(range(5000)), [0.0] * 2000
+        self.matrix = torchmetrics.ConfusionMatrix("multiclass", num_classes=1100)
+
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["version"] = 1
+
+    def on_load_checkpoint(self, checkpoint):
+        pass
+
+    def on_train_batch_start(self, batch, *_):
+        self.matrix.update(batch[1], batch[1])
+        self.window = [*self.window[1:], 1.0]
+
+    def result(self):
+        return self.table.passes, self.bytes
+
+    def on_train_end(self):
+        self.bytes = len(pickle.dumps(self.trainer.fit_loop.run.__self__._progress.save()))
 
 
 def train(model, counts_saves=False):

@@ -67,3 +67,15 @@ def test_a_figure_is_void_if_a_repeated_hook_would_lack_a_list(launch, tmp_path,
 )
 def test_a_metric_keeps_a_lost_ranks_part_whatever_its_size(launch, tmp_path, kills):
     assert_same(launch, tmp_path, "Measures", kills)
+
+
+@pytest.mark.parametrize("kills", [[(0, "batch end 3")], [(1, "gradients 7")]])
+def test_no_copy_of_a_list_takes_the_place_of_a_declared_state(launch, tmp_path, kills):
+    assert_same(launch, tmp_path, "Windows", kills)
+
+
+def test_no_step_copies_a_large_table_window_or_metric(launch, tmp_path):
+    outcome = scripts.run(launch, tmp_path / "job", training(model="HasTables"))
+    assert not outcome.errors
+    for _, (passes, size) in outcome.results:
+        assert passes < 5 and size < 30_000

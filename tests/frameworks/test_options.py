@@ -181,3 +181,9 @@ def test_it_is_refused_before_training(launch, tmp_path, framework, options):
     assert outcome.results == [None] * 2 and not {it for _, it in KILLS[framework]} & {
         *outcome.points
     }
+
+
+def test_spike_detection_trains_where_nothing_would_load_its_state(launch, tmp_path):
+    trains = script("options_script", framework="lightning", callbacks="SpikeDetection")
+    outcome = run(launch, tmp_path / "job", trains, ranks=2, restarts=0, replacements=None)
+    assert not outcome.errors and all(outcome.results)

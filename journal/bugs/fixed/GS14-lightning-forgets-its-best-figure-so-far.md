@@ -6,6 +6,6 @@
 
 **Cause.** A heal reset a metric that had changed since the last training step's commit.
 
-**Fix.** The ranks share their metrics after the hooks too: see [K10](K10-a-metric-lacks-a-lost-ranks-part.md). That costs one small exchange in each step.
+**Fix.** The ranks share their metrics after the hooks too: see [K10](../open/K10-a-metric-lacks-a-lost-ranks-part.md). That costs one small exchange in each step.
 
 **Test.** `tests/reproducers/scripts/lightning_forgets_its_best_figure_so_far.py`.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause,** from reading: `lightning/_progress.py:65`: a training step notes only callbacks, and the survivor then donates the doubled count. Fix: note both in each step.
 
-**Fix.** Each step notes the data module's state, and the attributes of any owner that has both `on_save_checkpoint` and `on_load_checkpoint`. The first fix called those hooks, which caused [AD2](AD2-lightning-save-hook-runs-in-every-step.md).
+**Fix.** Each step notes the data module's state, and the attributes of any owner that has both `on_save_checkpoint` and `on_load_checkpoint`. The first fix called those hooks, which caused [AD2](../open/AD2-lightning-save-hook-runs-in-every-step.md).
 
 **Cost, and what is left.** Those attributes are copied before every step.
 

@@ -6,6 +6,6 @@
 
 **Cause.** An abort loads each callback's state again, and Lightning 2.6 can't load this one's.
 
-**Fix.** It is refused before training. Its running mean is in no checkpoint, so a replacement could not decide as the others do.
+**Fix.** It is refused before training, in a job that heals or resumes. Its running mean is in no checkpoint, so a replacement could not decide as the others do.
 
 **Test.** `tests/frameworks/test_options.py`.

@@ -12,7 +12,7 @@ Status: open. Numbers and lists are fixed.
 
 **What is left.**
 
-- Flags, strings, dictionaries, other objects and globals, a list over 16 MiB on all ranks together, and all attributes of a class that derives from a framework's own callback.
+- Flags, strings, dictionaries, other objects and globals, a list over 16 MiB on all ranks together, one that gets several tensors or containers at once, a sliding window of over 1,024 items, and all attributes of a class that derives from a framework's own callback.
 - A setting outside the state that a hook makes once ([AD1](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)). A replacement gets the number which says that this is done, but not the setting.
 
 **Why.** Nothing shows whether a variable steers training, or only belongs to the process. To refuse all would break programs that follow the guide. [The design](../../design/a-callbacks-plain-state.md) lists what was tried.

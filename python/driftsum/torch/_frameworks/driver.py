@@ -275,7 +275,7 @@ class Driver(Replica):
                 "Only one step can follow a commit"
             )
         if self._progress.numbers and self.place.stage is Stage.STEP:
-            self._progress.numbers.share()
+            self._progress.numbers.end_step()
         if self._advance() != COMMITTED:
             raise Rewind
         self._was_resized = False

@@ -2,6 +2,9 @@
 
 Every rank has a copy of every other's, so a replacement gets its own rank's back. The ranks send
 only new items. A list that is too long, or holds other objects than data, has no copy.
+
+Tensors, arrays and containers are copied only as a list *collects* them. Those that come all at
+once, as an average of the weights does, may be written to later, or belong to another object.
 """
 
 import io
@@ -25,6 +28,8 @@ News = dict[Key, tuple[int, bytes | None]]
 _MOST_BYTES = 16 << 20
 # A longer one is taken for a data set, and isn't even looked at.
 _MOST_ITEMS = 1 << 16
+# For a list that changes otherwise than by growing, as a sliding window, and so is sent whole.
+_MOST_ITEMS_ANEW = 1 << 10
 # `torch.load` refuses empty bytes.
 _START = b"["
 
@@ -37,6 +42,12 @@ def begins_with(items: list[Any], first: list[Any]) -> bool:
     return len(first) <= len(items) and all(map(operator.is_, first, items))
 
 
+def is_constant(it: object) -> bool:
+    if type(it) is tuple:
+        return all(map(is_constant, it))
+    return it is None or isinstance(it, int | float | str | bytes | np.generic)
+
+
 class Lists:
     """No method changes a field in place, so a shallow copy is enough to go back to."""
 
@@ -45,6 +56,7 @@ class Lists:
         self.copies: dict[int, dict[Key, bytes | None]] = {}
         # The items that this rank's copies were made from. A copy without them is sent anew.
         self._sent = {key: list(it) for key, it in lists.items()}
+        self._collecting: frozenset[Key] = frozenset()
         # How often each list that has no copy has changed.
         self._misses: dict[Key, int] = {}
 
@@ -65,8 +77,15 @@ class Lists:
             adds = begins_with(items, sent) and (key in self._sent or key not in self.own)
             if adds and len(sent) == len(items):
                 continue
-            if not (adds and key in self.own):
-                size, data = 0, _encode(items, room, self._model, _START)
+            if is_first := bool(adds and sent and key not in self._collecting):
+                self._collecting |= {key}
+            if is_first or not (adds and key in self.own):
+                # A load has the lists sent anew, whatever their length.
+                is_whole = adds or (key in self.own and key not in self._sent)
+                is_data = key in self._collecting or len(items) == 1
+                fits = is_whole or len(items) <= _MOST_ITEMS_ANEW
+                is_copied = fits and (is_data or all(map(is_constant, items)))
+                size, data = 0, _encode(items, room, self._model, _START) if is_copied else None
             elif kept := self.own[key]:
                 size, data = len(kept), _encode(items[len(sent) :], room - len(kept), self._model)
             else:
@@ -103,6 +122,7 @@ class Lists:
         """Gives the lists that `own` has copies of."""
         self.copies = copies | {self._team.rank: own}
         self._send_anew(own)
+        self._collecting |= {key for key, it in own.items() if it and it != _START}
         return {key: _decode(it, device) for key, it in own.items() if it is not None}
 
     def _send_anew(self, keys: Iterable[Key]) -> None:

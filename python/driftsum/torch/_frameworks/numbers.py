@@ -15,7 +15,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from driftsum.torch._frameworks.lists import Key, Lists, begins_with, is_list
+from driftsum.torch._frameworks.lists import Key, Lists, begins_with, is_constant, is_list
 from driftsum.torch._frameworks.team import Team
 
 
@@ -39,6 +39,8 @@ class Numbers:
         self._differing: frozenset[Key] = frozenset()
         self._copies: dict[int, dict[Key, Any]] = {}
         self.lists = Lists(self._lists(), team, model)
+        # They undo the last load until a step ends, since a second heal may bring an earlier state.
+        self._unloads: dict[Key, Callable[[], object]] = {}
 
     def share(self) -> None:
         """All ranks call it, since only some may have callbacks."""
@@ -60,10 +62,16 @@ class Numbers:
         self._differing |= self.lists.take({rank: it[1] for rank, it in by_rank.items()})
         self._differing |= {key for it, _ in tables.values() for key in _changes(it, own)}
 
+    def end_step(self) -> None:
+        """Before its commit."""
+        self._unloads = {}
+        self.share()
+
     def note(self) -> Callable[[], None]:
         fields = vars(self) | {"lists": copy.copy(self.lists)}
-        before = [
-            (vars(owner), name, it, list(it) if is_list(it) else _plain(it))
+        names = [(owner, set(vars(owner))) for owner in self._owners.values()]
+        undos = [
+            _note(vars(owner), name)
             for owner in self._owners.values()
             for name, it in vars(owner).items()
             if it is None or _is_number(it) or is_list(it)
@@ -71,13 +79,13 @@ class Numbers:
 
         def undo() -> None:
             vars(self).update(fields, lists=copy.copy(fields["lists"]))
-            for attributes, name, it, value in before:
-                if type(it) is list:
-                    it[:] = value
-                elif _differ(_plain(it), value):
-                    _fill(it, value)
-                if it is not None or _is_number(now := attributes.get(name)) or is_list(now):
-                    attributes[name] = it
+            for it in undos:
+                it()
+            for owner, before in names:
+                for name in vars(owner).keys() - before:
+                    # Until then its class has had the number.
+                    if _is_number(getattr(type(owner), name, None)):
+                        del vars(owner)[name]
 
         return undo
 
@@ -96,6 +104,9 @@ class Numbers:
     @contextlib.contextmanager
     def loading(self, saved: Any) -> Iterator[None]:
         """Round the load of the state that the script has declared, whose lists stay as loaded."""
+        for undo in self._unloads.values():
+            undo()
+        self._unloads = {}
         lists = {key: (it, list(it)) for key, it in self._lists().items()}
         yield
         if not saved:
@@ -116,7 +127,7 @@ class Numbers:
         self._changed = frozenset(values)
         for (owner, name), it in values.items():
             if owner in self._owners:
-                attributes = vars(self._owners[owner])
+                attributes = self._to_load(owner, name)
                 if not _fill(attributes.get(name), it):
                     attributes[name] = self._restored(it)
 
@@ -124,10 +135,19 @@ class Numbers:
         lists = self.lists.load(copies, common | self._own_of(copies), self._device)
         for (owner, name), items in lists.items():
             if owner in self._owners and (owner, name) not in declared:
-                attributes = vars(self._owners[owner])
+                attributes = self._to_load(owner, name)
                 if type(attributes.get(name)) is not list:
                     attributes[name] = []
-                attributes[name][:] = items
+                own = attributes[name]
+                # A lone item that this process has made too is not the first of a collection.
+                if not (len(own) == len(items) == 1 and not is_constant(own[0])):
+                    own[:] = items
+
+    def _to_load(self, owner: str, name: str) -> dict[str, Any]:
+        attributes = vars(self._owners[owner])
+        undo = _note(attributes, name) if name in attributes else lambda: attributes.pop(name, None)
+        self._unloads = {(owner, name): undo} | self._unloads
+        return attributes
 
     def _own_of(self, copies: Any) -> dict[Key, Any]:
         own = copies.get(self._team.rank, {})
@@ -159,6 +179,21 @@ class Numbers:
         values = self._values()
         self._changed |= {key for key, it in values.items() if _differ(it, self._first.get(key))}
         return {key: it for key, it in values.items() if key in self._changed}
+
+
+def _note(attributes: dict[str, Any], name: str) -> Callable[[], object]:
+    it = attributes[name]
+    value = list(it) if type(it) is list else _plain(it) if _is_number(it) else None
+
+    def undo() -> None:
+        if type(it) is list:
+            it[:] = value or []
+        elif value is not None and _differ(_plain(it), value):
+            _fill(it, value)
+        if it is not None or _is_number(now := attributes.get(name)) or is_list(now):
+            attributes[name] = it
+
+    return undo
 
 
 def _changes(new: dict[Key, Any], old: dict[Key, Any]) -> set[Key]:

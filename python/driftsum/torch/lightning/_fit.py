@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -14,6 +15,7 @@ from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signatu
 from torch.utils._pytree import tree_unflatten
 
 from driftsum import ConfigError
+from driftsum.torch._backend import registration
 from driftsum.torch._frameworks.driver import Driver, Place, Stage
 from driftsum.torch._frameworks.epochs import Epochs
 from driftsum.torch._frameworks.patching import patched
@@ -246,12 +248,21 @@ class Fit:
         for it in trainer.callbacks:
             refusal = f"{type(it).__name__}, whose changes a replacement would lack"
             refusals[refusal] = isinstance(it, _REBUILDERS)
-        refusals["SpikeDetection, which can't load its own state"] = any(
+        refusals[
+            "SpikeDetection in a job that heals or resumes, as it can't load its own state"
+        ] = _may_load_state() and any(
             isinstance(it, callbacks.SpikeDetection) for it in trainer.callbacks
         )
         for refusal, applies in refusals.items():
             if applies:
                 raise ConfigError(f"driftsum.torch.lightning.Strategy can't train with {refusal}")
+
+
+def _may_load_state() -> bool:
+    policy = registration.context().policy
+    native = policy._comm._native
+    saves = native.has_resumed() or os.environ.get("DRIFTSUM_CHECKPOINTS")
+    return bool(saves or native.is_restarted() or policy.may_lose_replicas)
 
 
 def _log_and_save(logger: Any, log: Callable[..., None], *arguments: Any, **options: Any) -> None:

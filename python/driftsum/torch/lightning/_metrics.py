@@ -26,6 +26,12 @@ from driftsum.torch._state.carried import unpickle
 
 # Of a larger tensor, such as a confusion matrix, only the elements that have changed are sent.
 _SMALL_BYTES = 4 << 10
+# For all ranks' states of one metric. With the news that have led to them they take twice as much.
+_MOST_BYTES = 256 << 20
+# For one rank's tensors that are in no list, which each step compares with their last values.
+_MOST_COMPARED_BYTES = 8 << 20
+# What a tensor in a list takes in a copy, besides its elements.
+_ITEM_BYTES = 256
 
 
 def metrics_of(module: nn.Module) -> dict[str, Any]:
@@ -35,6 +41,7 @@ def metrics_of(module: nn.Module) -> dict[str, Any]:
 class Metrics:
     def __init__(self, module: nn.Module, team: Team) -> None:
         self._module, self._team = module, team
+        self._room = _MOST_BYTES // team.world_size
         self.copies: dict[int, dict[str, tuple[bytes, ...]]] = {}
         """By rank and metric in use: its last news, after those that this builds on."""
         # This rank's entry there, with the states that it was made from.
@@ -45,10 +52,10 @@ class Metrics:
             return
         team, earlier = self._team, self.copies
         sent = self._sent[1] if self._sent[0] is earlier.get(team.rank) else {}
-        own = {name: _states(it) for name, it in metrics.items() if it._update_count}
+        own = {name: _states(it, self._room) for name, it in metrics.items() if it._update_count}
         has_news = not follows_hooks or _counts(own) != _counts(sent)
         news = {
-            name: _news(it, sent.get(name), earlier.get(team.rank, {}).get(name, ()))
+            name: _news(it, sent.get(name), earlier.get(team.rank, {}).get(name, ()), self._room)
             for name, it in (own if has_news else {}).items()
         }
         answers = team.exchange("the metrics", pickle.dumps(news) if has_news else b"")
@@ -122,7 +129,8 @@ class Metrics:
 
     def _is_copied(self, name: str) -> bool:
         """A hook may have reset or updated it since the commit."""
-        then, now = self._copy(self._team.rank).get(name), _states(self._module.get_submodule(name))
+        then = self._copy(self._team.rank).get(name)
+        now = _states(self._module.get_submodule(name), self._room)
         (old, shape), (new, new_shape) = tree_flatten(then), tree_flatten(now)
         return bool(then and shape == new_shape) and all(
             torch.equal(torch.as_tensor(a), torch.as_tensor(b).cpu())
@@ -130,12 +138,17 @@ class Metrics:
         )
 
 
-def _states(metric: Any) -> Any:
-    """None unless they are tensors, or lists of those."""
+def _states(metric: Any, room: int) -> Any:
+    """None unless they are tensors, or lists of those, and fit."""
     states = {name: getattr(metric, name) for name in metric._defaults}
     lists = _lists(states)
     whole = [it for name, it in states.items() if name not in lists]
     if not all(isinstance(it, Tensor) for it in itertools.chain(whole, *lists.values())):
+        return None
+    size = sum(it.numel() * it.element_size() for it in whole)
+    items = itertools.chain(*lists.values())
+    listed = sum(it.numel() * it.element_size() + _ITEM_BYTES for it in items)
+    if size > _MOST_COMPARED_BYTES or size + listed > room:
         return None
     return states | lists | {"_update_count": metric._update_count}
 
@@ -156,7 +169,9 @@ def _large(states: Any) -> dict[str, Tensor]:
     }
 
 
-def _news(states: Any, sent: Any = None, earlier: tuple[bytes, ...] = ()) -> tuple[bool, bytes]:
+def _news(
+    states: Any, sent: Any = None, earlier: tuple[bytes, ...] = (), room: int = 0
+) -> tuple[bool, bytes]:
     """Whether the bytes build on `earlier`, the news that have led to `sent`.
 
     Then they have only the lists' new items, and the large tensors' changes.
@@ -164,6 +179,7 @@ def _news(states: Any, sent: Any = None, earlier: tuple[bytes, ...] = ()) -> tup
     now, before, large, old = _lists(states), _lists(sent), _large(states), _large(sent)
     adds = bool((now or large) and now.keys() == before.keys() and _forms(large) == _forms(old))
     adds = adds and all(begins_with(now[name], it) for name, it in before.items())
+    adds = adds and sum(map(len, earlier)) <= 2 * room
     changes = {name: _changes(it, old[name]) for name, it in large.items() if adds}
     size = sum(map(len, earlier if changes else ())) + sum(it.nbytes for it in tree_leaves(changes))
     if adds := adds and size <= 2 * sum(it.nbytes for it in large.values()):
@@ -196,7 +212,7 @@ def _joined(news: tuple[bytes, ...]) -> Any:
 
 def _warn(name: str) -> None:
     warnings.warn(
-        f'the metric "{name}" lacks a lost rank\'s part until it is reset. It holds more than '
-        "tensors, or the rank was out, or was lost in hooks that can't be repeated",
+        f'the metric "{name}" lacks a lost rank\'s part until it is reset. It is too large or '
+        "holds more than tensors, or the rank was out, or was lost in hooks that can't be repeated",
         stacklevel=1,
     )

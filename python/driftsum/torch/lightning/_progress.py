@@ -20,7 +20,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 from torch.utils._pytree import tree_map_only
 
-from driftsum.torch._frameworks.attributes import note_attributes
+from driftsum.torch._frameworks.attributes import Attributes, count_arrays
 from driftsum.torch._frameworks.driver import Place, Progress, Stage
 from driftsum.torch._frameworks.epochs import batch_size_of
 from driftsum.torch._frameworks.numbers import Numbers, is_scripts
@@ -67,6 +67,7 @@ class FitProgress(Progress):
         self.numbers = Numbers(owners, team, trainer.lightning_module, trainer.strategy.root_device)
         figures.voids.lacks_lists = lambda: self.numbers.lists.lacks_any
         self._named = trainer.ckpt_path, trainer.global_step
+        self._hooks_add_tensors = False
         self.begun: int | None = None
         """The last epoch whose start this process's hooks have seen."""
 
@@ -74,13 +75,21 @@ class FitProgress(Progress):
         return self._fields(), self._figures.save(), self._checkpoint(), self.numbers.save()
 
     def save_unseen(self) -> Any:
+        """Hooks that add tensors do run, since the lines after a replayed `fit` may use those."""
+        if self._hooks_add_tensors:
+            return self.save()
         with _hiding("on_save_checkpoint", self._hook_owners()):
             saved = self.save()
         saved[2][_UNSEEN] = True
         return saved
 
     def save_on_trial(self) -> Any:
-        return self.save()
+        saved = self.save()
+        if self._keepers:
+            self._attributes.find_constants([saved[2], self._weights()])
+            with _hiding("on_save_checkpoint", self._hook_owners()):
+                self._hooks_add_tensors = count_arrays(saved[2]) > count_arrays(self._checkpoint())
+        return saved
 
     def load(self, saved: Any, place: Place) -> None:
         trainer, (fields, figures, checkpoint, *numbers) = self._trainer, saved
@@ -172,8 +181,7 @@ class FitProgress(Progress):
     def _note_checkpoint(self) -> Callable[[], object]:
         """It calls no `on_save_checkpoint`, which may write files, but notes what that can read."""
         trainer = self._trainer
-        carried = trainer.lightning_module, trainer.strategy.model, *trainer.optimizers
-        undo_attributes = note_attributes(self._keepers, carried)
+        undo_attributes = self._attributes.note()
         states = deep_copy({"callbacks": call._call_callbacks_state_dict(trainer)})
         of_data = trainer.datamodule is not None and deep_copy(trainer.datamodule.state_dict())
 
@@ -188,6 +196,12 @@ class FitProgress(Progress):
 
     def _hook_owners(self) -> list[Any]:
         return [self._trainer.lightning_module, *self._trainer.callbacks]
+
+    @functools.cached_property
+    def _attributes(self) -> Attributes:
+        trainer = self._trainer
+        carried = trainer.lightning_module, trainer.strategy.model, *trainer.optimizers
+        return Attributes(self._keepers, carried)
 
     @functools.cached_property
     def _keepers(self) -> list[Any]:

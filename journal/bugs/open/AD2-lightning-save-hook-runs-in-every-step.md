@@ -1,4 +1,6 @@
-# `on_save_checkpoint` ran before every step, and overwrote its own files
+# An `on_save_checkpoint` that adds tensors and writes files runs once more, at the end of `fit`
+
+Status: open. Most of it is fixed.
 
 **Found by** an independent check of the fixes to the adapters.
 
@@ -9,6 +11,8 @@
 **Fix.** An undo calls no such hook. It notes the attributes of each object that has both hooks: see `attributes.py`. The final state is kept without the script's hooks, so a replay of the lines after that `fit` replaces no file.
 The hook now runs for a checkpoint, for a heal, and once as training begins, to refuse a state that no heal could carry.
 
-**Cost.** Those attributes are copied before each step. The undo doesn't reach into a helper object that has no `state_dict`.
+**Cost.** Those attributes are copied before each step.
+
+**What is left.** A hook that adds tensors to the checkpoint runs for the final state, so a file that it also writes may be of a later step than the last checkpoint. Without that call a replayed `fit` lacks the tensors, and the weights are wrong ([HK7](../fixed/HK7-a-replayed-fit-lacks-its-hooks-state.md)). `tests/reproducers/scripts/lightning_save_hook_with_tensors_runs_at_the_end.py` is expected to fail.
 
 **Test.** `tests/reproducers/scripts/lightning_save_hook_runs_in_every_step.py` and `tests/frameworks/test_attributes.py`.
