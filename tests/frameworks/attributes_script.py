@@ -268,12 +268,15 @@ class Counted(list):
 class HasTables(Model):
     """It has a large constant, a metric that is too large to copy, and a long sliding window."""
 
+    saves = 0
+
     def __init__(self):
         super().__init__()
         self.table, self.window = Counted(range(5000)), [0.0] * 2000
         self.matrix = torchmetrics.ConfusionMatrix("multiclass", num_classes=1100)
 
     def on_save_checkpoint(self, checkpoint):
+        HasTables.saves += 1
         checkpoint["version"] = 1
 
     def on_load_checkpoint(self, checkpoint):
@@ -287,7 +290,7 @@ class HasTables(Model):
         return self.table.passes, self.bytes
 
     def on_train_end(self):
-        self.bytes = len(pickle.dumps(self.trainer.fit_loop.run.__self__._progress.save()))
+        self.bytes = len(pickle.dumps(self.trainer.fit_loop.run.__self__._progress.save_unseen()))
 
 
 def train(model, counts_saves=False):

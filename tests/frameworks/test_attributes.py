@@ -16,9 +16,12 @@ def assert_same(launch, folder, model, kills, **settings):
     assert not outcome.errors
 
 
-def test_a_run_that_saves_nothing_only_tries_on_save_checkpoint_once(launch, tmp_path):
-    trains = training(model="Averages", counts_saves=True)
-    assert scripts.run(launch, tmp_path / "job", trains).results == [1, 1]
+@pytest.mark.parametrize("model, calls", [("HasTables", 1), ("Averages", 2)])
+def test_on_save_checkpoint_is_tried_once_and_ends_a_fit_if_it_adds_tensors(
+    launch, tmp_path, model, calls
+):
+    trains = training(model=model, counts_saves=True)
+    assert scripts.run(launch, tmp_path / "job", trains).results == [calls, calls]
 
 
 @pytest.mark.parametrize("model", ["Averages", "Points"])
