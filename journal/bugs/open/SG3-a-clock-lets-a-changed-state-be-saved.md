@@ -1,0 +1,9 @@
+# A clock in the state lets a state that no commit had be saved
+
+**Found by** an independent check of the fixes to pre-emption. It came with the fixes of B7 and SV5.
+
+**How it showed.** A state has an epoch, a batch, and seconds that are kept after the block. On SIGTERM the lines after the inner loop move to the next epoch. That was saved at exit, so the job resumed after 100,000 batches instead of 10.
+
+**Cause.** A value that changes before every entry excused its whole block of 4 KiB, and all plain Python values share one.
+
+**Test.** `tests/reproducers/core/clock_in_the_state_lets_a_changed_place_be_saved.py`.
