@@ -35,6 +35,7 @@ The wrong guess behind the first three was that some rule would fit all scripts.
 2. Otherwise `phases.readings` lists what the call may be, from its count and its dataset's length. Two readings raise `ConfigError` before the call trains. The remedy works with the checkpoint that exists.
 3. Calls that a script leaves out are made as empty ones. So every process has the same `Replica`s, and heals and automatic checkpoints need no rule of their own.
 4. A running job's replacement never raises in a doubt. It is taken to make all calls, as the contract asks.
+5. The job records which phase its first call was, and heals and automatic checkpoints carry that. A process that makes the same first call follows the record. At first it read the checkpoint again, on the wrong guess that this would still be what the job had read ([AC1](../bugs/fixed/AC1-a-replacement-reads-its-phase-from-a-deleted-checkpoint.md)).
 
 ## The cost
 

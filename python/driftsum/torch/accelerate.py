@@ -33,7 +33,7 @@ from driftsum.torch._frameworks.accelerate_loops import (
 from driftsum.torch._frameworks.accelerator import PLACE_FILE, Loader, TeamAccelerator
 from driftsum.torch._frameworks.notice import handlers_put_off
 from driftsum.torch._frameworks.patching import patched
-from driftsum.torch._frameworks.phases import Call, Counts, in_doubt, readings
+from driftsum.torch._frameworks.phases import Call, Counts, FirstCall, in_doubt, readings
 from driftsum.torch._replica.saving import tell_of_two_checkpoints
 
 __all__ = ["Accelerator"]
@@ -89,13 +89,25 @@ class Accelerator(TeamAccelerator):
         if (phase := self._phase_of(call) if phase is None else phase) < 0:
             raise InvalidArgument(f"phase must be 0 or more, not {phase}")
         known = made + self._loaded.calls[len(made) :] + ((0, 0),) * phase
-        self._calls, self._loaded = (*known[:phase], call), Counts()
-        self._counts.calls = self._counts.calls or self._calls
-        for left_out in range(len(made), phase):
-            Run(self, loader, self._calls[: left_out + 1]).leave_out()
-        self._run = Run(self, loader, self._calls)
-        self._trained_from, self._was_whole[loader] = weakref.WeakSet([loader]), False
-        return self._run.epochs(count)
+        calls, loaded, self._loaded = (*known[:phase], call), self._loaded, Counts()
+        if made or self._is_numbered:
+            return self._open(loader, calls, len(made)).epochs(count)
+        first = FirstCall(call)
+        if not self.team.is_aside:
+            first.keep(calls)
+            return self._open(loader, calls, 0).epochs(count)
+        # The checkpoint may have changed or gone since the job read it. A heal brings its reading.
+        if not phase:
+            return self._or_the_jobs(self._open(loader, calls, 0), count, first)
+        self._calls, self._counts.calls = calls, self._counts.calls or calls
+        Run(self, loader, calls[:1]).leave_out()
+        # A new launch may go on from a later phase than the last has begun with.
+        is_resuming = communicator()._native.has_resumed()
+        if not (is_resuming and call == loaded.calls[-1]):
+            calls = first.of_the_job() or calls
+        if is_resuming:
+            first.keep(calls)
+        return self._open(loader, calls, 1).epochs(count)
 
     def evaluate(self, function: Callable[[], _Result]) -> _Result:
         """Runs it with the batches of prepared loaders shared out among the ranks that are present.
@@ -152,7 +164,10 @@ class Accelerator(TeamAccelerator):
         is_in_job = self._is_in_epochs and not (team.is_aside or team.is_cut_off)
         stands_in = is_in_job and not self.is_main_process and team.ranks[0] == team.rank
         if stands_in and isinstance(f, str | os.PathLike) and not Path(f).is_char_device():
-            self.publish(os.path.realpath(f), lambda draft: save(obj, draft, safe_serialization))
+            # In a body the others go on to their vote, and answer no call of this rank's.
+            is_in_body = self._run and self._run.driver.is_in_body
+            with team.leaving() if is_in_body else contextlib.nullcontext():
+                self.publish(os.path.realpath(f), lambda it: save(obj, it, safe_serialization))
         else:
             save(obj, f, safe_serialization)
 
@@ -210,6 +225,21 @@ class Accelerator(TeamAccelerator):
     def end_training(self) -> None:
         self._settle()
         super().end_training()
+
+    def _open(self, loader: Any, calls: tuple[Call, ...], made: int) -> Run:
+        """The last of `calls`, after empty ones for those that this process has not `made`."""
+        self._calls, self._counts.calls = calls, self._counts.calls or calls
+        for left_out in range(made + 1, len(calls)):
+            Run(self, loader, calls[:left_out]).leave_out()
+        self._run = Run(self, loader, calls)
+        self._trained_from, self._was_whole[loader] = weakref.WeakSet([loader]), False
+        return self._run
+
+    def _or_the_jobs(self, run: Run, count: int, first: FirstCall) -> Iterator[int]:
+        """If the job has left phase 0 out, `run` returns at once, and so does the same."""
+        yield from run.epochs(count)
+        if calls := first.of_the_job():
+            yield from self._open(run.loader, calls, 1).epochs(count)
 
     def _phase_of(self, call: Call) -> int:
         phases = readings(call, len(self._calls), self._loaded, self._has_broken_off)

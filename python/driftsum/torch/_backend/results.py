@@ -8,6 +8,7 @@ and its turn.
 from collections import Counter
 
 SET_UP, ON_COMMIT = "the set-up", "the last on_commit"
+PHASES = "the phases that the set-up has left out"
 # Every heal and automatic checkpoint carries the record.
 _MOST_BYTES = 64 << 20
 # A stretch that is this small is kept even so: such figures are the likeliest to steer training.
@@ -33,7 +34,7 @@ class Results:
 
     def load_state_dict(self, kept: dict[str, dict[str, bytearray]]) -> None:
         """A job that resumes has made its set-up anew, and uses those results."""
-        own = {SET_UP: self.kept[SET_UP]} if SET_UP in self.kept else {}
+        own = {it: self.kept[it] for it in (SET_UP, PHASES) if it in self.kept}
         self.kept = kept | own
 
 

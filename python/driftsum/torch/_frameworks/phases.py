@@ -10,6 +10,9 @@ from pathlib import Path
 from typing import Any
 
 from driftsum import ConfigError
+from driftsum.torch._backend import registration
+from driftsum.torch._backend.results import PHASES
+from driftsum.torch._replica.position import position_in
 
 Call = tuple[int, int]
 """Its count, and the length of its dataset or 0."""
@@ -54,6 +57,24 @@ class Counts:
 
     def write(self, file: Path) -> None:
         file.write_text(json.dumps(dataclasses.asdict(self)))
+
+
+class FirstCall:
+    """The job's record of which phase its script has begun with, if that was not phase 0."""
+
+    def __init__(self, call: Call) -> None:
+        self._results = registration.context().policy.results
+        self._key = f"{call} after {len(position_in(registration.communicator()).models)} Replicas"
+
+    def keep(self, calls: tuple[Call, ...]) -> None:
+        if calls[1:]:
+            record = self._results.kept.setdefault(PHASES, {})
+            record[self._key] = bytearray(json.dumps(calls).encode())
+
+    def of_the_job(self) -> tuple[Call, ...]:
+        """The phases up to that one. There are none if the job has begun with another call."""
+        calls = json.loads(self._results.kept.get(PHASES, {}).get(self._key, b"[]"))
+        return tuple((count, length) for count, length in calls)
 
 
 def readings(call: Call, following: int, loaded: Counts, has_broken_off: bool) -> list[int]:
