@@ -85,6 +85,18 @@ def test_without_restart_job_the_loss_of_most_hosts_is_an_error(hosts):  # noqa:
     assert "members [" not in job.log(3) + job.log(4), job.logs()
 
 
+def test_a_paused_host_hears_of_each_host_that_leaves_meanwhile(hosts):  # noqa: F811
+    job = hosts(5, "--restart", "--spares=2", program=PLAIN, timeout="15s")
+    job.until(0, "members [0, 1, 2]")
+    paused = job.processes(0) + job.processes(3) + job.processes(4)  # No spare passes the news on.
+    send(paused, signal.SIGSTOP)
+    for host in (1, 2):
+        job.launchers[host].terminate()
+    job.exit_codes(1, 2)
+    send(paused, signal.SIGCONT)
+    job.until(0, "With --restart-job it would start again")
+
+
 def test_ranks_that_outlive_every_agent_are_not_killed(hosts):  # noqa: F811
     program = """
 import os, time, driftsum

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/reproducers/datapath/sums_in_many_groups_freeze_the_agents.py`.
 
 **Cost.** None below 2,048 open steps. At 65,000 a late rank is noticed up to 1.3 s later, and a slow host gives duties away as seldom.
+
+**The test's limit** was raised from 30 to 60 s as it was added, though it had passed, since CI is busy. A second reader found it less strict: it would miss a slowdown by half.
