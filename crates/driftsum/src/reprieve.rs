@@ -30,8 +30,6 @@ static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
 static DEFERRING: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
 /// Since the program last entered an iteration, a signal could have reached it unseen.
 static WAS_UNWATCHED: AtomicBool = AtomicBool::new(false);
-/// The program's training has come to its end before any signal.
-static HAS_ENDED_FIRST: AtomicBool = AtomicBool::new(false);
 /// See [`limit_deferral`].
 static HAS_RUN_OUT: AtomicBool = AtomicBool::new(false);
 
@@ -61,13 +59,7 @@ pub(crate) fn renew() {
 /// The program enters an iteration, so no earlier signal has ended it.
 pub(crate) fn watch_anew() {
     WAS_UNWATCHED.store(false, SeqCst);
-    HAS_ENDED_FIRST.store(false, SeqCst);
     renew();
-}
-
-/// The program's loop has ended for a reason of its own. So a later signal is not why it ends, as long as that is held.
-pub(crate) fn note_loops_end() {
-    HAS_ENDED_FIRST.store(is_unsignalled(), SeqCst);
 }
 
 /// Whether it is sure that no SIGTERM is why the program ends.
@@ -79,8 +71,7 @@ pub(crate) fn is_unsignalled() -> bool {
         libc::sigismember(&blocked, libc::SIGTERM) == 1
     };
     // Even a signal that is held may have ended a child, and so the program's data.
-    let is_harmless = CONNECTION.load(SeqCst) == NOT_CALLED
-        || HAS_ENDED_FIRST.load(SeqCst) && !HAS_RUN_OUT.load(SeqCst) && is_reprieved();
+    let is_harmless = CONNECTION.load(SeqCst) == NOT_CALLED;
     is_watched() && !may_be_awaited && !WAS_UNWATCHED.load(SeqCst) && is_harmless
 }
 

@@ -112,9 +112,6 @@ impl Session {
 
     /// See [`crate::Communicator::set_pre_empted`].
     pub fn set_pre_empted(&self, is_so: bool) -> Result<()> {
-        if !is_so {
-            crate::reprieve::note_loops_end();
-        }
         let was_so = self.saver.get().map(|it| it.is_pre_empted.swap(is_so, Ordering::Relaxed));
         if is_so && was_so == Some(false) { self.save_if(Client::poll_save_now) } else { Ok(()) }
     }
