@@ -55,3 +55,21 @@ def test_an_early_stop_and_a_load_lead_to_a_new_phase_or_an_error(launch, tmp_pa
 )
 def test_the_readings_of_a_resumed_scripts_first_call(calls, epoch, call, phases):
     assert readings(call, 0, Counts(epoch=epoch, calls=tuple(calls)), False) == phases
+
+
+@pytest.mark.parametrize(
+    "loops, count, epoch, call, phases",
+    [
+        ([], None, 0, (2, 8), [0]),
+        ([], 2, 1, (2, 8), [0]),
+        ([], 2, 2, (5, 8), [0]),
+        ([2], 3, 1, (2, 8), [0]),
+        ([2], 3, 1, (3, 9), [1]),
+        ([2], 3, 3, (3, 9), [1]),
+    ],
+)
+def test_a_place_that_has_only_the_calls_counts_is_read(loops, count, epoch, call, phases):
+    place = {"steps": 3, "epoch": epoch, "batch": 1, "rows": 8, "undealt": -1}
+    counts = Counts.parse(place | {"loops": loops, "count": count})
+    assert counts == Counts(**place, calls=counts.calls)
+    assert readings(call, 0, counts, False) == phases

@@ -62,8 +62,8 @@ class Run(Progress):
         if self.driver.has_state and self.driver.place.stage is Stage.STEP:
             raise ConfigError(
                 f"the job is in phase {self._counts.phase}, and this script has left that call of "
-                "epochs() out. To go on from the script's own checkpoint, launch it with an empty "
-                "folder in DRIFTSUM_CHECKPOINTS"
+                "epochs() out. Make the checkpoint's own call even if its last epoch is saved. To "
+                "pass an older automatic checkpoint over, give DRIFTSUM_CHECKPOINTS an empty folder"
             )
         list(self.epochs(0))
 

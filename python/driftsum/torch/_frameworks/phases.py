@@ -16,6 +16,7 @@ from driftsum.torch._replica.position import position_in
 
 Call = tuple[int, int]
 """Its count, and the length of its dataset or 0."""
+_UNKNOWN = -1
 
 
 @dataclasses.dataclass
@@ -33,9 +34,12 @@ class Counts:
 
     @classmethod
     def parse(cls, place: dict[str, Any]) -> "Counts":
-        counts = cls(**place)
+        counts = cls(**{name: it for name, it in place.items() if name not in ("loops", "count")})
         counts.calls = tuple((count, length) for count, length in counts.calls)
-        if "calls" not in place and counts.batch:
+        if place.get("count") is not None:
+            # An earlier build has written only the calls' counts.
+            counts.calls = tuple((it, _UNKNOWN) for it in (*place["loops"], place["count"]))
+        if not {"calls", "undealt"} & set(place) and counts.batch:
             # An earlier release has written it.
             counts.undealt = counts.epoch
         return counts
@@ -84,17 +88,18 @@ def readings(call: Call, following: int, loaded: Counts, has_broken_off: bool) -
     """
     if not loaded.calls:
         return [following]
-    own, saved = loaded.phase, loaded.calls[-1]
+    calls = [(count, call[1] if it == _UNKNOWN else it) for count, it in loaded.calls]
+    own, saved = loaded.phase, calls[-1]
     if own < following:
         may_go_back = has_broken_off and call == saved and (loaded.epoch or loaded.batch)
         return [following, own] if may_go_back else [following]
-    if loaded.epoch >= saved[0] and call[1] != saved[1] and call != loaded.calls[following]:
+    if loaded.epoch >= saved[0] and call[1] != saved[1] and call != calls[following]:
         # The phase is over, and this call has other data.
         return [own + 1, own]
     if own == following:
         return [own]
     # A resumed script may have changed a count or its data, so only what differs says anything.
-    fields = list(zip(call, loaded.calls[following], saved, strict=True))
+    fields = list(zip(call, calls[following], saved, strict=True))
     is_following = any(it == first != last for it, first, last in fields)
     is_own = any(it == last != first for it, first, last in fields)
     if is_following != is_own:
