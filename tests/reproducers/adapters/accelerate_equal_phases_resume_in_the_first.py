@@ -12,7 +12,8 @@ from _job import CONTROL, OUT, ROLE, Job, report, verdict
 if not ROLE:
     due, got = Job(launches=2, NUMBERED=1).must_work().all("steps")
     job = Job(launches=2)
-    is_refused = job.was_refused and "phase=" in job.log and "1" not in job.all("launch")
+    is_refused = job.was_refused and "may be phase" in job.log and "1" not in job.all("launch")
+    is_refused = is_refused and not CONTROL and job.all("steps") == [due]
     is_right = is_refused or job.all("steps") == [due, due]
     verdict(got != due or not is_right, f"{got} and {job.all('steps')[1:]} steps for {due}")
 

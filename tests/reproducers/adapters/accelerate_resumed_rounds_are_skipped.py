@@ -11,7 +11,8 @@ from _job import CONTROL, OUT, ROLE, Job, digest, report, verdict
 
 if not ROLE:
     ends, job = Job(launches=2, NUMBERED=1).must_work().all("end"), Job(launches=2)
-    is_refused = job.was_refused and "phase=" in job.log and "1" not in job.all("launch")
+    is_refused = job.was_refused and "may be phase" in job.log and "1" not in job.all("launch")
+    is_refused = is_refused and not CONTROL and job.all("end") == ends[:1]
     is_right = is_refused or (job.code, job.all("end")) == (0, ends)
     verdict(ends[1:] != ends[:1] or not is_right, f"ends {ends}, and unnumbered {job.all('end')}")
 

@@ -11,7 +11,8 @@ from _job import CONTROL, OUT, ROLE, Job, report, verdict
 
 if not ROLE:
     steps, job = Job(NUMBERED=1).must_work().last("steps"), Job()
-    is_refused = job.was_refused and "phase=" in job.log and job.all("epoch") == [0, 1, 2]
+    is_refused = job.was_refused and "may be phase" in job.log and job.all("epoch") == [0, 1, 2]
+    is_refused = is_refused and not CONTROL
     is_right = is_refused or (job.code, job.last("steps")) == (0, 12)
     verdict(steps != 12 or not is_right, f"{steps} and {job.last('steps')} steps for 12")
 
