@@ -27,6 +27,7 @@ use super::votes::Votes;
 
 const WHOLE: &str = "whole";
 const SIGN: &str = "has-saved";
+const DRAFT: &str = ".part";
 const DAMAGED: &str = "damaged";
 /// A host that leaves may save while the job's last regular save is still being written.
 const UNFINISHED_KEPT: usize = 2;
@@ -108,7 +109,9 @@ impl Folder {
     /// Returns once this rank's shard of `state` is on the disk, whichever rank has written it.
     pub fn write(&self, state: StateName, copy: &Snapshot) -> io::Result<()> {
         match self.write_once(state, copy) {
-            Err(error) if is_full(&error) && self.tidy(1) => self.write_once(state, copy),
+            Err(error) if is_full(&error) && self.tidy(1, |_| false) => {
+                self.write_once(state, copy)
+            }
             outcome => outcome,
         }
     }
@@ -120,7 +123,17 @@ impl Folder {
 
     /// Deletes what the job no longer needs. Follows every write, whether that has succeeded or not.
     pub fn tidy_up(&self) {
-        self.tidy(UNFINISHED_KEPT);
+        self.tidy(UNFINISHED_KEPT, |state| self.is_being_finished(state));
+    }
+
+    /// Whether each shard has a file or a draft. Nobody can tell a slow sync from one that hangs.
+    fn is_being_finished(&self, state: StateName) -> bool {
+        let names = names_in(&self.subfolder(state)).unwrap_or_default();
+        let stems = names.iter().filter_map(|name| match name.ends_with(DRAFT) {
+            true => name.split('.').next(),
+            false => Some(name),
+        });
+        Bits::from_iter(stems.filter_map(parse_shard).map(|it| it.0)).len() == self.shards
     }
 
     /// The newest whole checkpoint, if there is one and the folder can be read.
@@ -229,7 +242,7 @@ impl Folder {
     }
 
     /// Says whether it has deleted anything. Other ranks may be doing the same, so errors mean little.
-    fn tidy(&self, unfinished: usize) -> bool {
+    fn tidy(&self, unfinished: usize, may_become_whole: impl Fn(StateName) -> bool) -> bool {
         let Ok(listing) = self.list() else { return false };
         if let Some(newest) = listing.whole(self.shards).next().map(|it| self.subfolder(it)) {
             let _ = File::create_new(newest.join(WHOLE));
@@ -239,7 +252,11 @@ impl Folder {
             }
             let _ = self.sign();
         }
-        let obsolete = listing.obsolete(self.shards, unfinished);
+        let mut obsolete = listing.obsolete(self.shards, unfinished);
+        let newest = listing.whole(self.shards).next().map(|it| it.age());
+        let is_news =
+            |it: StateName| it.generation == listing.generation() && Some(it.age()) > newest;
+        obsolete.retain(|&it| !(is_news(it) && may_become_whole(it)));
         obsolete.iter().for_each(|&state| _ = fs::remove_dir_all(self.subfolder(state)));
         !obsolete.is_empty()
     }
@@ -280,7 +297,7 @@ pub(super) fn publish(
 }
 
 fn draft_of(path: &Path) -> PathBuf {
-    path.with_extension(format!("{}.part", unique()))
+    path.with_extension(format!("{}{DRAFT}", unique()))
 }
 
 fn publish_from(

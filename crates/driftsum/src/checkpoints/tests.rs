@@ -158,3 +158,15 @@ fn a_state_is_saved_in_a_vote_by_all_shards_or_by_none() {
     assert!(!first.holds_to_pledge(state(6)));
     assert!(!second.pledge(state(6)).unwrap() && !third.holds_to_pledge(state(6)));
 }
+
+#[test]
+fn a_checkpoint_that_is_still_being_synced_stays_until_a_newer_one_is_whole() {
+    let root = TempDir::new().unwrap();
+    let (quick, slow) = (folder(&root, 0, 2), folder(&root, 1, 2));
+    save(&quick, 1, &[b"a"]);
+    fs::write(slow.file(state(1)).with_extension("0.part"), b"").unwrap();
+    (2..6).for_each(|count| save(&quick, count, &[b"a"]));
+    assert!(quick.file(state(1)).exists() && !quick.file(state(2)).exists());
+    save(&slow, 5, &[b"b"]);
+    assert!(!quick.subfolder(state(1)).exists());
+}

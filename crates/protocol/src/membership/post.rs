@@ -32,6 +32,8 @@ pub(super) struct Post {
     pub seated_at: Option<Step>,
     /// A rank of a plain job has failed, and the others can't go on without starting again.
     pub is_broken: bool,
+    /// Some rank here has had another library inside its replica.
+    pub is_tied: bool,
     pub verdict: Option<Verdict>,
     /// When there was last no verdict.
     pub open_at: Time,
@@ -57,6 +59,7 @@ impl Post {
             reached: BTreeMap::new(),
             seated_at: None,
             is_broken: false,
+            is_tied: false,
             verdict: None,
             open_at: Time::ZERO,
             hope_at: now,
@@ -83,7 +86,8 @@ impl Post {
     }
 
     pub fn offer(&self) -> Launched {
-        Launched { seat: self.launch.seat, restarts: self.restarts(), hostfile: self.hostfile }
+        let Post { hostfile, is_tied, .. } = *self;
+        Launched { seat: self.launch.seat, restarts: self.restarts(), hostfile, is_tied }
     }
 
     /// Whether this host has the slots for a place.

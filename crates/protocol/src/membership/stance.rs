@@ -53,6 +53,11 @@ impl Membership {
         }
     }
 
+    /// A rank says that it has another library inside its replica.
+    pub fn handle_tied(&mut self) {
+        self.local.post.iter_mut().for_each(|post| post.is_tied = true);
+    }
+
     /// How many free spares have the slots for this host's place.
     pub fn count_successors(&self) -> usize {
         let Some(post) = &self.local.post else { return 0 };

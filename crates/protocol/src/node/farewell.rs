@@ -31,6 +31,8 @@ pub(super) struct Rescue {
     state: StateName,
     /// The rank that has given its word, and the state that it has.
     heir: Option<(Rank, StateName)>,
+    /// The same, for a rank that could not save that state if its own host had to leave next.
+    keeper: Option<(Rank, StateName)>,
     asks_since: Option<Time>,
     ask_at: Time,
     questions: usize,
@@ -279,11 +281,12 @@ impl<M: Memory> Node<M> {
         let staying = Vec::from_iter(holders.filter(|it| it.1 == Stance::Staying).map(|it| it.0));
         let view = self.collectives.view().filter(|_| !staying.is_empty())?;
         let (rescue, settings) = (self.rescues.get_mut(&rank)?, &self.config.settings);
-        if rescue.heir.is_some_and(|(heir, state)| state == view.state && staying.contains(&heir)) {
+        let (state, saving) = (rescue.state, &self.ranks.get(rank)?.saving);
+        let holds = |(heir, state)| state == view.state && staying.contains(&heir);
+        let has_tried = rescue.asked_to_save_at.is_some() && saving.has_tried_in_vain();
+        if rescue.heir.is_some_and(holds) || has_tried && rescue.keeper.is_some_and(holds) {
             return Some(Safety::Safe);
-        }
-        let state = rescue.state;
-        if self.ranks.get(rank).is_some_and(|it| it.saving.has_saved(state)) {
+        } else if saving.has_saved(state) {
             let is_due = !std::mem::replace(&mut rescue.has_told_heirs, true);
             for &heir in staying.iter().filter(|_| is_due) {
                 let news = Message::Heir { heir, of: rank, state, word: Word::Stored };
@@ -316,6 +319,9 @@ impl<M: Memory> Node<M> {
         match word {
             Word::Question => self.answer_as_heir(now, heir, of, state),
             Word::Yes => _ = self.rescues.entry(of).and_modify(|it| it.heir = Some((heir, state))),
+            Word::CannotSave => {
+                self.rescues.entry(of).and_modify(|it| it.keeper = Some((heir, state)));
+            }
             Word::Stored => self.ranks.handle_stored(heir, state),
             Word::Mate(word) => self.handle_mate(now, heir, of, state, word),
         }
@@ -329,7 +335,9 @@ impl<M: Memory> Node<M> {
         if let Some(host) = self.view().and_then(|it| it.layout.find_home(of)).filter(|_| is_fit)
             && Some(host) != self.collectives.host()
         {
-            let answer = Message::Heir { heir, of, state, word: Word::Yes };
+            let cannot_save = self.ranks.get(heir).is_some_and(|it| it.saving.is_in_vain());
+            let word = if cannot_save { Word::CannotSave } else { Word::Yes };
+            let answer = Message::Heir { heir, of, state, word };
             self.transport.post_to(now, host, QueuedMessage::control(answer));
         }
     }

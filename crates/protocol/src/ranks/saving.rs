@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{LocalRanks, RankState};
 use crate::local::Notice;
-use crate::view::{Replicas, View};
+use crate::view::{Ending, Replicas, View};
 use crate::{GroupId, Memory, Rank, SaveMark, StateName, Step, Time};
 
 /// A save that has waited this long for the last one to be written is logged.
@@ -24,6 +24,8 @@ pub(crate) struct Saving {
     is_sole_writer: bool,
     /// See [`crate::local::Request::WriteHangs`].
     hangs: bool,
+    /// The last save that was asked for has left nothing on the disk.
+    has_failed: bool,
     saved: Option<StateName>,
     /// The last state of which another host has said that it has saved this shard.
     stored: Option<StateName>,
@@ -34,6 +36,16 @@ pub(crate) struct Saving {
 impl Saving {
     pub fn is_busy(&self) -> bool {
         self.unanswered > 0
+    }
+
+    /// Whether the rank's write hangs, or its last has failed.
+    pub fn is_in_vain(&self) -> bool {
+        self.hangs || self.has_failed
+    }
+
+    /// The same, once it has no other write to try.
+    pub fn has_tried_in_vain(&self) -> bool {
+        self.hangs || self.has_failed && !self.is_busy()
     }
 
     pub fn has_made(&self, state: StateName) -> bool {
@@ -85,6 +97,22 @@ impl<M: Memory> LocalRanks<M> {
         }
     }
 
+    /// Has all holders save if no tied replica is whole in a new view. They all have to start again, and the job can then go on
+    /// from their files.
+    pub(super) fn save_if_all_must_end(&mut self, view: &View) {
+        let has_several = |it: &&Replicas| (it.size() as usize) < view.members.len();
+        let Some(replicas) = view.replicas.as_ref().filter(has_several) else { return };
+        // A shard that no member has may be in a file, from a host that has left.
+        let may_go_on = matches!(replicas.ending(), None | Some(Ending::Stranded));
+        let (units, holders) = (self.units(Some(replicas.size())), replicas.holders(false));
+        let must_end = units.are_replicas() && !units.has_whole_replica(&holders, |_| true);
+        if must_end && may_go_on && self.schedule.every.is_some() {
+            let is_due = |it: &Saving| !it.has_saved(view.state);
+            let due = self.numbered().filter(|it| holders.contains(it.0) && is_due(&it.1.saving));
+            Vec::from_iter(due.map(|it| it.0)).into_iter().for_each(|it| self.ask_to_save(it));
+        }
+    }
+
     /// See [`crate::wire::Word::Stored`].
     pub fn handle_stored(&mut self, rank: Rank, state: StateName) {
         self.ranks.entry(rank).and_modify(|local| local.saving.stored = Some(state));
@@ -94,6 +122,7 @@ impl<M: Memory> LocalRanks<M> {
         if let Some(saving) = self.ranks.get_mut(&rank).map(|local| &mut local.saving) {
             saving.unanswered = saving.unanswered.saturating_sub(1);
             (saving.saved, saving.hangs) = (state.or(saving.saved), false);
+            saving.has_failed = state.is_none();
             self.schedule.must_repeat |= take(&mut saving.is_sole_writer) && state.is_none();
         }
     }

@@ -1,8 +1,8 @@
 //! Which local ranks seem to hang, and which must not be killed even so. Nothing here changes any state.
 
-use super::tied::is_tied;
 use super::{Snapshot, StragglerDetector};
 use crate::ranks::{LocalRank, RankState};
+use crate::view::Units;
 use crate::{Bits, Hung, Memory, Rank, Ranks, StateName, Time};
 
 impl StragglerDetector {
@@ -25,15 +25,15 @@ impl StragglerDetector {
             return lost.collect();
         }
         let waiting = self.waiting_ranks(job);
-        let size = job.config.settings.replica_size.unwrap_or(1);
+        let (units, held_up) = (job.units(), self.held_up_ranks(job));
         // A rank may be waiting in another library for one of its replica that waits here.
         let is_excused = |rank: Rank, local: &LocalRank<_>| {
-            let mate_waits = waiting.iter().any(|it| it / size == rank / size);
-            local.is_member && is_tied(local, job.config) && mate_waits
+            local.is_member && units.are_replicas() && held_up.contains(rank)
         };
         // Another holder that is mute too is about to be killed by its own launcher.
         let hung = |(rank, local, since): (Rank, &LocalRank<_>, Time)| {
-            let is_alive = |other| !local.is_member || waiting.contains(other);
+            let is_alive =
+                |other| !local.is_member || waiting.contains(other) && held_up.contains(other);
             Hung { rank, since, is_last_copy: job.is_last_copy(now, rank, is_alive) }
         };
         let unexcused = mute.into_iter().filter(|&(rank, local, _)| !is_excused(rank, local));
@@ -67,13 +67,36 @@ impl StragglerDetector {
     /// The ranks that are known to have called some step which this host takes part in, and which is still open.
     fn waiting_ranks<M: Memory>(&self, job: &Snapshot<M>) -> Bits {
         let mut waiting = Bits::default();
-        for (&(group, _), arrivals) in &self.arrivals {
-            let ranks = job.collectives.logs().get(&group).map_or(&[][..], |log| &log.group.ranks);
-            waiting.merge(
-                &arrivals.ranks.iter().filter_map(|at| ranks.get(at as usize).copied()).collect(),
-            );
-        }
+        self.open_steps(job).for_each(|(_, called)| _ = waiting.merge(&called));
         waiting
+    }
+
+    /// The ranks whose unit has done its whole part in such a step, and so waits for others.
+    ///
+    /// A step that a mate has yet to call doesn't count. That mate isn't waiting for the caller, or they would deadlock.
+    fn held_up_ranks<M: Memory>(&self, job: &Snapshot<M>) -> Bits {
+        let (units, mut held_up) = (job.units(), Bits::default());
+        let first = |rank| units.of(rank).start;
+        for (ranks, called) in self.open_steps(job) {
+            let late = ranks.iter().copied().filter(|&it| !called.contains(it));
+            let done = Bits::from_iter(called.iter().map(first)).minus(&late.map(first).collect());
+            held_up.merge(&done.iter().flat_map(|it| units.of(it)).collect());
+        }
+        held_up
+    }
+
+    /// Each such step's ranks, and those of them that have called it.
+    fn open_steps<'a, M: Memory>(
+        &'a self,
+        job: &'a Snapshot<M>,
+    ) -> impl Iterator<Item = (&'a [Rank], Bits)> {
+        self.arrivals.iter().map(|(&(group, _), arrivals)| {
+            let ranks = job.collectives.logs().get(&group).map_or(&[][..], |log| &log.group.ranks);
+            (
+                ranks,
+                arrivals.ranks.iter().filter_map(|at| ranks.get(at as usize).copied()).collect(),
+            )
+        })
     }
 }
 
@@ -91,7 +114,11 @@ impl<M: Memory> Snapshot<'_, M> {
     /// Whether the rank holds a state, and no other rank that answers and passes the test is known to hold its shard.
     fn is_last_copy(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
         let state = self.ranks.get(rank).and_then(|local| {
-            local.gate.holding().state.filter(|&it| !local.saving.is_stored_by_another(it))
+            let is_stored = |it| {
+                local.saving.is_stored_by_another(it)
+                    || local.saving.has_saved(it) && self.has_lost_a_mate(rank)
+            };
+            local.gate.holding().state.filter(|&it| !is_stored(it))
         });
         state.is_some_and(|state| !self.has_only_what_is_stored(rank, state))
             && !self.has_other_holder(now, rank, counts)
@@ -107,6 +134,18 @@ impl<M: Memory> Snapshot<'_, M> {
         })
     }
 
+    fn units(&self) -> Units {
+        self.ranks.units(self.config.settings.replica_size)
+    }
+
+    /// Whether the view lacks the state of another rank with which this one would end.
+    fn has_lost_a_mate(&self, rank: Rank) -> bool {
+        let replicas = self.collectives.view().and_then(|it| it.replicas.as_ref());
+        let holders = replicas.map(|it| it.holders(self.collectives.has_committed_iteration()));
+        let mut mates = self.units().of(rank).filter(|&it| it != rank);
+        holders.is_some_and(|holders| mates.any(|it| !holders.contains(it)))
+    }
+
     fn has_other_holder(&self, now: Time, rank: Rank, counts: impl Fn(Rank) -> bool) -> bool {
         // While its run is stalled, the agent can't tell what the next will need, and just afterwards its news is stale.
         let view = self.collectives.view().filter(|_| !self.membership.has_offered_lately(now));
@@ -118,12 +157,15 @@ impl<M: Memory> Snapshot<'_, M> {
             (replicas.holders(self.collectives.has_committed_iteration()), replicas.size());
         let unheard = self.membership.silent(now).0;
         let mut others = (rank % size..view.members.len() as Rank).step_by(size as usize);
-        others.any(|it| {
-            it != rank
-                && holders.contains(it)
-                && counts(it)
+        let is_sound = |it| {
+            holders.contains(it)
                 && !self.membership.has_closed(it)
                 && !unheard.contains(&view.layout.home(it))
-        })
+        };
+        // A rank that has lost a mate will never train again. With nowhere to save, to wait for it would gain nothing.
+        let is_spent = self.config.settings.checkpoints.is_none() && self.has_lost_a_mate(rank);
+        let units = self.units();
+        let lasts = |it| is_sound(it) && (is_spent || units.of(it).all(is_sound));
+        others.any(|it| it != rank && counts(it) && lasts(it))
     }
 }

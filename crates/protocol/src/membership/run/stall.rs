@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Role, Run};
 use crate::membership::local::Local;
 use crate::membership::{Bits, Waiting};
-use crate::view::{Ending, Replicas};
+use crate::view::{Ending, Replicas, Units};
 use crate::{GroupId, Host, Need, PeerAddress, Stall, Time};
 
 /// How an agent finds its run, from best to worst.
@@ -112,10 +112,21 @@ impl Run {
         let is_dead =
             |&host: &Host| local.deaths.contains(self.view().seating.seats[host as usize]);
         let mut places = self.watch.empty_for(now, post.launch.host_timeout);
+        let empty = self.watch.empty_for(now, Duration::ZERO);
+        if let Some(replicas) = &self.view().replicas {
+            let moved = local.known.state.is_some_and(|it| it.count > self.view().commits());
+            let home = |rank| self.view().layout.home(rank);
+            let may_hold =
+                replicas.holders(moved).iter().filter(|&it| !is_dead(&home(it))).collect();
+            let units = Units::new(local.settings.replica_size, post.is_tied);
+            let is_heard = |it| !empty.contains(home(it));
+            if units.await_silent(&may_hold, is_heard) {
+                places = places.iter().filter(is_dead).collect();
+            }
+        }
         // A broken job is about to give all places out anew, unless too many hosts are absent for that.
         if self.condition != Condition::Broken {
-            places
-                .merge(&self.watch.empty_for(now, Duration::ZERO).iter().filter(is_dead).collect());
+            places.merge(&empty.iter().filter(is_dead).collect());
         }
         let is_open = self.view().replicas.as_ref().is_none_or(|it| it.ending().is_none());
         // A claim made on the smaller side of a split would stand once that has healed, and evict a sound host.

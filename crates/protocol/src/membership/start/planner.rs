@@ -18,7 +18,7 @@ use std::time::Duration;
 use super::count::Count;
 use super::plan::{Aim, Clocks, Context};
 use super::roster::{Entry, GoesBack, Offer, Offered};
-use crate::view::{Ending, Layout, Origin, Replicas, View};
+use crate::view::{Ending, Layout, Origin, Replicas, Units, View};
 use crate::{
     Bits, Generation, Head, Host, Lineage, Listing, Need, Rank, Ranks, Seat, Seating, Settings,
     StateName, Time,
@@ -185,7 +185,8 @@ impl<'a> Planner<'a> {
             return if may_go_back { self.go_back() } else { Ok(self.end(newest, shards)) };
         }
         let is_sure = self.without_memory() < count.to_commit || self.is_anchored(count);
-        if is_sure && !self.shows_a_later_checkpoint(shards) && self.is_whole(newest, shards) {
+        let is_enough = self.is_whole(newest, shards) && !self.awaits_silent(newest, shards);
+        if is_sure && !self.shows_a_later_checkpoint(shards) && is_enough {
             return self.resume(newest, shards, false);
         }
         require(is_complete || self.has_given_up(), Need::State)?;
@@ -218,6 +219,20 @@ impl<'a> Planner<'a> {
                     && self.entries.iter().all(|it| it.offer.place.is_none());
         (launch.give_up_after.is_some() || has_checkpoint)
             && self.have_lacked_all_for(self.give_up_after())
+    }
+
+    /// See [`Units::await_silent`]. Once all of the state is in files, every replica may start again.
+    fn awaits_silent(&self, state: StateName, shards: u32) -> bool {
+        let is_tied = self.entries.iter().any(|it| it.offer.launch.is_some_and(|it| it.is_tied));
+        let places = self.seat_holders(Some(state));
+        let holders = self.members(&places, |it| it.holding.has(state));
+        let heard = Bits::from_iter(holders.iter().map(|it| it.rank));
+        let silent = (0..).zip(self.layout.hosts()).filter(|&(place, _)| {
+            places[place as usize].is_none() && self.absent.contains(&self.seat_of(place))
+        });
+        let may_hold = heard.iter().chain(silent.flat_map(|it| it.1.iter().copied())).collect();
+        Units::new(Some(shards), is_tied).await_silent(&may_hold, |it| heard.contains(it))
+            && self.files.as_ref().is_none_or(|it| it.shards_of(state).len() < shards)
     }
 
     /// The root may be a spare, which doesn't know what the program has passed to `init`.

@@ -106,6 +106,8 @@ pub struct Launched {
     /// The `DRIFTSUM_RUN` of its ranks.
     pub restarts: u32,
     pub hostfile: Hostfile,
+    /// Its ranks have another library inside their replicas.
+    pub is_tied: bool,
 }
 
 /// What a launcher says of the job's hosts.

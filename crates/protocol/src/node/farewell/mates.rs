@@ -25,9 +25,7 @@ pub(super) struct Parting {
 impl<M: Memory> Node<M> {
     /// The ranks that end if this one does, itself included.
     pub(super) fn ending_with(&self, rank: Rank) -> Range<Rank> {
-        let is_tied = self.ranks.all().any(|it| it.is_tied);
-        let size = self.config.settings.replica_size.filter(|_| is_tied).unwrap_or(1);
-        rank / size * size..(rank / size + 1) * size
+        self.ranks.units(self.config.settings.replica_size).of(rank)
     }
 
     /// Keeps only those for which another host is still asking.
