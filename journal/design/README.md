@@ -152,3 +152,4 @@
 | [restructuring-the-protocol](restructuring-the-protocol.md) | How did `Node` become wiring, and how do we know that nothing changed? |
 | [packaging](packaging.md) | How are the wheel and the site built? |
 | [what-an-adapter-keeps](what-an-adapter-keeps.md) | What must an adapter keep of its framework? |
+| [tied-replicas](tied-replicas.md) | Which copies count, if a replica with another library inside ends as a whole? |

@@ -1,6 +1,7 @@
 """Another library inside each replica, such as NCCL, with Driftsum only across replicas."""
 
 import atexit
+import contextlib
 import functools
 import os
 import threading
@@ -33,6 +34,7 @@ _MASTER_PORT = 29500
 _AT_EXIT_S = 5.0
 # Gloo counts some waits in milliseconds, in 32 bits.
 _LONGEST_S = 2e6
+_UNUSED_TAG = 2**31 - 1
 
 _lent: list[weakref.ref[npt.NDArray[np.int64]]] = []
 """The arrays behind the tensors that the other library may still hold."""
@@ -204,6 +206,18 @@ def check_in_step(group: dist.ProcessGroup, dropped: BaseException | None) -> No
         "an error after a fault made some ranks of this replica skip calls in the other library, "
         "so the replica must be restarted"
     ) from dropped
+
+
+def hang_up() -> None:
+    """Fails the calls in which other ranks wait for this one in Gloo, as its exit would."""
+    for group in _other_groups():
+        backends: Iterator[Any] = map(group._get_backend, group._device_types)
+        for it in (it for it in backends if it.name() == "gloo" and group.size() > 1):
+            # A wait that runs out closes all of the group's connections, unless it is for one
+            # that is closed already.
+            for peer in set(range(group.size())) - {group.rank()}:
+                with contextlib.suppress(RuntimeError):
+                    it.recv([torch.zeros(1)], peer, _UNUSED_TAG).wait(timedelta(milliseconds=1))
 
 
 def _imbalance(group: dist.ProcessGroup) -> int:

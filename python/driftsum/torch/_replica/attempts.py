@@ -7,13 +7,14 @@ from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 import numpy as np
+import numpy.typing as npt
 import torch.distributed as dist
 
 import driftsum
 from driftsum._iteration import Agree
 from driftsum.torch._backend import inside
 from driftsum.torch._backend.policy import Phase, Policy
-from driftsum.torch._replica import layout, old_files, pipelines
+from driftsum.torch._replica import layout, old_files, pipelines, spent
 from driftsum.torch._replica.fsdp import ShardedModules
 from driftsum.torch._replica.position import (
     THE_JOB,
@@ -59,6 +60,10 @@ class _Resigned(Exception):
     """Raised in place of an update. The library then gives this rank's state up."""
 
 
+class _Empty(Exception):
+    """Ends an attempt's work. It still commits."""
+
+
 def step_out(position: Position, attempt: driftsum.Iteration) -> None:
     """In place of `Attempts.join`, for a process that is behind. The first vote says so.
 
@@ -96,7 +101,9 @@ class Attempts:
     ) -> None:
         """`group` is this replica's ranks. They have `agree` if they use another library."""
         self.comm, self.policy, self.position, self.sharded = comm, policy, position, sharded
-        self._group, self.agree = group, agree
+        self._group, self._agree, self.agree = group, agree, agree and self._agree_or_note
+        self._has_library_failed = self._follows_spent = False
+        self._spent: spent.Spent | None = None
         self.number = len(position.models) + 1
         """Of the `Replica` in its process."""
         self.updates = Count()
@@ -135,7 +142,11 @@ class Attempts:
     @property
     def is_aborted(self) -> bool:
         """Whether the attempt is known not to commit, so that its results may be stand-ins."""
-        return self.current is None or self.current._attempt.is_aborted()
+        if self.current is None:
+            return True
+        # A wait in another library reads no news.
+        attempt = self.current._attempt
+        return attempt.poll_aborted() if self.agree else attempt.is_aborted()
 
     @property
     def has_committed(self) -> bool:
@@ -171,6 +182,8 @@ class Attempts:
                 raise followed_failure()
             yield
         except BaseException as error:
+            if isinstance(error, Raised) and self.agree and spent.is_out(self.comm):
+                self._hand_on()
             position.fail(error.error if isinstance(error, Raised) else error, body)
             raise
         if (iteration := position.passed_at(self.updates.value)) is not None:
@@ -220,7 +233,12 @@ class Attempts:
 
     @contextlib.contextmanager
     def enter(self) -> Iterator[driftsum.Iteration]:
-        with self.round_attempt(), self._enter() as attempt:
+        with (
+            self._handing_on(),
+            self.round_attempt(),
+            self._enter() as attempt,
+            contextlib.suppress(_Empty),
+        ):
             yield attempt
 
     @contextlib.contextmanager
@@ -258,6 +276,8 @@ class Attempts:
         self.position.check_whole()
         if self.undo and self.put_weights_back:
             self.put_weights_back()
+        if self._spent and self.comm._native.saves_to_file():
+            self._spent.has_saved = True
         return self.undo.as_before() if self.undo else contextlib.nullcontext(state_now)
 
     def at_commit(self, action: Callable[[], object]) -> None:
@@ -292,6 +312,7 @@ class Attempts:
         own |= {"loop": mark, "abandoned": history.abandoned, "hearsay": history.is_hearsay}
         own |= {"told": self._may_be_told(), "greatest source": position.source}
         own["least source"] = _ABSTAINS if position.source == THE_JOB else position.source
+        own["spent"] = spent.IS_SPENT if self._spent else self._follows_spent
         own["behind"] = position.job is not None
         # Ranks that are in different kinds of loop must still make the same call.
         values = np.zeros((2, _JOIN_SLOTS), np.int64)
@@ -315,6 +336,13 @@ class Attempts:
 
         self.together(ask)
         bounds = {it: (-int(values[0, at]), int(values[1, at])) for at, it in enumerate(names)}
+        least, most = bounds["spent"]
+        if self._spent:
+            self._spent.decide(least == spent.IS_SPENT, self.present)
+        # Their exit may abort the next attempt, and a stand-in could then spend this replica.
+        self._follows_spent = most == spent.IS_SPENT
+        if most:
+            raise _Empty
         self._check_together(bounds)
         self._any_may_be_told = bool(bounds["told"][1])
         return bounds
@@ -371,7 +399,8 @@ class Attempts:
         """Follows all of the script's code whose errors may have been dropped."""
         error, self.dropped = self.dropped, None
         if self.agree and self._group:
-            inside.check_in_step(self._group, error)
+            with self._handing_on(), self._in_library():
+                inside.check_in_step(self._group, error)
 
     def conclude(self) -> bool:
         """Whether this rank has applied the attempt. With another library: all of its replica.
@@ -382,9 +411,53 @@ class Attempts:
         self.stay_in_step()
         if not self.agree:
             return self.has_committed
-        self.agree(bounds := np.array([self.has_committed, -self.has_committed], np.int64))
+        with self._handing_on():
+            self.agree(bounds := np.array([self.has_committed, -self.has_committed], np.int64))
         self._is_split = bool(bounds[0] != -bounds[1])
         return bool(bounds[0])
+
+    def _agree_or_note(self, array: npt.NDArray[np.int64]) -> None:
+        if self._spent:
+            self._spent.stand_in(array)
+        elif self._agree:
+            with self._in_library():
+                self._agree(array)
+
+    @contextlib.contextmanager
+    def _in_library(self) -> Iterator[None]:
+        try:
+            yield
+        except RuntimeError:
+            self._has_library_failed = True
+            raise
+
+    @contextlib.contextmanager
+    def _handing_on(self) -> Iterator[None]:
+        try:
+            yield
+        except RuntimeError:
+            if self._has_library_failed:
+                self._hand_on()
+            raise
+
+    def _hand_on(self) -> None:
+        """See `spent`."""
+        position, self._has_library_failed = self.position, False
+        is_of_use = position.has_state and not (position.is_torn or position.refusal)
+        if not is_of_use or position.is_over(self.updates.value):
+            return
+
+        def attempt() -> bool:
+            with self.enter():
+                self.join()
+            return self.has_committed
+
+        if self.comm._native.is_restarted() and self.comm.replica_size != self.comm.world_size:
+            last, self._spent = self.current, spent.Spent(self.comm)
+            try:
+                self._spent.hand_on(attempt)
+            finally:
+                self.current, self._spent = last, None
 
     def _update(self) -> None:
         size, missing = self.comm.replica_size or 1, self.current.missing if self.current else []
