@@ -16,6 +16,7 @@ COUNTER = """
 """
 HANDLE = "signal.signal(signal.SIGTERM, lambda *_: notices.append(1))"
 SWEEP = "os.kill(os.getpid(), signal.SIGTERM)"
+HEED, WARN = HANDLE.replace("TERM", "USR1"), "signal.raise_signal(signal.SIGUSR1)"
 NOTICE = """
     os.kill(os.getppid(), signal.SIGTERM)
     wait_for(lambda: (comm.barrier(), comm._native.expects_resume())[1])
@@ -35,7 +36,11 @@ IN_A_BODY = "; ".join(map(str.strip, NOTICE.strip().splitlines()))
         (["step()", HANDLE, NOTICE, SWEEP, "os._exit(0)"], 143),
         ([HANDLE, "step()", NOTICE, "while not notices: step()"], 143),
         # So may a warning that came before it.
-        ([HANDLE.replace("TERM", "USR1"), "step()", NOTICE, "comm.close()"], 143),
+        ([HEED, "step()", WARN, NOTICE, "comm.close()"], 143),
+        ([HEED, "step()", WARN, "step()", "assert notices == [1]", NOTICE], 143),
+        (["step()", HEED, NOTICE, "comm.close()"], 143),
+        ([HEED, "step()", NOTICE, "comm.close()"], 0),
+        ([HEED, "step()", NOTICE], 0),
         (["step()", f"with comm.iteration(lambda: None): {IN_A_BODY}", "comm.close()"], 143),
     ],
 )
