@@ -9,7 +9,7 @@ Four fixes in a row moved the place of the last save (B7, Z3, SV1, SV5). Each tr
 |---|---|---|
 | enters an iteration | it is about to train on that state | always |
 | waits in a vote | nothing has run since its entry but the body | see [saving in a vote](saving-in-a-vote.md) |
-| ends, and has committed since the notice | the bytes are those from right after `update`, but for blocks that also change before every entry | at `close()`. Otherwise from a copy, once the exit code is 0 or 143 |
+| ends, and has committed since the notice | the bytes are those from right after `update`, but for values that also change before every entry, and at `close()` for such blocks | at `close()`. Otherwise from a copy, once the exit code is 0 or 143 |
 | is between a `Replica`'s loops, and can come no further | the `Replica` has kept the state in which its last loop ended | that state |
 | has only the plain API's rule, that nothing but `update` and `load` changes the state | none | only as its last chance: at `close()`, or in a call that a silent host holds up |
 | fails | none, and the state may be why | never |

@@ -79,6 +79,29 @@ def test_a_count_that_is_kept_after_the_block_hides_no_export(tmp_path, ending, 
     assert f"[{due}.]" in resumed and f"has {due}.0" in resumed, output + resumed
 
 
+@pytest.mark.parametrize(
+    ("ending", "lost"),
+    [("", 0), ("more['epoch'] = 1", 1), ("more['epoch'] = 1; comm.close()", 1)],
+)
+def test_values_that_are_kept_after_the_block_hide_no_other(tmp_path, ending, lost):
+    keeps = """
+    more = dict(name='a "[b', losses=[], best=float("inf"), seconds=0.0, epoch=0)
+    comm.share_state(lambda: (state, more), lambda it: numpy.copyto(state, it[0]))
+    bare_step = step
+
+    def step():
+        bare_step()
+        more["losses"].append(0.5)
+        more["seconds"] = time.monotonic()
+    """
+    script = COUNTER.replace("comm.share_state", "#"), keeps
+    store = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store")}
+    _, output = run(tmp_path, "-n 1 --restart-job", *script, TRAINS_ON, ending, **store)
+    due = int((tmp_path / "last").read_text()) - lost
+    _, resumed = run(tmp_path, "-n 1", *script, "print('has', *state)", **store)
+    assert f"has {due}.0" in resumed, output + resumed
+
+
 def test_a_handler_that_is_installed_late_is_put_off_too(tmp_path):
     late = """
     step()

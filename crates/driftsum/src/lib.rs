@@ -48,6 +48,7 @@ mod reprieve;
 mod session;
 mod shared;
 mod staging;
+mod warnings;
 
 pub use borrowed::Borrowed;
 pub use checkpoints::mount::{check_mount, has_whole_checkpoint};

@@ -75,12 +75,6 @@ pub(crate) fn is_unsignalled() -> bool {
     is_watched() && !may_be_awaited && !WAS_UNWATCHED.load(SeqCst) && is_harmless
 }
 
-/// Whether the program has a handler for a signal with which schedulers warn of SIGTERM.
-pub(crate) fn handles_warnings() -> bool {
-    let is_handled = |it| ![libc::SIG_DFL, libc::SIG_IGN].contains(&action_of(it).sa_sigaction);
-    [libc::SIGUSR1, libc::SIGUSR2].into_iter().any(is_handled)
-}
-
 /// Whether a signal would come to one of our handlers first, or else end the process.
 fn is_watched() -> bool {
     [libc::SIG_DFL, handler(), DEFERRING.load(SeqCst)].contains(&disposition())
@@ -171,7 +165,7 @@ fn disposition() -> libc::sighandler_t {
     action_of(libc::SIGTERM).sa_sigaction
 }
 
-fn action_of(signal: c_int) -> libc::sigaction {
+pub(crate) fn action_of(signal: c_int) -> libc::sigaction {
     // SAFETY: zeros are a valid `sigaction`, and with no new action the call only reads the present one.
     unsafe {
         let mut present: libc::sigaction = std::mem::zeroed();

@@ -41,7 +41,7 @@ mod turns;
 mod votes;
 
 pub(crate) use self::claim::Claim;
-pub(crate) use self::fingerprint::{Commits, Fingerprint};
+pub(crate) use self::fingerprint::{Commits, Excused, Fingerprint};
 pub(crate) use self::folder::{Folder, Unread};
 pub(crate) use self::format::Header;
 pub(crate) use self::snapshot::Snapshot;

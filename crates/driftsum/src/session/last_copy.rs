@@ -13,7 +13,7 @@ use super::saving::Saver;
 use super::wait::TICK;
 use super::{Client, Locked, Session};
 use crate::Result;
-use crate::checkpoints::Fingerprint;
+use crate::checkpoints::{Excused, Fingerprint};
 
 thread_local! {
     /// The jobs in which this thread has entered an iteration.
@@ -26,6 +26,9 @@ impl Session {
         let id = thread::current().id();
         if self.saver.get().is_some() {
             crate::reprieve::defer_the_programs_handler();
+            if state.client.may_have_stopped_early(true) {
+                crate::warnings::watch();
+            }
         }
         crate::reprieve::watch_anew();
         if state.iterates_on.replace(id) != Some(id) {
@@ -38,7 +41,7 @@ impl Session {
 
     /// See [`Client::poll_last_save`].
     pub fn save_before_closing(&self) -> Result<()> {
-        if self.is_as_noted()? == Some(false) {
+        if self.is_as_noted(Excused::Blocks)? == Some(false) {
             return Ok(());
         }
         self.save_if(|client| client.poll_last_save(false))
@@ -75,14 +78,14 @@ impl Session {
         (Some(state) == self.with_client(|it| it.parting_state())).then_some((saver, state))
     }
 
-    fn is_as_noted(&self) -> Result<Option<bool>> {
+    fn is_as_noted(&self, excused: Excused) -> Result<Option<bool>> {
         let Some((saver, state)) = self.noted() else { return Ok(None) };
         let print = self.fingerprint()?;
-        if !saver.commits.lock().is_last(&print) {
+        if !saver.commits.lock().is_last(&print, excused) {
             let twin = self.fingerprint()?;
             saver.commits.lock().learn_from_twins(&print, &twin);
         }
-        let is_same = saver.commits.lock().is_last(&print);
+        let is_same = saver.commits.lock().is_last(&print, excused);
         if !is_same {
             self.say(&format!(
                 "leaves its last commit unsaved, since save() gives another state than it did \
@@ -95,7 +98,7 @@ impl Session {
 
     /// See [`crate::Communicator::save_if_unchanged`].
     pub fn save_if_unchanged(&self) -> Result<()> {
-        if self.is_as_noted()? == Some(true) {
+        if self.is_as_noted(Excused::Values)? == Some(true) {
             self.save_if(|client| client.poll_last_save(false))?;
             self.await_writes()?;
         }
@@ -104,7 +107,7 @@ impl Session {
 
     /// The same, for a program whose exit code is not known yet.
     pub fn save_at_exit_if_unchanged(&self) -> Result<()> {
-        match (self.is_as_noted()?, self.noted()) {
+        match (self.is_as_noted(Excused::Values)?, self.noted()) {
             (Some(true), Some((_, state))) => self.copy_for_exit(state),
             _ => Ok(()),
         }
@@ -118,14 +121,17 @@ impl Session {
 
     /// Tells the launcher why the program ends, if that is known. Only a job that saves itself is asked for again by its exit code.
     pub(super) fn announce_cause(&self) {
-        let handles_warnings = crate::reprieve::handles_warnings();
-        let may_be_early = self.with_client(|it| it.may_have_stopped_early(handles_warnings));
-        let cause = match self.saver.get() {
-            Some(saver) if saver.is_pre_empted.load(Ordering::Relaxed) => EndsBy::PreEmption,
-            Some(_) if crate::reprieve::is_unsignalled() && !may_be_early => EndsBy::Itself,
-            _ => return,
-        };
-        self.with_client(|client| client.announce_cause(cause));
+        self.with_client(|it| {
+            self.cause(it).into_iter().for_each(|cause| it.announce_cause(cause))
+        });
+    }
+
+    pub(super) fn cause(&self, client: &Client) -> Option<EndsBy> {
+        if self.saver.get()?.is_pre_empted.load(Ordering::Relaxed) {
+            return Some(EndsBy::PreEmption);
+        }
+        let may_be_early = client.may_have_stopped_early(crate::warnings::may_have_come());
+        (crate::reprieve::is_unsignalled() && !may_be_early).then_some(EndsBy::Itself)
     }
 
     /// Leaves as a crash would, once the rank's shard is on the disk. The job must not hear of it before: if all ranks have

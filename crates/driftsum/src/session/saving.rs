@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use driftsum_protocol::local::EndsBy;
 use driftsum_protocol::{Generation, StateName};
 use parking_lot::Mutex;
 
@@ -294,7 +295,7 @@ impl Session {
             && !participant.is_aborted()
             && participant.failure().is_none()
         {
-            let is_done = !saver.is_pre_empted.load(Ordering::Relaxed);
+            let is_done = self.cause(&state.client) == Some(EndsBy::Itself);
             saver.claim.finish(is_done.then(|| state.client.committed()));
         }
         let deadline = Instant::now() + self.options.agent.timeout;

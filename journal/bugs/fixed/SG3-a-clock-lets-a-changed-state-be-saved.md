@@ -6,4 +6,8 @@
 
 **Cause.** A value that changes before every entry excused its whole block of 4 KiB, and all plain Python values share one.
 
-**Test.** `tests/reproducers/core/clock_in_the_state_lets_a_changed_place_be_saved.py`.
+**Fix.** Each plain value has its own CRC, and so has each list's length. At exit only such values, and arrays of up to 8 bytes, are excused. `close()` also excuses blocks, since it has always saved.
+
+**Cost.** If a longer array or a pickle changes after every block, an exit without `close()` leaves the commits since the notice unsaved, as d2df974d does, and says so.
+
+**Test.** The test of values in `tests/launcher/test_notice_saves.py`, and `tests/reproducers/core/clock_in_the_state_lets_a_changed_place_be_saved.py`.

@@ -6,4 +6,8 @@
 
 **Cause.** Every `close()` left the note of a finished job in the folder, unless `Replica` had said otherwise.
 
+**Fix.** A rank leaves that note only if it also tells its launcher that it ends by itself. One function decides both.
+
+**Cost.** If every rank may have ended on a signal, a paused host waits for their next launch, as in d2df974d.
+
 **Test.** `tests/reproducers/core/sleeper_takes_a_pre_emption_for_the_end.py`.
