@@ -517,3 +517,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A slow sync has its checkpoint deleted](RJ4-a-slow-sync-has-its-checkpoint-deleted.md)
 - [With another library inside, a short cut loses the state](RJ1-a-cut-of-tied-replicas-loses-the-state.md)
 - [With Gloo inside, one kill can restart every replica](K8-with-gloo-inside-one-kill-can-restart.md)
+- [A handler for SIGUSR1 has a finished job trained again](SG2-a-handler-for-sigusr1-has-a-finished-job-trained-again.md)
+- [A clock in the state lets a state that no commit had be saved](SG3-a-clock-lets-a-changed-state-be-saved.md)
+- [A host that slept through a pre-emption is told that the job has finished](SG4-a-paused-host-takes-a-pre-emption-for-the-end.md)
