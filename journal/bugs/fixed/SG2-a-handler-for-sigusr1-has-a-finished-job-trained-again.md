@@ -9,6 +9,6 @@
 **Fix.** As a rank on the plain API enters an iteration, it wraps the program's handlers for SIGUSR1 and SIGUSR2, and so knows whether one has run. A handler that was installed since still counts as one that has.
 To ask only whether `close()` came before the notice would bring DR2 back. The launcher sees no signal that goes to the ranks alone.
 
-**Cost.** Two system calls for each entry, in a job that saves itself. A warning from before the first iteration is not seen.
+**Cost.** Two system calls for each entry, in a job that saves itself. A warning from before the first iteration is not seen. A program whose handler has run, even for a stack dump, still looks like one that has stopped on a warning.
 
 **Test.** Cases in `tests/launcher/test_notice_endings.py`, and `tests/reproducers/core/stack_dump_handler_trains_a_finished_job_again.py`.
