@@ -387,7 +387,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [Two loaders with persistent workers differed after a kill](F15-two-loaders-differ-after-a-kill.md)
 - [A seeded collator started again in a replacement](F16-a-seeded-collator-starts-again.md)
 - [A resumed Trainer that lost rank 0 as it began ended with other weights](F18-a-resumed-trainer-goes-back-to-batch-0.md)
-- [A framework's broadcast gave another rank's value](K18-a-broadcast-gives-another-ranks-value.md)
 - [What Accelerate's hooks save was not healed](R2-accelerates-hooks-are-not-healed.md)
 - [Lightning's second emergency save was skipped](R3-a-second-emergency-save-is-skipped.md)
 - [Lightning's save on SIGTERM was turned off](R4-lightning-saves-nothing-at-sigterm.md)
@@ -520,3 +519,97 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A handler for SIGUSR1 has a finished job trained again](SG2-a-handler-for-sigusr1-has-a-finished-job-trained-again.md)
 - [A clock in the state lets a state that no commit had be saved](SG3-a-clock-lets-a-changed-state-be-saved.md)
 - [A host that slept through a pre-emption is told that the job has finished](SG4-a-paused-host-takes-a-pre-emption-for-the-end.md)
+- [Under Accelerate, a replacement read its phase from a checkpoint that had since been deleted](AC1-a-replacement-reads-its-phase-from-a-deleted-checkpoint.md)
+- [`accelerator.save` between micro-batches stalled the job while rank 0 was out](AC2-a-save-between-micro-batches-stalls-the-job.md)
+- [Under Accelerate, a replacement read a later phase in an overwritten checkpoint](AC3-a-replacement-reads-a-later-phase-in-an-overwritten-checkpoint.md)
+- [Accelerate's checkpoints from the build a967fb16 did not load](AC4-a-checkpoint-of-an-unreleased-build-does-not-load.md)
+- [A repeated `on_train_epoch_end` logged a wrong mean](AD3-lightning-repeated-epoch-end-sees-one-batch.md)
+- [One host that is short of memory ends all ranks](B1-one-host-that-is-short-of-memory.md)
+- [Near a memory limit, an agent's death kills its rank](B13-near-a-memory-limit-an-agents-death.md)
+- [A replacement joins a program's second job with the first one's code](B6-a-replacement-joins-a-programs-second-job.md)
+- [A rank under `ulimit -v` retried for ever](B8-a-rank-under-ulimit-v-retries-for.md)
+- [One kill lost a pipelined job's state](CN1-one-kill-fails-every-pipelines-last-stage.md)
+- [In a second call of `epochs`, a replacement shuffled otherwise](CN2-a-second-call-of-epochs-shuffles-otherwise.md)
+- [A pipeline on Gloo drew other random numbers after a kill](CN3-a-gloo-pipeline-draws-other-numbers.md)
+- [After a kill, a second schedule wiped the first one's gradients](CN4-a-second-schedule-wipes-the-gradients.md)
+- [A kill in a pipeline's evaluation crashed the healthy last stage](CN6-a-kill-in-a-pipelines-evaluation.md)
+- [30,000 open tags freeze the agent](D6-30000-open-tags-freeze-the-agent.md)
+- [An abort averages a teacher twice](F14-an-abort-averages-a-teacher-twice.md)
+- [A kill of rank 0 leaves the best model unsaved](F2-a-kill-of-rank-0-leaves-the.md)
+- [Under Accelerate, calls of `epochs` with equal counts were not told apart](F8-equal-phases-are-not-told-apart.md)
+- [A replay leaves out the copy of its data, and trains on another file](GS1-a-replay-skips-a-copy-of-its-data.md)
+- [A replay deletes every checkpoint](GS10-a-replay-deletes-the-newest-checkpoint.md)
+- [After a resume with more replicas, a mean between loops gave each rank its own input](GS11-a-resized-resume-misses-a-recorded-mean.md)
+- [With a large state, a loop whose count depends on `state` takes no replacement](GS12-a-large-state-leads-a-replacement-to-another-loop.md)
+- [A pipeline that evaluated between loops took no replacement](GS13-a-pipeline-that-evaluates-takes-no-replacement.md)
+- [Lightning forgot its best figure so far](GS14-lightning-forgets-its-best-figure-so-far.md)
+- [After a kill of rank 0, the Trainer began an epoch twice](GS15-the-trainer-begins-an-epoch-twice.md)
+- [A replacement puts older weights in `best.pt`](GS2-a-replacement-puts-older-weights-in-the-best-file.md)
+- [A replaced source of `broadcast_object_list` kept its own value](GS3-a-replaced-source-keeps-its-own-object.md)
+- [A repeated step updates an earlier `Replica`'s model twice](GS4-a-repeated-step-updates-an-earlier-model-twice.md)
+- [Going back ties the weights to their average](GS5-going-back-ties-the-weights-to-their-average.md)
+- [A repeated `on_commit` that removes a file fails for ever](GS6-a-repeated-hook-that-removes-a-file-fails-for-ever.md)
+- [Accelerate trained the second phase from the first phase's automatic checkpoint](GS7-a-later-phase-trains-from-an-earlier-ones-place.md)
+- [Under Accelerate, a replacement that left a phase out never joined](GS8-a-replacement-that-leaves-a-phase-out-never-joins.md)
+- [Under Accelerate, an agent's death at a gather after the step lost the state](GS9-an-agents-death-at-a-gather-loses-the-state.md)
+- [A replacement kept a finished warm-up's setting](HK1-a-replacement-keeps-a-finished-warm-ups-setting.md)
+- [`SpikeDetection` was refused where nothing heals](HK10-spike-detection-is-refused-where-nothing-heals.md)
+- [With both checkpoint hooks, all of a module's data was copied in every step](HK11-checkpoint-hooks-have-all-data-copied-in-every-step.md)
+- [A replacement overwrote the best model with a worse one](HK2-a-replacement-overwrites-the-best-model.md)
+- [Every replacement crashed for lack of an attribute](HK3-every-replacement-lacks-an-attribute.md)
+- [A replacement made a collective alone, and the job hung](HK4-a-replacement-makes-a-collective-alone.md)
+- [A list's stale copy replaces a declared average](HK5-a-stale-list-replaces-a-declared-average.md)
+- [An average in a helper object takes a repeated step twice](HK6-a-helpers-average-takes-a-step-twice.md)
+- [A replayed `fit` lacks what the checkpoint's hooks keep](HK7-a-replayed-fit-lacks-its-hooks-state.md)
+- [A number's first change counts twice in a replacement](HK8-a-numbers-first-change-counts-twice.md)
+- [A sliding window, or a dense metric, slowed every step](HK9-a-window-or-a-dense-metric-slows-every-step.md)
+- [A broadcast gives a replacement its own value](K1-a-broadcast-gives-a-replacement-its-own.md)
+- [A `break` beside a kill ends the job](K12-a-break-beside-a-kill-ends-the.md)
+- [With no token any local user can join, and a public NIC carries plain text](K22-with-no-token-any-local-user-can.md)
+- [`status` forgets a hung rank](K36-status-forgets-a-hung-rank.md)
+- [A kill before a hook's gather ends the job](K5-a-kill-before-a-hooks-gather-ends.md)
+- [An exception beside a kill passes for `break`](K7-an-exception-beside-a-kill-passes-for.md)
+- [A paused rank blocks a true `evict`](LA1-a-paused-rank-blocks-a-true-evict.md)
+- [A replacement that skips a program's first job is refused](LA3-a-replacement-that-skips-a-first-job.md)
+- [A deleted folder makes a job give a silent last copy up](LA6-a-deleted-folder-gives-a-last-copy-up.md)
+- [The Trainer may resume an older automatic checkpoint, and delete the one that it was given](M6-the-trainer-may-resume-an-older-automatic.md)
+- [A SIGTERM during the final save made a spare fail a finished job](PL1-a-spare-fails-a-finished-job.md)
+- [One small sum in each of 16,000 groups froze the agents](PL2-sums-in-many-groups-freeze-the-agents.md)
+- [A SIGTERM after `close()` had the job trained again](PL4-a-signal-after-close.md)
+- [`driftsum drain` waited for ever for a host that had died](PL5-drain-waits-for-a-dead-host.md)
+- [Spares alone never give a silent host up](Q2-spares-alone-never-give-a-silent-host.md)
+- [A Trainer that had finished ignores a greater number of epochs](R10-a-trainer-that-had-finished-ignores-a.md)
+- [A SIGTERM between two epochs ended an unfinished job with 0](SG1-an-unfinished-job-exits-with-0.md)
+- [A resume from the best epoch's save was refused](ST2-a-resume-from-the-best-epoch-is-refused.md)
+- [A replay failed at a folder that it had not removed](ST3-a-replay-fails-at-a-folder-that-it-has-not-removed.md)
+- [A replacement failed in the body of an old `break`](ST4-a-replacement-fails-in-the-body-of-an-old-break.md)
+- [With shards, a kill before `on_commit`'s mean changed the weights](ST5-shards-keep-a-mean-that-has-lacked-a-replica.md)
+- [A replay never ended its pruning of old files](ST6-a-replay-never-ends-its-pruning-of-old-files.md)
+- [A shard that had made its save again still failed the job](ST7-a-shard-that-has-saved-again-fails-the-job.md)
+- [An evaluation that a kill cuts short leaves its weights in the model](T1-an-evaluation-that-a-kill-cuts-short.md)
+- [No replacement can join after pruning](T19-no-replacement-can-join-after-pruning.md)
+- [An abort doesn't undo what `on_save_checkpoint` or a data module saves](U1-an-abort-doesnt-undo-what-on-save.md)
+- [A stop amid accumulation skips the last validation and its checkpoint](U10-a-stop-amid-accumulation-skips-the-last.md)
+- [An abort forgets `set_trigger()`](U11-an-abort-forgets-set-trigger.md)
+- [Validation with persistent workers draws other numbers after a kill](U13-validation-with-persistent-workers-draws-other-numbers.md)
+- [A death before the sanity check ends the job](U14-a-death-before-the-sanity-check-ends.md)
+- [A save after `break` resumes inside the finished epoch](U2-a-save-after-break-resumes-inside-the.md)
+- [A replacement draws other numbers at its epoch's start](U3-a-replacement-draws-other-numbers-at-its.md)
+- [An epoch's first lines run again after a fault](U4-an-epochs-first-lines-run-again-after.md)
+- [`estimated_stepping_batches` ends the job](U5-estimated-stepping-batches-ends-the-job.md)
+- [A `gather` after the script's own evaluation ends the job](U6-a-gather-after-the-scripts-own-evaluation.md)
+- [`LearningRateMonitor` loses records](U8-learningratemonitor-loses-records.md)
+- [An abort doesn't undo a callback's tensor](U9-an-abort-doesnt-undo-a-callbacks-tensor.md)
+- [Under Accelerate, a kill in an epoch's second pass over the training loader ends the job](W10-a-kill-in-an-epochs-second-pass.md)
+- [Each `fit`, `train` or `epochs` keeps another copy of the weights](W14-each-loop-keeps-a-copy-of-the-model.md)
+- [`done()` stays false behind a call that timed out](X4-done-stays-false-behind-a-call-that.md)
+- [A detached child's borrowed result can change](X8-a-detached-childs-borrowed-result-can-change.md)
+- [The plugin for NCCL can lose a forked worker's last send](X9-the-plugin-for-nccl-can-lose-a.md)
+- [A rank that fails before `init` blocks a spare](Z10-a-rank-that-fails-before-init-blocks.md)
+- [A hung rank's host can't be drained](Z7-a-hung-ranks-host-cant-be-drained.md)
+- [With no checkpoints, a job waits for ever once a rank is given up](Z8-with-no-checkpoints-a-job-waits-for.md)
+- [A paused host missed the second of two hosts that left](a-paused-host-misses-the-second-leaver.md)
+- [An aborted validation tied the weights to their average](an-aborted-validation-ties-the-weights-to-their-average.md)
+- [With `SpikeDetection`, the first fault lost the job's state](spike-detection-loses-the-state.md)
+- [The Trainer failed with `sync_each_batch`](the-trainer-fails-with-sync-each-batch.md)
+- [The Trainer ignored `eval_use_gather_object`](the-trainer-ignores-eval-use-gather-object.md)

@@ -2,39 +2,51 @@
 
 [The known issues](../../../docs/known-issues.md) say what each means for a user. A Python test of an open bug is marked `xfail`. A Rust test named `still_open_…` passes for as long as its bug shows.
 
-- [With a torchrun for each replica, a replacement may lack state](M5-with-a-torchrun-for-each-replica-a.md)
-- [A false `evict` trains a finished job again](LA4-a-refuted-evict-trains-a-finished-job.md)
-- [A paused host splits a pre-emption's checkpoint](DR1-a-commit-after-a-save-in-its-vote-splits-the-checkpoint.md)
-- [A rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
+- [An exception in every holder of a shard saves nothing](K3-sigterm-kills-the-loaders-workers.md)
+- [In long work between iterations, a SIGTERM handler that exits may run before the save](M3-a-handler-runs-before-the-save.md)
+- [A job doesn't go back just after a rank has finished early](K20-nfs-hides-the-newest-checkpoint.md)
+- [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
+- [A scheduler's SIGTERM in `Replica`'s final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
+- [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
+- [A plain program that stops for another host's SIGTERM is taken to have finished](SG6-a-stop-for-another-host-is-taken-for-the-end.md)
+- [With no checkpoints, a rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
+- [A rank that waits for its own SIGTERM handler may never get the signal](Z5-a-rank-waits-for-its-deferred-handler.md)
 - [A restart after a drain may need `evict`](Q1-a-restart-after-a-drain-may-need.md)
 - [A new job fails if its spare never comes](Q5-a-new-job-fails-if-its-spare.md)
-- [A very high `max_missing` needs more hosts to start](Q6-a-very-high-max-missing-needs-more.md)
-- [A rank under `ulimit -v` retries for ever](B8-a-rank-under-ulimit-v-retries-for.md)
-- [A host's only rank that dies between two jobs is not restarted](LA5-a-rank-that-dies-between-two-jobs.md)
 - [Hosts that are killed just before they close stop the rest](K28-hosts-killed-before-they-close-stop.md)
 - [A plain job stalls though its hosts are back](K29-a-plain-job-stalls-though-its-hosts.md)
 - [A launcher that missed the end waits for `timeout`](K30-a-launcher-that-missed-the-end-waits.md)
 - [Long resets end a job whose ranks all live](K31-long-resets-end-a-job.md)
-- [A job that stops on the scheduler's warning exits with 0](DR2-a-stop-on-a-warning-exits-with-0.md)
-- [A replica's own buffers become another's in a heal](K19-a-replicas-own-buffers-become-anothers-in.md)
-- [An abort doesn't undo a change to `optimizer.state`](U12-an-abort-doesnt-undo-a-change-to.md)
-- [An exception beside a kill passes for `break`](K7-an-exception-beside-a-kill-passes-for.md)
-- [A `break` beside a kill ends the job](K12-a-break-beside-a-kill-ends-the.md)
-- [With Gloo inside, one kill can restart every replica](K8-with-gloo-inside-one-kill-can-restart.md)
+- [A resume can be wrong if the script skips the save that it came from, and changes the state on both sides of it](S4-a-resume-repeats-or-skips-the-lines.md)
+- [`load_checkpoint` restarts an epoch's rate if every epoch sets the same one, and its iterations change it](U15-load-checkpoint-may-go-on-with-the.md)
+- [A replacement may write another state to a file that the script opens itself, or that is missing](T21-a-replacement-overwrites-earlier-epochs-files.md)
+- [With `max_missing`, a kill in `on_commit` leaves its file unwritten](T22-a-kill-in-on-commit-leaves-its.md)
+- [A kill between two `Replica`s can lose weights that only the first replica has read](T2-a-kill-between-two-replicas.md)
+- [A call between loops gives a replacement its own input, if its result is over 64 MiB or differs by rank](K2-a-sum-between-loops-gives-a-replacement.md)
+- [A sum outside a body lacks absent replicas](K18-a-broadcast-gives-another-ranks-value.md)
+- [With `max_missing`, `stop()` is forgotten if its only caller is killed](K40-stop-is-forgotten-if-its-caller-is.md)
 - [A second `Replica` fails if replica 0 stays away](Y10-a-second-replica-fails-if-replica-0.md)
-- [A checkpoint forgets a lasting freeze if the model is in `eval()`](CN5-a-save-in-eval-forgets-a-freeze.md)
-- [A plain variable counts a repeated hook twice](RU1-a-plain-variable-counts-a-repeated-hook-twice.md)
-- [A replacement that has missed a `break` may take another call's result](RU2-a-replay-takes-another-calls-result.md)
-- [Under DDP, rank 0's death before the first iteration can end the job](Y6-under-ddp-rank-0s-death-before-the.md)
-- [A death before DDP is built ends the job](U7-a-death-before-ddp-is-built-ends.md)
-- [A kill of rank 0 changes a buffer](F17-a-kill-of-rank-0-changes-a.md)
-- [A replacement gets a callback's number without its effect](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)
-- [`on_save_checkpoint` runs before every step, and overwrites its own files](AD2-lightning-save-hook-runs-in-every-step.md)
-- [A repeated `on_train_epoch_end` logs a wrong mean](AD3-lightning-repeated-epoch-end-sees-one-batch.md)
+- [A checkpoint may misjudge a freeze if the job ends before it trains again](CN5-a-save-in-eval-forgets-a-freeze.md)
+- [A plain variable counts twice in a hook that a fault has cut short](RU1-a-plain-variable-counts-a-repeated-hook-twice.md)
+- [A replacement that has missed a `break` may take another call's result, if a call led to that `break`](RU2-a-replay-takes-another-calls-result.md)
+- [A heal or a resume can undo a hook's reset of buffers through `.data`](ST1-a-heal-undoes-a-hooks-agreement-on-buffers.md)
+- [If a script reads `joined_late`, a death in the first replica before the first iteration ends the job](Y6-under-ddp-rank-0s-death-before-the.md)
+- [A callback's flags, dictionaries and objects start again in a replacement](K9-a-callbacks-plain-state-starts-again-in.md)
+- [After training, a barrier opens without a lost rank](R1-ranks-train-on-half-a-file.md)
+- [A replacement gets a callback's number without the setting that goes with it](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)
+- [With a seed for each rank, a copy of the prepared model differs by rank](F10-a-copy-differs-by-rank.md)
+- [A metric over 8 MiB, or 256 MiB on all ranks together, lacks a lost rank's part](K10-a-metric-lacks-a-lost-ranks-part.md)
+- [An `on_save_checkpoint` that adds tensors and writes files runs once more, at the end of `fit`](AD2-lightning-save-hook-runs-in-every-step.md)
+- [A new rank gets another's average of a buffer](HK12-a-new-rank-gets-anothers-average-of-a-buffer.md)
 - [Under Accelerate, a loader's length may not fit a pass](F6-a-loaders-length-may-not-fit-its-pass.md)
-- [Under Accelerate, calls of `epochs` with equal counts are not told apart](F8-equal-phases-are-not-told-apart.md)
+- [Under Accelerate, a resumed script's next phase may pass for more epochs of the last](F8-the-next-phase-may-pass-for-more-epochs.md)
+- [Under Accelerate, a job that ends just after a save that follows `break` resumes inside the finished epoch](U2-a-job-that-ends-just-after-a-break-and-a-save.md)
+- [Under Accelerate, with `max_missing` or after `break`, a save that only rank 0 makes may be missed](F2-a-save-that-only-rank-0-makes-may-be-missed.md)
+- [Under Accelerate, a replacement that leaves out one of several equal phases goes astray](GS8-a-replacement-that-leaves-an-equal-phase-out.md)
+- [Under Accelerate, a replacement that leaves out a phase whose last epoch is saved may be refused](AC5-a-replacement-that-leaves-an-ending-phase-out-is-refused.md)
 - [One kill ends a job that makes a group in its loop](D5-one-kill-ends-a-job-that-makes.md)
 - [A closed rank's last message can be lost](D7-a-closed-ranks-last-message-can-be.md)
+- [A call that waits between iterations may save weights that were only swapped in](PA3-a-save-in-a-vote-spoils-the-update.md)
 - [A forked child dies if it touches shared arrays beyond 64 MiB](X3-a-forked-child-dies-if-it-touches.md)
 - [Only the host's memory bounds results that no rank has called](D9-only-the-hosts-memory-bounds-results-that.md)
 - [The trial heal needs a second copy of the optimizer's state on the GPU](G6-the-trial-heal-needs-a-second-copy.md)
@@ -51,7 +63,6 @@
 - [Where `/proc` is not mounted, an idle rank keeps the memory of old results](an-idle-rank-without-proc-keeps-freed-results.md)
 - [A host that is very short of processors may not name a slow path](a-busy-host-misses-a-slow-path.md)
 - [Some simulated runs miss bounds on speed that they once met](bounds-on-speed-that-are-missed.md)
-- [Two reboots stall a job that runs on half of its hosts](LA2-two-reboots-stall-a-job-on-half.md)
 
 ## Fixes that have not run on a GPU
 
