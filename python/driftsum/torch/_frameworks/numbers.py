@@ -74,8 +74,9 @@ class Numbers:
             _note(vars(owner), name)
             for owner in self._owners.values()
             for name, it in vars(owner).items()
-            if it is None or _is_number(it) or is_list(it)
+            if _is_number(it) or is_list(it)
         ]
+        undos += [_note_unset(vars(owner)) for owner in self._owners.values()]
 
         def undo() -> None:
             vars(self).update(fields, lists=copy.copy(fields["lists"]))
@@ -192,6 +193,21 @@ def _note(attributes: dict[str, Any], name: str) -> Callable[[], object]:
             _fill(it, value)
         if it is not None or _is_number(now := attributes.get(name)) or is_list(now):
             attributes[name] = it
+
+    return undo
+
+
+def _note_unset(attributes: dict[str, Any]) -> Callable[[], object]:
+    """Those that are None may be set together, so they go back together or not at all."""
+    unset = [name for name, it in attributes.items() if it is None]
+    undos = [_note(attributes, name) for name in unset]
+
+    def undo() -> None:
+        # Frameworks set private ones of their own in every step.
+        now = (attributes.get(name) for name in unset if not name.startswith("_"))
+        if all(it is None or _is_number(it) or is_list(it) for it in now):
+            for it in undos:
+                it()
 
     return undo
 
