@@ -8,6 +8,6 @@
 
 **Fix.** A large container or tensor counts as a constant if neither the trial's checkpoint nor the model has anything of its size. It is noted again from the step after its length, or a tensor's version, has changed.
 
-**Cost.** If the hooks save such a table only later, or in another size, the undo may miss its first change, or writes that leave its length and version alone.
+**Cost.** If the hooks add arrays to the checkpoint, all is still copied, because of AG2. If the hooks save such a table only later, or in another size, the undo may miss its first change, or writes that leave its length and version alone.
 
 **Test.** `tests/frameworks/test_attributes.py`.

@@ -614,3 +614,4 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [The Trainer failed with `sync_each_batch`](the-trainer-fails-with-sync-each-batch.md)
 - [The Trainer ignored `eval_use_gather_object`](the-trainer-ignores-eval-use-gather-object.md)
 - [An abort set half of a callback's lazy state back to None](AG1-an-undo-unsets-half-of-a-lazy-state.md)
+- [A large array of which a hook saved a part was not undone](AG2-a-partly-saved-array-is-taken-for-a-constant.md)

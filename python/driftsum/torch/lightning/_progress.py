@@ -86,9 +86,11 @@ class FitProgress(Progress):
     def save_on_trial(self) -> Any:
         saved = self.save()
         if self._keepers:
-            self._attributes.find_constants([saved[2], self._weights()])
             with _hiding("on_save_checkpoint", self._hook_owners()):
                 self._hooks_add_tensors = count_arrays(saved[2]) > count_arrays(self._checkpoint())
+            # Hooks that add an array may have cut it from any other.
+            if not self._hooks_add_tensors:
+                self._attributes.find_constants([saved[2], self._weights()])
         return saved
 
     def load(self, saved: Any, place: Place) -> None:
