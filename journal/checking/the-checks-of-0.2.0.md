@@ -28,7 +28,7 @@ Each find is a program in `tests/reproducers/`, whose `bugs.txt` gives its id.
 | third fixes to `Replica` | ST | 7 | 7 | It ran nothing with `max_missing` |
 | third fixes to Accelerate | AC | 5 | 4 | an automatic checkpoint of d2df974d resumed exactly |
 | third fixes to pre-emption | SG | 4 | 4 | It ran no spares, reboots, cuts or `evict` |
-| the repairs of those | AG | 2 | 2 | |
+| the repairs of those | AG | 4 | 2 | 250 of 272 fresh generated scripts. Two of the other 22 showed AG3; two left an old `stateful_callbacks` in `trainer_state.json`, which is unresolved; the rest were put down to the generator or to known limits |
 
 **The wrong guess** was that a fix is done once its reproducer and the old tests pass. The first fixes brought 54 new bugs, which showed within half an hour of running ordinary scripts beside d2df974d.
 Most came from a rule that was wider than its bug: saving after any error, copying any batch, stepping any optimizer. The third fixes brought 25 more, again by guessing what a script means.

@@ -46,6 +46,27 @@ def test_a_drawn_script_matches_gloo_and_outlasts_a_kill(runner, front, seed, fa
     assert not failure, str(failure)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="AG3 and AG4 are open")
+@pytest.mark.parametrize(
+    ("script", "fault"),
+    [
+        (
+            Script("trainer", 3, ("curriculum", "epoch-ended-by-hook")),
+            Fault("raise", 0, "epoch-ended-by-hook/step/0", 5),
+        ),
+        (
+            Script("accelerate", 2, ("curriculum", "input-noise", "resume", "skipped-batch")),
+            Fault("preempt", 1, "curriculum/epoch/0", 3),
+        ),
+    ],
+    ids=["AG3", "AG4"],
+)
+def test_a_script_whose_data_depend_on_the_epoch_outlasts_a_fault(runner, script, fault):
+    for _ in range(3):  # A fault can miss its moment.
+        failure = Checker(runner).disturbed(script, fault)
+        assert not failure, str(failure)
+
+
 def test_a_drawn_fault_spares_what_is_left_out():
     script = Script("replica", 2, ())
     visits = {(rank, it.site): 3 for rank in range(2) for it in script.lines()}

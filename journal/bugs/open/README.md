@@ -35,6 +35,7 @@
 - [After training, a barrier opens without a lost rank](R1-ranks-train-on-half-a-file.md)
 - [A replacement gets a callback's number without the setting that goes with it](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)
 - [With a seed for each rank, a copy of the prepared model differs by rank](F10-a-copy-differs-by-rank.md)
+- [Under the Trainer, a fault after an epoch that a hook has ended can change the weights, if the data depend on the epoch](AG3-a-fault-after-an-epoch-that-a-hook-ended.md)
 - [A metric over 8 MiB, or 256 MiB on all ranks together, lacks a lost rank's part](K10-a-metric-lacks-a-lost-ranks-part.md)
 - [An `on_save_checkpoint` that adds tensors and writes files runs once more, at the end of `fit`](AD2-lightning-save-hook-runs-in-every-step.md)
 - [A new rank gets another's average of a buffer](HK12-a-new-rank-gets-anothers-average-of-a-buffer.md)
@@ -43,6 +44,7 @@
 - [Under Accelerate, a job that ends just after a save that follows `break` resumes inside the finished epoch](U2-a-job-that-ends-just-after-a-break-and-a-save.md)
 - [Under Accelerate, with `max_missing` or after `break`, a save that only rank 0 makes may be missed](F2-a-save-that-only-rank-0-makes-may-be-missed.md)
 - [Under Accelerate, a replacement that leaves out one of several equal phases goes astray](GS8-a-replacement-that-leaves-an-equal-phase-out.md)
+- [Under Accelerate, a resume can change the weights of a script that skips batches and draws noise](AG4-a-resume-of-a-script-that-skips-batches.md)
 - [Under Accelerate, a replacement that leaves out a phase whose last epoch is saved may be refused](AC5-a-replacement-that-leaves-an-ending-phase-out-is-refused.md)
 - [One kill ends a job that makes a group in its loop](D5-one-kill-ends-a-job-that-makes.md)
 - [A closed rank's last message can be lost](D7-a-closed-ranks-last-message-can-be.md)
