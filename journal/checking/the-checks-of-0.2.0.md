@@ -61,6 +61,7 @@ Second readers compared the changed tests and promises with their earlier forms.
 | K13's reproducer lets the save raise `Diverged`, even in its control | It still demands that no corrupt weight is published |
 | the mutant `stay-in-the-run-after-consenting` changes three more places | It could now be caught for another reason |
 | PL2's reproducer has 60 s, where its finder gave it 30 | CI is busy. The old code takes over 90 |
+| the reproducers of RJ3 and of R1 at an epoch's start may fail | Each has once, so both bugs are open. Neither shows at will |
 | a hook that adds tensors may run twice at the end of `fit` | HK7 needs it. That is the open bug AD2 |
 | generated scripts leave some pairs of fragments out | They differ from Gloo by the frameworks' own doing, as far as we can reason |
 

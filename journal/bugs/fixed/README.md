@@ -512,7 +512,6 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A save under `eval()` forgot a lasting freeze](CN5-a-save-forgets-a-lasting-freeze.md)
 - [A death before DDP was built ended the job](U7-a-death-before-ddp-is-built-ends.md)
 - [With another library inside, a hung rank outlasts the hang timeout](RJ2-a-hung-rank-with-gloo-inside-is-not-killed.md)
-- [A pre-empted host counts on one that cannot save](RJ3-a-pre-empted-host-counts-on-one-that-cannot-save.md)
 - [A slow sync has its checkpoint deleted](RJ4-a-slow-sync-has-its-checkpoint-deleted.md)
 - [With another library inside, a short cut loses the state](RJ1-a-cut-of-tied-replicas-loses-the-state.md)
 - [With Gloo inside, one kill can restart every replica](K8-with-gloo-inside-one-kill-can-restart.md)

@@ -9,6 +9,7 @@
 - [A scheduler's SIGTERM in `Replica`'s final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
 - [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
 - [A plain program that stops for another host's SIGTERM is taken to have finished](SG6-a-stop-for-another-host-is-taken-for-the-end.md)
+- [A pre-empted host sometimes counts on one that cannot save](RJ3-a-pre-empted-host-counts-on-one-that-cannot-save.md)
 - [With no checkpoints, a rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
 - [A rank that waits for its own SIGTERM handler may never get the signal](Z5-a-rank-waits-for-its-deferred-handler.md)
 - [A restart after a drain may need `evict`](Q1-a-restart-after-a-drain-may-need.md)
@@ -32,7 +33,7 @@
 - [A heal or a resume can undo a hook's reset of buffers through `.data`](ST1-a-heal-undoes-a-hooks-agreement-on-buffers.md)
 - [If a script reads `joined_late`, a death in the first replica before the first iteration ends the job](Y6-under-ddp-rank-0s-death-before-the.md)
 - [A callback's flags, dictionaries and objects start again in a replacement](K9-a-callbacks-plain-state-starts-again-in.md)
-- [After training, a barrier opens without a lost rank](R1-ranks-train-on-half-a-file.md)
+- [A barrier opens without a lost rank after training, and sometimes at an epoch's start](R1-ranks-train-on-half-a-file.md)
 - [A replacement gets a callback's number without the setting that goes with it](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)
 - [With a seed for each rank, a copy of the prepared model differs by rank](F10-a-copy-differs-by-rank.md)
 - [Under the Trainer, a fault after an epoch that a hook has ended can change the weights, if the data depend on the epoch](AG3-a-fault-after-an-epoch-that-a-hook-ended.md)

@@ -1,4 +1,6 @@
-# A pre-empted host counts on one that cannot save
+# A pre-empted host sometimes counts on one that cannot save
+
+Status: open in part.
 
 **Found by** an independent check of whole jobs.
 
@@ -11,3 +13,5 @@
 **Cost.** A new word in the message `Heir`, and 2 s and a save in such a pause. A host that has yet to try a write can't know that it would fail.
 
 **Test.** `tests/reproducers/checkpoints/pre_emption_counts_on_a_host_that_cannot_save.py`.
+
+**What is left.** That reproducer failed once on a busy machine: the folder had 480 of 500 commits. The cause has not been traced. It is marked `rare`, so CI no longer notices if the fix breaks.
