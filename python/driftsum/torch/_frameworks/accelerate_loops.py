@@ -43,7 +43,7 @@ class Run(Progress):
             accelerator._optimizers[0].optimizer,
             [it for it in state if it is not None],
             self,
-            steps=self._counts.steps,
+            steps=self._counts.iterations,
             seed=loader.seed,
             has_skipped_checkpoint=accelerator._has_skipped_checkpoint,
         )
@@ -160,7 +160,8 @@ class Run(Progress):
         if self.driver.is_in_body and not self._is_reading:
             if not self._has_read_epoch:
                 self._take_back_unused()
-            self._try(self.driver.commit)
+            has_committed = self._try(self.driver.commit)
+            self._counts.empty += has_committed
         while self.has_left and not self.driver.is_over:
             self.driver.keep_step()
             self._try(self.driver.finish)
@@ -207,7 +208,7 @@ class Run(Progress):
         if project.automatic_checkpoint_naming:
             found = self._accelerator._numbered(sys.maxsize)
             # A step that is made again saves under the same names.
-            while found and _steps_in(found[-1]) == self._counts.steps + 1:
+            while found and _iterations_in(found[-1]) == self._counts.iterations + 1:
                 found.pop()
             taken = (number_of_checkpoint(it) + 1 for it in found)
             project.iteration = max([project.iteration, *taken])
@@ -221,7 +222,7 @@ class Run(Progress):
         has_loaded = self._accelerator._load_if_later(sys.maxsize if has_ended else counts.epoch)
         counts.enter(self._calls, self._rows)
         has_more = has_ended and planned <= counts.epoch < self._calls[-1][0]
-        return counts.steps if has_loaded or (has_more and not self._is_past) else None
+        return counts.iterations if has_loaded or (has_more and not self._is_past) else None
 
     def resize(self, place: Place, batch: int) -> Place:
         self._counts.batch = batch
@@ -359,9 +360,9 @@ def refuse_what_cannot_be_healed(accelerator: Any, loader: object) -> None:
         raise ConfigError("a replacement would start the scheduler again. Pass it to prepare()")
 
 
-def _steps_in(checkpoint: Path) -> object:
+def _iterations_in(checkpoint: Path) -> object:
     file = checkpoint / PLACE_FILE
-    return file.exists() and json.loads(file.read_text())["steps"]
+    return file.exists() and Counts.parse(json.loads(file.read_text())).iterations
 
 
 def number_of_checkpoint(checkpoint: Path) -> int:

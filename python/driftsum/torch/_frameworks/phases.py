@@ -31,6 +31,8 @@ class Counts:
     """In one batch of every rank's, or 0 if that isn't known."""
     undealt: int = -1
     """See `Loader.for_training`."""
+    empty: int = 0
+    """The bodies that have ended without `optimizer.step()`, as if the last batch is skipped."""
 
     @classmethod
     def parse(cls, place: dict[str, Any]) -> "Counts":
@@ -47,6 +49,11 @@ class Counts:
     @property
     def phase(self) -> int:
         return len(self.calls) - 1
+
+    @property
+    def iterations(self) -> int:
+        """The `Driver`'s count, which seeds each body."""
+        return self.steps + self.empty
 
     def enter(self, calls: tuple[Call, ...], rows: int) -> None:
         """The script has come to the last of `calls`. A later phase's place stays as it is."""
