@@ -235,6 +235,15 @@ class Trainer(transformers.Trainer):
     def _load_rng_state(self, checkpoint: str | None) -> None:
         """Each training step is seeded by its number."""
 
+    def _export_callbacks(self) -> None:
+        """The Trainer does it only on the rank that writes, but a heal may take any rank's."""
+        exported = dict(self.state.stateful_callbacks)
+        for it in (*self.callback_handler.callbacks, self.control):
+            if isinstance(it, ExportableState):
+                earlier = exported.get(name := type(it).__name__)
+                exported[name] = [*earlier, it.state()] if isinstance(earlier, list) else it.state()
+        self.state.stateful_callbacks = exported
+
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         state, save, folder = self.state, super()._save_checkpoint, self._get_output_dir(trial)
         path, best = (
@@ -243,6 +252,7 @@ class Trainer(transformers.Trainer):
         )
         if best == path or self._team.broadcast(os.path.isdir(best)):
             state.best_model_checkpoint = best
+        self._export_callbacks()
 
         def write(draft: Path) -> None:
             with (
@@ -251,6 +261,7 @@ class Trainer(transformers.Trainer):
                 patched(self, _push_from_checkpoint=lambda folder: None),
                 # The Trainer may name the draft as the best checkpoint.
                 patched(state, best_model_checkpoint=None),
+                patched(state, stateful_callbacks=copy.deepcopy(state.stateful_callbacks)),
             ):
                 save(model, trial)
             state.save_to_json(draft / trainer_module.TRAINER_STATE_NAME)
