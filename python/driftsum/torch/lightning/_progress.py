@@ -20,6 +20,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 from torch.utils._pytree import tree_map_only
 
+from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.attributes import Attributes, count_arrays
 from driftsum.torch._frameworks.driver import Place, Progress, Stage
 from driftsum.torch._frameworks.epochs import batch_size_of
@@ -68,11 +69,18 @@ class FitProgress(Progress):
         figures.voids.lacks_lists = lambda: self.numbers.lists.lacks_any
         self._named = trainer.ckpt_path, trainer.global_step
         self._hooks_add_tensors = False
-        self.begun: int | None = None
-        """The last epoch whose start this process's hooks have seen."""
+        # The last epoch whose start this process's hooks have seen.
+        self._begun: int | None = None
+        # The last epoch to begin in the job, with the loops' counters at that time.
+        self._start: tuple[int, Any] | None = None
+
+    def begin_epoch(self) -> None:
+        self._begun = epoch = self._trainer.current_epoch
+        self._start = epoch, self._fields()[1]
 
     def save(self) -> Any:
-        return self._fields(), self._figures.save(), self._checkpoint(), self.numbers.save()
+        saved = self._fields(), self._figures.save(), self._checkpoint()
+        return *saved, self.numbers.save(), self._start
 
     def save_unseen(self) -> Any:
         """Hooks that add tensors do run, since the lines after a replayed `fit` may use those."""
@@ -94,16 +102,19 @@ class FitProgress(Progress):
         return saved
 
     def load(self, saved: Any, place: Place) -> None:
-        trainer, (fields, figures, checkpoint, *numbers) = self._trainer, saved
-        if place.stage in (Stage.STEP, Stage.VALIDATION) and place.epoch != self.begun:
-            self.begun = place.epoch
-            self._set_fields(copy.deepcopy(fields))
+        trainer, (fields, figures, checkpoint, *rest) = self._trainer, saved
+        self._start = start = rest[1] if rest[1:] else None
+        if place.stage in (Stage.STEP, Stage.VALIDATION) and place.epoch != self._begun:
+            self._begun = place.epoch
+            counters = start[1] if start and start[0] == place.epoch else fields[1]
+            self._set_fields(copy.deepcopy((fields[0], counters, fields[2])))
             self._load_checkpoint(checkpoint)
             trainer._logger_connector.reset_results()
             self._figures.load_voids(figures)
-            trainer.fit_loop.on_advance_start()
+            with files.kept(place.batch > 0):
+                trainer.fit_loop.on_advance_start()
         self._set_fields(fields)
-        with self.numbers.loading(numbers and numbers[0]):
+        with self.numbers.loading(rest and rest[0]):
             self._load_checkpoint(checkpoint)
         trainer.fit_loop.epoch_loop.val_loop._results.clear()
         self._figures.load(figures)
