@@ -49,15 +49,13 @@ def test_a_drawn_script_matches_gloo_and_outlasts_a_kill(runner, front, seed, fa
 @pytest.mark.parametrize(
     ("script", "fault"),
     [
-        pytest.param(
+        (
             Script("trainer", 3, ("curriculum", "epoch-ended-by-hook")),
             Fault("raise", 0, "epoch-ended-by-hook/step/0", 5),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="AG3 is open"),
         ),
-        pytest.param(
+        (
             Script("accelerate", 2, ("curriculum", "input-noise", "resume", "skipped-batch")),
             Fault("preempt", 1, "curriculum/epoch/0", 3),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="AG4 is open"),
         ),
     ],
     ids=["AG3", "AG4"],

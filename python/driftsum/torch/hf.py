@@ -460,7 +460,7 @@ class _Run(Progress):
         state = self._trainer.state
         state.epoch = place.epoch
         if self._start and self._start[0] == place.epoch:
-            vars(state).update(self._start[1])
+            state.__dict__.update(self._start[1])
             del state.log_history[self._start[2] :]
         with files.kept(place.batch > 0):
             self._begin_epoch(place.epoch)

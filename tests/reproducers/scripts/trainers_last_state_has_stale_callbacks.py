@@ -18,8 +18,8 @@ import _toy
 import torch
 
 trainer_class = _toy.trainer_class()
-from transformers import TrainerCallback, TrainingArguments
-from transformers.trainer_callback import ExportableState
+from transformers import TrainerCallback, TrainingArguments  # noqa: E402
+from transformers.trainer_callback import ExportableState  # noqa: E402
 
 
 class Counting(TrainerCallback, ExportableState):
