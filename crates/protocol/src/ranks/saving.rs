@@ -26,6 +26,9 @@ pub(crate) struct Saving {
     hangs: bool,
     /// The last save that was asked for has left nothing on the disk.
     has_failed: bool,
+    /// A save has failed, and the rank has not been a sole writer since. Any other succeeds even on a read-only mount, if it
+    /// finds that its file exists.
+    is_doubted: bool,
     saved: Option<StateName>,
     /// The last state of which another host has said that it has saved this shard.
     stored: Option<StateName>,
@@ -38,12 +41,12 @@ impl Saving {
         self.unanswered > 0
     }
 
-    /// Whether the rank's write hangs, or its last has failed.
+    /// Whether the rank's write hangs, or it has yet to show that it can write again.
     pub fn is_in_vain(&self) -> bool {
-        self.hangs || self.has_failed
+        self.hangs || self.is_doubted
     }
 
-    /// The same, once it has no other write to try.
+    /// Whether the rank's write hangs, or its last has failed and it has no other to try.
     pub fn has_tried_in_vain(&self) -> bool {
         self.hangs || self.has_failed && !self.is_busy()
     }
@@ -122,8 +125,10 @@ impl<M: Memory> LocalRanks<M> {
         if let Some(saving) = self.ranks.get_mut(&rank).map(|local| &mut local.saving) {
             saving.unanswered = saving.unanswered.saturating_sub(1);
             (saving.saved, saving.hangs) = (state.or(saving.saved), false);
+            let was_sole_writer = take(&mut saving.is_sole_writer);
             saving.has_failed = state.is_none();
-            self.schedule.must_repeat |= take(&mut saving.is_sole_writer) && state.is_none();
+            saving.is_doubted = saving.has_failed || saving.is_doubted && !was_sole_writer;
+            self.schedule.must_repeat |= was_sole_writer && saving.has_failed;
         }
     }
 
