@@ -284,6 +284,7 @@ impl Iteration {
         self.missing();
         self.change_state(update)?;
         session.with_client(|client| client.updated(self.block_id));
+        session.note_notice();
         Ok(true)
     }
 

@@ -190,6 +190,11 @@ impl Claim {
         FINISHED.lock().insert(self.mark.text.clone());
     }
 
+    /// The program has made this commit since its host had SIGTERM, and so may have told all ranks to stop.
+    pub fn note_notice(&self, generation: Generation, commits: Step) {
+        let _ = lease::note_notice(&self.folder.path, &self.mark, (generation, commits));
+    }
+
     /// Lets other jobs use the folder.
     pub fn release(&self) {
         let (_lock, lease) = std::mem::take(&mut *self.guards.lock());

@@ -5,7 +5,8 @@
 //! checkpoints, and a writer looks for such files after its rename. So the save is seen, or else it is not confirmed.
 //!
 //! Leases also reach across a cut within one launch. A file's length is the generation of its rank's run, and a rank whose
-//! program closes the job leaves `.closed-LAUNCH-GENERATION-COMMITS` in its place.
+//! program closes the job leaves `.closed-LAUNCH-GENERATION-COMMITS` in its place. A program on a pre-empted host may have
+//! told it to stop. So such a rank leaves `.noticed-LAUNCH-GENERATION-COMMITS`, and no closing up to there counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -29,6 +30,7 @@ use crate::session::sweeper::{main_thread_has_ended, with_signals_blocked};
 
 const PREFIX: &str = ".live-";
 const CLOSED: &str = ".closed-";
+const NOTICED: &str = ".noticed-";
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// How often a rank reads the other leases of its launch.
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -133,15 +135,22 @@ fn renew(
     Ok(())
 }
 
-/// Only the furthest note is of use, and only to its own launch.
 fn note_closing(folder: &Path, mark: &Mark, own: &Standing) -> io::Result<()> {
     let closed = (own.generation.load(Ordering::Relaxed), own.closed_at.load(Ordering::Relaxed));
-    if closed.1 > 0 && mark.is_on(folder) {
-        File::create(
-            folder.join(format!("{CLOSED}{:08x}-{}-{}", mark.launch, closed.0, closed.1)),
-        )?;
-        for name in names_in(folder)?.iter().filter(|it| it.starts_with(CLOSED)) {
-            if parse_closing(name, mark.launch) < Some(closed) {
+    leave_note(CLOSED, folder, mark, closed)
+}
+
+/// A rank has made this commit since its host had SIGTERM.
+pub(super) fn note_notice(folder: &Path, mark: &Mark, at: (Generation, Step)) -> io::Result<()> {
+    leave_note(NOTICED, folder, mark, at)
+}
+
+/// Only the furthest note of a kind is of use, and only to its own launch.
+fn leave_note(kind: &str, folder: &Path, mark: &Mark, at: (Generation, Step)) -> io::Result<()> {
+    if at.1 > 0 && mark.is_on(folder) {
+        File::create(folder.join(format!("{kind}{:08x}-{}-{}", mark.launch, at.0, at.1)))?;
+        for name in names_in(folder)?.iter().filter(|it| it.starts_with(kind)) {
+            if parse_note(kind, name, mark.launch) < Some(at) {
                 let _ = fs::remove_file(folder.join(name));
             }
         }
@@ -149,9 +158,9 @@ fn note_closing(folder: &Path, mark: &Mark, own: &Standing) -> io::Result<()> {
     Ok(())
 }
 
-fn parse_closing(name: &str, launch: u32) -> Option<(Generation, Step)> {
+fn parse_note(kind: &str, name: &str, launch: u32) -> Option<(Generation, Step)> {
     let (generation, commits) =
-        name.strip_prefix(&format!("{CLOSED}{launch:08x}-"))?.split_once('-')?;
+        name.strip_prefix(&format!("{kind}{launch:08x}-"))?.split_once('-')?;
     Some((generation.parse().ok()?, commits.parse().ok()?))
 }
 
@@ -230,8 +239,9 @@ fn newest_run(folder: &Path, launch: u32) -> io::Result<Generation> {
 }
 
 fn furthest_closing(folder: &Path, launch: u32) -> io::Result<(Generation, Step)> {
-    let closings = names_in(folder)?.into_iter().filter_map(|it| parse_closing(&it, launch));
-    Ok(closings.max().unwrap_or_default())
+    let names = names_in(folder)?;
+    let furthest = |kind| names.iter().filter_map(|it| parse_note(kind, it, launch)).max();
+    Ok(furthest(CLOSED).filter(|&it| Some(it) > furthest(NOTICED)).unwrap_or_default())
 }
 
 /// A lease whose process is not known to have ended.

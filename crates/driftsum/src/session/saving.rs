@@ -263,6 +263,16 @@ impl Session {
         let _ = self.generation_to_note().map(in_background);
     }
 
+    /// Follows each `update`. The note comes before this state's file, and so before the host may leave.
+    pub(crate) fn note_notice(&self) {
+        if let Some(saver) = self.saver.get()
+            && self.with_client(|client| client.may_have_stopped_early(false))
+        {
+            let (generation, commits) = (self.generation(), self.committed());
+            let _ = saver.queue(move |own| own.claim.note_notice(generation, commits));
+        }
+    }
+
     /// Follows `init`.
     pub(super) fn take_folder(&self) {
         if self.joined_late() {
