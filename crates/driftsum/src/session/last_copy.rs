@@ -41,10 +41,24 @@ impl Session {
 
     /// See [`Client::poll_last_save`].
     pub fn save_before_closing(&self) -> Result<()> {
+        if self.kept_state().is_some() {
+            // The program may have taken its model apart, and must still be able to close.
+            if let Err(error) = self.save_if(Client::poll_save_now) {
+                self.say(&format!("leaves its last commit unsaved: {error}"));
+            }
+            return Ok(());
+        }
         if self.is_as_noted(Excused::Blocks)? == Some(false) {
             return Ok(());
         }
         self.save_if(|client| client.poll_last_save(false))
+    }
+
+    /// See [`Client::kept_state`]. Nothing if the job has finished, or has saved for its pre-emption already.
+    fn kept_state(&self) -> Option<StateName> {
+        (self.saver.get().is_some() && !self.is_forked() && !self.sharing.is_locked())
+            .then(|| self.read_news())?;
+        self.with_client(|client| client.kept_state().filter(|_| self.cause(client).is_none()))
     }
 
     /// See [`crate::Communicator::note_state`]. The loop may end here, and the program may then put its state to another use.
@@ -109,7 +123,7 @@ impl Session {
     pub fn save_at_exit_if_unchanged(&self) -> Result<()> {
         match (self.is_as_noted(Excused::Values)?, self.noted()) {
             (Some(true), Some((_, state))) => self.copy_for_exit(state),
-            _ => Ok(()),
+            _ => self.kept_state().map_or(Ok(()), |state| self.copy_for_exit(state)),
         }
     }
 

@@ -140,7 +140,11 @@ impl Session {
     /// Copies the state of a program whose exit code has yet to show whether it has failed. A file could not be taken back.
     pub(super) fn copy_for_exit(&self, state: StateName) -> Result<()> {
         let saver = self.saver.get().expect("only a job with a folder saves itself");
-        let (parts, mut copy) = (self.parts()?, std::mem::take(&mut *saver.spare.lock()));
+        self.with_client(Client::begin_copy_for_exit);
+        let parts = self.parts();
+        self.with_client(Client::handle_copied);
+        let (parts, mut copy) = (parts?, std::mem::take(&mut *saver.spare.lock()));
+        copy.vote = saver.digest.lock().take().map(|it| (self.options.rank, it));
         match copy.take(&Vec::from_iter(parts.iter().map(|it| (**it).as_ref()))) {
             Ok(()) => *saver.for_exit.lock() = Some((state, copy)),
             Err(error) => saver.report(state, Err(error)),

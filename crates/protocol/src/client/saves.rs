@@ -177,6 +177,19 @@ impl<D: Driver> Client<D> {
         self.unsaved_state().filter(|_| self.expects_resume() && is_whole)
     }
 
+    /// The same, for a program that saves only on entry, but has kept a copy of its last commit's state.
+    pub fn kept_state(&self) -> Option<StateName> {
+        let is_kept = self.saves.also_saves == Some(SavePlace::Between);
+        let is_between = self.participant.stage() == Stage::Between && self.is_running();
+        let is_due = is_kept && is_between && self.expects_resume();
+        self.unsaved_state().filter(|&it| is_due && Some(it) == self.own_state())
+    }
+
+    /// The program's `save` is about to run, for a file that is written only as the process exits.
+    pub fn begin_copy_for_exit(&mut self) {
+        self.saves.is_copying = true;
+    }
+
     /// Whether no other save may follow the one that is being copied. It is then worth holding the program up for.
     pub fn may_be_last_save(&self) -> bool {
         self.saves.host_leaves || self.saves.was_overdue

@@ -45,9 +45,9 @@ class Comparison:
                 return number_of(self._guard.facts(is_start=False))
         return None
 
-    def vouch(self) -> None:
-        """The state is going to the job's own checkpoint."""
-        if (digest := self.vote()) is not None:
+    def vouch(self, digest: int | None) -> None:
+        """The state with this `vote` is going to the job's own checkpoint."""
+        if digest is not None:
             self._attempts.comm._native.vouch(digest)
             self.has_saved = True
 

@@ -35,6 +35,7 @@ class Healing:
         self._modules = [it for it in parts if isinstance(it, nn.Module)]
         self.framework: Stateful | None = None
         """The place of a framework's loop. It is loaded first, and may disturb all other state."""
+        self._final_vote: int | None = None
         attempts.after_close = self._allow_save_between
 
     def save(self) -> list[Any]:
@@ -44,8 +45,9 @@ class Healing:
         return [place, self._attempts.comm.committed, *rest]
 
     def _allow_save_between(self) -> None:
-        """The script may wait in another job, and never come to this one's next loop."""
+        """The script may end, or wait in another job, and never come to this one's next loop."""
         if self._has_final():
+            self._final_vote = self._comparison.vote()
             self._attempts.comm._native.allow_save_between()
 
     def _has_final(self) -> bool:
@@ -100,7 +102,9 @@ class Healing:
             # The body's own buffers are about to be put back in this memory.
             state = copy.deepcopy(state) if self._attempts.undo else state
         if self._attempts.comm._native.saves_to_file():
-            self._comparison.vouch()
+            self._comparison.vouch(
+                self._final_vote if self._has_final() else self._comparison.vote()
+            )
         results = self._attempts.policy.results.state_dict()
         replayed: dict[str, Any] = {"results": results, "finals": self._position.finals.kept}
         replayed["unwritten"] = [] if self._attempts.updates.value else self._initial.unwritten
