@@ -8,13 +8,18 @@ code then asks for another launch, that must not train again (P190).
 
 import os
 import signal
+import sys
 from pathlib import Path
 
 from _job import CONTROL, Job, main, until
 
-PROGRAM = """
+PROGRAM = f"""
 import torch, torch.distributed as dist, driftsum.torch
 driftsum.torch.init_process_group()
+if {"--second" in sys.argv}:
+    first = torch.nn.Linear(4, 4)
+    stage = driftsum.torch.Replica(first, torch.optim.SGD(first.parameters(), lr=0.1))
+    stage.run(1, lambda i: first(torch.ones(4)).sum().backward())
 model = torch.nn.Linear(4, 4)
 optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
 replica = driftsum.torch.Replica(model, optimizer, on_commit=lambda _: note("commit"))

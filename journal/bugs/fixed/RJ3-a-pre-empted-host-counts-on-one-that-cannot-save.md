@@ -1,6 +1,4 @@
-# A pre-empted host sometimes counts on one that cannot save
-
-Status: open in part.
+# A pre-empted host counted on one that could not save
 
 **Found by** an independent check of whole jobs.
 
@@ -14,4 +12,7 @@ Status: open in part.
 
 **Test.** `tests/reproducers/checkpoints/pre_emption_counts_on_a_host_that_cannot_save.py`.
 
-**What is left.** That reproducer failed once on a busy machine: the folder had 480 of 500 commits. The cause has not been traced. It is marked `rare`, so CI no longer notices if the fix breaks.
+**Second fix.** That reproducer failed once on a busy machine, with 480 of 500 commits saved. After a failed save, both hosts try again. If the healthy one was first, the other found that the file existed, reported success, and so passed for able to write.
+Its agent now doubts it until it has succeeded as a shard's only writer. Until then a leaver that has no other heir saves.
+
+**Test.** `checkpoints/pre_emption_counts_on_a_host_that_found_a_file.py` makes that host the slower one, and showed the loss at its first run.
