@@ -28,3 +28,23 @@ def test_the_job_ends_well_if_rank_0_only_loses_its_agent(launch, tmp_path, stag
     trains = script("barriers_script", faults, framework="accelerate")
     outcome = scripts.run(lambda _, **it: launch(hosts, **it), tmp_path / "job", trains, ranks=3)
     assert None not in outcome.results, outcome.errors
+
+
+TOGETHER = [(0, "forward 1"), (1, "forward 1")]
+REPLAYS = {
+    "the others are restarted": [(0, "half written 1")],
+    "the others go back": [(0, "end 1")],
+    "two are replaced": TOGETHER,
+    "the writer is lost again": [*TOGETHER, (0, "half written 1 first")],
+}
+
+
+@pytest.mark.parametrize(
+    ("framework", "case"),
+    [
+        *(("accelerate", it) for it in REPLAYS),
+    ],
+)
+def test_ranks_that_replay_an_epochs_start_wait_for_each_other(launch, tmp_path, framework, case):
+    trains = script("replays_script", framework=framework)
+    scripts.assert_same_with_kills(launch, tmp_path, trains, REPLAYS[case], ranks=3)

@@ -19,4 +19,4 @@ Status: open for the cases below.
 **What was tried.** To raise after training would end the script before its last save. We built a barrier that waits for rank 0's replacement in one more `wait_for_all` loop, and it was right after kills under all three adapters.
 But a rank 0 that has only lost its agent can't learn whether the others wait, and goes on. In that test it finished the script, and the others failed with `TooManyMissing`, where the job now ends well. A fix needs a replacement that can join outside an attempt.
 
-**Test.** `tests/reproducers/reports/weights_between_fits_come_from_half_a_file.py`, expected to fail. `an_epoch_trains_on_half_a_file.py` failed once on a busy machine: under Accelerate, rank 1 read an empty file at an epoch's start and trained to other weights. The cause has not been traced. It is marked `rare`, so CI no longer notices if that fix breaks. R1's two other reproducers pass, as does `tests/frameworks/test_barriers.py`.
+**Test.** `tests/reproducers/reports/weights_between_fits_come_from_half_a_file.py`, expected to fail. R1's three other reproducers pass, as does `tests/frameworks/test_barriers.py`. [A race among replacements](../fixed/R1-ranks-that-replay-together-read-half-a-file.md) is fixed.

@@ -81,7 +81,7 @@ class Run(Progress):
                 driver.seed_epoch(counts.epoch)
                 self._has_stepped = False
                 yield counts.epoch
-                self._is_reading = False
+                self._epoch, self._is_reading = None, False
                 self.settle()
                 if not self._has_read_epoch:
                     # Its `break` may depend on a count of the pass's batches.
@@ -189,6 +189,12 @@ class Run(Progress):
         # A trigger that answers a pre-emption ends the launch, and not the training.
         is_triggered = self._is_triggered() and not self.driver._attempts.may_be_told_to_end
         return *self._counters(), self._save_by_hooks(), is_triggered
+
+    def replays(self, place: Place) -> bool:
+        return place.stage is Stage.STEP and place.epoch != self._epoch
+
+    def forget_epoch(self) -> None:
+        self._epoch = None
 
     def save_unseen(self) -> Any:
         return self._counters()

@@ -116,6 +116,13 @@ class Progress(abc.ABC):
         """Whether code of the script's may follow the optimizer's step."""
         return True
 
+    def replays(self, place: Place) -> bool:
+        """Whether this rank has yet to run the first lines of the epoch that the job is in."""
+        return False
+
+    def forget_epoch(self) -> None:  # noqa: B027
+        """It must run those again."""
+
     def wants_stop(self) -> bool:
         """Whether the script has asked the framework to end its loop early."""
         return False
@@ -183,6 +190,7 @@ class Driver(Replica):
             self._body.gradients.eager = False
         self._healing.framework, self._going_back.has_hooks = self, progress.has_hooks()
         self._attempts.comm._hooks.hand_on = self._hand_on
+        self._training.replays = lambda: progress.replays(self.place)
         self.team.on_rank_0 = lambda: self._unlogged.clear()
         if self._position.has_state:
             self._check_progress()
@@ -232,7 +240,7 @@ class Driver(Replica):
         """Opens a body, or raises `Rewind` if a heal has brought this rank elsewhere."""
         assert not self.is_in_body, "an adapter commits each body before the next"
         self._policy.results.begin(None)
-
+        self._end_replay()
         if is_stopping := self._progress.wants_stop():
             self._position.before_stop = self._position.before_stop or self._unstopped
         self._unstopped = None
@@ -306,6 +314,7 @@ class Driver(Replica):
         self.end_epoch()
         self._policy.results.begin(f"epoch {epoch} of Replica {self._attempts.number}")
         self._seeding.seed(RECORDS + self._attempts.number, epoch)
+        self.team.replayers.has_begun = True
 
     def finish(self) -> None:
         self.begin(Place(Stage.END))
@@ -430,6 +439,14 @@ class Driver(Replica):
             position.source = number_of([steps])
             self._go_to(Place(Stage.START))
 
+    def _end_replay(self) -> None:
+        """If this rank may have read half a file there, it replays again in a later attempt."""
+        is_right = self.team.replayers.end()
+        if not (is_right or self.team.rank == 0 or self._policy.may_lose_replicas):
+            self._progress.forget_epoch()
+            self._advance(driftsum.Aborted("a barrier of a replay has lacked a rank"))
+            self._was_healed = True
+
     def _restart_if_misled(self) -> None:
         """All ranks have the state now, so a new process can replay this one's lines."""
         lost, self.team.unawaited = sorted(self.team.unawaited), set()
@@ -477,6 +494,7 @@ class Driver(Replica):
         else:
             # Until `begin`, this rank may run lines of the script that the others don't.
             self._policy.phase, self._is_open = Phase.BEHIND, pause != ABORTED
+        self.team.replayers.ranks = self._training.replayers if self._is_open else []
         if pause == ABORTED:
             self._undo()
         elif not self._is_open and self._position.has_state:

@@ -5,7 +5,9 @@ import enum
 import logging
 import math
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
+
+import numpy as np
 
 import driftsum
 from driftsum.torch._replica import leaving
@@ -41,6 +43,10 @@ class Steered(Training):
     standing = Standing.SOUND
     needs_all = False
     """Whether the next body must wait for every rank."""
+    replays: Callable[[], bool]
+    """Whether this rank has to run its epoch's first lines before the next body."""
+    replayers: list[int]
+    """The ranks that do, if this is one of several."""
     _deadline = math.inf
 
     def loop(self, count: int, name: str, function: object) -> Generator[int, None, None]:
@@ -66,9 +72,10 @@ class Steered(Training):
         return self.trains
 
     def _join(self, **votes: int) -> dict[str, tuple[int, int]] | None:
-        attempts = self.attempts
+        attempts, replays, self.replayers = self.attempts, self.replays(), []
         bounds = super()._join(
             **votes,
+            replays=replays,
             standing=self.standing,
             place=self.place,
             waits=self.needs_all and 1 + (time.monotonic() > self._deadline),
@@ -84,7 +91,15 @@ class Steered(Training):
             return None
         if len(set(bounds["place"])) > 1:
             raise driftsum.Diverged("the ranks are at different places in the framework's loop")
-        return None if self._must_wait(bounds["waits"][1]) else bounds
+        if self._must_wait(bounds["waits"][1]):
+            return None
+        if bounds["replays"][1]:
+            flags = np.zeros(attempts.comm.world_size, np.uint8)
+            flags[attempts.comm.rank] = replays
+            attempts.together(lambda: attempts.position.world.all_reduce(flags, op="max"))
+            if replays and len(ranks := np.flatnonzero(flags).tolist()) > 1:
+                self.replayers = ranks
+        return bounds
 
     def hand_on(self) -> None:
         """Makes empty attempts until a rank that stays has the state."""

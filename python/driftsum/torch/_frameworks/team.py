@@ -7,7 +7,6 @@ off, or whose attempt is aborted, gets only its own answer from then on.
 
 import contextlib
 import enum
-import functools
 import json
 import logging
 import os
@@ -32,6 +31,7 @@ from driftsum.torch._backend.memory import as_bytes
 from driftsum.torch._backend.policy import Phase, lost_in_a_hook
 from driftsum.torch._frameworks.milestones import Milestones
 from driftsum.torch._frameworks.patching import patched
+from driftsum.torch._frameworks.replayers import Replayers
 from driftsum.torch._replica.healing import fetch_results
 from driftsum.torch._replica.position import OPEN, position_in
 
@@ -73,7 +73,8 @@ class Team:
         self._is_alone = self._is_excused = self._has_left = False
         self._met_at = _now()
         self.milestones = Milestones(comm)
-        self._policy.on_barrier = functools.partial(self.milestones.reach, "dist.barrier()")
+        self.replayers = Replayers(self._group_of)
+        self._policy.on_barrier = self._hear_barrier
         # In `repeating`: the ranks that the function has been shared out to.
         self._counted_on: list[int] | None = None
         self._lock = threading.Lock()
@@ -188,6 +189,8 @@ class Team:
         """
         if not self._is_alone and writers != ():
             self.milestones.reach(purpose)
+            if writers is None:
+                self.replayers.barrier()
         with self._in_set_up():
             self.exchange(purpose)
             if late := self.lost if writers is None else self.lost.intersection(writers):
@@ -392,6 +395,12 @@ class Team:
     def _is_resuming(self) -> bool:
         is_new = self.is_aside and self._policy.phase is Phase.SET_UP
         return is_new and bool(self._comm._native.has_resumed())
+
+    def _hear_barrier(self) -> None:
+        if self._policy.phase is Phase.SET_UP:
+            self.milestones.reach("dist.barrier()")
+        elif not self._is_alone:
+            self.replayers.barrier()
 
     def _in_set_up(self) -> contextlib.AbstractContextManager[None]:
         """The ranks of a job that resumes by itself are all new, and so can meet."""
