@@ -43,6 +43,7 @@ REPLAYS = {
     ("framework", "case"),
     [
         *(("accelerate", it) for it in REPLAYS),
+        ("distributed", "two are replaced"),
     ],
 )
 def test_ranks_that_replay_an_epochs_start_wait_for_each_other(launch, tmp_path, framework, case):

@@ -82,7 +82,7 @@ class Policy:
         self.on_outputs: Callable[[Sequence[Tensor]], None] = lambda tensors: None
         """Hears of what each call across replicas writes to, outside a body."""
         self.on_barrier: Callable[[], None] = lambda: None
-        """Hears of each barrier of all ranks in the set-up, and may hold a replacement there."""
+        """Hears of each barrier of all ranks in the set-up or a replay, and may hold this one."""
         self.unspread: dict[object, Exception] = {}
         """Each DDP whose first broadcast a lost rank has cut short. Only `Replica` mends that."""
         self.before_call: Callable[[], None] = lambda: None
@@ -145,9 +145,10 @@ class Policy:
         self.calls_with_data += name != "barrier"
         if self.refusal:
             raise self.refusal
+        is_barrier_of_all = name == "barrier" and len(ranks) == self._comm.world_size
+        if is_barrier_of_all and self.phase in (Phase.SET_UP, Phase.BEHIND):
+            self.on_barrier()
         if self.phase is Phase.SET_UP:
-            if name == "barrier" and len(ranks) == self._comm.world_size:
-                self.on_barrier()
             if name == "barrier" or setup.is_under_way():
                 return not self._comm._joined_late or self._comm._native.has_resumed()
             self._comm._note_call(name)
