@@ -7,6 +7,7 @@ import lightning
 import torch
 import torchmetrics
 from adapters import hash_of, point
+from lightning.pytorch.callbacks import EMAWeightAveraging
 from lightning_script import PAIRS
 from torch import nn
 from torch.utils.data import DataLoader
@@ -255,6 +256,42 @@ class Windows(Model):
 
     def result(self):
         return self.weight, [it.tolist() for it in (*self.sums.values(), *self.lone)]
+
+
+class Centres(Model):
+    """Lightning averages a buffer that differs by rank."""
+
+    size = 2
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("centre", torch.zeros(self.size))
+        self.register_buffer("constant", torch.ones(3))
+
+    def configure_callbacks(self):
+        return [EMAWeightAveraging(decay=0.8)]
+
+    def training_step(self, batch):
+        outputs = self.layer(batch[0])
+        loss = self.criterion(outputs - self.centre[:2], batch[1])
+        self.centre[:2].lerp_(outputs.detach().mean(0), 0.1)
+        return loss
+
+    def on_train_start(self):
+        # A hook of the module's would have each step copied in any case.
+        (average,) = (it for it in self.trainer.callbacks if type(it) is EMAWeightAveraging)
+        average.should_update = self.should_update
+
+    def should_update(self, step_idx=None, epoch_idx=None):
+        point(f"{'epoch' if step_idx is None else 'batch'} end {self.global_step}")
+        return True
+
+    def result(self):
+        return self.centre[:2].tolist()
+
+
+class LargeCentres(Centres):
+    size = 1 << 21
 
 
 class Counted(list):

@@ -77,6 +77,24 @@ def test_no_copy_of_a_list_takes_the_place_of_a_declared_state(launch, tmp_path,
     assert_same(launch, tmp_path, "Windows", kills)
 
 
+@pytest.mark.parametrize(
+    "model, kills",
+    [
+        ("Centres", [(0, "gradients 3"), (1, "validation 5"), (2, "gradients 13")]),
+        ("Centres", [(1, "batch end 1"), (2, "batch end 5"), (0, "batch end 13")]),
+        ("Centres", [(1, "epoch end 10"), (0, "epoch end 15")]),
+        ("LargeCentres", [(0, "gradients 13")]),
+        pytest.param(
+            "LargeCentres",
+            [(1, "gradients 13")],
+            marks=pytest.mark.xfail(reason="HK12", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_a_replacement_gets_its_own_ranks_average_of_a_buffer(launch, tmp_path, model, kills):
+    assert_same(launch, tmp_path, model, kills)
+
+
 def test_no_step_copies_a_large_table_window_or_metric(launch, tmp_path):
     outcome = scripts.run(launch, tmp_path / "job", training(model="HasTables"))
     assert not outcome.errors

@@ -43,8 +43,11 @@ class Figures:
         """Lightning has reset them."""
         self._pooled = {}
 
-    def pool(self, weight: float = 1, purpose: str = "the logged figures") -> None:
-        """`weight` is this rank's in a mean, for a figure that it has made of all its batches."""
+    def pool(self, weight: float = 1, purpose: str = "the logged figures", mark: int = 0) -> bool:
+        """`weight` is this rank's in a mean, for a figure that it has made of all its batches.
+
+        Says whether the ranks' marks differ.
+        """
         news = {}
         for key, it in self.results.items():
             sync = it.meta.sync
@@ -55,10 +58,11 @@ class Figures:
                     factor = weight if it.meta.is_mean_reduction else 1
                     gains = [factor * (a - b) for a, b in zip(now[:2], before[:2], strict=True)]
                     news[key] = [now[0], *gains]
-        answers = self._team.exchange(purpose, json.dumps(news).encode())
-        tables = [json.loads(it) for it in answers]
+        answers = self._team.exchange(purpose, json.dumps([mark, news]).encode())
+        marks, tables = zip(*map(json.loads, answers), strict=True)
         for key in {key for table in tables for key in table} & self.results.keys():
             self._take(key, *zip(*(it[key] for it in tables if key in it), strict=True))
+        return len(set(marks)) > 1
 
     def _take(self, key: str, *columns: tuple[float, ...]) -> None:
         it, world_size, (values, *gains) = self.results[key], self._team.world_size, columns

@@ -205,7 +205,7 @@ class Fit:
     def _compute_figures(self) -> None:
         """Lightning gathers an epoch's figures when they are first read, as by rank 0's bar."""
         self._figures.results.metrics(on_step=False)
-        self._figures.pool()
+        self._progress.pool("the logged figures")
 
     @contextlib.contextmanager
     def _round_callback(self, profile: Callable[[str], Any], name: str) -> Iterator[None]:

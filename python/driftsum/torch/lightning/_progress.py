@@ -31,6 +31,7 @@ from driftsum.torch._replica import old_files
 from driftsum.torch._replica.saving import tell_of_two_checkpoints
 from driftsum.torch._state.undo import deep_copy
 from driftsum.torch.lightning import _loggers
+from driftsum.torch.lightning._averages import Averages
 from driftsum.torch.lightning._figures import Figures
 from driftsum.torch.lightning._metrics import metrics_of
 from driftsum.torch.lightning._voids import TABLES
@@ -63,6 +64,7 @@ class FitProgress(Progress):
 
     def __init__(self, trainer: Any, figures: Figures, team: Team) -> None:
         self._trainer, self._figures = trainer, figures
+        self._averages = Averages(trainer, team)
         owners = [it for it in (trainer.lightning_module, trainer.datamodule) if it is not None]
         owners += [it for it in trainer.callbacks if is_scripts(it, Callback)]
         self.numbers = Numbers(owners, team, trainer.lightning_module, trainer.strategy.root_device)
@@ -80,7 +82,7 @@ class FitProgress(Progress):
 
     def save(self) -> Any:
         saved = self._fields(), self._figures.save(), self._checkpoint()
-        return *saved, self.numbers.save(), self._start
+        return *saved, self.numbers.save(), self._start, self._averages.save()
 
     def save_unseen(self) -> Any:
         """Hooks that add tensors do run, since the lines after a replayed `fit` may use those."""
@@ -116,6 +118,7 @@ class FitProgress(Progress):
         self._set_fields(fields)
         with self.numbers.loading(rest and rest[0]):
             self._load_checkpoint(checkpoint)
+        self._averages.load(rest[2] if rest[2:] else ({}, False))
         trainer.fit_loop.epoch_loop.val_loop._results.clear()
         self._figures.load(figures)
 
@@ -133,6 +136,7 @@ class FitProgress(Progress):
             connector._restore_modules_and_callbacks(path, weights_only=False)
             connector.restore_training_state()
             connector._loaded_checkpoint = {}
+            self._averages.load(({}, False))
             trainer.fit_loop.reset()
             return int(trainer.global_step)
         return (
@@ -146,12 +150,14 @@ class FitProgress(Progress):
         parameters = trainer.lightning_module.parameters() if is_validation else ()
         weights = [(it, it.data, it.data.to("cpu", copy=True)) for it in parameters]
         undo_numbers, undo_checkpoint = self.numbers.note(), self._note_checkpoint()
+        undo_averages = self._averages.note()
 
         def undo() -> None:
             for parameter, memory, before in weights:
                 parameter.data = memory.copy_(before)
             undo_checkpoint()
             undo_numbers()
+            undo_averages()
             self._set_fields(fields)
             trainer.fit_loop.epoch_loop.val_loop._results.clear()
             undo_figures()
@@ -173,7 +179,8 @@ class FitProgress(Progress):
     def has_hooks(self) -> bool:
         module, callbacks = self._trainer.lightning_module, self._trainer.callbacks
         owners = *map(type, callbacks), *(getattr(module, it) for it in _AFTER_A_STEP)
-        return not all(it.__module__.startswith("lightning.") for it in owners)
+        are_lightnings = all(it.__module__.startswith("lightning.") for it in owners)
+        return bool(self._averages.buffers()) or not are_lightnings
 
     def batch_size(self) -> int:
         loaders = self._trainer.fit_loop._combined_loader
@@ -182,7 +189,10 @@ class FitProgress(Progress):
     def meet(self, team: Team, purpose: str) -> None:
         if not team.is_aside:
             self._figures.metrics.share(follows_hooks=True)
-            self._figures.pool(purpose=purpose)
+            self.pool(purpose)
+
+    def pool(self, purpose: str) -> None:
+        self._averages.share(lambda mark: self._figures.pool(purpose=purpose, mark=mark))
 
     def log_late(self, record: Any) -> None:
         with patched(rank_zero_only, rank=0):
