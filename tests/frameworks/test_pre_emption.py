@@ -46,6 +46,21 @@ def test_a_pre_empted_job_goes_on_where_it_was(launch, hosts, tmp_path, module, 
         assert log.count(f"passes {point}.") == log.count(f"weights {calm['weights']}") == 1, log
 
 
+@pytest.mark.parametrize("framework", ["accelerate", "lightning", "trainer"])
+def test_a_resume_waits_in_the_barriers_of_its_epochs_start(launch, hosts, tmp_path, framework):  # noqa: F811
+    calm = scripts.run(launch, tmp_path / "calm", script("replays_script", framework=framework), 3)
+    folders = [str(Path(it).parent) for it in (__file__, scripts.__file__)]
+    program = PROGRAM.format(folders=folders, module="replays_script", point="forward 1")
+    program = program.replace(')()["weights"]', f', framework="{framework}")()')
+    job = hosts(3, "--restart", program=program, replica_size=1, checkpoints=tmp_path / "store")
+    assert job.exit_codes() == [143] * 3, job.logs()
+    job.env["DRIFTSUM_JOB"] = "requeued"
+    for host in range(3):
+        job.boot(host)
+    assert job.exit_codes() == [0] * 3, job.logs()
+    assert all(f"weights {calm.results[0]}" in job.log(it) for it in range(3)), job.logs()
+
+
 # The `late` ranks stop just before their vote on the step that has passed the point.
 IN_A_VOTE = """
 import os, sys, time

@@ -398,6 +398,9 @@ class _Run(Progress):
 
         return undo
 
+    def forget_epoch(self) -> None:
+        self._begun = None
+
     def wants_stop(self) -> bool:
         state, control = self._trainer.state, self._trainer.control
         return bool(control.should_training_stop and state.global_step < state.max_steps)

@@ -164,6 +164,9 @@ class FitProgress(Progress):
 
         return undo
 
+    def forget_epoch(self) -> None:
+        self._begun = None
+
     def wants_stop(self) -> bool:
         return bool(self._trainer.should_stop)
 
