@@ -26,6 +26,7 @@ def train(phases, folder, resume=None, leaves_out=False, is_numbered=False, stop
     if saved := sorted(Path(folder).glob(resume)) if resume else []:
         accelerator.load_state(saved[-1])
         first = int(saved[-1].name[0]) if leaves_out else 0
+        first += leaves_out == "what has ended" and int(saved[-1].name[2]) + 1 == phases[first][0]
     for phase, (count, rows) in list(enumerate(phases))[first:]:
         if stops and phase:
             accelerator.load_state(Path(folder, f"{phase - 1}-0"))
@@ -38,6 +39,7 @@ def train(phases, folder, resume=None, leaves_out=False, is_numbered=False, stop
                 optimizer.step()
                 optimizer.zero_grad()
             accelerator.save_state(Path(folder, f"{phase}-{epoch}"))
+            point(f"saved {phase}-{epoch}")
             if stops and epoch == 1:
                 break
     return accelerator.global_step, hash_of(model)

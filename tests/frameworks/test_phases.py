@@ -26,6 +26,16 @@ def test_a_resume_with_a_kill_ends_as_the_first_run_did(launch, tmp_path, phases
     assert scripts.run(launch, tmp_path / "again", again, kills=kills).results == [due, due]
 
 
+@pytest.mark.parametrize("ranks", [[0], [1], [0, 1]], ids=str)
+def test_a_replacement_may_leave_out_a_phase_whose_last_epoch_is_saved(launch, tmp_path, ranks):
+    options = {"resume": "?-?", "leaves_out": "what has ended", "is_numbered": True}
+    trains, kills = (
+        training(phases=EQUAL, folder=".", **options),
+        [(it, "saved 1-1") for it in ranks],
+    )
+    assert not scripts.assert_same_with_kills(launch, tmp_path, trains, kills, ranks=3).errors
+
+
 @pytest.mark.parametrize("is_numbered", [False, True])
 def test_an_early_stop_and_a_load_lead_to_a_new_phase_or_an_error(launch, tmp_path, is_numbered):
     trains = training(

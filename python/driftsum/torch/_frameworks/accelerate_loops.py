@@ -58,8 +58,10 @@ class Run(Progress):
         self._ended_at: int | None = None
 
     def leave_out(self) -> None:
+        driver = self.driver
+        driver._going_back.has_left_out = lambda: driver.place.stage is Stage.END
         self._start()
-        if self.driver.has_state and self.driver.place.stage is Stage.STEP:
+        if driver.has_state and driver.place.stage is Stage.STEP:
             raise ConfigError(
                 f"the job is in phase {self._counts.phase}, and this script has left that call of "
                 "epochs() out. Make the checkpoint's own call even if its last epoch is saved. To "

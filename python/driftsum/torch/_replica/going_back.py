@@ -63,6 +63,8 @@ class GoingBack:
         """Whether the script has come so far that only a new process can go back."""
         self.is_leaving = False
         """Whether this process only waits for another to have its state."""
+        self.has_left_out: Callable[[], bool] = lambda: False
+        """Whether the script takes the last step's hooks for done, and has no lines for them."""
         self.on_back: Callable[[], object] = lambda: None
         self._copy: list[Any] | None = None
         self._made_for: object = None
@@ -133,6 +135,7 @@ class GoingBack:
         hooks, is_able = self._position.history.hooks, self._has_copy and not self.is_firm
         # A framework's hooks are not recorded.
         own = _Hook.ENDED if self._has_run_hooks and self._hook is _Hook.MISSED else self._hook
+        is_past = (self._has_run_hooks and not is_able) or (hooks == OPEN and self.has_left_out())
         return {
             "has_hooks": self.has_hooks and self._applies,
             "hands_on": self.is_leaving,
@@ -140,7 +143,7 @@ class GoingBack:
             "hook": own if hooks == OPEN else _Hook.ENDED,
             "first_lacks": hooks == OPEN and own is _Hook.MISSED and self._attempts.comm.rank == 0,
             "can_go_back": is_able,
-            "step_stands": hooks == ENDED or (self._has_run_hooks and not is_able),
+            "step_stands": hooks == ENDED or is_past,
         }
 
     def decide(self, bounds: dict[str, tuple[int, int]]) -> bool:
