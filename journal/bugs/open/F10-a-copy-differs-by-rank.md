@@ -10,6 +10,9 @@ Status: open for a copy that the first training step doesn't call. Any other is 
 
 **What is fixed.** The first training step refuses frozen modules that differ, if the initial weights did. That costs one digest of the model.
 
+**What was tried.** `prepare` left a mark on the model that noted each `deepcopy`, and the first step refused a copy that still had the rank's own initial weights. That refused the reproducer.
+But it missed a copy by `load_state_dict`, which ended 0.16 from Gloo's. And it refused a script that only fills its copy after training, whose result is Gloo's today. So it was taken out.
+
 **Why the rest is open.** None of these was built:
 
 - To spread in `prepare` leaves a replacement with a copy of its own, unless the job keeps the initial weights for good. So the script would fail only after a fault.
