@@ -148,6 +148,65 @@ def test_an_error_in_a_replicas_body_saves_the_state_without_that_body(tmp_path)
     assert code == 0 and "body 4" not in output and "batches: 8" in output, output
 
 
+DISK_IS_AWAY = """
+    import torch, driftsum.torch
+    from torch.distributed.device_mesh import init_device_mesh
+    from torch.distributed.fsdp import fully_shard
+    size = int(os.environ["SHARDS"])
+    comm = driftsum.torch.init_process_group(replica_size=size)
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.BatchNorm1d(2))
+    if size > 1:
+        fully_shard(model, mesh=init_device_mesh("cpu", (size,)))
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.1)
+    replica = driftsum.torch.Replica(model, optimizer, on_commit=lambda _: None)
+
+    def body(number):
+        print("body", number)
+        loss = (model(torch.eye(2) + number) - torch.eye(2)).square().sum()
+        if number == 5:
+            exec(os.environ.get("HAPPENS", ""))
+        loss.backward()
+
+    replica.run(8, body)
+    values = [getattr(it, "_local_tensor", it).tolist() for it in model.state_dict().values()]
+    open(f"{os.environ['RESULT']} {comm.rank}", "w").write(repr(values))
+"""
+
+
+@pytest.mark.parametrize("shards", ["1", "2"])
+def test_a_replica_saves_if_an_os_error_ends_all_bodies(tmp_path, shards):
+    pytest.importorskip("torch")
+    assert run(tmp_path, "-n 2", DISK_IS_AWAY, SHARDS=shards, RESULT="calm")[0] == 0
+    variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store"), "SHARDS": shards}
+    # A rank that comes seconds after the other would find its attempt aborted.
+    waits = "import driftsum.torch._replica.leaving as it; it._LEAVING_S = 600\n"
+    slow = "__import__('time').sleep(3 * comm.rank)"
+    happens = f"model.register_state_dict_pre_hook(lambda *_: {slow}); open('gone')"
+    code, output = run(tmp_path, "-n 2", waits, DISK_IS_AWAY, HAPPENS=happens, **variables)
+    assert code == 1 and "FileNotFoundError" in output, output
+    code, output = run(tmp_path, "-n 2", DISK_IS_AWAY, RESULT="resumed", **variables)
+    assert code == 0 and "body 4" not in output and "body 5" in output, output
+    for rank in (0, 1):
+        assert (tmp_path / f"resumed {rank}").read_text() == (tmp_path / f"calm {rank}").read_text()
+
+
+@pytest.mark.parametrize(
+    "happens",
+    [
+        "assert comm.rank; open('gone')",
+        "model[0].bias.detach().zero_(); open('gone')",
+        "model[0].bias.data = torch.zeros(2); open('gone')",
+    ],
+    ids=["a guard", "weights that are written", "weights that are swapped"],
+)
+def test_an_os_error_saves_no_state_that_may_be_bad(tmp_path, happens):
+    pytest.importorskip("torch")
+    variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store"), "SHARDS": "1"}
+    code, output = run(tmp_path, "-n 2", DISK_IS_AWAY, HAPPENS=happens, **variables)
+    assert code == 1 and "body 5" in output and not saved(tmp_path / "store"), output
+
+
 def test_a_replica_saves_in_its_vote_without_that_body(hosts, tmp_path):  # noqa: F811
     pytest.importorskip("torch")
     before_the_vote = """

@@ -87,12 +87,20 @@ def test_buffers_that_no_heal_could_carry_are_refused_and_the_state_stays(launch
         lambda model: model.count.zero_(),
         lambda model: setattr(model, "count", torch.zeros(())),
         lambda model: torch.distributed.broadcast(model.count.data, 0),
-        pytest.param(
-            lambda model: model.count.data.zero_(),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST1's remainder"),
-        ),
+        lambda model: model.count.data.zero_(),
+        lambda model: model.count.numpy().fill(0),
+        lambda model: torch.distributed.get_rank() and model.count.add_(7),
+        lambda model: model.count.mul_(0.5),
     ],
-    ids=["in place", "by a new tensor", "by a broadcast", "through data"],
+    ids=[
+        "in place",
+        "by a new tensor",
+        "by a broadcast",
+        "through data",
+        "by NumPy",
+        "by one",
+        "in part",
+    ],
 )
 def test_a_reset_counts_that_leaves_the_donors_value_as_it_was(launch, reset):
     def script(victim):

@@ -127,6 +127,12 @@ impl Session {
         }
     }
 
+    /// See [`crate::Communicator::save_now`].
+    pub fn save_now(&self) -> Result<()> {
+        self.save_if(Client::poll_save_now)?;
+        self.await_writes()
+    }
+
     /// See [`crate::Communicator::set_pre_empted`].
     pub fn set_pre_empted(&self, is_so: bool) -> Result<()> {
         let was_so = self.saver.get().map(|it| it.is_pre_empted.swap(is_so, Ordering::Relaxed));

@@ -126,6 +126,11 @@ class Body:
             # An abort leaves the first replica's weights here, so it must leave its buffers.
             undo.keep_buffers()
 
+    def renew_own_buffers(self) -> None:
+        """A hook may have changed only some replicas', which no donor could tell by itself."""
+        if (own := self.own_buffers).are_outdated:
+            self._attempts.together(lambda: own.renew(bool(self._reducers.shared_buffers())))
+
     def _prepare(self, undo: Undo) -> None:
         self._model.zero_grad()
         self.clear_gradients()

@@ -28,6 +28,8 @@ from driftsum.torch._state.carried import (
 
 # Of all rows together, which every replica receives in each iteration that changes one.
 _COSTLY_BYTES, _MOST_BYTES = 16 << 20, 1 << 30
+# Such a rank's vote. That of any other is a bool.
+_OUTDATED = 2
 _REMEDY = (
     "Keep what no later body reads in a plain attribute, and not in a buffer. Make any other the "
     "same in all replicas, as by an all_reduce"
@@ -50,12 +52,17 @@ class OwnBuffers:
         self._is_in_attempt = self._has_warned = False
         self.are_anywhere = False
         """Whether any rank had such a buffer as the attempt began. If not, all skip `exchange`."""
+        self.are_outdated = False
+        """Whether any rank's had then changed since the last exchange. If so, all `renew`."""
 
     def votes(self) -> dict[str, int]:
+        if not all(self._are_current().values()):
+            return {"has_buffers": _OUTDATED}
         return {"has_buffers": any(len(it._buffers) for it in self.modules)}
 
     def hear(self, bounds: dict[str, tuple[int, int]]) -> None:
         self.are_anywhere = bool(bounds["has_buffers"][1])
+        self.are_outdated = bounds["has_buffers"][1] == _OUTDATED
 
     @contextlib.contextmanager
     def round_attempt(self) -> Iterator[None]:
@@ -87,7 +94,14 @@ class OwnBuffers:
         self._peers.all_reduce(flags, op="max")
         if not flags.any():
             return lambda: None
-        values = self._values({*np.flatnonzero(flags).tolist(), *(at for at, _ in self._marks)})
+        return self._exchange(np.flatnonzero(flags).tolist(), is_first_shared)
+
+    def renew(self, is_first_shared: bool) -> None:
+        """All peers call it before a body. It holds at once, whatever becomes of that body."""
+        self._exchange([], is_first_shared)()
+
+    def _exchange(self, changed: list[int], is_first_shared: bool) -> Callable[[], None]:
+        values = self._values({*changed, *(at for at, _ in self._marks)})
         marks = _marks_of(values)
         own = digest.number_of(sorted(marks.items()))
         size = sum(it.nbytes for it in values.values() if isinstance(it, Tensor))
@@ -108,12 +122,7 @@ class OwnBuffers:
         return keep
 
     def state_dict(self) -> list[Any]:
-        if not self._rows:
-            return []
-        self._note_writes()
-        now = _marks_of(self._values({at for at, _ in self._marks}))
-        is_current = [(key, now.get(key, "") == it) for key, it in self._marks.items()]
-        return [self._rows, is_current, self._form]
+        return [self._rows, list(self._are_current().items()), self._form] if self._rows else []
 
     def load_state_dict(self, state: list[Any]) -> None:
         """After the donor's model. What a hook has changed there since the body stays as it is."""
@@ -127,6 +136,11 @@ class OwnBuffers:
         now = _marks_of(self._values({at for at, _ in is_current}))
         self._marks = {key: now.get(key) if it else None for key, it in is_current.items()}
         self._watch()
+
+    def _are_current(self) -> dict[_Key, bool]:
+        self._note_writes()
+        now = _marks_of(self._values({at for at, _ in self._marks}))
+        return {key: now.get(key, "") == it for key, it in self._marks.items()}
 
     def _watch(self) -> None:
         self._watched = {
