@@ -109,7 +109,7 @@ def test_the_job_goes_on_if_that_replica_never_comes_back(launch, tmp_path, catc
 def test_without_record_a_replacement_that_stops_too_soon_is_refused(launch, tmp_path):
     def script():
         # The job keeps none of its results.
-        results._MOST_BYTES = results._SMALL_BYTES = 0
+        results._MOST_BYTES = results._SMALL_BYTES = results._LATEST_BYTES = 0
         finals._MOST_BYTES = 0
         return stops_early(False)
 
