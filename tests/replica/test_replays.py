@@ -16,6 +16,7 @@ from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
+from driftsum.torch._backend import results  # noqa: E402
 from driftsum.torch._replica import finals  # noqa: E402
 
 
@@ -136,10 +137,51 @@ def test_a_replacement_gets_the_jobs_results_between_loops(launch, tmp_path):
     assert not assert_same_with_kills(launch, tmp_path, script, kills).errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remainders of K2 and K18")
-@pytest.mark.parametrize(("size", "kill"), [(1 << 23, "body 3"), (1, "after loop 1")])
+def remainder_of(bug):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{bug}'s remainder")
+
+
+@pytest.mark.parametrize(
+    ("size", "kill"),
+    [
+        (1 << 23, "body 3"),
+        pytest.param(1 << 23, "body 5", marks=remainder_of("K2")),
+        pytest.param(1, "after loop 1", marks=remainder_of("K18")),
+    ],
+)
 def test_a_sum_is_the_jobs_if_it_is_large_or_a_rank_dies_before_it(launch, tmp_path, size, kill):
     assert_same_with_kills(launch, tmp_path, lambda: calls_between_loops(size), [(1, kill)])
+
+
+def test_a_replacement_gets_the_first_sums_and_the_latest_once_the_record_is_full(launch, tmp_path):
+    def script():
+        results._MOST_BYTES, (model, replica), sums = 20 << 10, linear(), []
+        for epoch in range(1, 7):
+            target = sums[0] + sums[-1] if sums else 0
+            replica.run(epoch, lambda i: (point(f"body {i}"), loss(model, i, target).backward()))  # noqa: B023
+            dist.all_reduce(total := torch.full([2 << 10], epoch + replica.index / 2))
+            sums.append(total[0].item())
+        return finish(replica, model), len(replica._attempts.policy.results.kept)
+
+    kills = [(0, "body 3"), (1, "body 5")]
+    outcome = assert_same_with_kills(launch, tmp_path, script, kills)
+    assert not outcome.errors and outcome.results[0][1] == 3
+
+
+@pytest.mark.parametrize("is_used", [True, False])
+def test_a_gather_that_was_not_kept_ruins_no_weights(launch, tmp_path, is_used):
+    def script():
+        results._MOST_BYTES = results._SMALL_BYTES = results._LATEST_BYTES = 0
+        model, replica = linear()
+        replica.run(2, functools.partial(train, model))
+        dist.all_gather(rows := list(torch.zeros(2, 8)), torch.ones(8))
+        # The process that follows a refused one stands for a script that has been mended.
+        target = rows[0] if is_used and not Path("errors").exists() else torch.ones(8)
+        replica.run(5, lambda i: (point(f"body {i}"), loss(model, i, target).backward()))
+        return finish(replica, model)
+
+    errors = assert_same_with_kills(launch, tmp_path, script, [(1, "body 3")]).errors
+    assert [it.split(".")[0] for it in errors] == ["ConfigError: the gradients are NaN"] * is_used
 
 
 def a_flag_chooses_the_calls(condition):

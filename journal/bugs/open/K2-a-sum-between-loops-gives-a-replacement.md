@@ -1,4 +1,4 @@
-# A call between loops gives a replacement its own input, if its result is over 64 MiB or differs by rank
+# A call between loops gives a replacement its own input, if its result is large and old, or differs by rank
 
 Status: open
 
@@ -12,9 +12,25 @@ Status: open
 
 **Fix so far.** The job records the results of `all_reduce`, `all_gather` and `broadcast` across replicas. See [the design](../../design/replays-and-hooks.md).
 
-**Cost.** Up to 64 MiB in each heal and automatic checkpoint. **What is left:** larger results, calls within a replica and results that differ by rank are still left out, with a warning.
+Once the record's 64 MiB are used, it also keeps the latest lines that don't fit, up to 256 MiB. So a script that computes its centroids anew after each epoch is right for any number of epochs.
 
-**Why no refusal ends it.** A replacement that raises there can never join, and a resumed job never start. NaN in place of the result would reach the gradients of all replicas.
+A gather that is left out gives NaN, which a body could spread to every replica's weights. Such a process now raises `ConfigError` in place of voting, if its first bodies end with NaN gradients that the default update would apply. The others keep the state.
+
+**Cost.** Up to 320 MiB in each rank, each heal and each automatic checkpoint.
+
+**What is left:** older results beyond the bound, larger ones, calls within a replica, results that differ by rank, and sums from before a resize. They are left out, with a warning.
+
+**What we tried.** Only the replacement is wrong, so it alone should contribute nothing that follows from a made-up result. We built that: NaN for each sum that is left out, with the check above. Two replicas, one kill, no record:
+
+| the script | with its own input | with NaN |
+|---|---|---|
+| trains towards the sum | wrong | `ConfigError` in each replacement, until the job ends |
+| branches on the sum | wrong | wrong, in silence |
+| only prints a total over `int(count)` | right | `ValueError` in each replacement, until the job ends |
+
+So it misses some wrong answers, and ends jobs that are right today. We kept only the check.
+
+**Why no refusal ends it.** A replacement that raises at the call can never join, and a resumed job never start.
 A healthy run reaches the bound only after many epochs, on all ranks at once, so to raise there loses the job's state. No donor has a result that differs by rank. `record` has none of these limits.
 
 **Test.** Its reproducer, and `tests/replica/test_replays.py`, where the remainder is expected to fail.

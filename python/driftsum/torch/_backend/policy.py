@@ -73,6 +73,8 @@ class Policy:
         """How many calls have come through `torch.distributed`, and straight to the library."""
         self.calls_with_data = 0
         """Those of `calls` that are no barriers."""
+        self.has_given_nan = False
+        """Whether that has stood in for the result of a call that this rank has left out."""
         self.refusal: Exception | None = None
         """Why this rank may make no more calls."""
         self.needed_all: str | None = None

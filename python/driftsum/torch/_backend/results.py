@@ -13,6 +13,10 @@ PHASES = "the phases that the set-up has left out"
 _MOST_BYTES = 64 << 20
 # A stretch that is this small is kept even so: such figures are the likeliest to steer training.
 _SMALL_BYTES = 4 << 10
+# Of the latest lines after a loop that don't fit. The open loop is the likeliest to use those.
+_LATEST_BYTES = 256 << 20
+# A kind with no results, which marks that stretch.
+_IS_LATEST = "beyond the bound"
 _HEAD = 8
 
 
@@ -25,6 +29,9 @@ class Results:
 
     def begin(self, name: str | None, is_replay: bool = False) -> None:
         self.stretch = Stretch(self, name, is_replay) if name else None
+
+    def begin_after_loop(self, name: str) -> None:
+        self.stretch = Stretch(self, name, may_be_large=True)
 
     def state_dict(self) -> dict[str, dict[str, bytearray]]:
         return {
@@ -41,8 +48,10 @@ class Results:
 class Stretch:
     """One pass of this process through a stretch."""
 
-    def __init__(self, results: Results, name: str, is_replay: bool = False) -> None:
-        self._results, self.name = results, name
+    def __init__(
+        self, results: Results, name: str, is_replay: bool = False, may_be_large: bool = False
+    ) -> None:
+        self._results, self.name, self._may_be_large = results, name, may_be_large
         self.is_replay = is_replay
         """Whether the other replicas leave it out, though this process isn't behind."""
         self.common_calls = 0
@@ -59,10 +68,15 @@ class Stretch:
         kept = self._results.kept
         if self._room is None:
             kept[self.name] = {}
-            used = sum(len(it) for calls in kept.values() for it in calls.values())
+            lasting = (calls for calls in kept.values() if _IS_LATEST not in calls)
+            used = sum(len(it) for calls in lasting for it in calls.values())
             self._room = max(_MOST_BYTES - used, _SMALL_BYTES)
         self._room -= _HEAD + size
-        if self._room < 0:
+        if -_LATEST_BYTES <= self._room < 0 and self._may_be_large and self.name in kept:
+            for name in [it for it in kept if _IS_LATEST in kept[it] and it != self.name]:
+                del kept[name]
+            kept[self.name][_IS_LATEST] = bytearray()
+        elif self._room < 0:
             kept.pop(self.name, None)
         return self.name in kept
 

@@ -207,6 +207,7 @@ class TolerantGroup(ProcessGroup):
             return stand_ins.nothing
         # A rank that is behind may save what it gathers, which then must not look like weights.
         if self._context.policy.phase is Phase.BEHIND and inputs[0].is_floating_point():
+            self._context.policy.has_given_nan = True
             return stand_ins.filled(outputs, math.nan)
         return stand_ins.own_copies(outputs, inputs)
 

@@ -197,7 +197,7 @@ class Attempts:
     def close_loop(self) -> None:
         self.on_close(self.position.here)
         self.after_close()
-        self.policy.results.begin(repr(self.position.here))
+        self.policy.results.begin_after_loop(repr(self.position.here))
 
     def protect_files(self, is_exact: bool) -> None:
         """After a loop that is only replayed. `is_exact`: this rank has the state of its end.

@@ -10,12 +10,12 @@ from driftsum import ConfigError
 from driftsum.torch._replica import batch_seeds
 from driftsum.torch._replica.attempts import Attempts
 from driftsum.torch._replica.guard import Guard
-from driftsum.torch._replica.habits import Habits
+from driftsum.torch._replica.habits import Habits, parameters_of
 from driftsum.torch._replica.inputs import Inputs
 from driftsum.torch._replica.layout import may_heal
 from driftsum.torch._replica.outsiders import Teachers, TrainedOutsiders
-from driftsum.torch._replica.update import DefaultUpdate
-from driftsum.torch._state.carried import SharedState, Stateful
+from driftsum.torch._replica.update import DefaultUpdate, scalers_in
+from driftsum.torch._state.carried import SharedState, Stateful, local
 
 Check = contextlib.AbstractContextManager[None]
 
@@ -39,6 +39,7 @@ class Checks:
         self.habits = Habits(model, optimizer, state, attempts.policy, stepped, check_loader)
         self.inputs = Inputs(attempts, model)
         is_default = isinstance(update, DefaultUpdate) and update.optimizers == [optimizer]
+        self._applies_nan = isinstance(update, DefaultUpdate) and not scalers_in(state)
         self._trained = None if is_default else TrainedOutsiders(attempts, state)
         self.teachers = Teachers(attempts, state, peers) if len(peers) > 1 else None
         # A replacement skips the checks of the script alone, which that has passed already.
@@ -62,6 +63,8 @@ class Checks:
         """The costly checks run only if the body `is_watched`, which all ranks agree on."""
         if self.teachers:
             yield self.teachers.body(is_watched)
+        if is_watched and self._applies_nan and self._attempts.policy.has_given_nan:
+            yield self._keeping_nan_out()
         yield self.habits.body()
         yield batch_seeds.body()
         if self._is_founder and not self._updates:
@@ -87,6 +90,20 @@ class Checks:
         if self._trained:
             self._trained.check_update()
             self._check_carried(self._trained.new_optimizers)
+
+    @contextlib.contextmanager
+    def _keeping_nan_out(self) -> Iterator[None]:
+        """The update would ruin every replica's weights, and so their later checkpoints."""
+        yield
+        gradients = (it.grad for it in parameters_of(self._optimizer) if it.grad is not None)
+        has_nan = any(local(it).isnan().any() for it in gradients)
+        if has_nan and not self._attempts.is_aborted:
+            self._attempts.position.refusal = ConfigError(
+                "the gradients are NaN. This rank has caught up with the job, and got NaN for a "
+                "gather between loops whose result the job has not kept. If the body uses that, "
+                "put it in `state`, or get it from replica.record"
+            )
+            raise self._attempts.position.refusal
 
     def _check_carried(self, optimizers: list[Optimizer]) -> None:
         if not may_heal(self._attempts.comm, self._attempts.policy):
