@@ -152,6 +152,9 @@ DISK_IS_AWAY = """
     import torch, driftsum.torch
     from torch.distributed.device_mesh import init_device_mesh
     from torch.distributed.fsdp import fully_shard
+    from driftsum.torch._replica import leaving
+    # A rank that comes seconds after the other would find its attempt aborted.
+    leaving._LEAVING_S = 600
     size = int(os.environ["SHARDS"])
     comm = driftsum.torch.init_process_group(replica_size=size)
     torch.manual_seed(0)
@@ -179,11 +182,9 @@ def test_a_replica_saves_if_an_os_error_ends_all_bodies(tmp_path, shards):
     pytest.importorskip("torch")
     assert run(tmp_path, "-n 2", DISK_IS_AWAY, SHARDS=shards, RESULT="calm")[0] == 0
     variables = {"DRIFTSUM_CHECKPOINTS": str(tmp_path / "store"), "SHARDS": shards}
-    # A rank that comes seconds after the other would find its attempt aborted.
-    waits = "import driftsum.torch._replica.leaving as it; it._LEAVING_S = 600\n"
     slow = "__import__('time').sleep(3 * comm.rank)"
     happens = f"model.register_state_dict_pre_hook(lambda *_: {slow}); open('gone')"
-    code, output = run(tmp_path, "-n 2", waits, DISK_IS_AWAY, HAPPENS=happens, **variables)
+    code, output = run(tmp_path, "-n 2", DISK_IS_AWAY, HAPPENS=happens, **variables)
     assert code == 1 and "FileNotFoundError" in output, output
     code, output = run(tmp_path, "-n 2", DISK_IS_AWAY, RESULT="resumed", **variables)
     assert code == 0 and "body 4" not in output and "body 5" in output, output

@@ -81,27 +81,21 @@ def test_buffers_that_no_heal_could_carry_are_refused_and_the_state_stays(launch
     assert started(launch, [[0], [1]]).run(script) == [(1, False)] * 2
 
 
-@pytest.mark.parametrize(
-    "reset",
-    [
-        lambda model: model.count.zero_(),
-        lambda model: setattr(model, "count", torch.zeros(())),
-        lambda model: torch.distributed.broadcast(model.count.data, 0),
-        lambda model: model.count.data.zero_(),
-        lambda model: model.count.numpy().fill(0),
-        lambda model: torch.distributed.get_rank() and model.count.add_(7),
-        lambda model: model.count.mul_(0.5),
-    ],
-    ids=[
-        "in place",
-        "by a new tensor",
-        "by a broadcast",
-        "through data",
-        "by NumPy",
-        "by one",
-        "in part",
-    ],
-)
+WRITES = {
+    "in place": lambda model: model.count.zero_(),
+    "by a new tensor": lambda model: setattr(model, "count", torch.zeros(())),
+    "by a broadcast": lambda model: torch.distributed.broadcast(model.count.data, 0),
+}
+# A donor learns of these only in the next exchange, which a kill may cut short.
+UNSEEN = {
+    "through data": lambda model: model.count.data.zero_(),
+    "by NumPy": lambda model: model.count.numpy().fill(0),
+    "by one": lambda model: torch.distributed.get_rank() and model.count.add_(7),
+    "in part": lambda model: model.count.mul_(0.5),
+}
+
+
+@pytest.mark.parametrize("reset", WRITES | UNSEEN)
 def test_a_reset_counts_that_leaves_the_donors_value_as_it_was(launch, reset):
     def script(victim):
         model = nn.Linear(8, 8)
@@ -109,13 +103,15 @@ def test_a_reset_counts_that_leaves_the_donors_value_as_it_was(launch, reset):
 
         def body(iteration):
             if iteration == 2:
+                if reset in UNSEEN:
+                    torch.distributed.barrier()
                 die(victim)
             model(batch(iteration, replica.index)).square().mean().backward()
             model.count += replica.index
 
         def on_commit(commit):
             if commit.iteration == 1:
-                reset(model)
+                (WRITES | UNSEEN)[reset](model)
 
         replica = Replica(model, optim.SGD(model.parameters(), 0.1), on_commit=on_commit)
         replica.run(4, body)

@@ -10,7 +10,7 @@ Status: open
 
 **Fix so far.** Outside an attempt, any write to such a buffer outdates its rows, even a write of the same value (`_state/own.py`). A write is a new version of the tensor, another tensor in its place, or a call across replicas whose output is in its memory.
 
-And each rank says in an attempt's first call whether its own have changed since. If any have, all exchange them again before the body. From there on a heal is exact, however the hook has changed them.
+And each rank says in an attempt's first call whether its own have changed since. If any have, all exchange them again before the body. Once all are in that body, a heal is exact, however the hook has changed them.
 
 **Cost.** A hook that swaps such a buffer out and back in place, as by `load_state_dict`, counts as having written it. A heal or a save before the next body then gives all the donor's, as it did before K19's fix. A job with such buffers digests them once more in each iteration, and exchanges them twice in one whose hook has changed them.
 
