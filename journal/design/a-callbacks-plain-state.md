@@ -19,7 +19,7 @@ An attribute is either a *count*, which only the job knows, or a *mark* of what 
 
 ## What we chose
 
-A replacement gets the job's numbers, and AD1 stays open.
+A replacement gets the job's numbers, and AD1 stays open. Of the effects it gets only the numbers of PyTorch's own dropouts and losses, which we know to have no caches.
 
 The rehearsal took any number that only some steps change for a mark. We guessed that a step in vain is harmless, as after a resume. But it ran the script on a state that the job never had, and an abort undoes only the state.
 A finished warm-up made its first setting again (HK1), a best loss of infinity saved a worse model (HK2), an attribute was missing (HK3), and one rank made a collective alone (HK4).

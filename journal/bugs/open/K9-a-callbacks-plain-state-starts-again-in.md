@@ -16,5 +16,6 @@ Status: open. Numbers and lists are fixed.
 - A setting outside the state that a hook makes once ([AD1](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)). A replacement gets the number which says that this is done, but not the setting.
 
 **Why.** Nothing shows whether a variable steers training, or only belongs to the process. To refuse all would break programs that follow the guide. [The design](../../design/a-callbacks-plain-state.md) lists what was tried.
+To carry flags or dictionaries too would break the scripts that mark in those what their process has done, which are right today. AD1's page shows that no rule on the values suits both.
 
 **Test.** `tests/reproducers/known/callbacks_dictionary_starts_again.py`, expected to fail. `callbacks_state_starts_again.py` and `callbacks_list_starts_again.py` pass.

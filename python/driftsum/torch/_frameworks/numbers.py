@@ -18,6 +18,9 @@ from torch import Tensor, nn
 from driftsum.torch._frameworks.lists import Key, Lists, begins_with, is_constant, is_list
 from driftsum.torch._frameworks.team import Team
 
+# Hooks schedule their numbers, and none of those is a mark of a cache, as another module's may be.
+_WITH_SETTINGS = "torch.nn.modules.dropout", "torch.nn.modules.loss"
+
 
 def is_scripts(owner: object, base: type) -> bool:
     """Whether it derives from no other class of the framework's than `base`."""
@@ -30,7 +33,9 @@ class Numbers:
     def __init__(self, owners: Iterable[object], team: Team, model: nn.Module, device: Any) -> None:
         self._team, self._device = team, device
         self._owners: dict[str, object] = {}
-        seen = Counter[str]()
+        seen, owners = Counter[str](), list(owners)
+        if owners:
+            owners += [it for it in model.modules() if type(it).__module__ in _WITH_SETTINGS]
         for it in owners:
             seen[name := type(it).__name__] += 1
             self._owners[f"{name} {seen[name]}"] = it
