@@ -15,4 +15,8 @@ The hook now runs for a checkpoint, for a heal, and once as training begins, to 
 
 **What is left.** A hook that adds tensors to the checkpoint runs for the final state, so a file that it also writes may be of a later step than the last checkpoint. Without that call a replayed `fit` lacks the tensors, and the weights are wrong ([HK7](../fixed/HK7-a-replayed-fit-lacks-its-hooks-state.md)). `tests/reproducers/scripts/lightning_save_hook_with_tensors_runs_at_the_end.py` is expected to fail.
 
+**What was tried.** We ran that last call with `old_files.py` sparing the files that exist. The side file then stayed at step 5, unless the hook opened it itself.
+But a replayed `fit` read that older file in `on_load_checkpoint`, and the next `fit` ended with other weights, in silence. So we took it out. `lightning_replayed_fit_reads_its_hooks_file.py` shows that, and passes without it.
+One file can't hold both the last checkpoint's state and the final one. A copy in memory would be only on the rank that writes, which may be the one that is lost. A name with the step in it is right in both cases.
+
 **Test.** `tests/reproducers/scripts/lightning_save_hook_runs_in_every_step.py` and `tests/frameworks/test_attributes.py`.
