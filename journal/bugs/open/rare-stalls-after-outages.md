@@ -1,20 +1,27 @@
 # After several faults at once, a place can stay empty or a rank can wait until `timeout`
 
-Status: open. No sum is wrong, and no state is lost.
+Status: open (K26). No sum is wrong, and no state that lives is lost.
 
-Of 80,000 seeds of `outages` and `consents`, eight ended so, just after 0ca08a1. Later changes of timing have drawn every seed anew.
+**Found by** sweeps of the simulator. Of 80,000 seeds of `outages` and `consents`, eight ended so, just after 0ca08a1. An independent check then found five in 45,600 of all families. None has been tried on real processes.
+
+These fail at 0eaae3ed, and in the same way on d2df974d. We read each one's trace:
 
 | seeds | what happens |
 |---|---|
-| 28000702916, 28000707239 | The job trains on without a dead host, and no spare takes its place. |
-| 28000701664, 29000712249 | The others finish, and a rank that was out at the end waits on. |
-| 28000710374 | The state is truly lost, and the others end. A host that was cut off then is not told. |
-| 28000702615, 28000706092 | Most hosts of a plain job boot, and begin anew while a survivor is cut off. That rank is later moved into the new run, and not started again. |
-| 28000733508 | A host is evicted just after a long one-way cut has ended. The checker finds no cause for it. |
+| 27009101177, 27007312840 | The only holders of the state close, and their host is killed before it says so. The others wait for it until `timeout`, and its new agent is never admitted. It looks like [K28](K28-hosts-killed-before-they-close-stop.md). |
+| 24007311135, 27000001821 | Hosts whose ranks have closed are killed, and the rest lack a quorum. So does this. |
+| 27007310618 | A plain job has lost two of four hosts. The other two install a view every 0.14 s, and never finish the open step. |
+| 28000710374 | The state is truly lost, and the others end. Hosts that were cut off then are not told. |
+| 28000733508 | A host is evicted 38 ms after a one-way cut of 15 s has ended. The checker finds no cause for it. |
 
-A ninth, 28000709091, kept spares out of a broken job that could not start again. They are now let in.
-In a later sweep, the ranks that lingered on a replaced host kept a finished job from counting as over (28000005433 at 08207ae). That is mended too.
+**Attempts.** No fix was built. Each would change who may form a view, and such changes have caused more bugs than these cost: see [the checks](../../checking/the-checks-of-0.2.0.md).
+Earlier seeds showed a spare that never took a dead host's place, and a hung rank on a spare that was never killed. Those seeds pass now, which may only mean that the timing has changed.
 
-One cause of the second row is mended: a rank that hung while its replica was out never counted as hung, since no step waited for it. The other rows have not been looked into again.
+**Test.** `testing/sim/tests/stalls.rs` passes for as long as five of these seeds fail.
 
-Seed 35000000151 stalls at 7ff5df1. A rank hangs on a spare in the first iteration of a resumed run. It is dropped but never killed, so the job trains on without its replica.
+## Two seeds that the checker calls a loss
+
+Both came from 3,000 fresh seeds of their family. By our reading neither loses anything on real processes, but we have not tried.
+
+- 28009101762: a hung rank is killed half a millisecond after it is dropped, before its host hears that the other holder has closed. The real launcher waits a second more, and asks again. The simulated one doesn't.
+- 35009100011: every host is drained, and two save. The new hosts go back without `--restart-job`, which kills ranks that hold nothing. The checker stops there, so the trace doesn't show what they resume.
