@@ -11,9 +11,9 @@ training = functools.partial(script, "figures_script")
 run = functools.partial(scripts.run, ranks=3)
 # Each figure that is logged after the optimizer's step, and a kill that takes a part of it.
 LATE = {
-    "of_the_step": "before the log 10",
-    "of_all_steps": "before the log 10",
-    "unsynced": "before the log 10",
+    "of_the_step": "before the log 7",
+    "of_all_steps": "before the log 7",
+    "unsynced": "before the log 7",
     "of_the_epoch": "epoch end 10",
 }
 
@@ -45,7 +45,7 @@ def test_a_figure_that_lacks_a_part_is_logged_as_nan_and_training_goes_on(launch
 )
 def test_asking_for_such_a_figure_raises(launch, tmp_path, name, read):
     trains = training(steers_by=[name], read=read, may_repeat=False)
-    outcome = run(launch, tmp_path / "job", trains, kills=[(1, LATE[name])], restarts=0)
+    outcome = run(launch, tmp_path / "job", trains, kills=[(1, LATE[name])], restarts=1)
     assert outcome.results == [None] * 3
     assert any(it.startswith(f'Incomplete: "{name}" was logged') for it in outcome.errors)
 
