@@ -1,0 +1,9 @@
+# A saved shard of a commit was not matched with a live vote for it
+
+**Found by** an independent check of the promises.
+
+**How it showed.** A cut keeps one host from hearing that its vote has committed. The other is pre-empted, and saves its shard of that commit. At its next launch the job ends with `StateLost`, though every shard exists. P60, P190. d2df974d has it too.
+
+**Cause.** A formation took the newest state only from what live hosts know, and from whole checkpoints.
+
+**Test.** `tests/reproducers/core/saved_commit_is_not_matched_with_a_live_vote.py`.
