@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import HANG_SECONDS, MEMORY, Crash, data, step, until
+from harness import HANG_SECONDS, MEMORY, Crash, assert_same_bits, data, step, until
 
 import driftsum
 
@@ -225,3 +225,54 @@ def test_a_forked_child_is_told_no_false_counts(launch):
         return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
 
     assert launch([[0]], replica_size=1).run(rank) == [0]
+
+
+def close_beside_unfinished_calls(job, calls):
+    """Rank 0 makes `calls`, which its peers have yet to, and closes."""
+    job.run(step)
+    job[0].run(lambda comm: (calls(comm), comm.close())[1])
+
+
+@pytest.mark.parametrize("layout", [[[0], [1], [2]], [[0, 1, 2]], [[0, 2], [1]]])
+@pytest.mark.parametrize("max_missing", [0, 1])
+def test_a_closed_ranks_messages_outlast_a_step_that_needs_it(launch, layout, max_missing):
+    def send(comm):
+        for nth, tag in enumerate([0, 1, 0]):
+            comm.send_async(data(0, nth, 500_000), 1, tag)
+
+    def receive(comm, nth, tag):
+        comm.recv(message := data(1, nth, 500_000), 0, tag)
+        assert_same_bits(message, data(0, nth, 500_000))
+
+    job = launch(layout, max_missing=max_missing, patience="2s")
+    close_beside_unfinished_calls(job, send)
+    if max_missing:
+        assert [it.missing for it in job.run(step, [1, 2])] == [[0], [0]]
+    else:
+        job[1].start(lambda comm: comm.barrier())
+        job[1].error(driftsum.TooManyMissing)
+    job[1].run(lambda comm: receive(comm, 1, 1))
+    # Nor does a step past its last in one group take it out of another.
+    job[1].start(lambda comm: receive(comm, 1, 1))
+    job[1].error(driftsum.Error)
+    job[1].run(lambda comm: [receive(comm, nth, 0) for nth in (0, 2)])
+
+
+def test_a_closed_ranks_last_sum_outlasts_a_subgroup_that_needs_it(launch):
+    job = launch([[0], [1], [2]], max_missing=1, patience="2s")
+    close_beside_unfinished_calls(job, lambda comm: comm.all_reduce_async(data(0, 1, 1000)))
+    reports = job.run(lambda comm: comm.group([0, 1, 2]).barrier(), [1, 2])
+    assert [it.missing for it in reports] == [[0], [0]]
+    for missing in ([], [0]):
+        assert [it.missing for it in job.run(lambda comm: step(comm, 1000), [1, 2])] == [
+            missing
+        ] * 2
+
+
+def test_a_new_process_takes_the_place_of_a_rank_that_is_kept_for_a_message(launch):
+    job = launch([[0], [1], [2]], max_missing=1, patience="2s")
+    close_beside_unfinished_calls(job, lambda comm: comm.send_async(data(0, 0, 4), 1))
+    assert job.run(step, [1, 2])[0].missing == [0]
+    job[0].exit()
+    job.restart(0)
+    assert job.run(step)[0].missing == []

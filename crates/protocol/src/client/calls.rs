@@ -86,6 +86,13 @@ pub(super) enum Status {
     Ended,
 }
 
+impl Status {
+    /// Whether the program takes the call to be in flight.
+    fn is_in_flight(&self) -> bool {
+        matches!(self, Status::Waiting { .. } | Status::Parked { told: Told::Nothing, .. })
+    }
+}
+
 struct Record<D: Driver> {
     call: D::Call,
     binding: Binding,
@@ -254,6 +261,12 @@ impl<D: Driver> Calls<D> {
         self.records.get(&id).is_some_and(|it| it.is_awaited)
     }
 
+    /// How many calls are unanswered, of whose failure the program has heard nothing.
+    pub fn in_flight(&self) -> usize {
+        let unanswered = self.records.values().filter(|it| it.expects_answer);
+        unanswered.filter(|it| it.status.is_in_flight()).count()
+    }
+
     pub fn any_is_waiting(&self) -> bool {
         let mut unanswered = self.records.values().filter(|it| it.expects_answer);
         unanswered.any(|it| matches!(it.status, Status::Waiting { .. }))
@@ -265,10 +278,7 @@ impl<D: Driver> Calls<D> {
 
     /// Whether the program takes some watched call to be in flight.
     pub fn any_is_watched(&self) -> bool {
-        let mut watched = self.records.values().filter(|it| it.is_watched);
-        watched.any(|it| {
-            matches!(it.status, Status::Waiting { .. } | Status::Parked { told: Told::Nothing, .. })
-        })
+        self.records.values().any(|it| it.is_watched && it.status.is_in_flight())
     }
 
     /// The watched calls that have a deadline, oldest first.

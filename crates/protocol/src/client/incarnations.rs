@@ -228,6 +228,11 @@ impl<D: Driver> Client<D> {
         }
     }
 
+    /// How many calls are in flight, as far as the program knows.
+    pub fn calls_in_flight(&self) -> usize {
+        self.calls.in_flight()
+    }
+
     /// The program says that it is done, but only its exit code will show that: see [`Request::Closing`].
     pub fn announce_closing(&mut self) {
         if self.is_connected() {

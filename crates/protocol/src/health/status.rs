@@ -193,7 +193,8 @@ impl From<Census> for Status {
         let Some(view) = view else {
             return Status { problem, stall, spares, ..Status::default() };
         };
-        let (members, missing) = (0..view.members.len() as Rank).partition(|&rank| view.has(rank));
+        let (members, missing) =
+            (0..view.members.len() as Rank).partition(|&rank| view.has_in(rank, GroupId::WORLD));
         let hosts = hosts(scope, &view, &reports, &absent);
         let waits = Vec::from_iter(reports.iter().flat_map(|report| &report.waits));
         let hung = reports.iter().flat_map(|report| &report.hung);

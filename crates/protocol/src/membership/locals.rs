@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Bits, ChangeRequests, Stance, Voters};
-use crate::view::{Abort, View};
-use crate::{Holding, Host, Incarnation, Rank};
+use crate::view::{Abort, Parting, View};
+use crate::{GroupId, Holding, Host, Incarnation, Rank};
 
 #[derive(Default)]
 pub(super) struct Locals {
@@ -19,6 +19,8 @@ pub(super) struct Locals {
     pub applied: BTreeSet<Rank>,
     /// Ranks that left on purpose, and that no step has needed since.
     pub closed: BTreeSet<Rank>,
+    /// Those that a step has needed, but that other steps have calls of, with the groups of those steps.
+    pub parting: Parting,
     /// Ranks that left on purpose, whether needed or not.
     pub finished: BTreeSet<Rank>,
     /// Members to drop if `max_missing` allows.
@@ -38,8 +40,18 @@ impl Locals {
         self.loading.remove(&rank);
         self.applied.remove(&rank);
         self.closed.remove(&rank);
+        self.parting.remove(&rank);
         self.finished.remove(&rank);
         self.late.retain(|&late| late != rank);
+    }
+
+    /// A step needs a rank that has closed, and whose `unfinished` calls are in these groups. Returns whether that is news.
+    pub fn need(&mut self, rank: Rank, unfinished: BTreeSet<GroupId>) -> bool {
+        let (was_unneeded, before) = (self.closed.remove(&rank), self.parting.remove(&rank));
+        if (was_unneeded || before.is_some()) && !unfinished.is_empty() {
+            self.parting.insert(rank, unfinished);
+        }
+        was_unneeded || before.as_ref() != self.parting.get(&rank)
     }
 
     pub fn installed(&mut self, view: &View) {
@@ -63,7 +75,10 @@ impl Locals {
                 requests.late.extend(self.late.iter().filter(|&&late| late == rank));
                 continue;
             }
-            if member.is_some() && (is_ending || !self.closed.contains(&rank)) {
+            if let Some(groups) = self.parting.get(&rank).filter(|_| member.is_some()) {
+                let is_news = voters.view.parting.get(&rank) != Some(groups);
+                requests.parting.extend(is_news.then(|| (rank, groups.clone())));
+            } else if member.is_some() && (is_ending || !self.closed.contains(&rank)) {
                 requests.drops.insert(rank);
                 requests.closed.extend(self.finished.get(&rank));
             }

@@ -102,7 +102,7 @@ impl<M: Memory> Snapshot<'_, M> {
             let ranks = log.group.ranks.iter().copied();
             Ranks::from_iter(ranks.filter(|&rank| departed.contains(rank) && chosen(rank)))
         };
-        let (step, dropped) = (log.completed, among(&|rank| !view.has(rank)));
+        let (step, dropped) = (log.completed, among(&|rank| !view.has_in(rank, group)));
         // In a transactional job, one missing rank costs its whole replica.
         let cost = view.replicas.as_ref().map_or(dropped.0.len() as u32, |replicas| {
             replicas.widen(&dropped.0.iter().copied().collect()).len()

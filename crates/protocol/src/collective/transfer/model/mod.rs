@@ -99,6 +99,7 @@ impl Model {
             members,
             unbroken,
             closed: Default::default(),
+            parting: Default::default(),
             borders: Default::default(),
             replicas: None,
             cuts,
