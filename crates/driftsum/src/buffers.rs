@@ -78,6 +78,8 @@ pub(crate) struct Buffers {
     /// The checksums of that much, and how many of them the agent has been given.
     prefixes: Prefixes,
     declared: usize,
+    /// The agent is told of none of the input for now.
+    pub is_withheld: bool,
     /// The schedule for copying the input. `None` means that all of it is due at once.
     pub pace: Option<Pace>,
     /// How much of the result has come, whether or not it could be copied early.
@@ -113,6 +115,7 @@ impl Buffers {
             filled: 0,
             prefixes: Prefixes::default(),
             declared: 0,
+            is_withheld: false,
             pace,
             heard,
             output,
@@ -166,13 +169,16 @@ impl Buffers {
         !bytes.is_empty()
     }
 
-    /// What the agent must be told along with `filled`.
-    pub fn manifest(&mut self, output_bytes: usize) -> Manifest {
-        let prefixes = self.prefixes.0[self.declared..].to_vec();
+    /// What the agent must be told, and how much of the input it may read.
+    pub fn manifest(&mut self, output_bytes: usize) -> (Manifest, u64) {
+        let (prefixes, filled) = match self.is_withheld {
+            true => (Vec::new(), 0),
+            false => (self.prefixes.0[self.declared..].to_vec(), self.filled as u64),
+        };
         self.declared += prefixes.len();
         let is_programs_array = matches!(self.input, Input::Lent(_));
         let array = self.in_place.as_ref().map(|it| it.array.bytes.span());
-        Manifest { prefixes, is_programs_array, output_bytes: output_bytes as u64, array }
+        (Manifest { prefixes, is_programs_array, output_bytes: output_bytes as u64, array }, filled)
     }
 
     /// Whether the agent only reads the caller's own array, and that is no longer as it was handed over.
