@@ -77,6 +77,11 @@ pub fn is_strict() -> bool {
     number(Path::new("/proc/sys/vm/overcommit_memory")) == Some(2)
 }
 
+/// Whether `ulimit -d` is set. It counts all of a private mapping, written or not, and no shared one.
+pub fn limits_private_memory() -> bool {
+    getrlimit(Resource::Data).current.is_some()
+}
+
 /// How many more addresses this process may map. `None` if unused ones cost nothing, so that a segment may be far larger
 /// than the part of it that is used.
 pub fn available_addresses() -> Option<u64> {
