@@ -1,6 +1,8 @@
 """Results that come, or are copied, after a timeout or after the rank has left."""
 
 import mmap
+import os
+import signal
 import threading
 import time
 
@@ -140,3 +142,50 @@ def test_a_caller_that_knows_of_the_timeout_has_its_array_until_it_waits(launch,
     assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
     job[0].run(lambda comm: check_sum(comm, MEMORY.array, MEMORY.handle.wait()))
     job[1].result()
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("then", ["waits again", "needs its peer", "waits for the second"])
+def test_a_call_like_an_unclaimed_one_is_held_up_but_never_stalls(launch, is_shared, then):
+    def start_both(comm):
+        MEMORY.arrays = [(comm.empty if is_shared else np.empty)(SIZE, np.float32) for _ in "ab"]
+        for array in MEMORY.arrays:
+            array[:] = data(comm.rank, 0, SIZE)
+        MEMORY.first = comm.all_reduce_async(MEMORY.arrays[0])
+        with pytest.raises(driftsum.Timeout):
+            MEMORY.first.wait(0.01)
+        MEMORY.arrays[1][:] = data(comm.rank, 1, SIZE)
+        MEMORY.second = comm.all_reduce_async(MEMORY.arrays[1])
+
+    def finish(comm):
+        if then == "needs its peer":
+            comm.recv(np.zeros(1), 1)
+        elif then == "waits for the second":
+            with pytest.raises(driftsum.ConfigError, match="held back"):
+                MEMORY.second.wait()
+        for array, handle in zip(MEMORY.arrays, [MEMORY.first, MEMORY.second], strict=True):
+            check_sum(comm, array, handle.wait())
+
+    def peer(comm):
+        step(comm, SIZE), step(comm, SIZE)
+        if then == "needs its peer":
+            comm.send(np.ones(1), 0)
+
+    job = launch([[0], [1]])
+    job[0].run(start_both)
+    job[0].start(finish)
+    job[1].start(peer)
+    job.results()
+
+
+def test_an_agents_death_takes_no_copy_of_a_shared_array(launch):
+    def start(comm):
+        MEMORY.array = comm.empty(SIZE)
+        MEMORY.handle = comm.all_reduce_async(MEMORY.array)
+
+    job = launch([[0], [1]])
+    job[0].run(start)
+    os.kill(job.agent(0), signal.SIGKILL)
+    job[0].start(lambda _: MEMORY.handle.wait())
+    job[0].error(driftsum.AgentLost)
+    assert job[0].run(lambda comm: comm.is_shared(MEMORY.array))

@@ -14,4 +14,9 @@ Status: fixed
 
 **Cost.** A rank whose agent hangs up and lives on waits a second for it to end.
 
-**What is left.** A wait that times out still needs room for the copy, since that agent lives, and so does a rank that can't see its agent's process. `tests/reproducers/core/timeout_needs_a_second_copy_of_a_shared_array.py` is expected to fail.
+**A wait that times out** did the same, since that agent lives. The limit counts all of a private mapping at once, and no shared one. So under `ulimit -d` a rank now copies a shared array for the agent as it does an ordinary one, and has nothing to take back.
+That costs such ranks the speed of shared arrays, and every call on one a `getrlimit`. The test is `tests/reproducers/core/timeout_needs_a_second_copy_of_a_shared_array.py`. The first reproducer now passes by this rule too, so `test_an_agents_death_takes_no_copy_of_a_shared_array` guards the pidfd.
+
+To reserve the room in `empty` would also have passed, but would end healthy jobs that fit today. To look at the room as the call is made says nothing of the room at its timeout.
+
+**What can't be fixed.** If the machine or the control group itself has no memory to spare for a copy, the array is still lent. After a failed wait the program may overwrite it, while the step still needs the old bytes. Those are two contents, so they take the memory of two arrays. Only a refusal of the call in a healthy run could avoid that.
