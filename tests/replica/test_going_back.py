@@ -178,6 +178,26 @@ def test_shards_make_a_step_again_whose_mean_has_lacked_a_replica(launch, tmp_pa
 
 
 @pytest.mark.parametrize("victim", [0, 3])
+def test_shards_make_a_step_again_whose_gather_has_cut_all_hooks_short(launch, tmp_path, victim):
+    def script():
+        def on_commit(commit):
+            point(f"before gather {commit.iteration}")
+            dist.all_gather_object(ranks := [None] * 4, dist.get_rank())
+            optimizer.param_groups[0]["lr"] *= sum(ranks) / 7
+
+        torch.manual_seed(0)
+        mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("replicate", "shard"))
+        model = fully_shard(torch.nn.Linear(8, 8), mesh=mesh)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        replica = Replica(model, optimizer, on_commit=on_commit)
+        replica.run(5, lambda i: loss(model, i).backward())
+        return finish(replica, model)
+
+    kills, options = [(victim, "before gather 2")], {"ranks": 4, "replica_size": 2}
+    assert not assert_same_with_kills(launch, tmp_path, script, kills, **options).errors
+
+
+@pytest.mark.parametrize("victim", [0, 3])
 def test_a_sharded_replica_evaluates_saves_and_decides_again(launch, tmp_path, victim):
     def script():
         def on_commit(commit):

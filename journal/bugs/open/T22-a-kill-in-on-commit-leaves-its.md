@@ -15,7 +15,7 @@ Status: open
 **What is left.**
 
 - With `max_missing`. The job is meant to train on without that rank, so the state that it would have saved is gone when it is back. No fix is possible but to wait for it, which is `max_missing=0`. `save_checkpoint` passes to the next replica.
-- With shards, if the loss cuts the hook short in all replicas, as at a gather. With shards or on a rank other than 0, if the hook makes calls across replicas that the job doesn't record, such as `reduce`. All ranks would have to run it again, which spreads RU1.
+- With shards or on a rank other than 0, if the hook makes calls across replicas that the job doesn't record, such as `reduce`. All ranks would have to run it again, which spreads RU1.
 - A second kill in the same step's hook (GS6).
 - Jobs that pass `comm=`, and TorchTitan.
 

@@ -7,8 +7,8 @@ copies its state as a body begins, and the next attempt's first call says what b
 A hook that runs twice may count twice, or find its own files changed. So if the other replicas have
 ended an `on_commit` whose calls the job has recorded, only a replica that has met the fault runs it
 again, and all then take the state that it had left. All ranks run it again if a reduction there has
-lacked one. Unsharded ranks also do if a fault has cut a hook short, or if rank 0, which by custom
-logs, saves and decides, has missed its own. No `on_commit` runs a third time.
+lacked one, or if none has come to its end. Unsharded ranks also do if a fault has cut any short, or
+if rank 0, which by custom logs, saves and decides, has missed its own. None runs a third time.
 """
 
 import enum
@@ -156,7 +156,7 @@ class GoingBack:
         may_go = not (some["step_stands"] or bounds["undone"][0])
         if may_go and is_for_some and self._plan_for_some(most == _Hook.RECORDED_ACROSS):
             return True
-        if may_go and most == _Hook.LACKING:
+        if may_go and most in (_Hook.CUT, _Hook.LACKING):
             is_for_all = self._has_all_shards()
         if may_go and (some["undone"] or is_for_all):
             if history.hooks == OPEN:
