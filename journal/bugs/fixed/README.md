@@ -424,6 +424,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A job that resumed by itself ignored a later `load_checkpoint`](S8-load-checkpoint-is-ignored-in-a-resume.md)
 - [After a resume with a greater count, no replacement could join](S16-no-replacement-after-a-greater-count.md)
 - [With shards, a fault that cut every `on_commit` short changed the weights](US5-shards-skip-a-hook-that-was-cut-short-in-all.md)
+- [With a metric that `training_step` makes, no replacement could join](US3-a-metric-that-training-makes-takes-no-replacement.md)
 - [A resume on more replicas ran the lines between loops again](S6-other-counts-repeat-the-lines-between-loops.md)
 - [Shards loaded different checkpoints, and trained on together](S7-shards-load-different-checkpoints.md)
 - [`save_checkpoint` lost `eval()` and an unfreezing](S9-a-checkpoint-loses-eval-and-an-unfreezing.md)

@@ -104,7 +104,8 @@ class _WholeModel:
         saved, modules = state_of(self._model), dict(self._model.named_modules())
         versions = getattr(saved, "_metadata", None)
         rows = self._own.state_dict() if self._own else ()
-        return [saved, versions, *unsaved(modules), Modes(self._model).flags, *rows]
+        flags = [*Modes(self._model).flags, {path: _is_metric(it) for path, it in modules.items()}]
+        return [saved, versions, *unsaved(modules), flags, *rows]
 
     def load_state_dict(self, state: list[Any]) -> None:
         saved, versions, buffers, attributes, flags, *rows = state
@@ -116,9 +117,27 @@ class _WholeModel:
         convert(self._model, [(it, kind_of(new)) for it, new in fitting])
         self._model.load_state_dict(saved)
         load_unsaved(dict(self._model.named_modules()), buffers, attributes, buffers)
-        Modes(self._model).set(flags)
+        Modes(self._model).set([self._by_path(flags[0], *flags[2:]), flags[1]])
         if self._own:
             self._own.load_state_dict(rows)
+
+    def _by_path(self, modes: list[bool], paths: dict[str, bool] | None = None) -> list[bool]:
+        """Training may add a metric. To lack any other module could change the gradients.
+
+        `paths` says which of the job's modules are metrics. Files of format 1 have none.
+        """
+        modules = dict(self._model.named_modules())
+        if paths is None or len(paths) == len(modules):
+            return modes
+        for path in sorted(paths.keys() ^ modules.keys()):
+            if not (paths.get(path) or _is_metric(modules.get(path))):
+                raise ValueError(f"only one of the two models has the module {path}")
+        theirs = dict(zip(paths, modes, strict=True))
+        return [theirs.get(path, it.training) for path, it in modules.items()]
+
+
+def _is_metric(module: nn.Module | None) -> bool:
+    return any(it.__module__.startswith("torchmetrics.") for it in type(module).__mro__)
 
 
 class SharedState:
