@@ -4,6 +4,7 @@
 //! |---|---|
 //! | no state in any rank | a run from the newest whole checkpoint, or from nothing if the folder never had one |
 //! | the newest state, some shards in ranks and the rest in files | as if ranks held them all |
+//! | votes with no outcome, and files of the state that they lead to | as if a rank knew of that commit |
 //! | less, and a whole checkpoint that is newer than any whole state in ranks | the job goes back to it |
 
 use std::sync::Arc;
@@ -44,6 +45,20 @@ impl Planner<'_> {
             !((rests_on_word || is_outranked) && self.all_show(is_past_us)),
             Need::ClosedElsewhere,
         )
+    }
+
+    /// Only a state that has committed has files, so they tell a vote's outcome. But the one before may be all that is whole.
+    pub(super) fn head_by_files(&self) -> Head {
+        let Some((files, shards)) = self.files.as_ref().zip(self.settings.replica_size) else {
+            return self.head;
+        };
+        let ranks = || self.entries.iter().flat_map(|it| self.ranks_of(it));
+        let is_voted_for = |&state: &_| ranks().any(|it| it.holding.vote == Some(state));
+        let saved = files.entries().iter().map(|it| it.state);
+        let proven = saved.filter(is_voted_for).filter(|&it| self.is_whole(it, shards));
+        proven.fold(self.head, |head, it| {
+            head.newer(Head { generation: it.generation, state: Some(it) })
+        })
     }
 
     /// Whether a rank is alive that has been in a run, though the hosts here take the launch for new.

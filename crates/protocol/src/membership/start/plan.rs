@@ -185,7 +185,7 @@ pub fn decide(
     {
         generation = generation.max(files.generation().max(head.generation).saturating_add(LEAP));
     }
-    let planner = Planner {
+    let mut planner = Planner {
         now,
         cx,
         entries,
@@ -201,6 +201,7 @@ pub fn decide(
         absent,
         files,
     };
+    planner.head = planner.head_by_files();
     let aim = planner.aim().map_err(|need| Stall { need, absent: planner.absent.clone() })?;
     let aim = match aim {
         Aim::Seat(seating) if is_guess => Aim::SeatFirst(seating),

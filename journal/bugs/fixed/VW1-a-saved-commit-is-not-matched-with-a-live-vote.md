@@ -6,4 +6,6 @@
 
 **Cause.** A formation took the newest state only from what live hosts know, and from whole checkpoints.
 
+**Fix.** Only a state that has committed has files. So one that has files, and for which an offered rank has voted, counts as the newest if files and votes together have all its shards. Otherwise the state before it may be the only whole one, and nothing changes.
+
 **Test.** `tests/reproducers/core/saved_commit_is_not_matched_with_a_live_vote.py`.
