@@ -136,6 +136,7 @@ impl<M: Memory> Node<M> {
         let waits = local.is_blocked() && now < local.heard + WAITING_LEASE;
         let is_outside_body = local.is_busy() || local.gate.holding().vote.is_some();
         is_outside_body && waits && !self.membership.silent(now).0.is_empty()
+            || local.has_stray_vote()
     }
 
     fn situation(&self, now: Time) -> Situation {
@@ -149,7 +150,7 @@ impl<M: Memory> Node<M> {
         let is_left_behind =
             |rank, it: &LocalRank<_>| !it.is_member && self.membership.has_passed(rank);
         let rests = |(rank, it): (Rank, &LocalRank<_>)| {
-            it.waits_for_view()
+            it.waits_for_view() && !it.has_stray_vote()
                 || it.waits_elsewhere(now)
                 || is_left_behind(rank, it) && it.writing_since.is_none()
         };
@@ -245,11 +246,16 @@ impl<M: Memory> Node<M> {
             && local.saving.has_made(state);
         let must_give_up = local.gate.is_in_attempt() || is_stuck;
         if must_give_up
-            && local.state == RankState::Running
+            && (local.state == RankState::Running || local.has_stray_vote())
             && !std::mem::replace(&mut rescue.has_given_up, true)
         {
             tracing::debug!(rank, "has a rank give its attempt up, so that it can save");
-            local.gate.holding().vote.into_iter().for_each(|to| self.refuse_commit(now, rank, to));
+            match local.gate.holding().vote {
+                Some(to) if local.is_member => self.refuse_commit(now, rank, to),
+                // It may have come to this agent after the notice.
+                Some(_) if self.farewell.is_forced() => self.ranks.notify(rank, Notice::HostLeaves),
+                _ => {}
+            }
             self.ranks.notify(rank, Notice::GiveUp);
         } else if local.gate.is_in_attempt() && !is_stuck {
         } else if local.saving.has_saved(state) {

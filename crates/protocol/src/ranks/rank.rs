@@ -176,6 +176,11 @@ impl<I> LocalRank<I> {
         }
     }
 
+    /// Whether it waits for the outcome of a vote that is no longer up to this agent, as when the last one has died.
+    pub fn has_stray_vote(&self) -> bool {
+        !self.is_member && self.gate.holding().vote.is_some()
+    }
+
     /// Whether its program is at work after a commit, as on an evaluation or a final save. No abort would make up for that.
     pub fn is_busy(&self) -> bool {
         let is_alive = self.state == RankState::Running && !self.awaits_exit_code;
