@@ -75,6 +75,11 @@ pub(crate) fn is_unsignalled() -> bool {
     is_watched() && !may_be_awaited && !WAS_UNWATCHED.load(SeqCst) && is_harmless
 }
 
+/// Whether the rank has a launcher, and has not told it of a SIGTERM.
+pub(crate) fn has_a_launcher_and_no_call() -> bool {
+    LAUNCHER.get().is_some() && CONNECTION.load(SeqCst) == NOT_CALLED
+}
+
 /// Whether a signal would come to one of our handlers first, or else end the process.
 fn is_watched() -> bool {
     [libc::SIG_DFL, handler(), DEFERRING.load(SeqCst)].contains(&disposition())

@@ -154,6 +154,14 @@ impl Session {
         (crate::reprieve::is_unsignalled() && !may_be_early).then_some(EndsBy::Itself)
     }
 
+    /// Whether no next launch is to go on. Whatever has stopped the program, a launcher asks for one only after SIGTERM.
+    pub(super) fn is_end_of_job(&self, client: &Client) -> bool {
+        match self.cause(client) {
+            Some(cause) => cause == EndsBy::Itself,
+            None => !client.expects_resume() && crate::reprieve::has_a_launcher_and_no_call(),
+        }
+    }
+
     /// Leaves as a crash would, once the rank's shard is on the disk. The job must not hear of it before: if all ranks have
     /// timed out alike, it would go back to an older checkpoint, and their launchers would kill them.
     pub fn fail(&self) -> Result<()> {

@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use driftsum_protocol::local::EndsBy;
 use driftsum_protocol::{Generation, StateName};
 use parking_lot::Mutex;
 
@@ -309,7 +308,7 @@ impl Session {
             && !participant.is_aborted()
             && participant.failure().is_none()
         {
-            let is_done = self.cause(&state.client) == Some(EndsBy::Itself);
+            let is_done = self.is_end_of_job(&state.client);
             saver.claim.finish(is_done.then(|| state.client.committed()));
         }
         let deadline = Instant::now() + self.options.agent.timeout;
