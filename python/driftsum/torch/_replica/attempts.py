@@ -162,9 +162,12 @@ class Attempts:
         """Whether a host is being pre-empted, whose script handles the signal for that."""
         return self._any_may_be_told or self._may_be_told()
 
+    @property
+    def handles_notices(self) -> bool:
+        return any(callable(signal.getsignal(it)) for it in _NOTICES)
+
     def _may_be_told(self) -> bool:
-        handlers = map(signal.getsignal, _NOTICES)
-        return self.comm._native.expects_resume() and any(map(callable, handlers))
+        return self.comm._native.expects_resume() and self.handles_notices
 
     @contextlib.contextmanager
     def loop(

@@ -148,9 +148,14 @@ class Body:
         if not (own := self.own_buffers).are_anywhere:
             return
         changed, is_shared = undo.changed_modules(own.modules), self._reducers.shared_buffers()
+        attempts, history = self._attempts, self._attempts.position.history
+        # A peer could save a stop that answers a signal as if it were final.
+        stops = history.wants_stop and not attempts.handles_notices
         try:
             with contextlib.suppress(Aborted, AgentLost):
-                self._attempts.at_commit(own.exchange(changed, bool(is_shared)))
+                keep, stops = own.exchange(changed, bool(is_shared), stops)
+                attempts.at_commit(keep)
+                history.wants_stop |= stops
         except Timeout as error:
             # As in the vote, a body that is slow to end costs the attempt and not the job.
             raise Aborted(str(error)) from error

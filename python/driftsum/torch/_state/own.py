@@ -85,16 +85,18 @@ class OwnBuffers:
             if memory & memory_of([buffer]):
                 self._marks[key] = None
 
-    def exchange(self, changed: set[nn.Module], is_first_shared: bool) -> Callable[[], None]:
-        """All peers call it after a body. Gives what must be done if that commits.
+    def exchange(
+        self, changed: set[nn.Module], is_first_shared: bool, stops: bool
+    ) -> tuple[Callable[[], None], bool]:
+        """All peers call it after a body. Gives what to do if that commits, and if any `stops`.
 
         `is_first_shared`: all will take the first one's buffers, which are then kept at any size.
         """
-        flags = np.array([it in changed for it in self.modules], np.uint8)
+        flags = np.array([*(it in changed for it in self.modules), stops], np.uint8)
         self._peers.all_reduce(flags, op="max")
-        if not flags.any():
-            return lambda: None
-        return self._exchange(np.flatnonzero(flags).tolist(), is_first_shared)
+        numbers = np.flatnonzero(flags[:-1]).tolist()
+        keep = self._exchange(numbers, is_first_shared) if numbers else lambda: None
+        return keep, bool(flags[-1])
 
     def renew(self, is_first_shared: bool) -> None:
         """All peers call it before a body. It holds at once, whatever becomes of that body."""
