@@ -87,7 +87,7 @@ static STARTED: Mutex<Vec<Weak<Inner>>> = Mutex::new(Vec::new());
 static CONTEXTS: AtomicUsize = AtomicUsize::new(0);
 /// How many connections NCCL has yet to close.
 static ENDS: AtomicUsize = AtomicUsize::new(0);
-/// NCCL has closed an unfinished connection since a communicator last ended.
+/// NCCL has closed an unfinished connection since a communicator last ended, and has posted nothing since.
 static IS_ABORTING: AtomicBool = AtomicBool::new(false);
 
 struct Listener {
@@ -120,6 +120,9 @@ impl End {
     }
 
     fn post(&self, buffer: Buffer) -> Result<Pointer> {
+        if IS_ABORTING.load(Relaxed) {
+            IS_ABORTING.store(false, Relaxed);
+        }
         let Some(number) = self.connection().post(buffer)? else { return Ok(Pointer::NULL) };
         let request = &self.0[number as usize % MOST_REQUESTS];
         request.number.store(number, Relaxed);
