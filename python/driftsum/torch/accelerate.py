@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import accelerate
+from accelerate.local_sgd import LocalSGD
 from accelerate.optimizer import AcceleratedOptimizer
 from torch import nn
 
@@ -384,6 +385,20 @@ def _length_of(dataset: Any) -> int:
         return len(dataset)
     except (TypeError, NotImplementedError):
         return 0
+
+
+def _enter_local_sgd(local: Any, enter: Any = LocalSGD.__enter__) -> Any:
+    accelerator = local.accelerator if local.enabled else None
+    if isinstance(accelerator, Accelerator) and accelerator.num_processes > 1:
+        raise ConfigError(
+            "LocalSGD lets the ranks' weights differ, which no replacement could be given. Pass "
+            "enabled=False, and raise gradient_accumulation_steps to exchange less often"
+        )
+    return enter(local)
+
+
+# It tells the accelerator nothing, and `no_sync` round a step has sound uses too.
+LocalSGD.__enter__ = _enter_local_sgd
 
 
 class _Optimizer(AcceleratedOptimizer):
