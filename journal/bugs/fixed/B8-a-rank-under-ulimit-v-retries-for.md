@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The agent sized a segment for eight results, by its *own* limit. The rank took its failed `mmap` for a lost agent, which an iteration absorbs.
 
-**Fix.** Before it makes a segment, the agent reads each rank's limit from `/proc`. If any has one, the segment is no larger than the results need. If even that can't be mapped, the call gets `OutOfMemory`.
+**Fix.** Before it makes a segment, the agent reads each rank's limit from `/proc`. If any has one, the segment is no larger than the results need. If a rank of the call can't map even that, the call gets `OutOfMemory`.
 
 **What lost.** A rank that could not map a segment mapped each result by itself, and the reproducer still retried for ever. A limit in the rank's hello would miss one that the program sets later.
 

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use driftsum_protocol::client::{Failure, Misfit};
-use driftsum_protocol::iteration::Stage;
+use driftsum_protocol::iteration::{MAX_ATTEMPTS, Stage};
 use driftsum_protocol::local::{Completed, Notice};
 use driftsum_protocol::{Fault, Rank, Settings};
 
@@ -56,16 +56,13 @@ impl Session {
                     io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset
                 );
                 self.shared.set_agent_dead(has_hung_up && from_agent.has_agent_died());
-                // Entering tries again after `AgentLost`, for ever. That is worth it only for a rank that holds a state.
-                let participant = state.client.participant();
-                let is_newcomer =
-                    participant.stage() == Stage::Healing && participant.holding().state.is_none();
-                let failure = match is_newcomer && cause.kind() == io::ErrorKind::OutOfMemory {
-                    true => Failure::new(
+                let is_short = cause.kind() == io::ErrorKind::OutOfMemory;
+                let failure = match is_short.then(|| state.give_up_mapping()).flatten() {
+                    Some(what) => Failure::new(
                         ErrorKind::OutOfMemory,
-                        format!("no room to map the job's state: {cause}. Raise `ulimit -v`"),
+                        format!("no room to map {what}: {cause}. Raise `ulimit -v`"),
                     ),
-                    false => cause.downcast().unwrap_or_else(|cause| agent_lost(pid, &cause)),
+                    None => cause.downcast().unwrap_or_else(|cause| agent_lost(pid, &cause)),
                 };
                 state.to_agent.hang_up(Duration::ZERO);
                 state.client.handle_agent_lost(failure);
@@ -154,6 +151,26 @@ impl Session {
         let replicas = BTreeSet::from_iter(host.iter().chain(&entry.missing.0).map(|it| it / size));
         let missing = replicas.len() as u32 * size;
         !host.contains(&self.options.rank) && missing <= max_missing && missing < world_size
+    }
+}
+
+impl State {
+    /// Follows a failure to map a segment. Names what it held, if the program must be told.
+    ///
+    /// Entering tries again after `AgentLost`, and the job counts no such abort. A rank that holds a state is worth a few
+    /// tries, since a new connection begins with nothing mapped.
+    fn give_up_mapping(&mut self) -> Option<&'static str> {
+        let participant = self.client.participant();
+        match participant.stage() {
+            Stage::Healing if participant.holding().state.is_none() => Some("the job's state"),
+            Stage::Running => {
+                let (iteration, (last, times)) = (self.client.committed(), self.unmapped);
+                let times = if last == iteration { times + 1 } else { 1 };
+                self.unmapped = (iteration, times);
+                (times >= MAX_ATTEMPTS).then_some("a result")
+            }
+            _ => None,
+        }
     }
 }
 

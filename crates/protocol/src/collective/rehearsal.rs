@@ -21,6 +21,6 @@ impl Rehearsal {
         let Some(group_view) = self.0.active_view().cloned() else { return false };
         let slice_size = SliceSize::choose(&group_view, &signature, Rates::default(), false);
         let header = StepHeader { step, signature, witness: 0, slice_size, way: Way::Owners };
-        std::hint::black_box(Transfer::new(group_view, header, 0)).result.reserve(memory)
+        std::hint::black_box(Transfer::new(group_view, header, 0)).result.reserve(memory, &|_| true)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Coding, DataType, Op};
+use crate::{Coding, DataType, Op, Rank};
 
 /// The arithmetic of one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,11 @@ pub trait Memory {
 
     /// Room for a result, if there is enough memory. It never fails for 0 bytes, which a commit relies on.
     fn allocate(&mut self, bytes: u64) -> Option<Self::Buffer>;
+
+    /// The same, for a result that the local ranks which `reads` picks must have room to map.
+    fn allocate_for(&mut self, bytes: u64, _reads: &dyn Fn(Rank) -> bool) -> Option<Self::Buffer> {
+        self.allocate(bytes)
+    }
 
     /// A buffer whose every store goes straight to the arrays of the ranks that gave these inputs to a sum. There is one if
     /// each rank has [lent](crate::client::ArrayLoan) an array of that size, and no earlier try at the step has stored there.

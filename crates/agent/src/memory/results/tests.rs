@@ -166,7 +166,8 @@ fn results_fit_the_addresses_that_a_rank_has_left_or_are_refused() {
     let mut rank = std::process::Command::new("sleep").arg("600").spawn().unwrap();
     let limit = Rlimit { current: Some(256 * MIB), maximum: Some(256 * MIB) };
     prlimit(Some(Pid::from_child(&rank)), Resource::As, limit).unwrap();
-    let mut results = Results { readers: vec![Pid::from_child(&rank)], ..results(|| u64::MAX) };
+    let mut results =
+        Results { readers: vec![(0, Pid::from_child(&rank))], ..results(|| u64::MAX) };
     let (too_large, fitting) = (results.allocate(512 * MIB), results.allocate(64 * MIB));
     rank.kill().and_then(|()| rank.wait()).unwrap();
     assert!(too_large.is_none());
