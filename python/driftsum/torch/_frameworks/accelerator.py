@@ -21,6 +21,7 @@ from driftsum.torch._frameworks.epochs import Epochs, batch_size_of
 from driftsum.torch._frameworks.patching import patched
 from driftsum.torch._frameworks.team import Team, join
 from driftsum.torch._replica.batch_seeds import Seeds, Stream, of_generator
+from driftsum.torch._replica.reading import opened
 
 _Result = TypeVar("_Result")
 # An evaluation's loader draws the same in every run and on every rank, as for a language model's
@@ -264,7 +265,7 @@ class Loader(DataLoaderShard):
 
     def _deal_stream(self, own: int, count: int, world: int) -> Iterator[tuple[Any, int | None]]:
         with (stream := Stream(_SEEDS, -1)).drawing():
-            source = stream.each(iter(self.whole))
+            source = stream.each(opened(self.whole))
         batches = list(itertools.islice(source, count))
         while batches:
             following = list(itertools.islice(source, count))

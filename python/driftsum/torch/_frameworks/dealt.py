@@ -7,6 +7,8 @@ from typing import Any
 from accelerate.utils import operations
 from torch.utils.data import DataLoader
 
+from driftsum.torch._replica.reading import opened
+
 
 class Dealt:
     """Every rank reads the whole stream, from the same seeds, and keeps its part of each round."""
@@ -21,7 +23,7 @@ class Dealt:
         return rounds + bool(rest and not self._whole.drop_last)
 
     def __iter__(self) -> Iterator[Any]:
-        source = iter(self._whole)
+        source = opened(self._whole)
         first = batches = list(itertools.islice(source, self._per_round))
         while len(batches) >= (self._per_round if self._whole.drop_last else 1):
             following = list(itertools.islice(source, self._per_round))

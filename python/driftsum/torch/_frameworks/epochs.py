@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader
 from driftsum.torch._replica.batch_copies import Kept
 from driftsum.torch._replica.batch_seeds import Seeds, Stream
 from driftsum.torch._replica.batches import Batches, _is_indexed
+from driftsum.torch._replica.reading import parts_of
 
 
 def batch_size_of(loader: object) -> int:
@@ -20,8 +21,7 @@ def batch_size_of(loader: object) -> int:
 
 def restart_workers(loader: object) -> None:
     """Persistent ones draw their seed only once, and go on from where the last pass left them."""
-    # Lightning's `CombinedLoader` has several.
-    for it in getattr(loader, "flattened", [loader]):
+    for it in parts_of(loader):
         if isinstance(it, DataLoader):
             it._iterator = None
 

@@ -13,6 +13,7 @@ from torch.utils.data import DataLoader, IterableDataset
 import driftsum
 from driftsum.torch._replica import batch_seeds
 from driftsum.torch._replica.batch_copies import Kept
+from driftsum.torch._replica.reading import opened, parts_of
 
 
 class Batches:
@@ -115,7 +116,8 @@ class Batches:
     def _open(self, epoch: int, skipped: int = 0) -> None:
         """Begins an epoch at the present position, and skips up to `skipped` of its batches."""
         loader: Any = self._loader
-        if isinstance(loader, Iterator) and self._source is not None and not epoch:
+        is_spent = any(isinstance(it, Iterator) for it in parts_of(loader))
+        if is_spent and self._source is not None and not epoch:
             raise driftsum.ConfigError("an iterator can't go back. Give Batches the loader itself")
         self._epoch, self._start = epoch, self._position
         for generator, seed in self._generators:
@@ -124,7 +126,7 @@ class Batches:
             return self._open_indexed(loader, epoch, skipped)
         _set_epoch(loader, epoch)
         with self._seeded(-1 - epoch):
-            self._source = iter(loader)
+            self._source = opened(loader)
 
     def _open_indexed(self, loader: Any, epoch: int, skipped: int) -> None:
         passed = 0
@@ -137,7 +139,7 @@ class Batches:
 
         with (stream := batch_seeds.Stream(self._seeds, -1 - epoch)).drawing():
             _set_epoch(loader, epoch)
-            rest = stream.each(after_skipping(iter(loader.batch_sampler)))
+            rest = stream.each(after_skipping(opened(loader.batch_sampler)))
         rest = batch_seeds.undisturbed(rest, [it for it, _ in self._generators])
         rest, ahead = itertools.tee(rest)
         if loader.num_workers:

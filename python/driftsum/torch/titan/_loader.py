@@ -13,6 +13,7 @@ from torchtitan.components.data.loader import BaseDataLoader
 from torchtitan.components.validator import Validator
 
 from driftsum import ConfigError
+from driftsum.torch._replica.reading import opened
 from driftsum.torch._state.carried import unpickle
 
 
@@ -70,7 +71,7 @@ class ReplicaLoader(BaseDataLoader):
                 assert place, "a place moves only forward"
                 self._inner.load_state_dict(unpickle(place))
                 self._source = None
-            self._source = self._source or iter(self._inner)
+            self._source = self._source or opened(self._inner)
             self._batches = list(itertools.islice(self._source, count))
             self.next_place, self._steps_read = pickle(self._inner.state_dict()), steps + 1
             if not steps:
