@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** An owner's public attributes that were None go back together, or not at all (`_frameworks/numbers.py`).
 
-**What is left.** A neighbour that is a flag, is private or didn't exist is not looked at. That counts with K9.
+**What is left.** A neighbour that is private or didn't exist is not looked at. That counts with K9.
 
 **Test.** `tests/reproducers/scripts/lightning_undo_sets_half_of_a_lazy_state_to_none.py`.

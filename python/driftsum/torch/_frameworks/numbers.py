@@ -9,11 +9,13 @@ import copy
 import pickle
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import PurePath
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves
 
 from driftsum.torch._frameworks.lists import Key, Lists, begins_with, is_constant, is_list
 from driftsum.torch._frameworks.team import Team
@@ -79,7 +81,7 @@ class Numbers:
             _note(vars(owner), name)
             for owner in self._owners.values()
             for name, it in vars(owner).items()
-            if _is_number(it) or is_list(it)
+            if _is_counted(it)
         ]
         undos += [_note_unset(vars(owner)) for owner in self._owners.values()]
 
@@ -196,7 +198,7 @@ def _note(attributes: dict[str, Any], name: str) -> Callable[[], object]:
             it[:] = value or []
         elif value is not None and _differ(_plain(it), value):
             _fill(it, value)
-        if it is not None or _is_number(now := attributes.get(name)) or is_list(now):
+        if it is not None or _is_counted(attributes.get(name)):
             attributes[name] = it
 
     return undo
@@ -209,10 +211,14 @@ def _note_unset(attributes: dict[str, Any]) -> Callable[[], object]:
 
     def undo() -> None:
         # Frameworks set private ones of their own in every step.
-        now = (attributes.get(name) for name in unset if not name.startswith("_"))
-        if all(it is None or _is_number(it) or is_list(it) for it in now):
-            for it in undos:
-                it()
+        now = {name: attributes.get(name) for name in unset if not name.startswith("_")}
+        others = {name: it for name, it in now.items() if not (it is None or _is_counted(it))}
+        if not all(map(_is_data, tree_leaves(others))):
+            return
+        if any(_is_counted(attributes.get(name)) for name in unset):
+            attributes.update(dict.fromkeys(others))
+        for it in undos:
+            it()
 
     return undo
 
@@ -236,6 +242,15 @@ def _fill(tensor: Any, value: Any) -> bool:
 
 def _differ(first: Any, second: Any) -> bool:
     return type(first) is not type(second) or bool(first != second)
+
+
+def _is_counted(value: object) -> bool:
+    return _is_number(value) or is_list(value)
+
+
+def _is_data(value: object) -> bool:
+    """What can be made again, unlike a hook's handle or an open file."""
+    return is_constant(value) or isinstance(value, Tensor | np.ndarray | nn.Module | PurePath)
 
 
 def _is_number(value: object) -> bool:
