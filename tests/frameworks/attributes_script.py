@@ -294,6 +294,44 @@ class LargeCentres(Centres):
     size = 1 << 21
 
 
+class Wraps(Model):
+    """It has torchmetrics' wrappers, a persistent metric, and a tracker that validations extend."""
+
+    def __init__(self):
+        super().__init__()
+        self.mean, self.recent = torchmetrics.MeanMetric(), torchmetrics.RunningMean(3)
+        self.extremes, self.total = torchmetrics.MinMaxMetric(self.mean), torchmetrics.SumMetric()
+        self.tracker = torchmetrics.MetricTracker(torchmetrics.MeanMetric(), maximize=False)
+        self.total.persistent(True)
+        self.figures = []
+
+    def training_step(self, batch):
+        loss = super().training_step(batch)
+        for it in (self.extremes, self.total):
+            it.update(loss.detach())
+        return loss
+
+    def on_train_batch_end(self, outputs, *_):
+        point(f"batch end {self.global_step}")
+        self.recent.update(outputs["loss"])
+
+    def on_validation_epoch_start(self):
+        self.tracker.increment()
+
+    def validation_step(self, batch):
+        self.tracker.update(super().training_step(batch))
+        super().validation_step(batch)
+
+    def on_train_epoch_end(self):
+        point(f"epoch end {self.global_step}")
+        figures = self.recent.compute(), self.total.compute(), *self.extremes.compute().values()
+        self.figures.append(str([it.tolist() for it in (*figures, self.tracker.compute_all())]))
+        self.mean.reset()
+
+    def result(self):
+        return self.figures
+
+
 class Counted(list):
     passes = 0
 

@@ -95,6 +95,18 @@ def test_a_replacement_gets_its_own_ranks_average_of_a_buffer(launch, tmp_path, 
     assert_same(launch, tmp_path, model, kills)
 
 
+@pytest.mark.parametrize(
+    "kills",
+    [
+        [(1, "validation 5"), (0, "gradients 7"), (2, "validation 15")],
+        [(1, "batch end 3"), (0, "batch end 8"), (1, "gradients 12")],
+        [(1, "epoch end 5"), (0, "epoch end 10")],
+    ],
+)
+def test_wrappers_trackers_and_persistent_metrics_outlast_a_kill(launch, tmp_path, kills):
+    assert_same(launch, tmp_path, "Wraps", kills)
+
+
 def test_no_step_copies_a_large_table_window_or_metric(launch, tmp_path):
     outcome = scripts.run(launch, tmp_path / "job", training(model="HasTables"))
     assert not outcome.errors

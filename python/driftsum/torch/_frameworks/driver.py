@@ -96,6 +96,10 @@ class Progress(abc.ABC):
         By `batch`, the present ranks would have read as many rows of the epoch.
         """
 
+    def follow_model(self) -> None:
+        """After a heal or a final state has loaded the model, which follows `load`."""
+        return None
+
     def resume_anew(self, place: Place) -> int | None:
         """Follows the load of an automatic checkpoint, whose place the script may overrule.
 
@@ -434,6 +438,7 @@ class Driver(Replica):
 
     def _heal(self, saved: list[Any]) -> None:
         super()._heal(saved)
+        self._progress.follow_model()
         position, number = self._position, self._attempts.number
         is_resuming = position.source == THE_JOBS_FILE and not position.has_committed
         if not is_resuming or (position.job or position.here).replica != number:
@@ -542,6 +547,7 @@ class Driver(Replica):
         saved = unpickle(progress, next(iter(gpus_of(self._model)), None))[-1]
         self._progress.load(saved, Place(Stage.END))
         super()._take_final(state, progress)
+        self._progress.follow_model()
 
     @property
     def _can_repeat(self) -> bool:

@@ -8,7 +8,7 @@ from typing import Any
 from torch import Tensor
 
 from driftsum.torch._frameworks.team import Team
-from driftsum.torch.lightning._metrics import Metrics, metrics_of
+from driftsum.torch.lightning._metrics import Metrics, lengths_of, metrics_of, names_of, set_lengths
 from driftsum.torch.lightning._voids import Voids
 
 _SETTINGS = (
@@ -84,16 +84,17 @@ class Figures:
     def note(self) -> Callable[[], None]:
         """Gives a function that undoes what is logged later, or added to the module's lists."""
         module, pooled = self._trainer.lightning_module, dict(self._pooled)
-        results, copies = dict(self.results), self.metrics.copies
+        results, copies, lengths = dict(self.results), self.metrics.copies, lengths_of(module)
         owners = [(it, dict(vars(it))) for it in (*results.values(), *metrics_of(module).values())]
         for owner, attributes in owners:
-            for name in owner._defaults:
+            for name in names_of(owner):
                 state = attributes[name]
                 attributes[name] = state.clone() if isinstance(state, Tensor) else list(state)
         lists = [(it, list(it)) for it in vars(module).values() if type(it) is list]
 
         def undo() -> None:
             self._pooled, self.metrics.copies = pooled, copies
+            set_lengths(module, lengths)
             self.results.clear()
             self.results.update(results)
             for owner, attributes in owners:

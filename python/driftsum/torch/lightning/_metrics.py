@@ -8,6 +8,7 @@ import contextlib
 import functools
 import io
 import itertools
+import math
 import operator
 import pickle
 import warnings
@@ -16,8 +17,9 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_flatten, tree_leaves, tree_map, tree_map_only
-from torchmetrics import Metric
+from torchmetrics import Metric, MetricTracker
 from torchmetrics.utilities.distributed import gather_all_tensors
+from torchmetrics.wrappers import MinMaxMetric, Running
 
 from driftsum.torch._frameworks.lists import begins_with
 from driftsum.torch._frameworks.patching import patched
@@ -32,10 +34,35 @@ _MOST_BYTES = 256 << 20
 _MOST_COMPARED_BYTES = 8 << 20
 # What a tensor in a list takes in a copy, besides its elements.
 _ITEM_BYTES = 256
+# What wrappers keep beside their states, with its first values.
+_UNDECLARED: dict[type, dict[str, float]] = {
+    Running: {"_num_vals_seen": 0},
+    MinMaxMetric: {"min_val": math.inf, "max_val": -math.inf},
+}
 
 
 def metrics_of(module: nn.Module) -> dict[str, Any]:
     return {name: it for name, it in module.named_modules() if isinstance(it, Metric)}
+
+
+def names_of(metric: Any) -> list[str]:
+    """Of its states. A wrapper may list those of its inner metric too."""
+    return [name for name in metric._defaults if name in vars(metric)]
+
+
+def lengths_of(module: nn.Module) -> dict[str, int]:
+    """Of its trackers, which gain a metric at each `increment`."""
+    return {name: len(it) for name, it in _trackers(module).items()}
+
+
+def set_lengths(module: nn.Module, lengths: dict[str, int]) -> None:
+    for name, tracker in _trackers(module).items() if lengths else ():
+        length = lengths.get(name, len(tracker))
+        while len(tracker) > length:
+            tracker._modules.popitem()
+        while len(tracker) < length:
+            tracker.increment()
+        tracker._increment_called = length > 1
 
 
 class Metrics:
@@ -46,14 +73,17 @@ class Metrics:
         """By rank and metric in use: its last news, after those that this builds on."""
         # This rank's entry there, with the states that it was made from.
         self._sent: tuple[object, dict[str, Any]] = None, {}
+        # The metrics in use at the last load, and whether each had copies.
+        self._loaded: dict[str, bool] = {}
+        self._cached: dict[str, Any] = {}
 
     def share(self, follows_hooks: bool = False) -> None:
         if not (metrics := metrics_of(self._module)):
             return
         team, earlier = self._team, self.copies
         sent = self._sent[1] if self._sent[0] is earlier.get(team.rank) else {}
-        own = {name: _states(it, self._room) for name, it in metrics.items() if it._update_count}
-        has_news = not follows_hooks or _counts(own) != _counts(sent)
+        own = {name: _states(it, self._room) for name, it in metrics.items() if _is_in_use(it)}
+        has_news = not follows_hooks or _counts(own, metrics) != _counts(sent, metrics)
         news = {
             name: _news(it, sent.get(name), earlier.get(team.rank, {}).get(name, ()), self._room)
             for name, it in (own if has_news else {}).items()
@@ -103,26 +133,44 @@ class Metrics:
 
     def save(self) -> Any:
         metrics = metrics_of(self._module).items()
-        return self.copies, {
-            name: self._is_copied(name) for name, it in metrics if it._update_count
-        }
+        is_copied = {name: self._is_copied(name) for name, it in metrics if _is_in_use(it)}
+        # A rank that lacked a cached value would be alone in gathering for it.
+        cached = {name: it._computed for name, it in metrics if _has_common_cache(it)}
+        return self.copies, is_copied, lengths_of(self._module), cached
 
     def load(self, saved: Any) -> None:
-        self.copies, is_copied = saved
+        self.copies, self._loaded = saved[:2]
+        lengths, self._cached = saved[2:] or ({}, {})
+        set_lengths(self._module, lengths)
         for rank, it in saved[0].items():
             # As earlier releases have stored them.
             if isinstance(it, bytes):
                 self.copies[rank] = {name: _news(own)[1:] for name, own in unpickle(it).items()}
+        for name in self._loaded.keys() - self._set_own(metrics_of(self._module)):
+            _warn(name)
+
+    def follow_model(self) -> None:
+        """After `load`, the model's own has brought another rank's part of a persistent metric."""
+        used = {name: it for name, it in metrics_of(self._module).items() if name in self._loaded}
+        if any(any(it._persistent.values()) for it in used.values()):
+            self._set_own(used)
+        self._loaded, self._cached = {}, {}
+
+    def _set_own(self, metrics: dict[str, Any]) -> set[str]:
+        """Gives those that this rank has a copy of. The rest are reset."""
         own = self._copy(self._team.rank)
-        for name, metric in metrics_of(self._module).items():
+        copied = {name for name in metrics if self._loaded.get(name) and own.get(name)}
+        # All come first, since a wrapper resets its inner metric too.
+        for metric in metrics.values():
             metric.reset()
-            if is_copied.get(name) and own.get(name):
-                for state, it in own[name].items():
-                    stays = isinstance(it, list) and metric.compute_on_cpu
-                    move = operator.methodcaller("to", "cpu" if stays else metric.device)
-                    setattr(metric, state, tree_map_only(Tensor, move, it))
-            elif name in is_copied:
-                _warn(name)
+        for name in copied:
+            for state, it in own[name].items():
+                stays = isinstance(it, list) and metrics[name].compute_on_cpu
+                move = operator.methodcaller("to", "cpu" if stays else metrics[name].device)
+                setattr(metrics[name], state, tree_map_only(Tensor, move, it))
+        for name in self._cached.keys() & metrics.keys():
+            metrics[name]._computed = self._cached[name]
+        return copied
 
     def _copy(self, rank: int) -> Any:
         return {name: _joined(it) for name, it in self.copies.get(rank, {}).items()}
@@ -138,9 +186,42 @@ class Metrics:
         )
 
 
+def _trackers(module: nn.Module) -> dict[str, Any]:
+    return {name: it for name, it in module.named_modules() if isinstance(it, MetricTracker)}
+
+
+def _undeclared(metric: Any) -> dict[str, float]:
+    return next((it for kind, it in _UNDECLARED.items() if isinstance(metric, kind)), {})
+
+
+def _beside_states(metric: Any) -> list[str]:
+    return ["_update_count", *_undeclared(metric)]
+
+
+def _is_in_use(metric: Any) -> bool:
+    """Wrappers count no updates, and a metric's own `reset` may keep some states, as FID's does."""
+    if metric._update_count or type(metric).reset is Metric.reset:
+        return bool(metric._update_count)
+    if undeclared := _undeclared(metric):
+        return any(getattr(metric, name) != it for name, it in undeclared.items())
+    return not all(_is_default(vars(metric)[it], metric._defaults[it]) for it in names_of(metric))
+
+
+def _has_common_cache(metric: Any) -> bool:
+    leaves = tree_leaves(metric._computed, lambda it: type(it) not in (tuple, list, dict))
+    is_common = metric.sync_on_compute and not metric.process_group
+    return is_common and all(type(it) is Tensor for it in leaves)
+
+
+def _is_default(state: Any, default: Any) -> bool:
+    if not (isinstance(state, Tensor) and isinstance(default, Tensor)):
+        return not (isinstance(state, list) and state)
+    return state.shape == default.shape and (state.is_sparse or state.equal(default.to(state)))
+
+
 def _states(metric: Any, room: int) -> Any:
     """None unless they are tensors, or lists of those, and fit."""
-    states = {name: getattr(metric, name) for name in metric._defaults}
+    states = {name: getattr(metric, name) for name in names_of(metric)}
     lists = _lists(states)
     whole = [it for name, it in states.items() if name not in lists]
     if not all(isinstance(it, Tensor) for it in itertools.chain(whole, *lists.values())):
@@ -150,11 +231,15 @@ def _states(metric: Any, room: int) -> Any:
     listed = sum(it.numel() * it.element_size() + _ITEM_BYTES for it in items)
     if size > _MOST_COMPARED_BYTES or size + listed > room:
         return None
-    return states | lists | {"_update_count": metric._update_count}
+    return states | lists | {it: getattr(metric, it) for it in _beside_states(metric)}
 
 
-def _counts(states: dict[str, Any]) -> dict[str, int]:
-    return {name: it and it["_update_count"] for name, it in states.items()}
+def _counts(states: dict[str, Any], metrics: dict[str, Any]) -> dict[str, object]:
+    """What changes if a hook updates a metric, or computes a wrapper."""
+    return {
+        name: it and [float(it[key]) for key in _beside_states(metrics.get(name))]
+        for name, it in states.items()
+    }
 
 
 def _lists(states: Any) -> dict[str, list[Any]]:

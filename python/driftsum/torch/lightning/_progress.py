@@ -122,6 +122,9 @@ class FitProgress(Progress):
         trainer.fit_loop.epoch_loop.val_loop._results.clear()
         self._figures.load(figures)
 
+    def follow_model(self) -> None:
+        self._figures.metrics.follow_model()
+
     def resume_anew(self, place: Place) -> int | None:
         trainer, connector = self._trainer, self._trainer._checkpoint_connector
         path, steps = self._named
