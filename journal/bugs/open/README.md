@@ -2,14 +2,12 @@
 
 [The known issues](../../../docs/known-issues.md) say what each means for a user. A Python test of an open bug is marked `xfail`. A Rust test named `still_open_…` passes for as long as its bug shows.
 
-- [An exception in every holder of a shard saves nothing](K3-sigterm-kills-the-loaders-workers.md)
+- [An exception in every holder of a shard saves nothing, but for an `OSError` in all bodies of `run`](K3-sigterm-kills-the-loaders-workers.md)
 - [In long work between iterations, a SIGTERM handler that exits may run before the save](M3-a-handler-runs-before-the-save.md)
 - [A job doesn't go back just after a rank has finished early](K20-nfs-hides-the-newest-checkpoint.md)
 - [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
-- [A scheduler's SIGTERM in `Replica`'s final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
+- [Under an adapter, or after a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
 - [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
-- [A plain program that stops for another host's SIGTERM is taken to have finished](SG6-a-stop-for-another-host-is-taken-for-the-end.md)
-- [A pre-empted host sometimes counts on one that cannot save](RJ3-a-pre-empted-host-counts-on-one-that-cannot-save.md)
 - [With no checkpoints, a rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
 - [A rank that waits for its own SIGTERM handler may never get the signal](Z5-a-rank-waits-for-its-deferred-handler.md)
 - [A restart after a drain may need `evict`](Q1-a-restart-after-a-drain-may-need.md)
@@ -23,32 +21,32 @@
 - [A replacement may write another state to a file that the script opens itself, or that is missing](T21-a-replacement-overwrites-earlier-epochs-files.md)
 - [With `max_missing`, a kill in `on_commit` leaves its file unwritten](T22-a-kill-in-on-commit-leaves-its.md)
 - [A kill between two `Replica`s can lose weights that only the first replica has read](T2-a-kill-between-two-replicas.md)
-- [A call between loops gives a replacement its own input, if its result is over 64 MiB or differs by rank](K2-a-sum-between-loops-gives-a-replacement.md)
+- [A call between loops gives a replacement its own input, if its result is large and old, or differs by rank](K2-a-sum-between-loops-gives-a-replacement.md)
 - [A sum outside a body lacks absent replicas](K18-a-broadcast-gives-another-ranks-value.md)
 - [With `max_missing`, `stop()` is forgotten if its only caller is killed](K40-stop-is-forgotten-if-its-caller-is.md)
 - [A second `Replica` fails if replica 0 stays away](Y10-a-second-replica-fails-if-replica-0.md)
 - [A checkpoint may misjudge a freeze if the job ends before it trains again](CN5-a-save-in-eval-forgets-a-freeze.md)
 - [A plain variable counts twice in a hook that a fault has cut short](RU1-a-plain-variable-counts-a-repeated-hook-twice.md)
 - [A replacement that has missed a `break` may take another call's result, if a call led to that `break`](RU2-a-replay-takes-another-calls-result.md)
-- [A heal or a resume can undo a hook's reset of buffers through `.data`](ST1-a-heal-undoes-a-hooks-agreement-on-buffers.md)
+- [A save or a heal before the next body can undo a hook's reset of buffers through `.data`](ST1-a-heal-undoes-a-hooks-agreement-on-buffers.md)
+- [A body's `stop()` can be forgotten if its only caller is pre-empted or killed just then](VW5-a-bodys-stop-is-forgotten-at-a-pre-emption.md)
 - [If a script reads `joined_late`, a death in the first replica before the first iteration ends the job](Y6-under-ddp-rank-0s-death-before-the.md)
+- [A resume with other counts for finished loops is refused](S6-a-resume-with-other-counts-is-refused.md)
 - [A callback's flags, dictionaries and objects start again in a replacement](K9-a-callbacks-plain-state-starts-again-in.md)
 - [A barrier opens without a lost rank after training, and sometimes at an epoch's start](R1-ranks-train-on-half-a-file.md)
 - [A replacement gets a callback's number without the setting that goes with it](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)
 - [With a seed for each rank, a copy of the prepared model differs by rank](F10-a-copy-differs-by-rank.md)
-- [Under the Trainer, a fault after an epoch that a hook has ended can change the weights, if the data depend on the epoch](AG3-a-fault-after-an-epoch-that-a-hook-ended.md)
 - [A metric over 8 MiB, or 256 MiB on all ranks together, lacks a lost rank's part](K10-a-metric-lacks-a-lost-ranks-part.md)
 - [An `on_save_checkpoint` that adds tensors and writes files runs once more, at the end of `fit`](AD2-lightning-save-hook-runs-in-every-step.md)
-- [A new rank gets another's average of a buffer](HK12-a-new-rank-gets-anothers-average-of-a-buffer.md)
+- [Over 16 MiB, a new rank other than 0 gets another's average of a buffer](HK12-a-new-rank-gets-anothers-average-of-a-buffer.md)
 - [Under Accelerate, a loader's length may not fit a pass](F6-a-loaders-length-may-not-fit-its-pass.md)
 - [Under Accelerate, a resumed script's next phase may pass for more epochs of the last](F8-the-next-phase-may-pass-for-more-epochs.md)
 - [Under Accelerate, a job that ends just after a save that follows `break` resumes inside the finished epoch](U2-a-job-that-ends-just-after-a-break-and-a-save.md)
 - [Under Accelerate, with `max_missing` or after `break`, a save that only rank 0 makes may be missed](F2-a-save-that-only-rank-0-makes-may-be-missed.md)
 - [Under Accelerate, a replacement that leaves out one of several equal phases goes astray](GS8-a-replacement-that-leaves-an-equal-phase-out.md)
-- [Under Accelerate, a resume can change the weights of a script that skips batches and draws noise](AG4-a-resume-of-a-script-that-skips-batches.md)
-- [Under Accelerate, a replacement that leaves out a phase whose last epoch is saved may be refused](AC5-a-replacement-that-leaves-an-ending-phase-out-is-refused.md)
+- [Under Accelerate, a replacement that leaves out a phase is refused if a barrier follows that phase's last save](AC5-a-replacement-that-leaves-an-ending-phase-out-is-refused.md)
+- [After a `Timeout`, a retry with a copy that is waited for only later is summed again](D4-a-retry-that-is-waited-for-late.md)
 - [One kill ends a job that makes a group in its loop](D5-one-kill-ends-a-job-that-makes.md)
-- [A closed rank's last message can be lost](D7-a-closed-ranks-last-message-can-be.md)
 - [A call that waits between iterations may save weights that were only swapped in](PA3-a-save-in-a-vote-spoils-the-update.md)
 - [A forked child dies if it touches shared arrays beyond 64 MiB](X3-a-forked-child-dies-if-it-touches.md)
 - [Only the host's memory bounds results that no rank has called](D9-only-the-hosts-memory-bounds-results-that.md)
