@@ -104,6 +104,9 @@ class Attempts:
         self._group, self._agree, self.agree = group, agree, agree and self._agree_or_note
         self._has_library_failed = self._follows_spent = False
         self._spent: spent.Spent | None = None
+        # While it is spent between loops: how many heals it had taken by then.
+        self._parted_with: int | None = None
+        self._is_dropped_fatal = False
         self.number = len(position.models) + 1
         """Of the `Replica` in its process."""
         self.updates = Count()
@@ -323,11 +326,13 @@ class Attempts:
         values[:, : len(own)] = [[-own[it] for it in names], [own[it] for it in names]]
 
         def ask() -> None:
+            if self._parted_with not in (None, position.heals):
+                raise driftsum.Closed("this rank was about to leave, and others have the state")
             if position.job and self.current:
                 # The rest of the replay may change what it has loaded, so it needs another heal.
                 step_out(position, self.current)
             position.check_reachable()
-            if position.job or position.is_over(self.updates.value):
+            if position.job or (position.is_over(self.updates.value) and not self._spent):
                 raise driftsum.Aborted("this rank was in a loop that the job has left")
             position.check_whole()
             # A rank that no state was sent to has joined a job that has yet to commit.
@@ -339,9 +344,9 @@ class Attempts:
 
         self.together(ask)
         bounds = {it: (-int(values[0, at]), int(values[1, at])) for at, it in enumerate(names)}
-        least, most = bounds["spent"]
-        if self._spent:
-            self._spent.decide(least == spent.IS_SPENT, self.present)
+        most = bounds["spent"][1]
+        if most == spent.IS_SPENT:
+            self._meet_the_spent()
         # Their exit may abort the next attempt, and a stand-in could then spend this replica.
         self._follows_spent = most == spent.IS_SPENT
         if most:
@@ -349,6 +354,24 @@ class Attempts:
         self._check_together(bounds)
         self._any_may_be_told = bool(bounds["told"][1])
         return bounds
+
+    def _meet_the_spent(self) -> None:
+        position, own = self.position, self._spent
+        verdict = self.ask_who_keeps(own is not None, bool(own and own.is_late))
+        ended = np.array([0 if own else len(position.history.ended)])
+        self.together(lambda: position.world.all_reduce(ended, op="max"))
+        if own:
+            own.decide(*verdict)
+        elif len(position.history.ended) < ended[0]:
+            # Its donor has opened the last loop again, but others have gone on to the next.
+            self.at_commit(self.give_up)
+
+    def ask_who_keeps(self, is_leaving: bool, is_late: bool) -> tuple[bool, bool]:
+        """See `spent`."""
+        world, size = self.position.world, self.comm.replica_size or 1
+        return self.together(
+            lambda: spent.ask_who_keeps(world, size, self.present, is_leaving, is_late)
+        )
 
     def _check_together(self, bounds: dict[str, tuple[int, int]]) -> None:
         history = self.position.history
@@ -398,11 +421,24 @@ class Attempts:
         self.dropped = error
         self.sharded.reset()
 
+    def blames_library(self, error: Exception) -> bool:
+        """Whether a fault may have caused that error, by way of the other library.
+
+        If so the caller must `drop` it. `stay_in_step` hands the state on, and raises it again.
+        """
+        is_foreign = isinstance(error, RuntimeError) and not isinstance(error, driftsum.Error)
+        if self.agree and is_foreign:
+            self._is_dropped_fatal = spent.has_lost_more(self.comm, self.policy.absent)
+        return self._is_dropped_fatal
+
     def stay_in_step(self) -> None:
         """Follows all of the script's code whose errors may have been dropped."""
         error, self.dropped = self.dropped, None
+        is_fatal, self._is_dropped_fatal = self._is_dropped_fatal, False
         if self.agree and self._group:
             with self._handing_on(), self._in_library():
+                if error and is_fatal:
+                    raise error
                 inside.check_in_step(self._group, error)
 
     def conclude(self) -> bool:
@@ -447,20 +483,28 @@ class Attempts:
         """See `spent`."""
         position, self._has_library_failed = self.position, False
         is_of_use = position.has_state and not (position.is_torn or position.refusal)
-        if not is_of_use or position.is_over(self.updates.value):
-            return
+        if is_of_use and self.may_have_heirs and not position.is_over(self.updates.value):
+            self._spend(must_save=lambda: False)
 
+    @property
+    def may_have_heirs(self) -> bool:
+        return self.comm._native.is_restarted() and self.comm.replica_size != self.comm.world_size
+
+    def hand_on_between_loops(self) -> None:
+        self._parted_with = self.position.heals
+        self._spend(must_save=lambda: self._parted_with == self.position.heals)
+
+    def _spend(self, must_save: Callable[[], bool]) -> None:
         def attempt() -> bool:
             with self.enter():
                 self.join()
             return self.has_committed
 
-        if self.comm._native.is_restarted() and self.comm.replica_size != self.comm.world_size:
-            last, self._spent = self.current, spent.Spent(self.comm)
-            try:
-                self._spent.hand_on(attempt)
-            finally:
-                self.current, self._spent = last, None
+        last, self._spent = self.current, spent.Spent(self.comm)
+        try:
+            self._spent.hand_on(attempt, must_save)
+        finally:
+            self.current, self._spent = last, None
 
     def _update(self) -> None:
         size, missing = self.comm.replica_size or 1, self.current.missing if self.current else []

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import logging
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -15,9 +16,13 @@ from driftsum.torch._replica.attempts import Attempts, step_out
 from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.initial_weights import InitialWeights
 from driftsum.torch._replica.position import ENDED, THE_JOB, TRAIN, position_in
+from driftsum.torch._replica.training import is_fault
 from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write
 
 _PAST = 6
+# How long a rank that a fault has ended between loops waits for the others to follow.
+_PARTING_S = 10.0
+_log = logging.getLogger("driftsum")
 
 
 class Healing:
@@ -36,13 +41,69 @@ class Healing:
         self.framework: Stateful | None = None
         """The place of a framework's loop. It is loaded first, and may disturb all other state."""
         self._final_vote: int | None = None
+        # All that this process gives, once a fault has ended its script between loops.
+        self._parting: list[Any] | None = None
         attempts.after_close = self._allow_save_between
+        attempts.comm._hooks.hand_on = self._part
 
     def save(self) -> list[Any]:
-        if not self._attempts.comm._native.saves_to_file():
+        comm, before_stop = self._attempts.comm, self._position.before_stop
+        if comm._native.saves_to_file():
+            if self._parting:
+                self._comparison.vouch(self._final_vote)
+            place, _, *rest = before_stop or self._parting or self._for_a_file()
+        elif self._parting:
+            place, _, *rest = self._parting
+            place = [*place, before_stop]
+        else:
             return self._for_a_rank()
-        place, _, *rest = self._position.before_stop or self._for_a_file()
-        return [place, self._attempts.comm.committed, *rest]
+        return [place, comm.committed, *rest]
+
+    def _part(self, error: BaseException | None) -> None:
+        """The process is ending. A fault between loops may have ended every holder's script.
+
+        That may have changed the state since. So others get what the last loop has left, end that
+        loop once more, and run the lines after it.
+        """
+        attempts, native = self._attempts, self._attempts.comm._native
+        if not (isinstance(error, driftsum.Error) and is_fault(error) and self._has_final()):
+            return
+        position, history = self._position, self._position.history
+        if position.refusal or history.is_in_doubt or position.here != list(history.ended)[-1]:
+            return
+        # An heir would fail in the same call, if that lacks only ranks which were out before.
+        is_news = not (error.ranks and attempts.policy.absent.issuperset(error.ranks))
+        try:
+            if not self._do_all_part():
+                return
+            attempts.sharded.reset()
+            self._parting = self._for_a_file()
+            if is_news and attempts.may_have_heirs and not native.expects_resume():
+                attempts.hand_on_between_loops()
+            else:
+                native.save_now()
+        except Exception as failure:
+            _log.warning("could not pass on the state of the last loop's end: %r", failure)
+
+    def _do_all_part(self) -> bool:
+        """Whether no whole replica goes on. If one does, it has the state.
+
+        It might also wait for this rank in a call, or write files that don't fit this rank's.
+        """
+        comm, policy = self._attempts.comm, self._attempts.policy
+        ranks = set(range(comm.world_size))
+        while comm.rank in ranks:
+            try:
+                comm.group(sorted(ranks), name="replica's parting").barrier_async().wait(_PARTING_S)
+                return True
+            except driftsum.AgentLost:
+                return comm.replica_size == 1 or len(comm.layout) == 1
+            except driftsum.Error as error:
+                lost = policy.whole_replicas(error.ranks) & ranks
+                if not (isinstance(error, driftsum.Incomplete) and lost):
+                    return False
+                ranks -= lost
+        return not ranks
 
     def _allow_save_between(self) -> None:
         """The script may end, or wait in another job, and never come to this one's next loop."""
@@ -117,7 +178,7 @@ class Healing:
         if position.has_state and position.ended_with == commits == self._attempts.comm.committed:
             # Its loop was over already. Until a commit, each attempt brings that file again.
             return
-        position.has_state, position.ended_with = False, None
+        position.has_state, position.ended_with, self._parting = False, None, None
         position.load_state_dict(place)
         self._attempts.policy.results.load_state_dict(_past_in(saved).get("results", {}))
         position.finals.load(_past_in(saved).get("finals", {}))

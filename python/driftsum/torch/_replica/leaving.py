@@ -9,6 +9,7 @@ each has observed, before the script's next line runs:
   rank had only real results when it left. A replacement takes their word for it, once one of them
   has come to its next call or to a clean exit. If they all fail instead, it trains on.
 - Otherwise those that have left must fail, and be restarted. But first they pass their state on.
+  The last replica saves it if no other comes for it.
   If nothing restarts them, their scripts may save it, and fail only at their end.
 """
 
@@ -49,6 +50,7 @@ class Leaving:
         self._stance = _Stance.STAYS
         self._left_at, self._direct_calls, self._deadline = 0, 0, 0.0
         self._is_waiting = self._is_plain = self._needs_word = False
+        self._must_save = self._has_saved = False
 
     @property
     def has_left(self) -> bool:
@@ -105,15 +107,12 @@ class Leaving:
         if bounds["has_left"][0] and not may_wait:
             attempts.at_commit(self._end_in_doubt)
             return True
-        has_leaver = np.zeros(comm.world_size // (comm.replica_size or 1), np.uint8)
-        has_leaver[comm.replica] = self.has_left
-        attempts.together(lambda: self._position.world.all_reduce(has_leaver, op="max"))
-        # The first replica keeps the state until another, whose ranks all remain, has it too.
-        first, *others = attempts.present
-        is_needed = comm.replica == first and all(has_leaver[it] for it in others)
-        if self.has_left and not (is_needed and may_wait and running_time() < self._deadline):
+        is_needed, is_late = attempts.ask_who_keeps(self.has_left, running_time() > self._deadline)
+        if self.has_left and (self._has_saved or not (is_needed and may_wait)):
             attempts.at_commit(self._fail)
             return True
+        if is_needed and is_late:
+            attempts.at_commit(lambda: setattr(self, "_must_save", True))
         if self.has_left and not self._is_waiting:
             self._is_waiting = True
             _log.warning(
@@ -124,8 +123,10 @@ class Leaving:
         time.sleep(IDLE_S)
         return True
 
-    def await_word(self) -> None:
-        """Follows each attempt."""
+    def after_attempt(self) -> None:
+        if self._must_save:
+            self._must_save, self._has_saved = False, self.has_left
+            self._attempts.comm._native.save_now()
         needs_word, self._needs_word = self._needs_word, False
         if needs_word and self._exchange_word():
             self._end()

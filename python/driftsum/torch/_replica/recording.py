@@ -109,7 +109,7 @@ class Recording:
         except Exception as error:
             if isinstance(error, driftsum.Incomplete) and policy.absent.intersection(error.ranks):
                 self._need_all()
-            elif not attempts.is_aborted:
+            elif not (attempts.is_aborted or attempts.blames_library(error)):
                 raise
             attempts.drop(error)
             # Ranks in other groups may have got no error, and be in later calls.

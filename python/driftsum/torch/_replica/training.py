@@ -82,7 +82,7 @@ class Training:
                     # If the script has left a body, further attempts decide what follows.
                     with contextlib.suppress(GeneratorExit):
                         updates += yield from self._attempt(count, updates, exits)
-                    exits.await_word()
+                    exits.after_attempt()
             except BaseException as error:
                 # The script has gone from the loop, and can't be given an exception any more.
                 if not exits.has_left:
@@ -265,7 +265,7 @@ class Training:
                 self.on_commit(Commit(attempts.updates.value - 1, attempts.present))
             self.fence()
         except Exception as error:
-            if not (is_fault(error) or policy.disturbed):
+            if not (is_fault(error) or policy.disturbed or attempts.blames_library(error)):
                 raise
             warnings.warn(f"a lost rank has cut on_commit short: {error!r}", stacklevel=1)
             attempts.drop(error)
