@@ -10,7 +10,7 @@ Four fixes in a row moved the place of the last save (B7, Z3, SV1, SV5). Each tr
 | enters an iteration | it is about to train on that state | always |
 | waits in a vote | nothing has run since its entry but the body | see [saving in a vote](saving-in-a-vote.md) |
 | ends, and has committed since the notice | the bytes are those from right after `update`, but for values that also change before every entry, and at `close()` for such blocks | at `close()`. Otherwise from a copy, once the exit code is 0 or 143 |
-| is between a `Replica`'s loops, and can come no further | the `Replica` has kept the state in which its last loop ended | that state |
+| is between a `Replica`'s loops, and can come no further or ends on a signal | the `Replica` has kept the state in which its last loop ended | that state |
 | has only the plain API's rule, that nothing but `update` and `load` changes the state | none | only as its last chance: at `close()`, or in a call that a silent host holds up |
 | gets an `OSError` in a body of `Replica.run`, as all others do | it had entered with that state, and the body is undone | before it raises |
 | fails otherwise | none, and the state may be why | never |
@@ -30,6 +30,18 @@ The library sees a program's calls, its signals and its exit code. Each pair bel
 For the first pair, a fingerprint at *every* commit would tell. That runs `save` and reads the whole state in every step of every job, where `save` was never promised to run.
 
 ## Options that we rejected
+
+We built the other answer for each of these bugs. Every one passed its reproducer, and lost the commits of its twin:
+
+| the build | passes | and the twin keeps |
+|---|---|---|
+| `close()` excuses no block | SG5 | 21 of 22 commits |
+| `close()` saves only with a fingerprint | Z3 | 0 of 20 |
+| a call that a silent host holds up fails, and nothing saves in it | PA3 | 0 of 20 |
+| a handler is put off without limit | M3 | 0 of 20 |
+| the launcher passes its signal on to a busy rank | Z5 | 0 of 20 |
+
+Narrower rules fail too:
 
 - **Don't save at `close()` without a fingerprint.** It ends Z3, and loses all work since the last checkpoint for a program that keeps the rule. To do so only for a rank with no signal and no handler would pass Z3's reproducer, and leave the bug under Slurm, which signals every rank.
 - **Run the handler, and hold its `SystemExit` back.** The evaluation would go on after the program's cleanup, and the next entry would save whatever the handler has done to the weights. A program that idles would never run its `finally`. And `os._exit` can't be held.

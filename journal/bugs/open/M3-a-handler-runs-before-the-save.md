@@ -18,4 +18,4 @@ Partly fixed. At first: a scheduler's SIGTERM ran the program's handler before t
 
 **What is left.** A handler still runs after `patience` between iterations, for [Z5](Z5-a-rank-waits-for-its-deferred-handler.md)'s sake: `copies/handler_exits_in_a_long_evaluation.py`, expected to fail. From outside, an evaluation looks like a wait for that handler.
 
-Three ways to tell them apart were thought through, and none was built: each can save a wrong state, or hangs a program that works today. See [the design](../../design/which-state-is-saved.md). It takes a signal to the rank itself, as Slurm sends.
+A build with no such limit kept all 20 commits here, and 0 of 20 in Z5's reproducer. Three ways to tell the two apart were thought through: each can save a wrong state, or hangs a program that works today. See [the design](../../design/which-state-is-saved.md). It takes a signal to the rank itself, as Slurm sends.

@@ -17,3 +17,5 @@ Partly fixed. At first: a save in a vote spoilt the update.
 **What is left.** On the plain API, `save` runs in a call between iterations that outlasts `timeout`, or that a silent host holds up after SIGTERM. A program that has swapped other weights in resumes from those: `copies/call_in_an_evaluation_saves_swapped_weights.py`, expected to fail. d2df974d saved nothing there.
 
 That program breaks the rule that only `update` and `load` change the state, and makes the same calls as one that keeps it: see [the design](../../design/which-state-is-saved.md). To fail the call instead, as `Replica` does, would lose the state of a program that keeps the rule and doesn't catch the error. A save in a vote is now rare, and [can't split a checkpoint](../../design/saving-in-a-vote.md).
+
+**Tried.** A build that fails the call, and saves at the next entry, passed the reproducer. A program that keeps the rule and doesn't catch the error then resumed from 0 of 20 commits. To save that one as its error ends it would bring the bug back for one that swaps and doesn't catch: both make the same calls, and end in the same way.

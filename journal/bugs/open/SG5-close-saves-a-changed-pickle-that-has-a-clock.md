@@ -6,6 +6,12 @@
 
 **Cause.** The clock excuses its block of 4 KiB. The library can't see the values in such bytes.
 
-**Attempts.** To excuse no block at `close()` brings [SV5](../fixed/SV5-close-skips-a-state-with-a-clock.md) back. To excuse single bytes would lose the last commit whenever a clock carries into a byte that was steady. Neither was built.
+**Tried.** A build whose `close()` excuses no block passed this reproducer. Both of [SV5](../fixed/SV5-close-skips-a-state-with-a-clock.md)'s then failed, with 21 of 22 commits saved.
+
+**No rule on the bytes can serve both.** Take an array of two bytes, whose first has grown by 1 after every block. It is `[255, 0]` at the last commit, and `[0, 1]` at `close()`.
+In one program that is a count of 16 bits, and must be saved. In the other it is a count of 8 bits and an epoch that has moved after the loop, and must not. Their calls and bytes are all the same.
+To excuse only the bytes near those that have changed would catch this reproducer's pickle. It would also lose the last commit of any program that writes each step's loss to the next place of an array.
+
+Both programs break the rule that only `update` and `load` change the state. Plain values, outside a pickle or an array, are guarded one by one.
 
 **Test.** `tests/reproducers/core/close_saves_a_changed_pickle_that_has_a_clock.py`, an expected failure.

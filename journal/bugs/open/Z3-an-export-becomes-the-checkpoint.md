@@ -19,3 +19,5 @@ Partly fixed. At first: weights that an export had scaled became the last commit
 **What is left.** If it comes later there is no CRC: `copies/close_after_an_export_saves_the_exported_state.py`, expected to fail. That program makes the same calls as one that leaves its state alone, whose last copy must be saved. Only a pass over the state at every commit could tell them apart.
 
 So no fix is possible without that cost: see [the design](../../design/which-state-is-saved.md), which also says why a narrower rule was not taken. The program breaks the API's rule that only `update` and `load` change the state. To export a copy, or to close first, is safe.
+
+**Tried.** A build whose `close()` saves only with a CRC passed the reproducer. The same program without the scaling then made all its 20 commits again. To skip the save only where the launcher would exit with 0 is no better: it exits with 143 if the ranks work on for 10 s after `close()`, which nobody knows yet.
