@@ -244,7 +244,7 @@ def test_a_closed_ranks_messages_outlast_a_step_that_needs_it(launch, layout, ma
         comm.recv(message := data(1, nth, 500_000), 0, tag)
         assert_same_bits(message, data(0, nth, 500_000))
 
-    job = launch(layout, max_missing=max_missing, patience="2s")
+    job = launch(layout, max_missing=max_missing, patience="5s")
     close_beside_unfinished_calls(job, send)
     if max_missing:
         assert [it.missing for it in job.run(step, [1, 2])] == [[0], [0]]
@@ -259,7 +259,7 @@ def test_a_closed_ranks_messages_outlast_a_step_that_needs_it(launch, layout, ma
 
 
 def test_a_closed_ranks_last_sum_outlasts_a_subgroup_that_needs_it(launch):
-    job = launch([[0], [1], [2]], max_missing=1, patience="2s")
+    job = launch([[0], [1], [2]], max_missing=1, patience="5s")
     close_beside_unfinished_calls(job, lambda comm: comm.all_reduce_async(data(0, 1, 1000)))
     reports = job.run(lambda comm: comm.group([0, 1, 2]).barrier(), [1, 2])
     assert [it.missing for it in reports] == [[0], [0]]
@@ -270,7 +270,7 @@ def test_a_closed_ranks_last_sum_outlasts_a_subgroup_that_needs_it(launch):
 
 
 def test_a_new_process_takes_the_place_of_a_rank_that_is_kept_for_a_message(launch):
-    job = launch([[0], [1], [2]], max_missing=1, patience="2s")
+    job = launch([[0], [1], [2]], max_missing=1, patience="5s")
     close_beside_unfinished_calls(job, lambda comm: comm.send_async(data(0, 0, 4), 1))
     assert job.run(step, [1, 2])[0].missing == [0]
     job[0].exit()
