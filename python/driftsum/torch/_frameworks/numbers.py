@@ -83,6 +83,13 @@ class Numbers:
             for name, it in vars(owner).items()
             if _is_counted(it)
         ]
+        # An in-place change of a class's tensor leaves no attribute in its instance.
+        undos += [
+            _note({name: it}, name)
+            for kind in {kind for it in self._owners.values() for kind in type(it).__mro__}
+            for name, it in vars(kind).items()
+            if type(it) is Tensor and _is_number(it)
+        ]
         undos += [_note_unset(vars(owner)) for owner in self._owners.values()]
 
         def undo() -> None:

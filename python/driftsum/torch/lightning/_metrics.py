@@ -83,7 +83,8 @@ class Metrics:
         team, earlier = self._team, self.copies
         sent = self._sent[1] if self._sent[0] is earlier.get(team.rank) else {}
         own = {name: _states(it, self._room) for name, it in metrics.items() if _is_in_use(it)}
-        has_news = not follows_hooks or _counts(own, metrics) != _counts(sent, metrics)
+        now, then = _counts(own, metrics), _counts(sent, metrics)
+        has_news = not follows_hooks or now != then
         news = {
             name: _news(it, sent.get(name), earlier.get(team.rank, {}).get(name, ()), self._room)
             for name, it in (own if has_news else {}).items()
@@ -92,6 +93,13 @@ class Metrics:
         if has_news and own and team.lost:
             team.repeat_step()
         self.copies = {} if has_news else dict(earlier)
+        for rank in team.lost & earlier.keys() if has_news and follows_hooks else ():
+            # Its copies of the metrics that the hooks have left alone are still right.
+            self.copies[rank] = {
+                name: it
+                for name, it in earlier[rank].items()
+                if name in now and now[name] == then.get(name)
+            }
         for rank, answer in zip(team.ranks, answers, strict=True):
             self.copies[rank] = earlier.get(rank, {})
             if answer:
@@ -129,7 +137,8 @@ class Metrics:
             _warn(name)
             return parts
         state = next(it for it in self._copy(team.rank)[name] if getattr(metric, it) is tensor)
-        return [self._copy(it)[name][state].to(tensor.device) for it in sorted(self.copies)]
+        ranks = (rank for rank in sorted(self.copies) if name in self.copies[rank])
+        return [self._copy(it)[name][state].to(tensor.device) for it in ranks]
 
     def save(self) -> Any:
         metrics = metrics_of(self._module).items()
