@@ -57,4 +57,4 @@ That is `benchmarks/checkpoints.py`, with four ranks on 32 cores of an EPYC that
 
 - One script that is run with other arguments looks like one that was requeued: see [whose checkpoint it is](whose-checkpoint.md).
 - A state is [compared as it is saved](../bugs/fixed/S12-a-corrupt-replica-is-saved.md) only with `Replica`, and three replicas or more.
-- The simulator's disk is coherent. [NFS's caches](../bugs/fixed/K20-nfs-hides-the-newest-checkpoint.md) are not modelled.
+- The simulator's disk is coherent. [NFS's caches](../bugs/open/K20-nfs-hides-the-newest-checkpoint.md) are not modelled.

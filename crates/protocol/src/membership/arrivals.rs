@@ -2,7 +2,7 @@
 
 use super::run::Run;
 use super::{Action, Membership, linger};
-use crate::{Fault, Head, Holding, Incarnation, Rank, Step, Time};
+use crate::{Fault, Head, Holding, Incarnation, Rank, Time};
 
 impl Membership {
     /// A local rank has begun an incarnation, which ends any earlier one. Before the first view, that is all it takes
@@ -95,11 +95,6 @@ impl Membership {
     /// Takes back [`Action::Exit`] if there has been news of a rank since, and says whether it did.
     pub fn stays(&mut self, now: Time) -> bool {
         !self.has_quit && self.local.linger.is_wanted(now) && std::mem::take(&mut self.leaving)
-    }
-
-    /// A local rank is dying in an attempt, which it has entered after making this many commits.
-    pub fn handle_death_in_attempt(&mut self, rank: Rank, commits: Step) {
-        self.local.ranks.died_after = Some((commits, rank));
     }
 
     /// A local rank's process has gone. One that left on purpose is dropped only once a step needs it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Bits, ChangeRequests, Stance, Voters};
 use crate::view::{Abort, Parting, View};
-use crate::{GroupId, Holding, Host, Incarnation, Rank, Step};
+use crate::{GroupId, Holding, Host, Incarnation, Rank};
 
 #[derive(Default)]
 pub(super) struct Locals {
@@ -23,8 +23,6 @@ pub(super) struct Locals {
     pub parting: Parting,
     /// Ranks that left on purpose, whether needed or not.
     pub finished: BTreeSet<Rank>,
-    /// See [`ChangeRequests::died_after`].
-    pub died_after: Option<(Step, Rank)>,
     /// Members to drop if `max_missing` allows.
     pub late: Vec<Rank>,
     pub abort: Option<Abort>,
@@ -63,7 +61,6 @@ impl Locals {
         let member =
             |rank: &Rank| view.members[*rank as usize] == self.incarnations.get(rank).copied();
         self.applied.retain(|rank| !member(rank));
-        self.died_after.take_if(|(_, rank)| member(rank) || !view.has(*rank));
     }
 
     /// Where the view differs from the ranks that are really here.
@@ -84,7 +81,6 @@ impl Locals {
             } else if member.is_some() && (is_ending || !self.closed.contains(&rank)) {
                 requests.drops.insert(rank);
                 requests.closed.extend(self.finished.get(&rank));
-                requests.died_after = self.died_after;
             }
             requests
                 .admits

@@ -334,10 +334,7 @@ impl Run {
         // This is asked at every entry, so it must not look at each rank unless some rank has left.
         let replicas =
             self.view().replicas.as_ref().filter(|_| !self.departures.ranks().is_empty());
-        let has_moved = self.heard_commits > self.view().commits();
-        let goes_on = |rank| !has_moved && !self.departures.ranks().contains(rank);
-        let running =
-            replicas.filter(|it| !it.is_stalled() && !it.cut_short().is_some_and(goes_on));
+        let running = replicas.filter(|it| !it.is_stalled());
         running.is_some_and(|it| it.present_ranks().minus(self.departures.ranks()).is_empty())
     }
 

@@ -21,7 +21,7 @@ use super::roster::{Entry, GoesBack, Offer, Offered};
 use crate::view::{Ending, Layout, Origin, Replicas, Units, View};
 use crate::{
     Bits, Generation, Head, Host, Lineage, Listing, Need, Rank, Ranks, Seat, Seating, Settings,
-    StateName, Step, Time,
+    StateName, Time,
 };
 
 /// Hosts notice a stall at different times. A plan that would do without some waits until none has come for this long.
@@ -257,21 +257,9 @@ impl<'a> Planner<'a> {
     /// Whether the job's work seems to be done, so that none of it may be done again.
     fn is_ending(&self, shards: u32) -> bool {
         let newest = self.head.state.unwrap_or_default();
-        let replicas =
-            self.cx.view.filter(|it| it.state == newest).and_then(|it| it.replicas.as_ref());
-        let goes_on = replicas.and_then(Replicas::cut_short).is_some_and(|rank| {
-            let home = self.layout.find_home(rank);
-            let is_witness = |it: &Entry| it.offer.place == home && !it.offer.is_unsettled;
-            home.is_some()
-                && self.current().any(|it| is_witness(it) && !it.offer.finished.0.contains(&rank))
-        });
         // A rank may leave once it has the last commit, a moment before another host has that.
-        let is_at_end = |at: Step| match goes_on {
-            true => at > newest.count,
-            false => at.saturating_add(1) >= newest.count,
-        };
-        let is_finishing =
-            self.current().filter_map(|entry| entry.offer.departed_at).any(is_at_end);
+        let departures = self.current().filter_map(|entry| entry.offer.departed_at);
+        let is_finishing = departures.max().is_some_and(|at| at.saturating_add(1) >= newest.count);
         is_finishing || self.has_trained(newest, shards)
     }
 
