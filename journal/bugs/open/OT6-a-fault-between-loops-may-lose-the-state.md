@@ -1,4 +1,4 @@
-# Under an adapter, or after a second `Replica`, a fault that fails a call between loops loses the state
+# Under an adapter, or beside an earlier `Replica`'s model, a fault that fails a call between loops loses the state
 
 Partly fixed. At first: so it was for every `Replica`.
 
@@ -18,7 +18,7 @@ Partly fixed. At first: so it was for every `Replica`.
 
 **What is left.**
 
-- An adapter's place and the models of earlier `Replica`s are not kept at a loop's end, as for [PL3](PL3-a-schedulers-signal-in-the-final-save.md). To give their live state could give what the script has changed. `fault_after_a_second_replicas_loop_loses_the_state.py` is expected to fail.
+- An adapter's place and the models of earlier `Replica`s are not kept at a loop's end, as for [PL3](PL3-a-schedulers-signal-in-the-final-save.md). To give their live state could give what the script has changed. So a later `Replica` has the fix only if no earlier one has tensors of its own left. `fault_after_a_second_replicas_loop_loses_the_state.py` is expected to fail.
 - By reading, a sharded job still loses its state if its last replica's ranks fail over 10 s apart, if only some of them fail, or if the agents of all its hosts die.
 - By reading, if every replica of a sharded job has had a fault, and only some ranks have reached the next loop, their files may not fit the others'. A resume from that checkpoint is refused, since its ranks are in different loops.
 - With Gloo inside, the state outlasts a reboot only in a folder. So it does if the call lacks only replicas that were out already, since an heir would fail in it too.

@@ -29,6 +29,8 @@ const STACK_SIGNAL: Signal = Signal::URG;
 
 /// How long a hung rank has to print its stack, or to show that it has woken.
 const STACK_WITHIN: Duration = Duration::from_secs(1);
+/// How long a doomed rank is spared. The replicas that have its shard may have lost ranks at the same time.
+const NEWS_WITHIN: Duration = Duration::from_millis(500);
 
 /// What a shell reports for a program that it can't start.
 const NOT_STARTED: i32 = 127;
@@ -47,7 +49,7 @@ struct Process {
     /// When it was asked for its stack, if it has been hung ever since.
     hung_since: Option<Instant>,
     /// It is to be killed for another rank's sake, as soon as it has no last copy of a shard.
-    is_doomed: bool,
+    doomed_since: Option<Instant>,
 }
 
 enum State {
@@ -268,7 +270,7 @@ impl Ranks {
             jobs,
             is_too_late: false,
             hung_since: None,
-            is_doomed: false,
+            doomed_since: None,
         })
     }
 
@@ -281,7 +283,7 @@ impl Ranks {
         let given =
             process.hung_since.filter(|_| process.jobs.is_empty()).map(|at| at - process.began);
         let took_part = rank.has_joined() && !process.is_too_late;
-        rank.is_excused = process.is_doomed;
+        rank.is_excused = process.doomed_since.is_some();
         rank.slowest_start = rank.slowest_start.max(given);
         if took_part {
             rank.failure_in_job = Some(status).filter(|it| !it.success());
@@ -354,10 +356,12 @@ impl Ranks {
                 .is_some_and(|size| replicas(size).contains(&(*number / size)));
             if let State::Running(process) = state {
                 let is_lost = have_moved && gone.start < *number;
-                if !process.is_doomed && if process.jobs.is_empty() { is_lost } else { is_mate } {
+                if process.doomed_since.is_none()
+                    && if process.jobs.is_empty() { is_lost } else { is_mate }
+                {
                     let gone = Numbers(gone.clone().collect());
                     say(&format!("rank {number} has to start again, to meet the new {gone}"));
-                    process.is_doomed = true;
+                    process.doomed_since = Some(Instant::now());
                 }
             }
         }
@@ -408,7 +412,8 @@ impl Ranks {
             }
             process.hung_since = is_hung.then(|| process.hung_since.unwrap_or_else(Instant::now));
             let is_due = process.hung_since.is_some_and(|at| at.elapsed() >= STACK_WITHIN);
-            if (is_due || process.is_doomed) && !is_precious {
+            let is_doomed = process.doomed_since.is_some_and(|at| at.elapsed() >= NEWS_WITHIN);
+            if (is_due || is_doomed) && !is_precious {
                 process.lifeline.signal(&process.child, Signal::KILL);
             }
         }

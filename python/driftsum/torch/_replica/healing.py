@@ -15,7 +15,7 @@ from driftsum.torch._backend.policy import Policy
 from driftsum.torch._replica.attempts import Attempts, step_out
 from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.initial_weights import InitialWeights
-from driftsum.torch._replica.position import ENDED, THE_JOB, TRAIN, position_in
+from driftsum.torch._replica.position import ENDED, THE_JOB, TRAIN, Loop, position_in
 from driftsum.torch._replica.training import is_fault
 from driftsum.torch._state.carried import SharedState, Stateful, has_values, local, write
 
@@ -43,6 +43,8 @@ class Healing:
         self._final_vote: int | None = None
         # All that this process gives, once a fault has ended its script between loops.
         self._parting: list[Any] | None = None
+        # The last loop, if earlier `Replica`s had no tensors of their own left at its end.
+        self._alone_at: Loop | None = None
         attempts.after_close = self._allow_save_between
         attempts.comm._hooks.hand_on = self._part
 
@@ -66,7 +68,7 @@ class Healing:
         loop once more, and run the lines after it.
         """
         attempts, native = self._attempts, self._attempts.comm._native
-        if not (isinstance(error, driftsum.Error) and is_fault(error) and self._has_final()):
+        if not (isinstance(error, driftsum.Error) and is_fault(error) and self._has_final(True)):
             return
         position, history = self._position, self._position.history
         if position.refusal or history.is_in_doubt or position.here != list(history.ended)[-1]:
@@ -77,7 +79,7 @@ class Healing:
             if not self._do_all_part():
                 return
             attempts.sharded.reset()
-            self._parting = self._for_a_file()
+            self._parting = self._for_a_file(is_parting=True)
             if is_news and attempts.may_have_heirs and not native.expects_resume():
                 attempts.hand_on_between_loops()
             else:
@@ -107,14 +109,18 @@ class Healing:
 
     def _allow_save_between(self) -> None:
         """The script may end, or wait in another job, and never come to this one's next loop."""
+        known = {id(it) for module in self._modules for _, it in _tensors_of(module)}
+        is_alone = all(id(it) in known for _, it in self._of_all_models())
+        self._alone_at = self._position.here if is_alone else None
         if self._has_final():
             self._final_vote = self._comparison.vote()
             self._attempts.comm._native.allow_save_between()
 
-    def _has_final(self) -> bool:
+    def _has_final(self, is_parting: bool = False) -> bool:
         """Whether the script is between loops, and all state is kept as the last one left it."""
         position, here = self._position, self._position.here
-        is_plain = self._attempts.number == 1 and not self.framework and position.has_state
+        is_all = self._attempts.number == 1 or (is_parting and self._alone_at == here)
+        is_plain = is_all and not self.framework and position.has_state
         return is_plain and here in position.history.ended and here in position.finals.kept
 
     def keep_before_stop(self) -> None:
@@ -128,10 +134,10 @@ class Healing:
         self._attempts.sharded.reshard()
         return copy.deepcopy(self._for_a_file())
 
-    def _for_a_file(self) -> list[Any]:
+    def _for_a_file(self, is_parting: bool = False) -> list[Any]:
         (here, history, _), commits, are_spread, state, *rest = self._for_a_rank()
         history["wants_stop"] &= not self._attempts.may_be_told_to_end
-        if self._has_final():
+        if self._has_final(is_parting):
             # A resumed script ends the last loop with a commit, and runs the lines after it again.
             loop, state = self._position.here, self._position.finals.take(here)[0]
             ended = history["ended"] = dict(history["ended"])

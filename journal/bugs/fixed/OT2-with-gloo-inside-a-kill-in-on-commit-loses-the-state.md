@@ -1,6 +1,4 @@
-# With Gloo inside, kills in every replica at once save nothing if each victim's mates share its host
-
-Partly fixed. At first: one kill during `on_commit` lost the state, and so did a kill in each replica during `record`.
+# With Gloo inside, a kill in `on_commit`, or one in each replica, lost the state
 
 **Found by** an independent check of the operator's tools. 0.1.0 has it too.
 
@@ -14,7 +12,6 @@ Partly fixed. At first: one kill during `on_commit` lost the state, and so did a
 
 **Test.** In `tests/reproducers/known/`: `kill_in_on_commit_with_gloo_inside_loses_the_state.py` and `kills_in_record_with_gloo_inside_save_nothing.py`.
 
-**What is left.**
+**Second fix.** The test for `record` showed a race, in a body too. A launcher killed its dead rank's mates at once if the view had another whole replica. If that had lost a rank in the same 100 ms, both launchers did so. They now wait half a second, which such a restart also costs. The test is `kills_in_two_tied_replicas_on_two_hosts_save_nothing.py`.
 
-- A launcher kills its dead rank's mates at once if the view has another whole replica. If that has lost a rank in the same 100 ms, both launchers do so, in a body too. We found this while testing the fix, and have tried none: `kills_in_two_tied_replicas_on_two_hosts_save_nothing.py`, expected to fail. A launcher that waited for the next view would narrow that window.
-- By reading, an adapter's hooks lack the fix. So does a loop's last `on_commit` with `max_missing`.
+**Not covered.** By reading, an adapter's hooks lack the first fix. So does a loop's last `on_commit` with `max_missing`. Neither has been run.
