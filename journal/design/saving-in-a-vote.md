@@ -22,4 +22,5 @@ The folder is the only place where the two sides of a cut can meet. One exclusiv
 | Run `save` in a forked child | It fails on a GPU, and with threads |
 | Put the calls' buffers back after `save` | `update` may read memory that no call has seen |
 
-**What no rule can save.** If a cut loses one of two acknowledgements, one side has N + 1 and the other doesn't know of it. With each shard on one side only, that job goes back to its last checkpoint, as in 0.1.0, unless the cut ends in time.
+**A lost acknowledgement.** If a cut loses one of two, one side has N + 1 and the other doesn't know of it. We first thought that no rule could save that job. But a file of N + 1 proves the commit, and both a formation and a host that leaves now [take it so](../bugs/fixed/VW1-a-saved-commit-is-not-matched-with-a-live-vote.md).
+If the voter's host is killed before it has seen such a file, and has the only copy of a shard, the job still goes back to its last checkpoint.

@@ -193,6 +193,13 @@ impl Gate {
             .then(|| self.end_attempt(true))
     }
 
+    /// The vote has committed, though the agent has yet to release that. So the rank must wait for another view.
+    pub fn handle_proof(&mut self) -> Option<Notice> {
+        let Position::Voted(to) = self.position else { return None };
+        self.barred = Some(to.epoch);
+        Some(self.end_attempt(true))
+    }
+
     /// The agent will never acknowledge the commit that the rank has voted for.
     pub fn handle_refusal(&mut self) -> Option<Notice> {
         let Position::Voted(to) = self.position else { return None };

@@ -107,6 +107,11 @@ impl Membership {
         self.files = Some(listing);
     }
 
+    /// What the folder holds, while the job is stalled.
+    pub fn files(&self) -> Option<&Listing> {
+        self.files.as_ref()
+    }
+
     /// Nobody is left to tell a host that has slept through the job's end, so the folder does. Ranks that close may yet fail
     /// and be started again, so it must show none elsewhere for all of `timeout`.
     pub(super) fn end_if_left_behind(&mut self, now: Time) {

@@ -14,7 +14,7 @@ use crate::ranks::{LocalRank, RankState, Safety, Situation, WAITING_LEASE};
 use crate::transport::QueuedMessage;
 use crate::view::{Replicas, View};
 use crate::wire::{Message, Word};
-use crate::{Fault, Leave, Memory, Rank, StateName, Time};
+use crate::{Fault, Holding, Leave, Memory, Rank, StateName, Time};
 
 /// How often a host that leaves asks the next rank that might keep a shard.
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -102,6 +102,7 @@ impl<M: Memory> Node<M> {
         if !self.farewell.is_under_way() {
             return;
         }
+        self.settle_votes_by_files();
         let (job, patience) = (self.situation(now), self.config.settings.patience);
         if self.farewell.review(now, job, patience) {
             let objection =
@@ -120,6 +121,27 @@ impl<M: Memory> Node<M> {
         let stance = self.farewell.stance();
         self.ranks.set_barred(stance == Stance::Hurrying || self.farewell.is_drained());
         self.membership.set_stance(stance);
+    }
+
+    /// The hosts that have heard of a commit may have saved it and left. Only a state that has committed has files, so the
+    /// voters here follow them, unless some other shard has been saved only as it was before.
+    fn settle_votes_by_files(&mut self) {
+        let Some(files) = self.membership.files().filter(|_| self.farewell.is_held()) else {
+            return;
+        };
+        let shards = self.config.settings.replica_size.unwrap_or(1);
+        let is_proven = |Holding { state, vote, .. }| {
+            state.zip(vote).is_some_and(|(from, to)| {
+                let (saved, here) = (files.shards_of(to), self.holders());
+                let here = here.iter().map(|it| it.0 % shards).collect();
+                !saved.is_empty() && files.shards_of(from).minus(&saved).minus(&here).is_empty()
+            })
+        };
+        let proven = self.ranks.numbered().filter(|it| is_proven(it.1.gate.holding()));
+        for rank in Vec::from_iter(proven.map(|it| it.0)) {
+            tracing::debug!(rank, "a file shows that a vote has committed");
+            self.ranks.handle_proof(rank);
+        }
     }
 
     /// Whether no rank here can have taken part in an iteration.

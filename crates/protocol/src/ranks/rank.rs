@@ -61,6 +61,8 @@ pub(crate) struct LocalRank<I> {
     pub gate: Gate,
     /// This agent has told it of a commit, and it has entered no attempt since.
     pub follows_commit: bool,
+    /// The commits that a file has shown it in this view, before the agent has released the last.
+    pub proven: Step,
     /// It has entered an attempt to be sent the state, and has yet to say how that has ended.
     pub is_newcomer: bool,
     /// And all calls of that transfer have succeeded so far, so it may have the whole state.
@@ -99,6 +101,7 @@ impl<I> LocalRank<I> {
             is_member: false,
             gate: Gate::new(holding),
             follows_commit: false,
+            proven: 0,
             is_newcomer: false,
             is_loading: false,
             waited_elsewhere: None,
