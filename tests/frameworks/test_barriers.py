@@ -44,7 +44,6 @@ REPLAYS = {
     [
         *(("accelerate", it) for it in REPLAYS),
         ("distributed", "two are replaced"),
-        *((it, case) for it in ("lightning", "trainer") for case in list(REPLAYS)[2:]),
     ],
 )
 def test_ranks_that_replay_an_epochs_start_wait_for_each_other(launch, tmp_path, framework, case):

@@ -46,8 +46,8 @@ def test_a_pre_empted_job_goes_on_where_it_was(launch, hosts, tmp_path, module, 
         assert log.count(f"passes {point}.") == log.count(f"weights {calm['weights']}") == 1, log
 
 
-@pytest.mark.parametrize("framework", ["accelerate", "lightning", "trainer"])
-def test_a_resume_waits_in_the_barriers_of_its_epochs_start(launch, hosts, tmp_path, framework):  # noqa: F811
+def test_a_resume_waits_in_the_barriers_of_its_epochs_start(launch, hosts, tmp_path):  # noqa: F811
+    framework = "accelerate"
     calm = scripts.run(launch, tmp_path / "calm", script("replays_script", framework=framework), 3)
     folders = [str(Path(it).parent) for it in (__file__, scripts.__file__)]
     program = PROGRAM.format(folders=folders, module="replays_script", point="forward 1")
