@@ -1,4 +1,4 @@
-# A barrier opens without a lost rank after training, and sometimes at an epoch's start
+# A barrier opens without a lost rank after training, and holds nobody in a replay of an epoch's start under Lightning and the Trainer
 
 Status: open for the cases below.
 
@@ -16,7 +16,16 @@ Status: open for the cases below.
 
 **What is left.** Weights that the script changes by such a file between two trainings. A writer that is no leader, where a repeat takes a restart. Any writer with `max_missing`, once training has begun. After the last training the launcher at least exits with an error.
 
+Under Lightning and the Trainer, ranks that replay an epoch's first hooks together don't wait for each other in its barriers, so one can read a file that another is writing again. The job then ends with other weights and exit code 0.
+The loss of a host with two ranks is enough, or a resume from an automatic checkpoint, or the restart that follows a barrier which has lacked a leader.
+
 **What was tried.** To raise after training would end the script before its last save. We built a barrier that waits for rank 0's replacement in one more `wait_for_all` loop, and it was right after kills under all three adapters.
 But a rank 0 that has only lost its agent can't learn whether the others wait, and goes on. In that test it finished the script, and the others failed with `TooManyMissing`, where the job now ends well. A fix needs a replacement that can join outside an attempt.
 
-**Test.** `tests/reproducers/reports/weights_between_fits_come_from_half_a_file.py`, expected to fail. R1's three other reproducers pass, as does `tests/frameworks/test_barriers.py`. [A race among replacements](../fixed/R1-ranks-that-replay-together-read-half-a-file.md) is fixed.
+Lightning and the Trainer replay inside the heal, where no call is possible. So we had ranks that had met a barrier there run those hooks once more, together, and put the state back. The file was then whole.
+But all else that the hooks do was done twice ([RC1](../fixed/RC1-an-epochs-first-hooks-ran-twice.md)). That needs no unlucky timing, so it was the worse bug, and we undid the change.
+A fix must run the hooks once, when the attempt is open, and yet before the weights are loaded if they change the model's form. That has not been built.
+
+**Test.** In `tests/reproducers/`, `reports/weights_between_fits_come_from_half_a_file.py` and `scripts/replacements_read_half_a_file_at_an_epochs_start.py` are expected to fail, every time.
+`reports/an_epoch_trains_on_half_a_file.py` can meet the same race by chance under Lightning. It is marked `rare`, so CI doesn't notice if the restart that it tests breaks there.
+R1's two other reproducers pass, as does `tests/frameworks/test_barriers.py`. Under Accelerate [the race among replacements](../fixed/R1-ranks-that-replay-together-read-half-a-file.md) is fixed.

@@ -49,14 +49,6 @@ _OF_THE_PROCESS = (
     "max_steps",
     "num_train_epochs",
 )
-_OF_THE_PROGRESS = (
-    "epoch",
-    "global_step",
-    "num_input_tokens_seen",
-    "total_flos",
-    "best_metric",
-    "best_global_step",
-)
 
 
 class Trainer(transformers.Trainer):
@@ -299,8 +291,8 @@ class _Run(Progress):
         self._trainer, self._run_epoch, self._loop = trainer, run_epoch, loop
         self._loader = loader = loop["train_dataloader"]
         self._begun: int | None = None
-        # The last epoch to begin, with the state's numbers and its log's length at that time.
-        self._start: tuple[int, dict[str, Any], int] | None = None
+        # The last epoch to begin, and `state.epoch` at that time, which may be no integer.
+        self._start: tuple[int, float | None] | None = None
         self.is_stream = type(loader) is Loader and loader._is_stream
         trainer._undealt = self._undealt_in(loop["resume_from_checkpoint"])
         optimizer, scaler = trainer.optimizer.optimizer, trainer.accelerator.scaler
@@ -382,7 +374,9 @@ class _Run(Progress):
         self._start = rest[2] if rest[2:] else None
         if place.stage is Stage.STEP and place.epoch != self._begun:
             self._restore(copy.deepcopy(saved))
-            self._replay_start(place)
+            epoch, seen = self._start or (None, None)
+            self._trainer.state.epoch = seen if epoch == place.epoch else place.epoch
+            self._begin_epoch(place.epoch)
         with self.numbers.loading(rest and rest[0]):
             self._restore(saved)
         self._planned = rest[1] if rest else saved[0].get("max_steps", self._planned)
@@ -397,9 +391,6 @@ class _Run(Progress):
             del self._trainer.state.log_history[records:]
 
         return undo
-
-    def forget_epoch(self) -> None:
-        self._begun = None
 
     def wants_stop(self) -> bool:
         state, control = self._trainer.state, self._trainer.control
@@ -458,23 +449,12 @@ class _Run(Progress):
                 seen[name := type(callback).__name__] += 1
                 yield f"{name} {seen[name]}", callback
 
-    def _replay_start(self, place: Place) -> None:
-        """The hooks see the state that they saw in the job, where `epoch` may be no integer."""
-        state = self._trainer.state
-        state.epoch = place.epoch
-        if self._start and self._start[0] == place.epoch:
-            state.__dict__.update(self._start[1])
-            del state.log_history[self._start[2] :]
-        with files.kept(place.batch > 0):
-            self._begin_epoch(place.epoch)
-
     def _begin_epoch(self, epoch: int) -> None:
         if epoch != self._begun:
             # This may lead back to the last epoch's last step.
             self.driver.seed_epoch(epoch)
             self._begun, it = epoch, self._trainer
-            numbers = {name: getattr(it.state, name) for name in _OF_THE_PROGRESS}
-            self._start = epoch, numbers, len(it.state.log_history)
+            self._start = epoch, it.state.epoch
             it.control = it.callback_handler.on_epoch_begin(it.args, it.state, it.control)
 
     @functools.cached_property

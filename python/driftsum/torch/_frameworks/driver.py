@@ -121,11 +121,11 @@ class Progress(abc.ABC):
         return True
 
     def replays(self, place: Place) -> bool:
-        """Whether the script's own loop has yet to run the first lines of the job's epoch."""
+        """Whether this rank has yet to run the first lines of the epoch that the job is in."""
         return False
 
     def forget_epoch(self) -> None:  # noqa: B027
-        """That loop, or the next `load`, must run an epoch's first lines again."""
+        """It must run those again."""
 
     def wants_stop(self) -> bool:
         """Whether the script has asked the framework to end its loop early."""
@@ -170,8 +170,6 @@ class Driver(Replica):
         self._progress, self._policy = progress, self._attempts.policy
         self._undo: Callable[[], object] = lambda: None
         self._is_open = self._was_healed = self._was_resized = self._validates_with_all = False
-        # Whether a heal's replay of an epoch's first hooks has met a barrier, which didn't hold.
-        self._has_passed_barrier = False
         # A training step that has needed a rank that is out.
         self._step_for_all: Place | None = None
         # See `_keep_before_stop`.
@@ -196,7 +194,7 @@ class Driver(Replica):
             self._body.gradients.eager = False
         self._healing.framework, self._going_back.has_hooks = self, progress.has_hooks()
         self._attempts.comm._hooks.hand_on = self._hand_on
-        self._training.replays = lambda: self._has_passed_barrier or progress.replays(self.place)
+        self._training.replays = lambda: progress.replays(self.place)
         self.team.on_rank_0 = lambda: self._unlogged.clear()
         if self._position.has_state:
             self._check_progress()
@@ -246,7 +244,7 @@ class Driver(Replica):
         """Opens a body, or raises `Rewind` if a heal has brought this rank elsewhere."""
         assert not self.is_in_body, "an adapter commits each body before the next"
         self._policy.results.begin(None)
-        is_misled = self._end_replay()
+        self._end_replay()
         if is_stopping := self._progress.wants_stop():
             self._position.before_stop = self._position.before_stop or self._unstopped
         self._unstopped = None
@@ -259,8 +257,6 @@ class Driver(Replica):
             self._go_to(place)
             with self.notice.safe():
                 self._advance()
-            if self._has_passed_barrier and self._is_open:
-                self._replay_with_barriers(is_misled)
         if self._was_healed or self.is_over:
             self._was_healed, self._loaded = False, b""
             raise Rewind
@@ -426,7 +422,6 @@ class Driver(Replica):
                     self._progress.log_late(record)
             self._own_records = self._records
             self._progress.load(saved, self.place)
-            self._has_passed_barrier |= self.team.replayers.has_passed
             if sizes and sizes[0] != self.team.world_size:
                 self._was_resized = True
                 if self.place.stage in (Stage.STEP, Stage.VALIDATION):
@@ -449,26 +444,13 @@ class Driver(Replica):
             position.source = number_of([steps])
             self._go_to(Place(Stage.START))
 
-    def _end_replay(self) -> bool:
+    def _end_replay(self) -> None:
         """If this rank may have read half a file there, it replays again in a later attempt."""
         is_right = self.team.replayers.end()
-        if is_right or self.team.rank == 0 or self._policy.may_lose_replicas:
-            return False
-        self._advance(driftsum.Aborted("a barrier of a replay has lacked a rank"))
-        self._progress.forget_epoch()
-        # Unless the script's own loop leads there again, a `load` must.
-        self._was_healed, self._has_passed_barrier = True, not self._progress.replays(self.place)
-        return True
-
-    def _replay_with_barriers(self, is_misled: bool) -> None:
-        """`load` has run an epoch's first hooks in a heal, where no rank can wait for another."""
-        is_in_epoch = self.place.stage in (Stage.STEP, Stage.VALIDATION)
-        if is_in_epoch and (is_misled or self.team.replayers.ranks):
-            data, end = self.state_dict(), self.run_in_vain()
+        if not (is_right or self.team.rank == 0 or self._policy.may_lose_replicas):
             self._progress.forget_epoch()
-            self.load_state_dict(data)
-            end()
-        self._has_passed_barrier = False
+            self._advance(driftsum.Aborted("a barrier of a replay has lacked a rank"))
+            self._was_healed = True
 
     def _restart_if_misled(self) -> None:
         """All ranks have the state now, so a new process can replay this one's lines."""

@@ -16,13 +16,10 @@ import os
 import re
 import secrets
 import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from driftsum.torch._backend import registration
 from driftsum.torch._frameworks.team import Team
-from driftsum.torch._replica import old_files
-from driftsum.torch._replica.position import THE_JOB, position_in
 
 _DRAFT, _TICKET, _WHOLE, _OLD = ".unfinished-", ".ticket", ".whole", ".old"
 # A model in one form must not stay beside its successor in another, which a loader might pass over.
@@ -35,21 +32,6 @@ _SLACK_S = 1
 _doubtful: list[tuple[Path, str]] = []
 # The times of the files that this rank has published.
 _own_times: set[float] = set()
-
-
-@contextlib.contextmanager
-def kept(has_trained: bool) -> Iterator[None]:
-    """Round a replay of an epoch's first hooks, which may lack the weights that they have saved.
-
-    After a resume their files may be a later epoch's, and with `max_missing` an earlier one's.
-    """
-    is_live = position_in(registration.communicator()).source == THE_JOB
-    are_right = has_trained and is_live and not registration.context().policy.may_lose_replicas
-    old_files.files.protect(lambda: are_right)
-    try:
-        yield
-    finally:
-        old_files.files.release()
 
 
 def publish(team: Team, path: str | os.PathLike[str], write: Callable[[Path], object]) -> None:

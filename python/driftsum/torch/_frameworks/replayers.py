@@ -18,12 +18,9 @@ class Replayers:
         """Those of the open attempt, if this is one of several."""
         self.has_begun = False
         """Until then the script may be running its last epoch's last lines in vain."""
-        self.has_passed = False
-        """Whether the replay has come to a barrier."""
         self._is_broken = self._is_misled = False
 
     def barrier(self) -> None:
-        self.has_passed |= self.has_begun
         if self.ranks and self.has_begun:
             self._meet(is_done=False)
             self._is_misled = self._is_broken
@@ -33,7 +30,7 @@ class Replayers:
         while self.ranks and not self._meet(is_done=True):
             pass
         is_misled, self.ranks = self._is_misled, []
-        self.has_begun = self.has_passed = self._is_broken = self._is_misled = False
+        self.has_begun = self._is_broken = self._is_misled = False
         return not is_misled
 
     def _meet(self, is_done: bool) -> bool:

@@ -124,7 +124,7 @@ class Fit:
 
     def _begin_epoch(self, begin: Callable[[], None]) -> None:
         self._driver.seed_epoch(self._trainer.current_epoch)
-        self._progress.begin_epoch()
+        self._progress.begun = self._trainer.current_epoch
         begin()
 
     def _finish_epoch(self) -> None:

@@ -20,7 +20,6 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 from torch.utils._pytree import tree_map_only
 
-from driftsum.torch._frameworks import files
 from driftsum.torch._frameworks.attributes import Attributes, count_arrays
 from driftsum.torch._frameworks.driver import Place, Progress, Stage
 from driftsum.torch._frameworks.epochs import batch_size_of
@@ -71,18 +70,12 @@ class FitProgress(Progress):
         figures.voids.lacks_lists = lambda: self.numbers.lists.lacks_any
         self._named = trainer.ckpt_path, trainer.global_step
         self._hooks_add_tensors = False
-        # The last epoch whose start this process's hooks have seen.
-        self._begun: int | None = None
-        # The last epoch to begin in the job, with the loops' counters at that time.
-        self._start: tuple[int, Any] | None = None
-
-    def begin_epoch(self) -> None:
-        self._begun = epoch = self._trainer.current_epoch
-        self._start = epoch, self._fields()[1]
+        self.begun: int | None = None
+        """The last epoch whose start this process's hooks have seen."""
 
     def save(self) -> Any:
         saved = self._fields(), self._figures.save(), self._checkpoint()
-        return *saved, self.numbers.save(), self._start, self._averages.save()
+        return *saved, self.numbers.save(), self._averages.save()
 
     def save_unseen(self) -> Any:
         """Hooks that add tensors do run, since the lines after a replayed `fit` may use those."""
@@ -105,20 +98,17 @@ class FitProgress(Progress):
 
     def load(self, saved: Any, place: Place) -> None:
         trainer, (fields, figures, checkpoint, *rest) = self._trainer, saved
-        self._start = start = rest[1] if rest[1:] else None
-        if place.stage in (Stage.STEP, Stage.VALIDATION) and place.epoch != self._begun:
-            self._begun = place.epoch
-            counters = start[1] if start and start[0] == place.epoch else fields[1]
-            self._set_fields(copy.deepcopy((fields[0], counters, fields[2])))
+        if place.stage in (Stage.STEP, Stage.VALIDATION) and place.epoch != self.begun:
+            self.begun = place.epoch
+            self._set_fields(copy.deepcopy(fields))
             self._load_checkpoint(checkpoint)
             trainer._logger_connector.reset_results()
             self._figures.load_voids(figures)
-            with files.kept(place.batch > 0):
-                trainer.fit_loop.on_advance_start()
+            trainer.fit_loop.on_advance_start()
         self._set_fields(fields)
         with self.numbers.loading(rest and rest[0]):
             self._load_checkpoint(checkpoint)
-        self._averages.load(rest[2] if rest[2:] else ({}, False))
+        self._averages.load(rest[1] if rest[1:] else ({}, False))
         trainer.fit_loop.epoch_loop.val_loop._results.clear()
         self._figures.load(figures)
 
@@ -166,9 +156,6 @@ class FitProgress(Progress):
             undo_figures()
 
         return undo
-
-    def forget_epoch(self) -> None:
-        self._begun = None
 
     def wants_stop(self) -> bool:
         return bool(self._trainer.should_stop)
