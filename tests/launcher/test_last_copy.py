@@ -177,6 +177,7 @@ DISK_IS_AWAY = """
 """
 
 
+@UNSAVED
 @pytest.mark.parametrize("shards", ["1", "2"])
 def test_a_replica_saves_if_an_os_error_ends_all_bodies(tmp_path, shards):
     pytest.importorskip("torch")
