@@ -43,7 +43,7 @@ A C program may have freed its state before it closes, so its `save` is not call
 
 ## What is left
 
-- An error of the program's own saves nothing, but for an `OSError` in all bodies of `run`: see [which state is saved](which-state-is-saved.md).
+- An error of the program's own saves nothing: see [which state is saved](which-state-is-saved.md).
 - With the plain API, a state that the program changes after its loop is still saved by `close()` if SIGTERM follows the last commit, or in a later call that waits for a silent host or outlasts `timeout`.
 - A host whose rank hangs can't be drained (Z7). The rule for unfit hosts should serve, but the simulator draws drains, so its cases and mutations must be checked with it.
 - With no folder, a holder waits for ever for a rank that its launcher has given up (Z8). No message tells it of that, and raising at every timeout would bring K4 back.

@@ -12,8 +12,7 @@ Four fixes in a row moved the place of the last save (B7, Z3, SV1, SV5). Each tr
 | ends, and has committed since the notice | the bytes are those from right after `update`, but for values that also change before every entry, and at `close()` for such blocks | at `close()`. Otherwise from a copy, once the exit code is 0 or 143 |
 | is between a `Replica`'s loops, and can come no further or ends on a signal | the `Replica` has kept the state in which its last loop ended | that state |
 | has only the plain API's rule, that nothing but `update` and `load` changes the state | none | only as its last chance: at `close()`, or in a call that a silent host holds up |
-| gets an `OSError` in a body of `Replica.run`, as all others do | it had entered with that state, and the body is undone | before it raises |
-| fails otherwise | none, and the state may be why | never |
+| fails | none, and the state may be why | never |
 
 No file is ever taken back, so no rank can delete what another has confirmed.
 
@@ -25,7 +24,7 @@ The library sees a program's calls, its signals and its exit code. Each pair bel
 |---|---|---|---|
 | Z3, PA3 | closes, or waits in a call, with its last commit's state | has scaled or swapped the weights since, against the rule | the first, as the documents promise |
 | M3, Z5 | evaluates, and its handler would exit | waits for its handler's flag | the second if the scheduler signals the rank, and otherwise the first |
-| K3 | raises because its data's disk is away | raises because its weights are bad | the second, unless `run` sees an `OSError` on all ranks |
+| K3 | raises because its data's disk is away | raises because its weights are bad | the second |
 
 For the first pair, a fingerprint at *every* commit would tell. That runs `save` and reads the whole state in every step of every job, where `save` was never promised to run.
 

@@ -1,4 +1,4 @@
-# An exception in every holder of a shard saves nothing, but for an `OSError` in all bodies of `run`
+# An exception in every holder of a shard saves nothing
 
 Partly fixed. At first: SIGTERM to all processes killed a loader's workers, and so their ranks.
 
@@ -17,12 +17,9 @@ Partly fixed. At first: SIGTERM to all processes killed a loader's workers, and 
 **The save after an error was undone** (Z1 to Z3), and no sound one is known. A guard that refuses a NaN and a loader that loses its disk make the same calls and raise at the same place. The first must not save, and the second should. Its three tests are strict expected failures.
 
 **Under `Replica`,** `Undo` gives the last commit's state back, but can't say that it is good: a guard in the body raises because of that very state (Z2).
-So the ranks vote once all have left the body of `run`, and save only if each has an `OSError`, and no weight has another version or address (`_replica/outage.py`). They wait for each other's files before they raise.
-That is the state with which they had entered the attempt, where the job's timer could have saved it too. The tests are `test_a_replica_saves_if_an_os_error_ends_all_bodies`, which fails without it, and the one after it.
 
-It costs one save before the error, once for each iteration. A body that has swapped other weights in by `data.copy_()`, against the guide, and then gets that error on all ranks, has those saved.
+**A save after an `OSError` was built, and undone.** The ranks voted once all had left the body of `run`, and saved only if each had an `OSError`, and no weight had another version or address. A resume was then exact, with and without shards.
+But a write through `.data` changes neither. A body that had swapped averaged weights in, as EMA packages do, [had those saved](../fixed/RC3-an-os-error-saves-swapped-weights.md). That is a wrong answer, where this bug costs only the time since the last checkpoint.
+To compare values would tell, but needs a digest or a copy of all weights before every body. And it would serve only `run`, since a `for` loop never sees the exception. `test_a_replica_saves_if_an_os_error_ends_all_bodies` is a strict expected failure.
 
 We rejected saving after any error, and setting the file aside if the resumed job fails again at once. A guard whose history is in a plain variable would not fire again, and the job would train on from the bad state.
-
-**What is left.** Any other error may be a guard's. A `for` loop never sees the exception. In `on_commit`, between loops, under an adapter and with the plain API, no undo puts back what the script has changed.
-And if the ranks raise over 3 s apart, the first aborts the attempt, and the others save only if they then wait.

@@ -19,7 +19,6 @@ from driftsum.torch._replica.checks import Checks
 from driftsum.torch._replica.comparison import Comparison
 from driftsum.torch._replica.going_back import GoingBack, KeptWeights
 from driftsum.torch._replica.initial_weights import InitialWeights
-from driftsum.torch._replica.outage import Outage
 from driftsum.torch._replica.position import TRAIN
 from driftsum.torch._replica.saving import Saving
 from driftsum.torch._replica.seeding import BODIES, Seeding
@@ -122,8 +121,6 @@ class Training:
         """Says whether it has updated the model. `updates` counts those of this loop."""
         attempts, position = self.attempts, self.attempts.position
         undo = raised = None
-        # A framework's place in its loop is state too, and no undo puts that back.
-        outage = self._outage if self.drops_errors and type(self) is Training else None
         is_whole = wanted_stop = False
         try:
             with attempts.enter():
@@ -136,8 +133,6 @@ class Training:
                     try:
                         with self._round_body(undo, is_last, is_watched):
                             self.going_back.note_body()
-                            if outage:
-                                outage.note_body()
                             calls = attempts.policy.all_calls
                             with undo.watching():
                                 yield attempts.updates.value
@@ -146,8 +141,6 @@ class Training:
                     except Raised as error:
                         raised = error
                         leaving.leave_by(error.error, attempts)
-                        if outage:
-                            outage.vote(error.error)
                     else:
                         self.checks.habits.check_optimized()
                         self._put_stop_off(wanted_stop)
@@ -160,8 +153,6 @@ class Training:
             if undo and not (is_whole and attempts.has_committed):
                 position.history.wants_stop = wanted_stop
         if raised:
-            if outage:
-                outage.save()
             raise raised
         self.comparison.raise_if_diverged()
         if attempts.has_committed:
@@ -282,10 +273,6 @@ class Training:
     def _may_swap_weights(self) -> bool:
         """Whether `on_commit` is the script's, and a lost rank could cut it short."""
         return type(self) is Training and self.attempts.comm.world_size > 1
-
-    @functools.cached_property
-    def _outage(self) -> Outage:
-        return Outage(self.attempts, self.model)
 
     @functools.cached_property
     def _weights(self) -> KeptWeights:
