@@ -118,3 +118,27 @@ def test_a_reset_counts_that_leaves_the_donors_value_as_it_was(launch, reset):
         return model.count.item()
 
     assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST1's remainder")
+def test_a_reset_through_data_counts_if_a_kill_comes_before_the_next_exchange(launch):
+    def script(victim):
+        model = nn.Linear(8, 8)
+        model.register_buffer("count", torch.zeros(()))
+        renew = own.OwnBuffers.renew
+        # The donor sees the same if the victim dies just after it, while its result is on its way.
+        own.OwnBuffers.renew = lambda *arguments: (die(victim), renew(*arguments))
+
+        def body(iteration):
+            model(batch(iteration, replica.index)).square().mean().backward()
+            model.count += replica.index
+
+        def on_commit(commit):
+            if commit.iteration == 1:
+                model.count.data.zero_()
+
+        replica = Replica(model, optim.SGD(model.parameters(), 0.1), on_commit=on_commit)
+        replica.run(4, body)
+        return model.count.item()
+
+    assert_as_undisturbed(started(launch, [[0], [1]]), 1, script)

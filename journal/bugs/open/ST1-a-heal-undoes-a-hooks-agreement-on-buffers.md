@@ -19,4 +19,4 @@ And each rank says in an attempt's first call whether its own have changed since
 To ask each replica there would be exact. But a save makes no call, since any one replica may make it, and a rank that is dead can't be asked. A call right after the hook would keep ranks from the entry, where they save for a pre-emption.
 To undo K19's fix would end this, but would give the donor's buffers to every script that has any of its own.
 
-**Test.** Its reproducers, and `tests/replica/test_own_buffers.py`. `save_undoes_a_reset_through_data.py` is expected to fail.
+**Test.** Its reproducers, and `tests/replica/test_own_buffers.py`. `save_undoes_a_reset_through_data.py` is expected to fail, and so is `test_a_reset_through_data_counts_if_a_kill_comes_before_the_next_exchange`.
