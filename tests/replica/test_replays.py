@@ -14,6 +14,7 @@ import torch.distributed as dist  # noqa: E402
 from scripts import MEMORY, assert_same_with_kills, finish, linear, loss, mean, point, run  # noqa: E402
 from torch.distributed.device_mesh import init_device_mesh  # noqa: E402
 from torch.distributed.fsdp import fully_shard  # noqa: E402
+from torch.optim.optimizer import register_optimizer_step_pre_hook  # noqa: E402
 
 from driftsum.torch import Replica  # noqa: E402
 from driftsum.torch._backend import results  # noqa: E402
@@ -182,6 +183,38 @@ def test_a_gather_that_was_not_kept_ruins_no_weights(launch, tmp_path, is_used):
 
     errors = assert_same_with_kills(launch, tmp_path, script, [(1, "body 3")]).errors
     assert [it.split(".")[0] for it in errors] == ["ConfigError: the gradients are NaN"] * is_used
+
+
+@pytest.mark.parametrize("by", ["a hook", "a global hook", "its step"])
+def test_a_replacement_may_have_nan_gradients_that_its_optimizer_drops(launch, tmp_path, by):
+    def script():
+        results._MOST_BYTES = results._SMALL_BYTES = results._LATEST_BYTES = 0
+        model, replica = linear()
+
+        def body(i):
+            point(f"body {i}")
+            loss(model, i, torch.nan if i == 5 else 0).backward()
+
+        def drop_nan(*_):
+            for it in model.parameters():
+                it.grad.nan_to_num_()
+
+        step = (optimizer := replica._training.update.optimizers[0]).step
+        if by == "a hook":
+            optimizer.register_step_pre_hook(drop_nan)
+        elif by == "a global hook":
+            register_optimizer_step_pre_hook(drop_nan)
+        else:
+            optimizer.step = lambda: (drop_nan(), step())
+        replica.run(2, body)
+        # The process that follows a refused one stands for a script that has been mended.
+        if not Path("errors").exists():
+            dist.all_gather(list(torch.zeros(2, 8)), torch.ones(8))
+        replica.run(5, body)
+        replica.run(7, body)
+        return finish(replica, model)
+
+    assert not assert_same_with_kills(launch, tmp_path, script, [(1, "body 3")]).errors
 
 
 def a_flag_chooses_the_calls(condition):

@@ -14,7 +14,7 @@ Status: open
 
 Once the record's 64 MiB are used, it also keeps the latest lines that don't fit, up to 256 MiB. So a script that computes its centroids anew after each epoch is right for any number of epochs.
 
-A gather that is left out gives NaN, which a body could spread to every replica's weights. Such a process now raises `ConfigError` in place of voting, if its first bodies end with NaN gradients that the default update would apply. The others keep the state.
+A gather that is left out gives NaN, which a body could spread to every replica's weights. Such a process now raises `ConfigError` in place of voting, if its first bodies end with NaN gradients that the default update would apply. The others keep the state. That is [sure only](../fixed/RC5-a-replacement-is-refused-for-nan-that-it-drops.md) of PyTorch's own optimizers with no hook, so no other is checked.
 
 **Cost.** Up to 320 MiB in each rank, each heal and each automatic checkpoint.
 

@@ -14,7 +14,7 @@ from driftsum.torch._replica.habits import Habits, parameters_of
 from driftsum.torch._replica.inputs import Inputs
 from driftsum.torch._replica.layout import may_heal
 from driftsum.torch._replica.outsiders import Teachers, TrainedOutsiders
-from driftsum.torch._replica.update import DefaultUpdate, scalers_in
+from driftsum.torch._replica.update import DefaultUpdate
 from driftsum.torch._state.carried import SharedState, Stateful, local
 
 Check = contextlib.AbstractContextManager[None]
@@ -39,7 +39,7 @@ class Checks:
         self.habits = Habits(model, optimizer, state, attempts.policy, stepped, check_loader)
         self.inputs = Inputs(attempts, model)
         is_default = isinstance(update, DefaultUpdate) and update.optimizers == [optimizer]
-        self._applies_nan = isinstance(update, DefaultUpdate) and not scalers_in(state)
+        self._default = update if isinstance(update, DefaultUpdate) else None
         self._trained = None if is_default else TrainedOutsiders(attempts, state)
         self.teachers = Teachers(attempts, state, peers) if len(peers) > 1 else None
         # A replacement skips the checks of the script alone, which that has passed already.
@@ -63,7 +63,8 @@ class Checks:
         """The costly checks run only if the body `is_watched`, which all ranks agree on."""
         if self.teachers:
             yield self.teachers.body(is_watched)
-        if is_watched and self._applies_nan and self._attempts.policy.has_given_nan:
+        may_have_nan = is_watched and self._attempts.policy.has_given_nan
+        if may_have_nan and self._default and self._default.applies_nan():
             yield self._keeping_nan_out()
         yield self.habits.body()
         yield batch_seeds.body()

@@ -6,6 +6,7 @@ import torch
 from torch.amp.grad_scaler import GradScaler, OptState
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.optimizer import _global_optimizer_pre_hooks
 
 from driftsum import ConfigError
 from driftsum.torch._replica.habits import parameters_of
@@ -43,6 +44,14 @@ class DefaultUpdate:
             for part in state
             if isinstance(part, LRScheduler) and not isinstance(part, ReduceLROnPlateau)
         ]
+
+    def applies_nan(self) -> bool:
+        """Whether that is sure. A scaler, a hook or another's `step` may drop such gradients."""
+        code: list[object] = [*_global_optimizer_pre_hooks.values()]
+        for it in self.optimizers:
+            code += [it.step, *getattr(it, "_optimizer_step_pre_hooks", {}).values()]
+        packages = {str(getattr(it, "__module__", "")).partition(".")[0] for it in code}
+        return not self._scalers and packages <= {"torch", "driftsum"}
 
     def __call__(self) -> None:
         # A scaler refuses an optimizer that has no gradient, as when two take turns.
