@@ -4,7 +4,7 @@ Status: open
 
 **Found by** [the fix of a retry that is waited for at once](../fixed/D4-calling-again-sums-twice.md).
 
-**How it shows.** A wait times out. The program keeps that handle, starts the sum again with a copy of the array, and does other work for over an eighth of `patience`. The peers' next sum has that input. The rank's own wait for it raises `ConfigError`.
+**How it shows.** A wait times out. The program starts the sum again with a copy of the array while it has that handle, and does other work for over an eighth of `patience`. The peers' next sum has that input. The rank's own wait for it raises `ConfigError`.
 
 **Cause.** The manual says to wait on the first handle, since a new call makes the next step. The library withholds such a call's input, but only for a while.
 

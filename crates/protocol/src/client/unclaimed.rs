@@ -96,12 +96,10 @@ impl Withheld {
         ahead.for_each(|(_, it)| *it = until.max(*it));
     }
 
-    /// Takes those that stand behind no unclaimed call any more. Given the time, also those whose time is up, unless a
-    /// result ahead of them is lost.
+    /// Takes those that stand behind no unclaimed call any more. Given the time, also those whose time is up.
     pub fn take_due(&mut self, now: Option<Time>, unclaimed: &Unclaimed) -> Vec<CallId> {
         let due = self.0.extract_if(.., |&(line, id), until| {
-            let ahead = || unclaimed.ahead_of(line, id);
-            ahead().next().is_none() || now >= Some(*until) && !ahead().any(|it| it.is_forgotten)
+            unclaimed.ahead_of(line, id).next().is_none() || now >= Some(*until)
         });
         due.map(|((_, id), _)| id).collect()
     }

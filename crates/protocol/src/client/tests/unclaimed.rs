@@ -109,12 +109,25 @@ fn a_retry_that_is_waited_for_gives_the_agent_nothing_until_the_first_is_claimed
 }
 
 #[test]
-fn the_next_bucket_goes_out_by_itself_unless_a_result_is_lost() {
+fn the_next_bucket_goes_out_by_itself_even_if_a_result_is_lost() {
     for is_lost in [false, true] {
         let mut rank = Rank::new(None);
         let [first, _] = first_and_lookalike(&mut rank);
         is_lost.then(|| rank.client.forget_call(first.id));
         rank.idle(3 * SECOND);
-        assert_eq!(is_handed_over(&rank), !is_lost);
+        assert!(is_handed_over(&rank));
     }
+}
+
+#[test]
+fn a_retry_that_is_waited_for_gives_the_agent_nothing_if_the_first_handle_is_dropped() {
+    let mut rank = Rank::new(None);
+    let [first, retry] = first_and_lookalike(&mut rank);
+    let watched = rank.call();
+    rank.client.watch(watched.id);
+    rank.client.forget_call(first.id);
+    rank.answer(first);
+    assert_eq!(rank.wait(retry).unwrap_err().kind, ErrorKind::Config);
+    rank.idle(TIMEOUT);
+    assert!(!is_handed_over(&rank));
 }
