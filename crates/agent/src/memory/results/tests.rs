@@ -174,6 +174,24 @@ fn results_fit_the_addresses_that_a_rank_has_left_or_are_refused() {
     assert_eq!(fitting.unwrap().segment().unwrap().bytes(), 64 * MIB);
 }
 
+#[test]
+fn no_result_of_a_rank_lies_in_an_arena_that_is_too_large_for_it() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    let mut rank = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+    let limit = Rlimit { current: Some(256 * MIB), maximum: Some(256 * MIB) };
+    prlimit(Some(Pid::from_child(&rank)), Resource::As, limit).unwrap();
+    let mut results =
+        Results { readers: vec![(0, Pid::from_child(&rank))], ..results(|| u64::MAX) };
+    let mut arena_of = |bytes, is_own: bool| {
+        let buffer = results.allocate_for(bytes * MIB, &|_| is_own)?;
+        Some(buffer.segment()?.bytes() / MIB)
+    };
+    let calls = [(512, false), (512, false), (32, true), (512, false), (300, true)];
+    let arenas = calls.map(|(bytes, is_own)| arena_of(bytes, is_own));
+    rank.kill().and_then(|()| rank.wait()).unwrap();
+    assert_eq!(arenas, [Some(512), Some(512), Some(32), Some(512), None]);
+}
+
 const LIVE: usize = 12;
 
 proptest! {
