@@ -1,4 +1,4 @@
-# A body's `stop()` can be forgotten if its only caller is pre-empted or killed just then
+# In a script that handles signals, a body's `stop()` is forgotten if its only caller is lost just then
 
 Status: open
 
@@ -8,17 +8,18 @@ Status: open
 
 **Cause.** The wish is the caller's own until the *next* attempt's first call. A pre-empted host rests before that. Neither an heir nor another replica's file has the wish, and a heal overwrites it.
 
-**Fix so far.** The wish travels in the exchange of buffers that follows a body, so all replicas have it with that commit. That adds one byte to it, and no call.
+**Fix so far.** The wish travels in a small reduction that follows each body, so all replicas have it with that commit. A model with buffers of its own had that reduction already.
 
-**What is left.** A model with no buffer besides those of its norms has no such exchange. And a script that handles SIGTERM, SIGUSR1 or SIGUSR2 keeps its wish to itself, since a peer that has yet to hear of a pre-emption could save the answer to it as a final stop. All ranks' calling `stop()` is safe.
+**Cost.** For any other model, one more reduction of one byte in each step of a plain `Replica`. See [the figures](../../checking/the-checks-of-0.2.0.md#what-the-fixes-cost).
 
-**Why.** The others can learn of the wish only from something that is sent after the body. The census of gradients is over as `backward()` returns, so that leaves:
+**What is left.** A script that handles SIGTERM, SIGUSR1 or SIGUSR2 keeps its wish to itself, since a peer that has yet to hear of a pre-emption could save the answer to it as a final stop. All ranks' calling `stop()` is safe.
+
+**Why a reduction.** The others can learn of the wish only from something that is sent after the body. The census of gradients is over as `backward()` returns, and the other ways were worse:
 
 | option | why not |
 |---|---|
-| one more reduction after every body | It ends the first remainder, but every step of every such job would pay for it |
 | a bit in the vote | A commit carries no data, and its outcome is also rebuilt from counts after a change of view. Each of those paths would have to keep the bit |
 | the caller aborts, and all exchange after the repeated body | Every healthy run that stops would run a body twice |
 | a leaving caller makes one more attempt | If all hosts leave, the others rest first. It does nothing for a kill |
 
-**Tests.** `tests/replica/test_stops.py`. `tests/reproducers/core/stop_in_a_body_is_forgotten_at_a_pre_emption.py` shows the remainder.
+**Tests.** `tests/reproducers/core/stop_in_a_body_is_forgotten_at_a_pre_emption.py`, and `tests/replica/test_stops.py`, where the remainder is expected to fail.

@@ -60,7 +60,7 @@ class Body:
         self._norms = [it for it in modules if isinstance(it, _NormBase) and len(peers) > 1]
         others = [it for it in model.modules() if not isinstance(it, _NormBase) and len(peers) > 1]
         group = context.comm.group(peers, name="replica's own buffers")
-        self.own_buffers = OwnBuffers(model, others, group)
+        self.own_buffers, self._has_peers = OwnBuffers(model, others, group), len(peers) > 1
         attempts.round_attempt = self.own_buffers.round_attempt
         context.policy.on_outputs = self.own_buffers.note_outputs
         averaged = [it for it in parameters if not layout.spans_replicas(it, size)]
@@ -87,9 +87,16 @@ class Body:
 
     @contextlib.contextmanager
     def run(
-        self, undo: Undo, is_last: bool, checks: Iterable[contextlib.AbstractContextManager[None]]
+        self,
+        undo: Undo,
+        is_last: bool,
+        checks: Iterable[contextlib.AbstractContextManager[None]],
+        may_stop: bool,
     ) -> Iterator[None]:
-        """`checks` surround the script's own code, and the averaging."""
+        """`checks` surround the script's own code, and the averaging.
+
+        `may_stop`: that code may call `stop()`, of which the peers must hear before the commit.
+        """
         attempts, policy = self._attempts, self._attempts.policy
         policy.phase, policy.on_counted, policy.disturbed = Phase.BODY, self._counted.note, False
 
@@ -113,7 +120,8 @@ class Body:
                     self._finish_gradients()
                 self._copy_from_first_replica(self._running_statistics())
                 self._context.fence()
-                self._exchange_own_buffers(undo)
+                if self.own_buffers.are_anywhere or (may_stop and self._has_peers):
+                    self._exchange_with_peers(undo)
         finally:
             self.gradients.end()
             policy.phase = Phase.BARE
@@ -144,10 +152,10 @@ class Body:
             take = functools.partial(self._peers.broadcast_from_member, root=root)
             share_unscaling(self._state, self._optimizers, lambda it: take([it]).wait())
 
-    def _exchange_own_buffers(self, undo: Undo) -> None:
-        if not (own := self.own_buffers).are_anywhere:
-            return
-        changed, is_shared = undo.changed_modules(own.modules), self._reducers.shared_buffers()
+    def _exchange_with_peers(self, undo: Undo) -> None:
+        """Their own buffers, and whether any of them has called `stop()`."""
+        own, is_shared = self.own_buffers, self._reducers.shared_buffers()
+        changed = undo.changed_modules(own.modules) if own.are_anywhere else set()
         attempts, history = self._attempts, self._attempts.position.history
         # A peer could save a stop that answers a signal as if it were final.
         stops = history.wants_stop and not attempts.handles_notices

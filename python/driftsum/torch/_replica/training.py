@@ -172,7 +172,7 @@ class Training:
         checks = self.checks.round_body(is_watched)
         stand_ins = direct_calls.with_stand_ins(self.attempts.comm, self.attempts.policy)
         with (
-            self.body.run(undo, is_last, checks),
+            self.body.run(undo, is_last, checks, may_stop=type(self) is Training),
             contextlib.nullcontext() if self.drops_errors else stand_ins,
         ):
             yield

@@ -51,7 +51,7 @@ class OwnBuffers:
         self._watched: dict[_Key, tuple[Tensor, int]] = {}
         self._is_in_attempt = self._has_warned = False
         self.are_anywhere = False
-        """Whether any rank had such a buffer as the attempt began. If not, all skip `exchange`."""
+        """Whether any rank had such a buffer as the attempt began."""
         self.are_outdated = False
         """Whether any rank's had then changed since the last exchange. If so, all `renew`."""
 
@@ -92,7 +92,8 @@ class OwnBuffers:
 
         `is_first_shared`: all will take the first one's buffers, which are then kept at any size.
         """
-        flags = np.array([*(it in changed for it in self.modules), stops], np.uint8)
+        modules = self.modules if self.are_anywhere else ()
+        flags = np.array([*(it in changed for it in modules), stops], np.uint8)
         self._peers.all_reduce(flags, op="max")
         numbers = np.flatnonzero(flags[:-1]).tolist()
         keep = self._exchange(numbers, is_first_shared) if numbers else lambda: None
