@@ -83,15 +83,9 @@ def frameworks(monkeypatch):
 
 def cases():
     for bug, status, path, *needs in ROWS:
-        # A `rare` bug is open too, but shows only in some runs.
-        is_open = {"open": not IS_CONTROL, "rare": not IS_CONTROL, "fixed": False}[status]
-        is_strict = status != "rare"
-        mark = pytest.mark.xfail(
-            is_open, reason=f"{bug} is open", raises=BugShowed, strict=is_strict
-        )
-        yield pytest.param(
-            path, is_open and is_strict, needs, marks=mark, id=f"{bug}-{Path(path).stem}"
-        )
+        is_open = {"open": not IS_CONTROL, "fixed": False}[status]
+        mark = pytest.mark.xfail(is_open, reason=f"{bug} is open", raises=BugShowed, strict=True)
+        yield pytest.param(path, is_open, needs, marks=mark, id=f"{bug}-{Path(path).stem}")
 
 
 @pytest.mark.parametrize(("path", "is_open", "needs"), list(cases()))
