@@ -1,6 +1,5 @@
 """A pass over a loader or a sampler of the script's, which may be read in pieces."""
 
-import contextlib
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -11,13 +10,21 @@ def opened(loader: Iterable[Any]) -> Iterator[Any]:
     `islice`, `for` and `yield from` all call `iter()`. That would start a loader again if it is its
     own iterator, as Lightning's `CombinedLoader` is.
     """
-    return _rest_of(iter(loader))
+    return _Pass(iter(loader))
 
 
-def _rest_of(source: Iterator[Any]) -> Iterator[Any]:
-    with contextlib.suppress(StopIteration):
-        while True:
-            yield next(source)
+class _Pass(Iterator[Any]):
+    """A generator would end for good at the loader's first error, which a script may catch."""
+
+    def __init__(self, source: Iterator[Any]) -> None:
+        self._source = source
+
+    def __next__(self) -> Any:
+        try:
+            return next(self._source)
+        except StopIteration:
+            self._source = iter(())
+            raise
 
 
 def parts_of(loader: object) -> list[Any]:
