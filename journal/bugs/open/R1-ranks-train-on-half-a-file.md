@@ -27,5 +27,5 @@ But all else that the hooks do was done twice ([RC1](../fixed/RC1-an-epochs-firs
 A fix must run the hooks once, when the attempt is open, and yet before the weights are loaded if they change the model's form. That has not been built.
 
 **Test.** In `tests/reproducers/`, `reports/weights_between_fits_come_from_half_a_file.py` and `scripts/replacements_read_half_a_file_at_an_epochs_start.py` are expected to fail, every time.
-`reports/an_epoch_trains_on_half_a_file.py` can meet the same race by chance under Lightning. It is marked `rare`, so CI doesn't notice if the restart that it tests breaks there.
+`reports/an_epoch_trains_on_half_a_file.py` must pass, but has only Accelerate. Its half for Lightning could meet the same race by chance, and was taken out. So CI doesn't notice if the restart that it tests breaks there.
 R1's two other reproducers pass, as does `tests/frameworks/test_barriers.py`. Under Accelerate [the race among replacements](../fixed/R1-ranks-that-replay-together-read-half-a-file.md) is fixed.

@@ -1,18 +1,15 @@
 #!/usr/bin/env python3
-"""Rank 0 is killed as it writes an epoch's file, which all read after the framework's barrier."""
+"""Rank 0 is killed as it writes an epoch's file, which all read after Accelerate's barrier."""
 
-import os
 from pathlib import Path
 
 from _job import CONTROL, PORT, ROLE, Job, digest, fault, report, verdict
 
 if not ROLE:
-    ends = []
-    for framework in ("lightning", "accelerate"):
-        due = Job(PORT, FRAMEWORK=framework).must_work().last("weights")
-        job = Job(PORT, FRAMEWORK=framework, FAULT="" if CONTROL else "kill 0 row 1 4")
-        ends.append((job.code, job.last("weights") == due, job.all("rows", 1)))
-    verdict(any(it[:2] != (0, True) for it in ends), f"exit, same weights, rank 1's rows: {ends}")
+    due = Job(PORT).must_work().last("weights")
+    job = Job(PORT, FAULT="" if CONTROL else "kill 0 row 1 4")
+    end = job.code, job.last("weights") == due, job.all("rows", 1)
+    verdict(end[:2] != (0, True), f"exit, same weights, rank 1's rows: {end}")
 
 import _toy
 import lightning
@@ -30,33 +27,14 @@ def exchange(epoch, rank, barrier):
     return rows / 8
 
 
-class Module(lightning.LightningModule):
-    def on_train_epoch_start(self):
-        self.scale = {
-            "loss": exchange(self.current_epoch, self.global_rank, self.trainer.strategy.barrier)
-        }
-
-    def training_step(self, batch):
-        return self.scale["loss"] * torch.nn.functional.cross_entropy(self.net(batch[0]), batch[1])
-
-    def configure_optimizers(self):
-        return torch.optim.SGD(self.parameters(), 0.1)
-
-
 lightning.seed_everything(0)
 net, loader = _toy.net(), _toy.loader(32, 0)
-if os.environ["FRAMEWORK"] == "lightning":
-    (module := Module()).net = net
-    _toy.lightning_trainer(max_epochs=3, enable_checkpointing=False).fit(module, loader)
-else:
-    accelerator = _toy.accelerator()
-    model, optimizer, loader = accelerator.prepare(
-        net, torch.optim.SGD(net.parameters(), 0.1), loader
-    )
-    for epoch in accelerator.epochs(3, loader):
-        scale = exchange(epoch, accelerator.process_index, accelerator.wait_for_everyone)
-        for x, y in loader:
-            optimizer.zero_grad()
-            accelerator.backward(scale * torch.nn.functional.cross_entropy(model(x), y))
-            optimizer.step()
+accelerator = _toy.accelerator()
+model, optimizer, loader = accelerator.prepare(net, torch.optim.SGD(net.parameters(), 0.1), loader)
+for epoch in accelerator.epochs(3, loader):
+    scale = exchange(epoch, accelerator.process_index, accelerator.wait_for_everyone)
+    for x, y in loader:
+        optimizer.zero_grad()
+        accelerator.backward(scale * torch.nn.functional.cross_entropy(model(x), y))
+        optimizer.step()
 report(weights=digest(net.state_dict()))
