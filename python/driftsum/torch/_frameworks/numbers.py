@@ -215,6 +215,7 @@ def _note_unset(attributes: dict[str, Any]) -> Callable[[], object]:
     """Those that are None may be set together, so they go back together or not at all."""
     unset = [name for name, it in attributes.items() if it is None]
     undos = [_note(attributes, name) for name in unset]
+    guards = _guards(attributes, unset)
 
     def undo() -> None:
         # Frameworks set private ones of their own in every step.
@@ -222,12 +223,29 @@ def _note_unset(attributes: dict[str, Any]) -> Callable[[], object]:
         others = {name: it for name, it in now.items() if not (it is None or _is_counted(it))}
         if not all(map(_is_data, tree_leaves(others))):
             return
+        if others and _guards(attributes, unset) != guards:
+            return
         if any(_is_counted(attributes.get(name)) for name in unset):
             attributes.update(dict.fromkeys(others))
         for it in undos:
             it()
 
     return undo
+
+
+def _guards(attributes: dict[str, Any], unset: list[str]) -> dict[str, int]:
+    """What no undo puts back, and may tell the script that its data have been made."""
+    guards: dict[str, int] = {}
+    for name, it in attributes.items():
+        if name in unset:
+            # A private string is the framework's name for the present hook.
+            is_kept = name.startswith("_") and not (_is_counted(it) or isinstance(it, str))
+            guards[name] = is_kept and it is not None
+        elif isinstance(it, dict | set):
+            guards[name] = len(it)
+        elif type(it) is bool and name != "training":
+            guards[name] = it
+    return guards
 
 
 def _changes(new: dict[Key, Any], old: dict[Key, Any]) -> set[Key]:

@@ -160,9 +160,15 @@ class Metrics:
 
     def follow_model(self) -> None:
         """After `load`, the model's own has brought another rank's part of a persistent metric."""
-        used = {name: it for name, it in metrics_of(self._module).items() if name in self._loaded}
+        metrics = metrics_of(self._module)
+        used = {name: it for name, it in metrics.items() if name in self._loaded}
         if any(any(it._persistent.values()) for it in used.values()):
-            self._set_own(used)
+            # Without a copy that part may be all that is left, as in a file. One rank keeps it.
+            brought = {name: _persistent(it) for name, it in metrics.items()}
+            copied = self._set_own(used)
+            for name in metrics.keys() - copied if self._team.rank == 0 else ():
+                for state, it in brought[name].items():
+                    setattr(metrics[name], state, it)
         self._loaded, self._cached = {}, {}
 
     def _set_own(self, metrics: dict[str, Any]) -> set[str]:
@@ -197,6 +203,12 @@ class Metrics:
 
 def _trackers(module: nn.Module) -> dict[str, Any]:
     return {name: it for name, it in module.named_modules() if isinstance(it, MetricTracker)}
+
+
+def _persistent(metric: Any) -> dict[str, Any]:
+    """With new lists, since `reset` clears them in place."""
+    states = {it: getattr(metric, it) for it in names_of(metric) if metric._persistent.get(it)}
+    return states | _lists(states)
 
 
 def _undeclared(metric: Any) -> dict[str, float]:
