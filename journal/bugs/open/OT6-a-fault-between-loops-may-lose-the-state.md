@@ -22,3 +22,5 @@ Partly fixed. At first: so it was for every `Replica`.
 - By reading, a sharded job still loses its state if its last replica's ranks fail over 10 s apart, if only some of them fail, or if the agents of all its hosts die.
 - By reading, if every replica of a sharded job has had a fault, and only some ranks have reached the next loop, their files may not fit the others'. A resume from that checkpoint is refused, since its ranks are in different loops.
 - With Gloo inside, the state outlasts a reboot only in a folder. So it does if the call lacks only replicas that were out already, since an heir would fail in it too.
+- If a `break` ended the last training loop, nothing is handed on or saved, since an heir would [lack the flags that it set](../fixed/RL1-a-breaks-flag-is-forgotten.md). The job goes back to its last checkpoint, and loses its state if it has none.
+- The fix costs [RL2](RL2-a-checkpoint-of-a-loops-end-may-not-resume.md).

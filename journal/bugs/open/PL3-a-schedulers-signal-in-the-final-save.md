@@ -18,3 +18,4 @@ The replicas' votes for that file are taken at the loop's end. Those of the live
 **Test.** `tests/reproducers/core/schedulers_notice_in_the_final_save_trains_again.py`, and `tests/launcher/test_notice_after_a_loop.py`.
 
 **What is left.** An adapter's place and the models of earlier `Replica`s are not kept at a loop's end, and the script may have changed them since. So those jobs go on from the last periodic checkpoint, with right results: `core/schedulers_notice_after_a_second_replica_trains_again.py`, expected to fail.
+So does a job whose last training loop a `break` ended, since the next launch would [lack the flags that it set](../fixed/RL1-a-breaks-flag-is-forgotten.md).

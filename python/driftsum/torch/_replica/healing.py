@@ -47,6 +47,7 @@ class Healing:
         self._alone_at: Loop | None = None
         attempts.after_close = self._allow_save_between
         attempts.comm._hooks.hand_on = self._part
+        self._position.before_closing = self._forbid_save_after_break
 
     def save(self) -> list[Any]:
         comm, before_stop = self._attempts.comm, self._position.before_stop
@@ -68,6 +69,9 @@ class Healing:
         loop once more, and run the lines after it.
         """
         attempts, native = self._attempts, self._attempts.comm._native
+        self._forbid_save_after_break()
+        if self._position.follows_a_break:
+            return
         if not (isinstance(error, driftsum.Error) and is_fault(error) and self._has_final(True)):
             return
         position, history = self._position, self._position.history
@@ -86,6 +90,11 @@ class Healing:
                 native.save_now()
         except Exception as failure:
             _log.warning("could not pass on the state of the last loop's end: %r", failure)
+
+    def _forbid_save_after_break(self) -> None:
+        """Whoever took that loop's end would run no body, and so lack the flags that it has set."""
+        if self._position.follows_a_break and not self._position.before_stop:
+            self._attempts.comm._native.save_only_on_entry()
 
     def _do_all_part(self) -> bool:
         """Whether no whole replica goes on. If one does, it has the state.

@@ -135,12 +135,14 @@ class Leaving:
         """The ranks could not decide, as for lack of a quorum."""
         if self._stance is _Stance.HAS_LEFT:
             self._position.end(self._attempts.updates.value, is_abandoned=True)
+            self._position.follows_a_break = True
         else:
             self._refuse().__cause__ = error
 
     def _end(self) -> None:
         history = self._position.history
         self._attempts.end_loop()
+        self._position.follows_a_break = True
         # It was no exception if a rank that was sure comes to the next loop.
         history.is_hearsay = self._stance is not _Stance.HAS_LEFT
         if self._is_plain:

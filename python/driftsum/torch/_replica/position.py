@@ -148,6 +148,9 @@ class Position:
         self.end_open_loop: Callable[[], None] = lambda: None
         """After a `break`, Python leaves an iterator open if the script has it in a variable."""
         self.before_exit: Callable[[], None] = lambda: None
+        self.before_closing: Callable[[], None] = lambda: None
+        self.follows_a_break = False
+        """Whether a `break` has ended the last training loop. No state holds the flags it set."""
         self.has_left_early = False
         """Whether `break`, or an exception that no generator can see, has ended `here`."""
         self.folder_uses = (0, 0), Counter[tuple[str, int]]()
@@ -195,6 +198,7 @@ class Position:
         if self.has_state and kind == TRAIN:
             self.history.starts.setdefault(replica, iteration)
         if kind == TRAIN:
+            self.follows_a_break = False
             is_skipped = self.has_state and self.here in self.history.ended and iteration < count
             self._skipped = self.here if is_skipped else None
 
@@ -263,6 +267,7 @@ class Position:
     def why_unfinished(self) -> Exception | None:
         self.end_open_loop()
         self.before_exit()
+        self.before_closing()
         if self.history.is_in_doubt:
             return driftsum.ConfigError(f"{IN_DOUBT}. {USE_STOP}")
         if self._skipped and not self.refusal:

@@ -104,6 +104,7 @@ class Training:
         attempts, position = self.attempts, self.attempts.position
         loop, is_alone = position.here, not position.has_state and attempts.comm.replica_size == 1
         is_plain = loop in position.history.plain_breaks
+        position.follows_a_break |= is_plain
         if is_alone and is_plain and repr(loop) in attempts.policy.results.kept:
             attempts.policy.results.begin(None)
             calls = direct_calls.left_out(attempts.comm, attempts.policy)
