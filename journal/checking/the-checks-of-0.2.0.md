@@ -28,11 +28,25 @@ Each find is a program in `tests/reproducers/`, whose `bugs.txt` gives its id.
 | third fixes to `Replica` | ST | 7 | 7 | It ran nothing with `max_missing` |
 | third fixes to Accelerate | AC | 5 | 4 | an automatic checkpoint of d2df974d resumed exactly |
 | third fixes to pre-emption | SG | 4 | 4 | It ran no spares, reboots, cuts or `evict` |
-| the repairs of those | AG | 4 | 2 | 250 of 272 fresh generated scripts. Two of the other 22 showed AG3; two left an old `stateful_callbacks` in `trainer_state.json`, which is unresolved; the rest were put down to the generator or to known limits |
+| the repairs of those | AG | 4 | 2 | 250 of 272 fresh generated scripts. Two of the other 22 showed AG3; two showed TC1; the rest were put down to the generator or to known limits |
+| the promises once more, at 0eaae3ed | VW | 6 | 1 | 95,000 results, and 21 of 23 `Replica` jobs through 394 faults. Of the 121 promises 44 held, 35 held in part, 11 were broken, and 31 were not checked |
+| the operator's tools once more | OT | 6 | 1 | 163 of 164 sharded jobs with faults; 31 jobs with cuts, reboots and spares; 16 of 16 upgrades from d2df974d, bit for bit |
+| ordinary scripts, with metrics and several loaders | US | 12 | 3 | 4,108 commits of torchft's LocalSGD; 113 of 128 fresh generated scripts. Two of the other 15 showed US12, and four were not explained: Accelerate's seed 771111, Lightning's 771020, and the Trainer's 771058 and 771106 |
+| fourth fixes to `Replica` and the adapters | RC | 5 | 5 | Four were ended by undoing their causes. RC5 came of a lead |
+| fourth fixes to the core | RK | 3 | 2 | 16 jobs whose ranks close early. It only read the fixes of RJ3, SG6 and OT1 |
+| fixes that hand a last copy on | RL | 3 | 2 | about 20 jobs with faults, three of them with `max_missing` |
+| fixes to metrics and loaders | RM | 4 | 3 | d2df974d's automatic checkpoints with metrics, 4 of 4 |
 
 **The wrong guess** was that a fix is done once its reproducer and the old tests pass. The first fixes brought 54 new bugs, which showed within half an hour of running ordinary scripts beside d2df974d.
 Most came from a rule that was wider than its bug: saving after any error, copying any batch, stepping any optimizer. The third fixes brought 25 more, again by guessing what a script means.
-The fixes of K8, RJ1 to RJ4, LA2, Q6, SG2 to SG4, B8, X9 and PL2 have had no independent check.
+The fourth brought 12, so every check of a fix has found more.
+The repairs of RC, RK, RL and RM, and the reduction for VW5, have had no independent check. Nor was the check of all promises repeated after the fourth fixes, but for the run below.
+
+**1,000 ranks.** With the last changes to Rust (9944fd9b), we ran 40 hosts of 25 ranks under `driftsum run --restart`, in network namespaces of one machine, on the plain API with 25 shards and a folder.
+In turn a rank was killed, an agent was killed, a host paused for 15 s, one was cut off for 15 s, one rebooted, and all were pre-empted and launched again. Each of the 1,000 ranks made each of 40 updates once, with the value that a formula gives.
+The pre-emption saved all 31 commits. That is one run, by the author of some of the fixes.
+
+**The reproducers of d2df974d,** in their finders' own form, ran on 0eaae3ed: 135 of 145 were right. Three showed D5, K23 and D7, the last of which is now fixed. Seven could not run: two need a GPU, four could not start their jobs here, and in one a launcher keeps trying to save, as B14's fix has it.
 
 No GPU could be had, so nothing here ran on one. `Replica`'s gradients were rewritten meanwhile: run `tests/replica/test_gradients.py` there first.
 
@@ -61,11 +75,12 @@ Second readers compared the changed tests and promises with their earlier forms.
 | K13's reproducer lets the save raise `Diverged`, even in its control | It still demands that no corrupt weight is published |
 | the mutant `stay-in-the-run-after-consenting` changes three more places | It could now be caught for another reason |
 | PL2's reproducer has 60 s, where its finder gave it 30 | CI is busy. The old code takes over 90 |
-| the reproducers of RJ3 and of R1 at an epoch's start may fail | Each has once, so both bugs are open. Neither shows at will |
+| the reproducer of R1 at an epoch's start has lost its half for Lightning | That half could meet R1's open race by chance. Another reproducer shows the race every time |
 | a hook that adds tensors may run twice at the end of `fit` | HK7 needs it. That is the open bug AD2 |
 | generated scripts leave some pairs of fragments out | They differ from Gloo by the frameworks' own doing, as far as we can reason |
 
-Those that [gave way earlier](checks-that-gave-way.md) have not been restored, but for the test of wrong clocks.
+Of those that gave way before d2df974d, the test of wrong clocks and the kills in `test_figures.py` are restored. The simulator's shares and excuses, and the best of eight tries for compression, are not.
+We tried to end the excuse for a plain job whose agents have all died. But a simulated plain rank exits with its agent, so no stricter check could be made to fail. `test_ranks_that_outlive_every_agent_are_not_killed` guards that case on real processes.
 
 ## What the fixes cost
 
@@ -86,7 +101,7 @@ python benchmarks/beside_gloo.py all_reduce iteration --sizes 4096 4194304
 | under `Replica` | 0.79, 1.10, 0.97 | 1.19, 1.18, 1.28 |
 | the same in ms | 7.4, 11.7, 10.2 | 12.0, 10.8, 12.8 |
 
-Sums take as long as before. `Replica`'s step has one more small sum, which says who has gradients, and its median rose by 1.7 ms. `shards-moving` was not timed.
+Sums take as long as before. `Replica`'s step has one more small sum, which says who has gradients, and its median rose by 1.7 ms.
 
 640e4f1b, which has the third fixes, took turns with d2df974d in the same way:
 
@@ -98,6 +113,20 @@ Sums take as long as before. `Replica`'s step has one more small sum, which says
 | a tiny model's iteration under DDP, over Gloo's | 0.79, 0.66, 0.82 | 0.78, 0.88, 0.84 |
 | under `Replica` | 0.82, 0.95, 1.06 | 1.06, 1.10, 1.32 |
 | the same in ms | 7.8, 8.8, 10.4 | 9.3, 10.5, 13.0 |
+
+So did 9944fd9b, after which only `Replica`'s ends of loops and the adapters changed. Each figure is one run, with `-n 1`:
+
+| | d2df974d | 9944fd9b |
+|---|---|---|
+| `shards-moving`, ms | 217, 216, 213 | 212, 208, 218 |
+| `fast-moving`, ms | 168, 197, 169 | 169, 173, 170 |
+| `all_reduce` of 4 KiB, over Gloo's time | 0.18, 0.24, 0.21 | 0.20, 0.18, 0.19 |
+| of 4 MiB | 0.65, 0.72, 0.74 | 0.69, 0.71, 0.68 |
+| a tiny model's iteration under DDP, over Gloo's | 0.76, 0.86, 0.73 | 0.88, 0.66, 0.80 |
+| under `Replica` | 0.84, 1.17, 0.83 | 1.42, 0.81, 1.11 |
+| the same in ms | 7.4, 13.1, 8.3 | 14.9, 7.7, 10.9 |
+
+`Replica`'s step now has two more small sums than in d2df974d, the second for `stop()`. Its median rose by 2.6 ms, though the runs differ by more than that.
 
 That model has no `on_commit`. With one, each step also [copies the state](../design/replays-and-hooks.md), now in sharded jobs too.
 

@@ -616,3 +616,42 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [The Trainer ignored `eval_use_gather_object`](the-trainer-ignores-eval-use-gather-object.md)
 - [An abort set half of a callback's lazy state back to None](AG1-an-undo-unsets-half-of-a-lazy-state.md)
 - [A large array of which a hook saved a part was not undone](AG2-a-partly-saved-array-is-taken-for-a-constant.md)
+- [Under the Trainer, a replacement's hooks of an epoch's start saw another epoch than the job's had](AG3-a-fault-after-an-epoch-that-a-hook-ended.md)
+- [Under Accelerate, a resume changed the weights of a script that skips batches and draws noise](AG4-a-resume-of-a-script-that-skips-batches.md)
+- [A closed rank's last message could be lost](D7-a-closed-ranks-last-message-can-be.md)
+- [One SIGUSR1, however long ago, kept a finished job from being noted in its folder](OT1-an-old-sigusr1-has-a-finished-job-trained-again.md)
+- [With Gloo inside, a kill in `on_commit`, or one in each replica, lost the state](OT2-with-gloo-inside-a-kill-in-on-commit-loses-the-state.md)
+- [A replica that waited in vain for an heir gave its state up unsaved](OT3-the-last-replica-gives-up-without-saving.md)
+- [A reboot between two loops lost the state](OT4-a-reboot-between-loops-loses-the-state.md)
+- [A host that can't write took another's file for its own success](OT5-anothers-file-passes-for-a-hosts-own-save.md)
+- [Under Accelerate, ranks that replayed an epoch's start together read half a file](R1-ranks-that-replay-together-read-half-a-file.md)
+- [An epoch's first hooks ran twice in one process](RC1-an-epochs-first-hooks-ran-twice.md)
+- [A replacement set a schedule back to its epoch's start](RC2-a-replay-set-a-schedule-back.md)
+- [An `OSError` saved weights that the body had swapped](RC3-an-os-error-saves-swapped-weights.md)
+- [A replayed hook read back another value than it had saved](RC4-a-replayed-hook-read-another-save-back.md)
+- [A replacement was refused for NaN gradients that its optimizer drops](RC5-a-replacement-is-refused-for-nan-that-it-drops.md)
+- [A pre-empted host counted on one that could not save](RJ3-a-pre-empted-host-counts-on-one-that-cannot-save.md)
+- [A message behind a dropped handle was never sent](RK1-close-drops-a-withheld-message.md)
+- [A rank under `ulimit -v` was lost in a small sum, after its neighbours' large one](RK2-a-small-sum-in-a-neighbours-large-segment.md)
+- [After a fault between loops, the job forgot the flag that a `break` had set](RL1-a-breaks-flag-is-forgotten.md)
+- [After a loader's error that the script caught, `Batches` began the stream again](RM1-batches-begin-again-after-a-loaders-error.md)
+- [An abort set a lazy cache back to None, and left the flag that guards it](RM2-an-abort-unsets-a-cache-that-a-flag-guards.md)
+- [A resume reset a persistent metric that had no copy](RM3-a-resume-resets-a-persistent-metric.md)
+- [A plain program that stops for another host's SIGTERM was taken to have finished](SG6-a-stop-for-another-host-is-taken-for-the-end.md)
+- [After a fault, `trainer_state.json` had the callbacks' state from before the last checkpoint](TC1-the-trainers-last-state-has-stale-callbacks.md)
+- [`RunningMean` and `MinMaxMetric` gave other figures after a kill](US1-a-running-mean-is-wrong-after-a-kill.md)
+- [With a batch sampler that is its own iterator, a replacement began the epoch again](US10-a-sampler-that-is-its-own-iterator.md)
+- [A lasting metric lost a rank's part when another was reset](US11-a-total-loses-a-rank-when-another-metric-is-reset.md)
+- [An abort did not undo a declared tensor that began as a class's attribute](US12-an-abort-keeps-a-change-to-a-classs-tensor.md)
+- [A module with a `ClasswiseWrapper` could not train](US2-a-classwise-wrapper-ends-the-job.md)
+- [With a `MetricTracker`, no replacement could join](US3-a-metric-tracker-takes-no-replacement.md)
+- [An abort kept a best loss that had been None](US4-an-abort-keeps-a-best-loss-that-was-none.md)
+- [A persistent metric counted the donor's part twice after a kill](US6-a-persistent-metric-counts-a-part-twice.md)
+- [An FID that keeps its real features lost a rank's for good](US7-an-fid-loses-a-ranks-real-features.md)
+- [Accelerate's `LocalSGD` is silently made synchronous](US8-accelerates-local-sgd-is-made-synchronous.md)
+- [Lightning with several training loaders trained on each epoch's first batch alone](US9-several-loaders-repeat-their-first-batch.md)
+- [A saved shard of a commit was not matched with a live vote for it](VW1-a-saved-commit-is-not-matched-with-a-live-vote.md)
+- [After its agent's death, a rank that had voted saved nothing at a pre-emption](VW2-a-rank-that-has-voted-saves-nothing-under-a-new-agent.md)
+- [One rank's `ulimit -v` fails a sum of its neighbours](VW3-one-ranks-ulimit-v-fails-its-neighbours-sum.md)
+- [A rank under `ulimit -v` retries for ever if it can't map an older segment](VW4-a-rank-under-ulimit-v-cannot-map-an-older-segment.md)
+- [Under NCCL's interface 10, an earlier abort loses a forked worker's last send](VW6-an-earlier-abort-loses-a-forked-workers-last-send.md)

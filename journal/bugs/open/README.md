@@ -2,12 +2,14 @@
 
 [The known issues](../../../docs/known-issues.md) say what each means for a user. A Python test of an open bug is marked `xfail`. A Rust test named `still_open_…` passes for as long as its bug shows.
 
-- [An exception in every holder of a shard saves nothing, but for an `OSError` in all bodies of `run`](K3-sigterm-kills-the-loaders-workers.md)
+- [An exception in every holder of a shard saves nothing](K3-sigterm-kills-the-loaders-workers.md)
 - [In long work between iterations, a SIGTERM handler that exits may run before the save](M3-a-handler-runs-before-the-save.md)
 - [A job doesn't go back just after a rank has finished early](K20-nfs-hides-the-newest-checkpoint.md)
 - [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
-- [Under an adapter, or after a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
+- [Under an adapter, or after a `break` or a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
 - [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
+- [After its agent's death, a pre-empted voter doesn't save while another shard's only host is silent](RK3-a-voter-with-a-new-agent-waits-for-a-silent-shard.md)
+- [If a host is cut off in a vote and the whole job is then pre-empted, its shards may not make a checkpoint](RL3-a-cut-off-voter-saves-another-iteration.md)
 - [With no checkpoints, a rank that has voted waits for ever if the job finishes without it](K23-a-rank-that-has-voted-waits-for.md)
 - [A rank that waits for its own SIGTERM handler may never get the signal](Z5-a-rank-waits-for-its-deferred-handler.md)
 - [A restart after a drain may need `evict`](Q1-a-restart-after-a-drain-may-need.md)
@@ -29,16 +31,20 @@
 - [A plain variable counts twice in a hook that a fault has cut short](RU1-a-plain-variable-counts-a-repeated-hook-twice.md)
 - [A replacement that has missed a `break` may take another call's result, if a call led to that `break`](RU2-a-replay-takes-another-calls-result.md)
 - [A save or a heal before the next body can undo a hook's reset of buffers through `.data`](ST1-a-heal-undoes-a-hooks-agreement-on-buffers.md)
-- [A body's `stop()` can be forgotten if its only caller is pre-empted or killed just then](VW5-a-bodys-stop-is-forgotten-at-a-pre-emption.md)
+- [In a script that handles signals, a body's `stop()` is forgotten if its only caller is lost just then](VW5-a-bodys-stop-is-forgotten-at-a-pre-emption.md)
+- [Under an adapter, after a `break`, or beside an earlier `Replica`'s model, a fault that fails a call between loops loses the state](OT6-a-fault-between-loops-may-lose-the-state.md)
 - [If a script reads `joined_late`, a death in the first replica before the first iteration ends the job](Y6-under-ddp-rank-0s-death-before-the.md)
 - [A resume with other counts for finished loops is refused](S6-a-resume-with-other-counts-is-refused.md)
+- [After a fault that follows a loop, a script that reads that loop's variables fails at each restart](RL2-a-checkpoint-of-a-loops-end-may-not-resume.md)
 - [A callback's flags, dictionaries and objects start again in a replacement](K9-a-callbacks-plain-state-starts-again-in.md)
-- [A barrier opens without a lost rank after training, and sometimes at an epoch's start](R1-ranks-train-on-half-a-file.md)
+- [A barrier opens without a lost rank after training, and holds nobody in a replay of an epoch's start under Lightning and the Trainer](R1-ranks-train-on-half-a-file.md)
 - [A replacement gets a callback's number without the setting that goes with it](AD1-replacement-gets-a-callbacks-stage-without-its-effect.md)
 - [With a seed for each rank, a copy of the prepared model differs by rank](F10-a-copy-differs-by-rank.md)
+- [A replacement runs an epoch's first hooks with a later step and untrained weights, so it can train with other settings or overwrite what they saved](AG3-an-epochs-first-hook-sees-a-later-step.md)
 - [A metric over 8 MiB, or 256 MiB on all ranks together, lacks a lost rank's part](K10-a-metric-lacks-a-lost-ranks-part.md)
 - [An `on_save_checkpoint` that adds tensors and writes files runs once more, at the end of `fit`](AD2-lightning-save-hook-runs-in-every-step.md)
 - [Over 16 MiB, a new rank other than 0 gets another's average of a buffer](HK12-a-new-rank-gets-anothers-average-of-a-buffer.md)
+- [A metric that validation updates and never resets loses a rank's part at a kill as an epoch starts](RM4-a-validations-total-loses-a-rank-at-an-epochs-start.md)
 - [Under Accelerate, a loader's length may not fit a pass](F6-a-loaders-length-may-not-fit-its-pass.md)
 - [Under Accelerate, a resumed script's next phase may pass for more epochs of the last](F8-the-next-phase-may-pass-for-more-epochs.md)
 - [Under Accelerate, a job that ends just after a save that follows `break` resumes inside the finished epoch](U2-a-job-that-ends-just-after-a-break-and-a-save.md)
