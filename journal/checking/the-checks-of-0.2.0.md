@@ -143,3 +143,11 @@ Those rows' worst steps were recorded anew too, and rose by up to 8%. In the oth
 
 With the third fixes `thousand-fast`, charged, rose from 1.118 to 1.130, which is past its margin by 0.001, and was recorded anew. Its free figure fell from 1.131 to 1.117, and was recorded too.
 Seeds 2 and 3 give 1.126 and 1.128, where d2df974d gives 1.118 and 1.123. So the round probably costs that row 0.5 to 1%. We have not traced which fix does.
+
+With the fourth fixes two free figures passed their margins, and were recorded anew: `sites-narrow` from 1.323 to 1.334, and `thousand-fast` from 1.117 to 1.154, with a worst step of 2.06 for 1.34. That row's charged figure fell to 1.120, and was recorded too.
+Its seeds 2 and 3 give 1.124 and 1.111, where d2df974d gives 1.105 and 1.111. The likely cause is again a longer message, for D7, but we have not traced the slow step. Until that row takes more seeds, it would miss a loss of 3%.
+
+## A hang that was seen once
+
+In one run of CI on a busy machine, with PyTorch 2.11, a rank of `test_the_staged_path_gives_right_results_on_an_imitated_gpu` never made its second call, and raised nothing. Its peers timed out.
+80 runs of that check on one host did not repeat it, and we have no stack. It may be a bug in the staging of GPU tensors, or in the test's mocks.
