@@ -655,3 +655,5 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [One rank's `ulimit -v` fails a sum of its neighbours](VW3-one-ranks-ulimit-v-fails-its-neighbours-sum.md)
 - [A rank under `ulimit -v` retries for ever if it can't map an older segment](VW4-a-rank-under-ulimit-v-cannot-map-an-older-segment.md)
 - [Under NCCL's interface 10, an earlier abort loses a forked worker's last send](VW6-an-earlier-abort-loses-a-forked-workers-last-send.md)
+- [After a fault between loops, the job forgot a flag that was set beside `stop()`](LT1-a-fault-between-loops-forgets-a-stops-flag.md)
+- [Rank 0's replacement counted a donor's part of a persistent metric again](LT2-rank-0-counts-a-donors-metric-again.md)

@@ -1,4 +1,4 @@
-# Under an adapter, after a `break`, or beside an earlier `Replica`'s model, a fault that fails a call between loops loses the state
+# Under an adapter, after a `break` or `stop()`, or beside an earlier `Replica`'s model, a fault that fails a call between loops loses the state
 
 Partly fixed. At first: so it was for every `Replica`.
 

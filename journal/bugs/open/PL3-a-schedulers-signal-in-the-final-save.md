@@ -1,4 +1,4 @@
-# Under an adapter, or after a `break` or a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again
+# Under an adapter, or after a `break`, a `stop()` or a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again
 
 Partly fixed. At first: so it was for every `Replica`.
 

@@ -6,7 +6,7 @@
 - [In long work between iterations, a SIGTERM handler that exits may run before the save](M3-a-handler-runs-before-the-save.md)
 - [A job doesn't go back just after a rank has finished early](K20-nfs-hides-the-newest-checkpoint.md)
 - [A state that is changed after training may become the checkpoint](Z3-an-export-becomes-the-checkpoint.md)
-- [Under an adapter, or after a `break` or a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
+- [Under an adapter, or after a `break`, a `stop()` or a second `Replica`, a scheduler's SIGTERM in the final save has the last commits made again](PL3-a-schedulers-signal-in-the-final-save.md)
 - [After SIGTERM, `close()` saves a changed pickle or array that has a clock in it](SG5-close-saves-a-changed-pickle-that-has-a-clock.md)
 - [After its agent's death, a pre-empted voter doesn't save while another shard's only host is silent](RK3-a-voter-with-a-new-agent-waits-for-a-silent-shard.md)
 - [If a host is cut off in a vote and the whole job is then pre-empted, its shards may not make a checkpoint](RL3-a-cut-off-voter-saves-another-iteration.md)
@@ -32,7 +32,7 @@
 - [A replacement that has missed a `break` may take another call's result, if a call led to that `break`](RU2-a-replay-takes-another-calls-result.md)
 - [A save or a heal before the next body can undo a hook's reset of buffers through `.data`](ST1-a-heal-undoes-a-hooks-agreement-on-buffers.md)
 - [In a script that handles signals, a body's `stop()` is forgotten if its only caller is lost just then](VW5-a-bodys-stop-is-forgotten-at-a-pre-emption.md)
-- [Under an adapter, after a `break`, or beside an earlier `Replica`'s model, a fault that fails a call between loops loses the state](OT6-a-fault-between-loops-may-lose-the-state.md)
+- [Under an adapter, after a `break` or `stop()`, or beside an earlier `Replica`'s model, a fault that fails a call between loops loses the state](OT6-a-fault-between-loops-may-lose-the-state.md)
 - [If a script reads `joined_late`, a death in the first replica before the first iteration ends the job](Y6-under-ddp-rank-0s-death-before-the.md)
 - [A resume with other counts for finished loops is refused](S6-a-resume-with-other-counts-is-refused.md)
 - [After a fault that follows a loop, a script that reads that loop's variables fails at each restart](RL2-a-checkpoint-of-a-loops-end-may-not-resume.md)

@@ -150,7 +150,7 @@ class Position:
         self.before_exit: Callable[[], None] = lambda: None
         self.before_closing: Callable[[], None] = lambda: None
         self.follows_a_break = False
-        """Whether a `break` has ended the last training loop. No state holds the flags it set."""
+        """Whether `break` or `stop()` ended the last training loop. No state holds its flags."""
         self.has_left_early = False
         """Whether `break`, or an exception that no generator can see, has ended `here`."""
         self.folder_uses = (0, 0), Counter[tuple[str, int]]()

@@ -222,6 +222,9 @@ class Training:
             return None
         if stops:
             attempts.at_commit(attempts.end_loop)
+            # A framework's loop always ends so.
+            if type(self) is Training:
+                attempts.at_commit(lambda: setattr(attempts.position, "follows_a_break", True))
             return None
         if attempts.updates.value == 0 and self.initial.are_awaited():
             time.sleep(IDLE_S)

@@ -166,6 +166,7 @@ class Metrics:
             # Without a copy that part may be all that is left, as in a file. One rank keeps it.
             brought = {name: _persistent(it) for name, it in metrics.items()}
             copied = self._set_own(used)
+            copied |= {name for it in self.copies for name, own in self._copy(it).items() if own}
             for name in metrics.keys() - copied if self._team.rank == 0 else ():
                 for state, it in brought[name].items():
                     setattr(metrics[name], state, it)
