@@ -73,7 +73,8 @@ class Handle:
         """Calls `callback(handle)` once the call has ended or timed out, even if nobody waits.
 
         It runs on a background thread, in step order, or here and now if the call is done.
-        Inside it, `handle.wait()` gives the outcome at once.
+        Inside it, `handle.wait()` gives the outcome at once. After a failed wait, no `wait()` or
+        `done()` there writes to your arrays: to wait again, add another callback.
         """
         self._native.add_done_callback(lambda: callback(self))
 

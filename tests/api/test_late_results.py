@@ -1,5 +1,6 @@
 """Results that come, or are copied, after a timeout or after the rank has left."""
 
+import contextlib
 import mmap
 import os
 import signal
@@ -142,6 +143,74 @@ def test_a_caller_that_knows_of_the_timeout_has_its_array_until_it_waits(launch,
     assert job[0].run(lambda _: np.isnan(MEMORY.array).all())
     job[0].run(lambda comm: check_sum(comm, MEMORY.array, MEMORY.handle.wait()))
     job[1].result()
+
+
+@pytest.mark.parametrize("how", ["done", "wait"])
+@pytest.mark.parametrize("whose", ["its own", "another call's"])
+def test_a_late_callback_leaves_the_array_to_a_program_that_has_it_back(launch, whose, how):
+    def time_out(comm):
+        MEMORY.array = data(comm.rank, 0, SIZE)
+        handle = MEMORY.handle = comm.all_reduce_async(MEMORY.array)
+        may_run, has_run = MEMORY.events = threading.Event(), threading.Event()
+
+        def callback(_):
+            may_run.wait(HANG_SECONDS)
+            with contextlib.suppress(driftsum.Timeout):
+                getattr(handle, how)()
+            has_run.set()
+
+        other = comm.group([0, 1], name="other").barrier_async()
+        (handle if whose == "its own" else other).add_done_callback(callback)
+        with pytest.raises(driftsum.Timeout):
+            handle.wait(0.01)
+        MEMORY.array[:] = np.nan
+
+    def finish(comm):
+        comm.group([0, 1], name="after the sum").barrier()
+        MEMORY.events[0].set()
+        assert MEMORY.events[1].wait(HANG_SECONDS)
+        assert np.isnan(MEMORY.array).all()
+        check_sum(comm, MEMORY.array, MEMORY.handle.wait())
+
+    def peer(comm):
+        step(comm, SIZE)
+        comm.group([0, 1], name="other").barrier()
+        comm.group([0, 1], name="after the sum").barrier()
+
+    job = launch([[0, 1]])
+    job[0].run(time_out)
+    job[1].start(peer)
+    job[0].start(finish)
+    job.results()
+
+
+def test_a_callback_may_wait_again_by_another_callback_or_for_a_call_of_its_own(launch):
+    def call_back(comm):
+        arrays = MEMORY.arrays = [data(comm.rank, 0, SIZE) for _ in "ab"]
+        MEMORY.has_timed_out, MEMORY.is_over = threading.Event(), threading.Event()
+
+        def first(handle):
+            own = comm.group([0, 1]).all_reduce_async(arrays[1])
+            with pytest.raises(driftsum.Timeout):
+                own.wait(0.01)
+            handle.add_done_callback(lambda _: MEMORY.is_over.set())
+            MEMORY.has_timed_out.set()
+            own.wait()
+
+        (handle := comm.all_reduce_async(arrays[0])).add_done_callback(first)
+        handle._native.set_timeout(0.01)
+        assert MEMORY.has_timed_out.wait(HANG_SECONDS)
+
+    job = launch([[0, 1]])
+    job[0].run(call_back)
+    sums = job[1].run(
+        lambda comm: [
+            (group.all_reduce(array := data(1, 0, SIZE)), array)[1]
+            for group in (comm, comm.group([0, 1]))
+        ]
+    )
+    assert job[0].run(lambda _: MEMORY.is_over.wait(HANG_SECONDS))
+    assert_same_bits(np.stack(job[0].run(lambda _: MEMORY.arrays)), np.stack(sums))
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

@@ -177,6 +177,40 @@ def test_a_timed_out_operation_can_be_waited_for_again_and_later_ones_follow(job
     assert job[0].run(go_on) == [[11], [102]]
 
 
+@pytest.mark.parametrize("how", ["wait", "result", "done"])
+def test_a_late_callback_leaves_the_tensor_to_a_program_that_has_it_back(job, how):
+    def time_out(_):
+        may_run, has_run = MEMORY.events = threading.Event(), threading.Event()
+
+        def callback(_):
+            may_run.wait(HANG_SECONDS)
+            with contextlib.suppress(driftsum.Timeout):
+                getattr(MEMORY.handle if how == "done" else work, how)()
+            has_run.set()
+
+        MEMORY.tensor = torch.ones(4)
+        with impatient():
+            work = MEMORY.work = dist.all_reduce(MEMORY.tensor, async_op=True)
+            work.get_future().then(callback)
+            with pytest.raises(driftsum.Timeout) as caught:
+                work.wait()
+        MEMORY.handle = caught.value.handle
+        MEMORY.tensor.fill_(7)
+
+    def finish(_):
+        MEMORY.comm.group([0, 1]).barrier()
+        MEMORY.events[0].set()
+        assert MEMORY.events[1].wait(HANG_SECONDS)
+        before = values(MEMORY.tensor)
+        MEMORY.work.wait()
+        return before + values(MEMORY.tensor)
+
+    job[0].run(time_out)
+    job[1].start(lambda _: (dist.all_reduce(torch.ones(4)), MEMORY.comm.group([0, 1]).barrier()))
+    assert job[0].run(finish) == [[7], [2]]
+    job[1].result()
+
+
 def test_a_timeout_that_nobody_heard_of_loses_no_result(job):
     def time_out(_):
         with impatient():

@@ -121,6 +121,9 @@ impl Handle {
     /// Calls `callback` once, with the result or with the error that a wait would give, also if nobody waits.
     ///
     /// It runs on a background thread, in step order, or here and now if the call is done. It should be brief.
+    ///
+    /// After a failed wait, no wait or poll on that thread writes to the buffer of a call that another thread has made. To wait
+    /// again from there, call this once more.
     pub fn on_done(&self, callback: impl FnOnce(Result<Report>) + Send + 'static) {
         match self.check_output() {
             Ok(()) => self.0.session.on_done(&self.0.call, Box::new(callback)),

@@ -99,6 +99,11 @@ impl Status {
     fn is_in_flight(&self) -> bool {
         matches!(self, Status::Waiting { .. } | Status::Parked { told: Told::Nothing, .. })
     }
+
+    /// Whether the program knows that the call's latest wait has failed.
+    pub fn is_told(&self) -> bool {
+        matches!(self, Status::Parked { told, .. } if *told > Told::Nothing)
+    }
 }
 
 struct Record<D: Driver> {
@@ -283,8 +288,7 @@ impl<D: Driver> Calls<D> {
         let Some(record) = self.records.get(&id) else { return };
         let Record { line, intent, is_forgotten, binding: Binding { step, .. }, .. } = **record;
         let Intent { array, input_bytes, .. } = intent;
-        let is_told = matches!(record.status, Status::Parked { told, .. } if told > Told::Nothing);
-        if is_told && !record.is_given_up {
+        if record.status.is_told() && !record.is_given_up {
             self.unclaimed.insert(
                 line,
                 id,

@@ -322,6 +322,11 @@ impl<D: Driver> Client<D> {
         self.parked_with(id).is_some()
     }
 
+    /// Whether the program knows that the call's latest wait has failed, and so may be using its buffers.
+    pub fn is_unclaimed(&self, id: CallId) -> bool {
+        self.calls.status(id).is_told()
+    }
+
     /// The error of the call's latest wait, if it is parked.
     pub fn parked_with(&self, id: CallId) -> Option<&Failure> {
         let Status::Parked { failure, .. } = self.calls.status(id) else { return None };

@@ -26,6 +26,7 @@ from driftsum._hooks import NO_CALLBACK
 from driftsum.torch._backend import origins
 from driftsum.torch._backend.channel import Call, Operation
 from driftsum.torch._backend.staging import Placement
+from driftsum.torch._backend.workers import serving
 
 if TYPE_CHECKING:
     from driftsum.torch._backend.line import Line
@@ -111,6 +112,7 @@ class Task:
         self._operation = self.placement.finishing(operation) if self.placement.gpu else operation
         self._own_timeout_s = own_timeout_s(opts)
         self.is_synchronous = not getattr(opts, "asyncOp", True)
+        self._is_callbacks_own = self._is_in_callback()
         self._origin = NO_CALLBACK if line.of_messages else origins.origin()
         self.is_from_callback = self._origin[0] != 0
         # A receive may be posted long ahead, so a message's timeout counts from the first wait.
@@ -156,16 +158,21 @@ class Task:
         observer(self._first_error)
 
     def listen(
-        self, listener: Listener, limit_s: float | None = None, heeds_ctrl_c: bool = True
+        self,
+        listener: Listener,
+        limit_s: float | None = None,
+        heeds_ctrl_c: bool = True,
+        resumes: bool = True,
     ) -> None:
         """Begins a wait. An operation that has timed out goes on, for `limit_s` if given.
 
         The listener must not block.
         """
+        resumes = resumes and self.may_resume
         self._ledger.watch_all()
         with self._ledger.lock:
             state = self.state
-            if state is ENDED or (state is PAUSED and not (self._has_told and self.may_resume)):
+            if state is ENDED or (state is PAUSED and not (self._has_told and resumes)):
                 self._has_told = True
                 listener(self.error)
                 return
@@ -190,6 +197,8 @@ class Task:
         self, limit_s: float | None = None, leave_after_s: float | None = None
     ) -> BaseException | None:
         """Gives the error for the caller, if any. After `leave_after_s` the operation goes on."""
+        # The program may have its tensors back, and can't know how late a callback runs.
+        resumes = self._is_callbacks_own or not self._is_in_callback()
         is_simple = leave_after_s is None and len(self._handles) == 1 and not self._first_error
         if is_simple and _may_block() and self._ledger.claim(self):
             try:
@@ -202,7 +211,7 @@ class Task:
                 return None
         told: queue.SimpleQueue[BaseException | None] = queue.SimpleQueue()
         try:
-            self.listen(told.put, limit_s, heeds_ctrl_c=not is_main_thread())
+            self.listen(told.put, limit_s, not is_main_thread(), resumes)
             if told.empty():
                 self._ledger.check_may_wait()
             error = told.get(timeout=leave_after_s)
@@ -254,6 +263,9 @@ class Task:
         for handle in self._handles:
             handle.give_up()
         self.end(driftsum.Closed(_GIVEN_UP) if self.may_resume else self.error)
+
+    def _is_in_callback(self) -> bool:
+        return serving.worker is self._ledger.callbacks or _native.is_background()
 
     def _dismiss(self, listener: Listener, error: BaseException) -> None:
         with self._ledger.lock:
