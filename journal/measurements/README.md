@@ -7,6 +7,7 @@
 | [speed](speed.md), [baseline](baseline.md) | And those of the first round? |
 | [scale](scale.md) | What broke on the way to 1,000 hosts? |
 | [separate-machines](separate-machines.md) | What happens on real, separate VMs? |
+| [where-the-time-goes](where-the-time-goes.md) | How far from the limit is the main job on hundreds of machines, and why? |
 | [lab-sandbox](lab-sandbox.md) | How does the lab leave nothing behind? |
 | [a-lab-for-groups-and-other-networks](a-lab-for-groups-and-other-networks.md) | How does it measure sharded jobs, and other networks? |
 | [tighter-floors](tighter-floors.md) | Are the worst steps slow, or is their floor too low? |

@@ -3,163 +3,114 @@
 from __future__ import annotations
 
 import contextlib
+import json
 import os
 import resource
 import select
 import signal
 import subprocess
+import sys
 import time
-from dataclasses import dataclass
-from pathlib import Path
-from typing import NamedTuple
 
-from .record import Record
+from . import meters
+from .plan import Fault, Plan, RateChange
+from .rails import Rails, address
+from .record import SAMPLE_S, Call, Record, Sample
 
 # Thousands of ranks may each print the same error.
 MOST_ERROR_BYTES = 50_000
-
-
-class Fault(NamedTuple):
-    step: int
-    # `rank` kills the host's first rank, `host` all its processes, and `freeze` stops those.
-    kind: str
-    host: int
-    # From the host's first call in that step.
-    after_s: float
-
-    @staticmethod
-    def parse(text: str) -> Fault:
-        step, kind, host, after_ms = text.split(":")
-        if kind not in ("rank", "host", "freeze"):
-            raise ValueError(kind)
-        return Fault(int(step), kind, int(host), int(after_ms) / 1e3)
-
-
-@dataclass
-class Plan:
-    """The options of `run`, where each is described."""
-
-    out: Path
-    build: Path
-    machines: list[str]
-    index: int
-    hosts: int
-    ranks_per_host: int
-    port: int
-    seeds: int | None
-    steps: int
-    bytes: int
-    buckets: int
-    replicas: int | None
-    compute_ms: int
-    limit: int
-    faults: list[Fault]
-
-    def __post_init__(self) -> None:
-        self.all_hosts = range(len(self.machines) * self.hosts)
-        self.world_size = len(self.all_hosts) * self.ranks_per_host
-        if self.index not in range(len(self.machines)):
-            raise ValueError(f"--index must be from 0 to {len(self.machines) - 1}")
-        if self.world_size % (self.replicas or 1):
-            raise ValueError(f"--replicas must divide the job's {self.world_size} ranks")
-        for fault in self.faults:
-            if fault.host not in self.all_hosts or fault.step not in range(self.steps):
-                raise ValueError(f"the job has no host {fault.host}, or no step {fault.step}")
-
-    def ranks_of(self, host: int) -> range:
-        return range(host * self.ranks_per_host, (host + 1) * self.ranks_per_host)
-
-    def port_of(self, host: int) -> int:
-        """A machine that is named several times has a range of ports for each of its shares."""
-        index, place = divmod(host, self.hosts)
-        return self.port + self.machines[:index].count(self.machines[index]) * self.hosts + place
-
-    def environment(self) -> dict[str, object]:
-        seeds = self.all_hosts[: self.seeds]
-        addresses = (f"{self.machines[it // self.hosts]}:{self.port_of(it)}" for it in seeds)
-        groups = self.world_size // self.replicas if self.replicas else 1
-        return {
-            "DRIFTSUM_WORLD_SIZE": self.world_size,
-            "DRIFTSUM_SEEDS": ",".join(addresses),
-            "DRIFTSUM_JOB": self.out.stem,
-            "DRIFTSUM_MAX_MISSING": max(groups, self.ranks_per_host) * len(self.faults),
-            **({"DRIFTSUM_REPLICA_SIZE": groups} if self.replicas else {}),
-            "FLEET_AGENT": (self.build / "driftsum").resolve(strict=True),
-            "FLEET_STEPS": self.steps,
-            "FLEET_BYTES": self.bytes,
-            "FLEET_BUCKETS": self.buckets,
-            "FLEET_GROUPS": groups,
-            "FLEET_COMPUTE_MS": self.compute_ms,
-        }
-
-
-class Agent:
-    """An agent that one of our ranks has started. Its descriptor outlasts any reuse of its id."""
-
-    def __init__(self, pid: int):
-        self.folder, self.descriptor, self.used_s = Path(f"/proc/{pid}"), os.pidfd_open(pid), 0.0
-
-    def send_signal(self, number: int) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            signal.pidfd_send_signal(self.descriptor, number)
-
-    def usage(self) -> tuple[float, float, int]:
-        """Processor seconds since the last call, megabytes of heap, and descriptors."""
-        threads = self.folder.glob("task/*/schedstat")
-        total_s = sum(int(it.read_text().split()[0]) for it in threads) / 1e9
-        used_s, self.used_s = total_s - self.used_s, total_s
-        heap_kb = int((self.folder / "status").read_text().split("RssAnon:")[1].split()[0])
-        return used_s, heap_kb / 1e3, len(os.listdir(self.folder / "fd"))
+# A job that has not formed by then would only waste the machines.
+FORMING_S = 90
+LEAVING_S = 20
 
 
 class Machine:
     def __init__(self, plan: Plan):
-        self.plan, self.record = plan, Record(plan.world_size)
+        self.plan, self.stragglers = plan, plan.stragglers()
+        cores = len(os.sched_getaffinity(0))
+        self.record = Record(plan.world_size, plan.index, cores, plan.bytes * plan.buckets)
         self.ranks: dict[int, subprocess.Popen[bytes]] = {}
-        self.agents: dict[int, Agent] = {}
+        self.agents: dict[int, meters.Agent] = {}
         self.struck: set[int] = set()
-        self.planned = set(plan.faults)
-        self.due: dict[Fault, float] = {}
+        self.done: set[int] = set()
+        self.planned: set[Fault | RateChange] = {*plan.faults, *self.stragglers.changes}
+        self.due: dict[Fault | RateChange, float] = {}
+        self.rails = Rails(plan) if plan.rails else None
+        self.enter = self.rails.host.enter if self.rails else []
+        self.shares = [1.0] * (plan.rails or 0)
+        self.agents_time, self.ranks_time = meters.ProcessorTime(), meters.ProcessorTime()
+        self.available_bytes = meters.available_bytes()
 
     def run(self) -> Record:
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-        lines, output = os.pipe()
+        (lines, output), (ranks_input, hold) = os.pipe(), os.pipe()
         with self.plan.out.with_suffix(".err").open("wb") as errors:
             try:
-                self.start_ranks(output, errors.fileno())
+                if self.rails:
+                    self.note_rate(0)
+                    self.measure_bare_tcp(errors.fileno())
+                self.start_ranks(ranks_input, output, errors.fileno())
                 self.follow(lines)
-                self.record.failed = sum(code != 0 for code in self.exit_codes())
+                if self.rails and self.living():
+                    self.read_timeline(errors.fileno())
+                os.close(hold)
+                self.count_failures()
             finally:
                 self.send_signal(signal.SIGKILL, list(self.agents), list(self.ranks))
                 errors.truncate(min(os.fstat(errors.fileno()).st_size, MOST_ERROR_BYTES))
+                if self.rails:
+                    self.rails.close()
         return self.record
 
-    def start_ranks(self, output: int, errors: int) -> None:
-        plan, shared = self.plan, self.plan.environment()
-        for host in range(plan.index * plan.hosts, (plan.index + 1) * plan.hosts):
-            ours = shared | {"DRIFTSUM_HOST": f"h{host}", "DRIFTSUM_PORT": plan.port_of(host)}
-            variables = os.environ | {name: str(value) for name, value in ours.items()}
-            for rank in plan.ranks_of(host):
+    def measure_bare_tcp(self, errors: int) -> None:
+        if (plan := self.plan).bare_s:
+            arguments = plan.index, len(plan.machines), plan.rails, plan.port + 1, plan.bare_s
+            command = [*self.enter, sys.executable, "-m", f"{__package__}.bare"]
+            command += map(str, arguments)
+            printed = subprocess.run(command, stdout=subprocess.PIPE, stderr=errors).stdout
+            self.record.bare = float(printed or 0)
+
+    def environment(self, host: int) -> dict[str, str]:
+        plan = self.plan
+        addresses = [address(it, 0) for it in plan.all_hosts] if self.rails else plan.machines
+        ours = plan.environment(addresses)
+        ours |= {"DRIFTSUM_HOST": f"h{host}", "DRIFTSUM_PORT": plan.port_of(host)}
+        if self.rails:
+            ours["DRIFTSUM_NICS"] = ",".join(self.rails.names)
+        return os.environ | {name: str(value) for name, value in ours.items()}
+
+    def start_ranks(self, ranks_input: int, output: int, errors: int) -> None:
+        for host in self.plan.own_hosts:
+            variables = self.environment(host)
+            for rank in self.plan.ranks_of(host):
+                late_ms = " ".join(map(str, self.stragglers.late_ms.get(rank, [])))
                 self.ranks[rank] = subprocess.Popen(
-                    [plan.build / "examples/fleet_rank"],
-                    env=variables | {"DRIFTSUM_RANK": str(rank)},
+                    [*self.enter, self.plan.build / "examples/fleet_rank"],
+                    env=variables | {"DRIFTSUM_RANK": str(rank), "FLEET_LATE_MS": late_ms},
+                    stdin=ranks_input,
                     stdout=output,
                     stderr=errors,
                 )
 
     def follow(self, lines: int) -> None:
-        deadline, rest = time.monotonic() + self.plan.limit, b""
-        while time.monotonic() < deadline:
-            if select.select([lines], [], [], 0.005 if self.due else 0.2)[0]:
+        """Returns when every rank has made its steps or has ended, or the time is up."""
+        began, rest = time.monotonic(), b""
+        while time.monotonic() < began + self.limit_s():
+            if select.select([lines], [], [], 0.005 if self.due else SAMPLE_S / 4)[0]:
                 *whole, rest = (rest + os.read(lines, 1 << 16)).split(b"\n")
                 for line in whole:
                     kind, rank, *words = line.decode().split()
                     self.note(kind, int(rank), words)
-            elif None not in self.exit_codes() and not select.select([lines], [], [], 0)[0]:
+            elif self.living() <= self.done and not select.select([lines], [], [], 0)[0]:
                 return
-            for fault in [fault for fault, at in self.due.items() if at <= time.time()]:
-                self.strike(fault)
+            for event in [event for event, at in self.due.items() if at <= time.time()]:
+                del self.due[event]
+                self.strike(event) if isinstance(event, Fault) else self.change_rate(event)
+            self.sample()
+
+    def limit_s(self) -> float:
+        return self.plan.limit if self.record.readies else min(self.plan.limit, FORMING_S)
 
     def note(self, kind: str, rank: int, words: list[str]) -> None:
         record, host = self.record, rank // self.plan.ranks_per_host
@@ -168,33 +119,68 @@ class Machine:
             record.ready = max(record.ready, float(words[1]))
             record.readies += 1
             if host not in self.agents:
-                self.agents[host] = Agent(int(words[2]))
+                self.agents[host] = meters.Agent(int(words[2]))
         elif kind == "call":
-            faults = {it for it in self.planned if (it.step, it.host) == (int(words[0]), host)}
-            self.due |= {fault: float(words[1]) + fault.after_s for fault in faults}
-            self.planned -= faults
+            events = {it for it in self.planned if (it.step, it.host) == (int(words[0]), host)}
+            self.due |= {event: float(words[1]) + event.after_s for event in events}
+            self.planned -= events
         elif kind == "abort":
             record.step(int(words[0])).aborts += 1
+        elif kind == "done":
+            self.done.add(rank)
         else:
             step = record.step(int(words[0]))
-            times = (step.called, step.answered, step.returned)
-            step.called, step.answered, step.returned = map(max, times, map(float, words[1:4]))
             group, missing, digest, wrong = map(int, words[4:])
+            step.calls.append(Call(host, group, *map(float, words[1:4])))
             if (group, missing, digest) not in step.versions:
                 step.versions.append((group, missing, digest))
-            step.answers, step.wrong = step.answers + 1, step.wrong + wrong
+            step.wrong += wrong
             if rank == self.plan.ranks_of(host)[-1]:
                 # The agent may have just been killed.
                 with contextlib.suppress(OSError, IndexError):
                     step.agents.append(self.agents[host].usage())
 
+    def sample(self) -> None:
+        record, now = self.record, round(time.time(), 3)
+        if self.rails and (not record.samples or now >= record.samples[-1].at + SAMPLE_S):
+            agents = self.agents_time.read(it.pid for it in self.agents.values())
+            ranks = self.ranks_time.read(it.pid for it in self.ranks.values())
+            totals = agents, ranks, *meters.busy_and_stolen(), *self.rails.moved()
+            record.samples.append(Sample(now, *totals))
+            taken = self.available_bytes - meters.available_bytes()
+            record.most_bytes = max(record.most_bytes, taken)
+
+    def change_rate(self, change: RateChange) -> None:
+        assert self.rails
+        before = time.time()
+        self.rails.shape(change.rail, change.share)
+        self.shares[change.rail] = change.share
+        # The floor must never be too high, so a rise counts from its start and a fall from its end.
+        self.note_rate(before if change.share == 1 else time.time())
+
+    def note_rate(self, since: float) -> None:
+        self.record.rates.append((since, sum(self.shares) * self.plan.mbit * 125e3))
+
     def strike(self, fault: Fault) -> None:
-        del self.due[fault]
         ranks = list(self.plan.ranks_of(fault.host))
         hosts, ranks = ([], ranks[:1]) if fault.kind == "rank" else ([fault.host], ranks)
         self.send_signal(signal.SIGSTOP if fault.kind == "freeze" else signal.SIGKILL, hosts, ranks)
         self.struck.update(ranks)
         self.record.step(fault.step).faults.append((fault.kind, time.time()))
+
+    def read_timeline(self, errors: int) -> None:
+        command = [*self.enter, f"{self.plan.build}/driftsum", "timeline", "--json", "--local"]
+        variables = self.environment(self.plan.index)
+        printed = subprocess.run(command, env=variables, stdout=subprocess.PIPE, stderr=errors)
+        self.record.timeline = json.loads(printed.stdout or "{}")
+
+    def count_failures(self) -> None:
+        deadline = time.monotonic() + LEAVING_S
+        for rank in self.living() & self.done:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self.ranks[rank].wait(deadline - time.monotonic())
+        codes = [it.poll() for rank, it in self.ranks.items() if rank not in self.struck]
+        self.record.failed = sum(code != 0 for code in codes)
 
     def send_signal(self, number: int, hosts: list[int], ranks: list[int]) -> None:
         for host in hosts:
@@ -202,5 +188,5 @@ class Machine:
         for rank in ranks:
             self.ranks[rank].send_signal(number)
 
-    def exit_codes(self) -> list[int | None]:
-        return [it.poll() for rank, it in self.ranks.items() if rank not in self.struck]
+    def living(self) -> set[int]:
+        return {rank for rank, it in self.ranks.items() if it.poll() is None} - self.struck

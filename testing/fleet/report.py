@@ -3,7 +3,7 @@
 from collections import Counter
 from statistics import mean
 
-from .record import Record
+from .record import Call, Record
 
 HEADING = (
     "step  wait s   gap s answers missing wrong disputed aborts  cpu ms most ms heap MB  fds"
@@ -21,8 +21,9 @@ def report(records: list[Record]) -> bool:
     is_right, before = readies == size and not failed, 0.0
     for number in range(max(len(it.steps) for it in records)):
         parts = [it.step(number) for it in records]
-        wait = max(it.answered for it in parts) - max(it.called for it in parts)
-        end = max(it.returned for it in parts)
+        calls = [call for it in parts for call in it.calls] or [Call(0, 0, 0, 0, 0)]
+        wait = max(it.answered for it in calls) - max(it.called for it in calls)
+        end = max(it.returned for it in calls)
         versions = {tuple(version) for it in parts for version in it.versions}
         disputed = sum(count > 1 for count in Counter(it[0] for it in versions).values())
         wrong = sum(it.wrong for it in parts)
@@ -30,7 +31,7 @@ def report(records: list[Record]) -> bool:
         cpu, heap, descriptors = zip(*agents, strict=True)
         print(
             f"{number:4} {wait:7.3f} {end - (before or end):7.3f}",
-            f"{sum(it.answers for it in parts):7} {sum(it[1] for it in versions):7}",
+            f"{sum(len(it.calls) for it in parts):7} {sum(it[1] for it in versions):7}",
             f"{wrong:5} {disputed:8} {sum(it.aborts for it in parts):6}",
             f"{mean(cpu) * 1e3:7.0f} {max(cpu) * 1e3:7.0f} {max(heap):7.1f} {max(descriptors):4} ",
             *(f"{kind} {end - at:.2f}" for it in parts for kind, at in it.faults),
