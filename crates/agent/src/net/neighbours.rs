@@ -8,8 +8,9 @@ use std::net::IpAddr;
 pub struct Neighbours([BTreeSet<IpAddr>; 2]);
 
 impl Neighbours {
-    /// Half of the table's default size.
-    const LOOK_EVERY: usize = 512;
+    /// A network namespace shares the machine's table, but can't read its size. So a pod assumes the kernel's default.
+    const DEFAULT_SIZE: usize = 1024;
+    const LOOK_EVERY: usize = Self::DEFAULT_SIZE / 2;
 
     /// Returns the warning, if one is due.
     pub fn add(&mut self, ip: IpAddr, read: impl Fn(&str) -> Option<String>) -> Option<String> {
@@ -18,12 +19,14 @@ impl Neighbours {
             return None;
         }
         let name = format!("net.ipv{}.neigh.default.gc_thresh3", if ip.is_ipv6() { 6 } else { 4 });
-        let size: usize =
-            read(&format!("/proc/sys/{}", name.replace('.', "/")))?.trim().parse().ok()?;
+        let text = read(&format!("/proc/sys/{}", name.replace('.', "/")));
+        let known: Option<usize> = text.and_then(|it| it.trim().parse().ok());
+        let size = known.unwrap_or(Self::DEFAULT_SIZE);
+        let has = if known.is_some() { "has" } else { "by default has" };
         (2 * seen.len() >= size).then(|| {
             format!(
-                "this host has talked to {} neighbours, and the kernel's table has room for {size}. \
-                 Raise it with `sysctl {name}={}`",
+                "this host has talked to {} neighbours, and the kernel's table {has} room for {size}. \
+                 Raise it on the machine with `sysctl {name}={}`",
                 seen.len(),
                 8 * size
             )
@@ -44,5 +47,13 @@ mod tests {
         };
         assert!(matches!(&warnings("1024\n")[..], [it] if it.contains("gc_thresh3=8192")));
         assert!(warnings("8192\n").is_empty());
+    }
+
+    #[test]
+    fn a_pod_that_cannot_read_the_size_assumes_the_default() {
+        let mut neighbours = super::Neighbours::default();
+        let mut add = |it| neighbours.add(Ipv4Addr::from_bits(it).into(), |_| None);
+        assert!((1..512).all(|it| add(it).is_none()));
+        assert!(add(512).is_some_and(|it| it.contains("by default has room for 1024")));
     }
 }
