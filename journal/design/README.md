@@ -126,6 +126,7 @@
 | [frameworks](frameworks.md) | What did TorchTitan, torchft and the profiler need? |
 | [titan-with-replicas](titan-with-replicas.md) | How does TorchTitan survive a crash, and where does a replacement's loader go on? |
 | [a-contract-in-place-of-guesses](a-contract-in-place-of-guesses.md) | Should the PyTorch layer guess what a script means, or state a contract? |
+| [rewinding](rewinding.md) | Should a fault restart all ranks, by the framework's resume or from a copy of their memory? |
 | [a-kill-at-a-break](a-kill-at-a-break.md) | What follows when a rank is killed in the iteration of a `break`? |
 | [replays-and-hooks](replays-and-hooks.md) | What does a script see outside its bodies, after a fault? |
 | [phases-under-accelerate](phases-under-accelerate.md) | Which call of `epochs` goes on from a checkpoint? |
