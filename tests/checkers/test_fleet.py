@@ -1,7 +1,6 @@
 """The floor and the table of testing/fleet, on records whose answers can be worked out by hand."""
 
 import pytest
-
 from testing.fleet.floor import floor
 from testing.fleet.record import Call, Record, Sample
 from testing.fleet.table import table
