@@ -4,6 +4,7 @@
 
 mod delay_line;
 mod filter;
+mod kernel;
 mod namespace;
 mod other_job;
 mod shaper;
@@ -12,11 +13,13 @@ pub mod tcp;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::net::Ipv4Addr;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::error::{Context, Error, Result};
 use crate::record::{Traffic, now};
 use crate::scenario::{Direction, Fault, Scenario};
+use delay_line::Line;
+use kernel::Kernel;
 pub use namespace::Namespace;
 use namespace::tool;
 use other_job::OtherJob;
@@ -41,6 +44,12 @@ fn uplink_names(rack: usize, rail: usize) -> [(Direction, String); 2] {
 
 pub fn address(host: usize, rail: usize) -> Ipv4Addr {
     Ipv4Addr::new(10, rail as u8 + 1, (host / 250) as u8, (host % 250) as u8 + 1)
+}
+
+/// The host that has this address, if any could.
+fn host_at(address: Ipv4Addr) -> Option<usize> {
+    let [.., high, low] = address.octets().map(usize::from);
+    Some(high * 250 + low.checked_sub(1)?)
 }
 
 fn mac(host: usize, rail: usize) -> String {
@@ -75,6 +84,7 @@ pub struct Fabric<'a> {
 struct Host {
     namespace: Namespace,
     shaper: Shaper,
+    kernel: Arc<Kernel>,
 }
 
 impl<'a> Fabric<'a> {
@@ -86,7 +96,7 @@ impl<'a> Fabric<'a> {
         }
         let hosts = in_parallel(scenario.hosts, |_| {
             let namespace = Namespace::new()?;
-            Ok(Host { shaper: namespace.inside(Shaper::open)?, namespace })
+            Ok(Host { shaper: namespace.inside(Shaper::open)?, namespace, kernel: Arc::default() })
         })?;
         let events = scenario.events.iter().enumerate();
         let other_jobs: BTreeMap<_, _> = events
@@ -109,6 +119,10 @@ impl<'a> Fabric<'a> {
         &self.hosts[host].namespace
     }
 
+    pub fn kernel(&self, host: usize) -> &Kernel {
+        &self.hosts[host].kernel
+    }
+
     /// Makes the bridges, the uplinks, and a link on each rail to every machine.
     fn wire(&self) -> Result<()> {
         let (scenario, mut script) = (self.scenario, String::new());
@@ -129,32 +143,59 @@ impl<'a> Fabric<'a> {
                     script += &format!("link add {up} type veth peer {down}\n");
                 } else {
                     // A round trip crosses two sites' uplinks, in each direction.
-                    delay_line::connect(&up, None, &down, scenario.site_rtt_ms / 4e3, 0.0)?;
+                    let line = Line { delay_s: scenario.site_rtt_ms / 4e3, ..Line::default() };
+                    delay_line::connect(&up, None, &down, [line.clone(), line])?;
                 }
                 script += &(plug(&up, &leaf(rack)) + &plug(&down, &spine));
             }
             for (index, host) in self.hosts.iter().enumerate() {
                 let port = port_name(index, rail);
-                script += &self.add_link(&port, &host.namespace, rail)?;
+                script += &self.add_link(&port, &host.namespace, rail, self.lines(index, rail))?;
                 script += &plug(&port, &leaf(scenario.rack_of(index)));
             }
             if let Some(outside) = &self.outside {
                 let port = format!("outside{rail}");
-                script += &(self.add_link(&port, outside, rail)? + &plug(&port, &spine));
+                let lines = [self.plain_line(), self.plain_line()];
+                script += &(self.add_link(&port, outside, rail, lines)? + &plug(&port, &spine));
             }
         }
         tool("ip", &["-batch", "-"], &script).map(drop)
     }
 
     /// Joins a new port to a new NIC of `machine`. Returns what is left for `ip` to do.
-    fn add_link(&self, port: &str, machine: &Namespace, rail: usize) -> Result<String> {
-        let (Scenario { rtt_ms, jitter_ms, .. }, nic) = (self.scenario, nic_name(rail));
-        if rtt_ms + jitter_ms == 0.0 {
-            return Ok(format!("link add {port} type veth peer {nic} netns {}\n", machine.path()));
+    fn add_link(
+        &self,
+        port: &str,
+        machine: &Namespace,
+        rail: usize,
+        lines: [Line; 2],
+    ) -> Result<String> {
+        let nic = nic_name(rail);
+        if lines.iter().any(Line::holds_packets) {
+            return delay_line::connect(port, Some(machine), &nic, lines).map(|()| String::new());
         }
-        // A round trip crosses four delay lines: two hosts' links, in each direction.
-        delay_line::connect(port, Some(machine), &nic, rtt_ms / 4e3, jitter_ms / 4e3)
-            .map(|()| String::new())
+        Ok(format!("link add {port} type veth peer {nic} netns {}\n", machine.path()))
+    }
+
+    /// A round trip crosses four delay lines: two hosts' links, in each direction.
+    fn plain_line(&self) -> Line {
+        let Scenario { rtt_ms, jitter_ms, .. } = self.scenario;
+        Line { delay_s: rtt_ms / 4e3, jitter_s: jitter_ms / 4e3, ..Line::default() }
+    }
+
+    /// The ways into a NIC, and out of it.
+    fn lines(&self, host: usize, rail: usize) -> [Line; 2] {
+        let scenario = self.scenario;
+        let mut starved =
+            (0..scenario.events.len()).flat_map(|event| scenario.starved_hosts(event));
+        let is_held = starved.any(|it| it.host == host && (it.is_stolen || !it.lag.is_zero()));
+        let line =
+            Line { kernel: is_held.then(|| self.hosts[host].kernel.clone()), ..self.plain_line() };
+        let senders = (0..scenario.hosts).filter(|_| scenario.rtt_spread_ms > 0.0);
+        let sender_delays = senders.map(|sender| scenario.pair_delay(sender, host)).collect();
+        // The shaper goes on while the kernel should be stopped. That time must not be made up for.
+        let catching_up_rate = Some(scenario.full_rate(host, rail));
+        [Line { sender_delays, ..line.clone() }, Line { catching_up_rate, ..line }]
     }
 
     fn configure_outside(&self) -> Result<()> {

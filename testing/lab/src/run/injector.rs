@@ -1,15 +1,17 @@
 //! Starts and ends each event on time. It has a thread to itself, so that a flood of messages from
 //! the ranks delays no fault.
 
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 
 use super::control::ControlFile;
 use super::launch::Ranks;
 use super::processes::ProcessScanner;
+use super::starver::{Order, Starver, signal};
 use crate::error::Result;
 use crate::fabric::Fabric;
 use crate::record::{FaultInterval, now};
@@ -26,6 +28,8 @@ pub struct Injector<'a> {
     /// A cache of the agents' processes, and the time that it is for. Scanning `/proc` once for
     /// each host would spread simultaneous kills over seconds.
     agents: (f64, Vec<(Pid, usize)>),
+    /// `None` if no event starves a host.
+    starver: Option<Sender<Order>>,
 }
 
 /// One event's progress. A time is infinite while it isn't known.
@@ -65,12 +69,25 @@ impl<'a> Injector<'a> {
             timers,
             intervals: Vec::new(),
             agents: (f64::NAN, Vec::new()),
+            starver: None,
         }
     }
 
     /// Returns the intervals in which events were in force. `reached` reports each step's first
     /// call, and is closed when the run is over.
     pub fn run(mut self, reached: Receiver<(u64, f64)>) -> Result<Vec<FaultInterval>> {
+        thread::scope(|scope| {
+            if self.scenario.events.iter().any(|event| event.fault.starves()) {
+                let (sender, orders) = mpsc::channel();
+                let starver = Starver::new(self.scenario, self.fabric, self.scanner);
+                scope.spawn(|| starver.run(orders));
+                self.starver = Some(sender);
+            }
+            self.follow(reached)
+        })
+    }
+
+    fn follow(mut self, reached: Receiver<(u64, f64)>) -> Result<Vec<FaultInterval>> {
         loop {
             let dues = self.timers.iter().map(Timer::due).enumerate();
             let next = dues.min_by(|a, b| a.1.total_cmp(&b.1));
@@ -136,6 +153,10 @@ impl<'a> Injector<'a> {
             Fault::PauseHost { host } | Fault::KillHost { host, .. } => {
                 self.signal_processes(fault, host, begins)
             }
+            Fault::Starve(_) | Fault::PageFaults(_) => {
+                self.tell_starver(if begins { Order::Begin(index) } else { Order::End(index) });
+                Ok(())
+            }
             Fault::OtherJob { .. } => {
                 self.fabric.map_or(Ok(()), |fabric| fabric.run_other_job(index, begins))
             }
@@ -143,6 +164,12 @@ impl<'a> Injector<'a> {
                 self.fabric.map_or(Ok(()), |fabric| fabric.reset_connections(host))
             }
             _ => self.fabric.map_or(Ok(()), |fabric| fabric.update(fault, &self.in_force())),
+        }
+    }
+
+    fn tell_starver(&self, order: Order) {
+        if let Some(starver) = &self.starver {
+            starver.send(order).expect("the starver runs for as long as it gets orders");
         }
     }
 
@@ -182,9 +209,9 @@ impl<'a> Injector<'a> {
             (true, false) => &[Signal::SIGSTOP],
             (false, _) => &[Signal::SIGCONT],
         };
-        for &signal in signals {
-            // This fails only for a process that has just ended.
-            pids.iter().for_each(|&pid| _ = kill(pid, signal));
+        signals.iter().for_each(|&it| signal(&pids, it));
+        if fault.pauses() {
+            self.tell_starver(if begins { Order::Hold(pids) } else { Order::Release(pids) });
         }
         Ok(())
     }

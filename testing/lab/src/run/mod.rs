@@ -9,6 +9,7 @@ mod listener;
 mod mpi;
 mod processes;
 mod recorder;
+mod starver;
 
 use std::ffi::OsString;
 use std::fmt;

@@ -37,6 +37,11 @@ impl<'a> ProcessScanner<'a> {
     /// The hosts' processes other than their ranks, each with its host.
     pub fn others(&self) -> Vec<(Pid, usize)> {
         let ranks: HashSet<Pid> = self.ranks.pids().into_iter().collect();
+        self.all().into_iter().filter(|(pid, _)| !ranks.contains(pid)).collect()
+    }
+
+    /// All the hosts' processes, each with its host.
+    pub fn all(&self) -> Vec<(Pid, usize)> {
         let host_of = |pid: Pid| {
             let namespace = fs::metadata(format!("/proc/{pid}/ns/net")).ok()?;
             Some((pid, *self.hosts_by_namespace.get(&namespace.ino())?))
@@ -44,7 +49,6 @@ impl<'a> ProcessScanner<'a> {
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         entries
             .filter_map(|entry| entry.file_name().to_str()?.parse().ok().map(Pid::from_raw))
-            .filter(|pid| !ranks.contains(pid))
             .filter_map(host_of)
             .collect()
     }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Scenario, is_time, require};
+use super::{Scenario, Starvation, is_time, require};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {
@@ -90,6 +90,8 @@ pub enum Fault {
     PauseHost {
         host: usize,
     },
+    Starve(Starvation),
+    PageFaults(Starvation),
     KillRank {
         rank: usize,
         restart_s: Option<f64>,
@@ -173,6 +175,10 @@ impl Fault {
         matches!(self, Self::PauseRank { .. } | Self::PauseHost { .. })
     }
 
+    pub fn starves(&self) -> bool {
+        matches!(self, Self::Starve(_) | Self::PageFaults(_))
+    }
+
     pub fn drops_packets(&self) -> bool {
         use Fault::*;
         matches!(self, RailDown { .. } | DeadPath { .. } | Partition { .. })
@@ -242,6 +248,7 @@ impl Fault {
                 ranks.iter().try_for_each(is_rank)?;
                 require(is_time(delay_ms), "`delay_ms` is out of range")
             }
+            Self::Starve(keys) | Self::PageFaults(keys) => keys.validate(scenario),
             Self::PauseRank { rank } | Self::KillRank { rank, .. } => is_rank(rank),
             Self::ResetTcp { host } | Self::PauseHost { host } | Self::KillHost { host, .. } => {
                 is_host(host)
@@ -296,6 +303,8 @@ impl fmt::Display for Fault {
             },
             Self::PauseRank { rank } => write!(f, "rank {rank} paused"),
             Self::PauseHost { host } => write!(f, "host {host} paused"),
+            Self::Starve(hosts) => write!(f, "{hosts} starved"),
+            Self::PageFaults(hosts) => write!(f, "page faults on {hosts}"),
             Self::KillRank { rank, .. } => write!(f, "rank {rank} killed"),
             Self::KillHost { host, .. } => write!(f, "host {host} killed"),
         }

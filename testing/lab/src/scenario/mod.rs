@@ -5,6 +5,7 @@ mod collective;
 mod event;
 pub mod generate;
 mod network;
+mod starvation;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -16,6 +17,7 @@ use crate::data::Data;
 use crate::error::{Context, Error, Result};
 pub use collective::Collective;
 pub use event::{Direction, Event, Fault};
+pub use starvation::{HostState, Pauses, Starvation};
 
 /// A Linux bridge has no more ports than this.
 const MAX_HOSTS: usize = 1023;
@@ -32,6 +34,7 @@ pub struct Scenario {
     pub rail_mbit: Each<f64>,
     pub nics: Vec<NicSpeed>,
     pub rtt_ms: f64,
+    pub rtt_spread_ms: f64,
     pub jitter_ms: f64,
     pub queue_ms: f64,
     pub queue_bytes: Option<u32>,
@@ -115,6 +118,7 @@ impl Default for Scenario {
             rail_mbit: Each::Same(0.0),
             nics: Vec::new(),
             rtt_ms: 0.0,
+            rtt_spread_ms: 0.0,
             jitter_ms: 0.0,
             queue_ms: 20.0,
             queue_bytes: None,

@@ -1,6 +1,7 @@
 //! The rates and queues of a scenario's links.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::{Direction, Fault, NicSpeed, Scenario, is_time, require};
 
@@ -31,7 +32,15 @@ impl Scenario {
             self.queue_bytes.is_none_or(|bytes| bytes >= MIN_QUEUE_BYTES),
             "`queue_bytes` must be at least 65536",
         )?;
+        require(is_time(&self.rtt_spread_ms), "`rtt_spread_ms` is out of range")?;
         require(is_time(&self.jitter_ms), "`jitter_ms` is out of range")
+    }
+
+    /// What `rtt_spread_ms` adds to the way between two hosts, in each direction.
+    pub fn pair_delay(&self, a: usize, b: usize) -> Duration {
+        let pair = (a.min(b) as u64) << 48 | (a.max(b) as u64) << 32;
+        let mut rng = fastrand::Rng::with_seed(self.seed ^ pair).fork();
+        Duration::from_secs_f64(self.rtt_spread_ms / 2e3 * rng.f64())
     }
 
     /// A healthy NIC's rate each way, in bytes a second.
