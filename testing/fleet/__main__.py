@@ -45,6 +45,7 @@ def main() -> bool:
     add("--mbit", type=positive, default=250, help="a rail's rate")
     add("--mtu", type=positive, default=1450, help="a rail's: at most the network's, less 50")
     add("--bare-s", type=positive, help="first measure bare TCP on the rails for so many seconds")
+    add("--bare-rounds", type=positive, help="first time 4 KiB through a bare tree so many times")
     add("--moving-from", type=int, help="the first step with slow NICs and late ranks")
     add("--moving-every", type=positive, default=2, help="steps after which these are drawn anew")
     add("--onset-ms", type=int, default=3000, help="a NIC changes at most this far into a step")

@@ -64,12 +64,18 @@ class Machine:
         return self.record
 
     def measure_bare_tcp(self, errors: int) -> None:
-        if (plan := self.plan).bare_s:
-            arguments = plan.index, len(plan.machines), plan.rails, plan.port + 1, plan.bare_s
-            command = [*self.enter, sys.executable, "-m", f"{__package__}.bare"]
-            command += map(str, arguments)
+        plan = self.plan
+
+        def figures(program: str, *arguments: object) -> list[float]:
+            command = [*self.enter, sys.executable, "-m", f"{__package__}.{program}"]
+            command += map(str, (plan.index, len(plan.machines), *arguments))
             printed = subprocess.run(command, stdout=subprocess.PIPE, stderr=errors).stdout
-            self.record.bare = float(printed or 0)
+            return list(map(float, printed.split()))
+
+        if plan.bare_s:
+            self.record.bare = sum(figures("bare", plan.rails, plan.port + 1, plan.bare_s))
+        if plan.bare_rounds:
+            self.record.bare_tree_s = figures("bare_tree", plan.port + 2, plan.bare_rounds)
 
     def environment(self, host: int) -> dict[str, str]:
         plan = self.plan

@@ -67,6 +67,7 @@ class Plan:
     mbit: int
     mtu: int
     bare_s: int | None
+    bare_rounds: int | None
     moving_from: int | None
     moving_every: int
     onset_ms: int
@@ -82,8 +83,8 @@ class Plan:
             raise ValueError(f"--replicas must divide the job's {self.world_size} ranks")
         if self.rails and (self.hosts > 1 or len(set(self.machines)) < len(self.machines)):
             raise ValueError("--rails needs a machine for each host: give --hosts 1")
-        if self.bare_s and not self.rails:
-            raise ValueError("--bare-s needs --rails")
+        if (self.bare_s or self.bare_rounds) and not self.rails:
+            raise ValueError("--bare-s and --bare-rounds need --rails")
         for fault in self.faults:
             if fault.host not in self.all_hosts or fault.step not in range(self.steps):
                 raise ValueError(f"the job has no host {fault.host}, or no step {fault.step}")

@@ -65,6 +65,8 @@ class Record:
     rates: list[tuple[float, float]] = field(default_factory=list)
     # Bytes a second over bare TCP, in the slower direction. 0 if that was not measured.
     bare: float = 0
+    # On the first machine: the seconds of each round through a bare tree of messages.
+    bare_tree_s: list[float] = field(default_factory=list)
     # With rails: the agent's own record of its steps, as `driftsum timeline` prints it.
     timeline: dict[str, Any] = field(default_factory=dict)
 

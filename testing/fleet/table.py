@@ -115,6 +115,9 @@ def table(records: list[Record]) -> str:
         f"The median step waited {quantile(waits, 0.5):.3f} s, "
         f"and the slowest 1% {quantile(waits, 0.99):.3f} s."
     )
+    if rounds := [seconds for it in records for seconds in it.bare_tree_s]:
+        median, slowest = quantile(rounds, 0.5), quantile(rounds, 0.99)
+        summary += f" A bare tree of messages took {median:.3f} s and {slowest:.3f} s."
     tables = (
         markdown(["step", *heading.split("|")], [[str(it.number), *cells(it)] for it in steps])
         for cells, heading in PARTS
