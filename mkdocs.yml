@@ -72,6 +72,7 @@ nav:
   - Running it:
       - Your network: docs/operate/networks.md
       - Operating a job: docs/operate/operating.md
+      - Why a step was slow: docs/operate/timeline.md
       - Security: docs/operate/security.md
       - Compression: docs/operate/compression.md
       - Several sites: docs/operate/sites.md

@@ -37,6 +37,7 @@
 | [one-scheduler](one-scheduler.md) | What is sent next, with many calls in flight? |
 | [very-fast-networks](very-fast-networks.md) | What changes when a step lasts a few milliseconds? |
 | [telling-the-operator](telling-the-operator.md) | When is the evidence good enough to name a bad cable? |
+| [the-record-of-steps](the-record-of-steps.md) | Where did a step's time go, and which rank holds a sharded job up? |
 | [what-faults-cost](what-faults-cost.md) | Who counts the time that a fault costs, and how is a dead host named? |
 | [naming-a-slow-nic](naming-a-slow-nic.md) | How is a slow or lossy NIC told from an idle one, and from busy processors? |
 | [naming-a-slow-path](naming-a-slow-path.md) | How is a slow path told from busy processors? |

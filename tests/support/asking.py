@@ -10,10 +10,12 @@ from harness import Job
 from lab_support import COMMAND
 
 
-def ask(job: Job, host: int, *flags: str, token: str = "") -> subprocess.CompletedProcess[str]:
+def ask(
+    job: Job, host: int, *flags: str, token: str = "", command: str = "status"
+) -> subprocess.CompletedProcess[str]:
     environment = os.environ | {"DRIFTSUM_TOKEN": token or job[0].settings["token"]}
-    command = [COMMAND, "status", f"127.0.0.1:{job.ports[host]}", *flags]
-    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
+    arguments = [COMMAND, command, f"127.0.0.1:{job.ports[host]}", *flags]
+    return subprocess.run(arguments, env=environment, capture_output=True, text=True, timeout=60)
 
 
 def status(job: Job, host: int = 0) -> dict[str, Any]:

@@ -126,6 +126,8 @@ pub struct Poller {
     timer: OwnedFd,
     armed_for: Option<Time>,
     origin: Instant,
+    /// All the time spent in [`Poller::wait`] before the timer was due.
+    pub slept: Duration,
     events: Vec<epoll::Event>,
 }
 
@@ -140,7 +142,14 @@ impl Poller {
         }
         let (registry, events) =
             (Registry { epoll, bell }.into(), Vec::with_capacity(EVENTS_PER_TURN));
-        Ok(Poller { registry, timer, armed_for: None, origin: Instant::now(), events })
+        Ok(Poller {
+            registry,
+            timer,
+            armed_for: None,
+            origin: Instant::now(),
+            slept: Duration::ZERO,
+            events,
+        })
     }
 
     pub fn now(&self) -> Time {
@@ -160,6 +169,10 @@ impl Poller {
         {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
+        }
+        if !due {
+            let timer = self.armed_for.filter(|&at| at > now).unwrap_or(Time::MAX);
+            self.slept += self.now().min(timer) - now;
         }
         ready.clear();
         ready.extend(self.events.iter().map(|&epoll::Event { flags, data, .. }| Ready {

@@ -13,6 +13,7 @@
 //! | `ranks` | this host's ranks, their unanswered calls, and the notices that they are owed |
 //! | `collective` | the steps under way: plans, partial sums, rebalancing, and commit |
 //! | [`health`] | what an operator is told |
+//! | [`record`] | where each training step's time went |
 //! | `transport` | lanes, congestion control, hedging and relays |
 //! | [`client`] | a rank's side: the order of its calls, their deadlines, its votes, rejoining and closing |
 //! | [`local`], [`wire`] | the messages between a rank and its agent, and between agents |
@@ -31,6 +32,7 @@ pub mod local;
 pub mod membership;
 mod node;
 mod ranks;
+pub mod record;
 mod stragglers;
 mod transport;
 mod tuning;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 14] = [
+const LAYERS: [&str; 15] = [
     "types",
     "tuning",
     "view",
@@ -12,6 +12,7 @@ const LAYERS: [&str; 14] = [
     "local",
     "client",
     "transport",
+    "record",
     "health",
     "collective",
     "ranks",

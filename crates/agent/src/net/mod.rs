@@ -84,6 +84,7 @@ pub(crate) enum Event {
     Asked(Scope, StatusClient),
     Evict(Seat, StatusClient),
     Drain(StatusClient),
+    Record(u16, StatusClient),
 }
 
 /// An agent's side of the network.
@@ -256,6 +257,9 @@ impl Network {
         }
         if let Purpose::Drain = purpose {
             return self.events.extend(client(socket).map(Event::Drain));
+        }
+        if let Purpose::Record(last) = purpose {
+            return self.events.extend(client(socket).map(|it| Event::Record(last, it)));
         }
         if let Purpose::Check(check) = purpose {
             return self.checks.extend(client(socket).map(|it| (check, it)));

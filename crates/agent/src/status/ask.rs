@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use driftsum_ipc::{DEFAULT_PORT, FALLBACK_PORTS, Token, version};
 use driftsum_protocol::health::{Scope, Status};
+use driftsum_protocol::record::HostRecord;
 use driftsum_protocol::{AgentId, Host, PeerAddress, Rail, Seat};
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
@@ -67,16 +68,17 @@ pub struct Contact {
 }
 
 impl Contact {
-    /// Asks the agent at `addr[:port]` about its whole job. With no port there or in `port`, it tries the default ones.
+    /// Asks the agent at `addr[:port]` about itself or its whole job. With no port there or in `port`, it tries the default ones.
     pub fn find(
         place: &str,
         port: Option<u16>,
         token: &Token,
+        scope: Scope,
     ) -> Result<(Contact, Status), AskError> {
         let mut failure = AskError::NoAgent;
         for address in addresses(place, port)? {
             let contact = Contact { address, port, token: token.clone() };
-            match ask(contact.address, token, Scope::Job) {
+            match ask(contact.address, token, scope) {
                 Err(AskError::NoAgent) => {}
                 Err(
                     error @ (AskError::WrongToken
@@ -114,6 +116,16 @@ impl Contact {
         ask(self.address, &self.token, Scope::Job)
     }
 
+    /// The agent of the same job at this address.
+    pub fn beside(&self, address: SocketAddr) -> Contact {
+        Contact { address, port: self.port, token: self.token.clone() }
+    }
+
+    /// This host's record of its `last` so many training steps.
+    pub fn record(&self, last: u16) -> Result<HostRecord, AskError> {
+        request(self.address, &self.token, Purpose::Record(last))
+    }
+
     /// See [`Check::Trial`].
     pub fn trial(&self, host: Host, rail: Rail, time: Duration) -> Result<Option<Trial>, AskError> {
         request(self.address, &self.token, Purpose::Check(Check::Trial { host, rail, time }))
@@ -127,11 +139,7 @@ impl Contact {
                 Ok(report) if report.hostfile == status.hostfile => {
                     let in_view = || Some(Status::from(report.census).hosts.first()?.seat);
                     if report.seat.or_else(in_view) == Some(seat) {
-                        return Some(Contact {
-                            address,
-                            port: self.port,
-                            token: self.token.clone(),
-                        });
+                        return Some(self.beside(address));
                     }
                 }
                 Err(AskError::Silent | AskError::Io(_)) => break,

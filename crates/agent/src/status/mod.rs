@@ -8,10 +8,11 @@ mod check;
 mod costs;
 pub(crate) mod metrics;
 mod nccl;
+mod usage;
 
 use std::io::{self, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 pub use ask::{AskError, Contact, ask};
 pub(crate) use check::Inventory;
@@ -21,6 +22,7 @@ use driftsum_protocol::health::{Census, Scope};
 use driftsum_protocol::{Leave, Memory, Node, Seat, Time};
 pub(crate) use nccl::NcclReader;
 use serde::{Deserialize, Serialize};
+pub(crate) use usage::{Rests, UsageMeter};
 
 use crate::net::cipher::{Cipher, Part};
 pub use crate::net::seeds::split as split_address;
@@ -113,6 +115,14 @@ impl StatusRequests {
 /// The answer is `Ok`, or the reason why the node has refused.
 pub(crate) fn evict(now: Time, node: &mut Node<impl Memory>, seat: Seat, client: StatusClient) {
     reply(vec![client], node.evict(now, seat));
+}
+
+/// The answer is the host's record, with its moments in Unix time.
+pub(crate) fn record(now: Time, node: &mut Node<impl Memory>, last: u16, client: StatusClient) {
+    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let mut record = node.record(now, last.into());
+    record.shift(unix.as_secs_f64());
+    reply(vec![client], record);
 }
 
 /// Sends the answer from a new thread, so that a slow client delays no step. On any failure the client sees its

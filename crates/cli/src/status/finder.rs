@@ -3,7 +3,7 @@
 use anyhow::Context;
 use driftsum_agent::status::Contact;
 use driftsum_ipc::{Token, nodelist};
-use driftsum_protocol::health::Status;
+use driftsum_protocol::health::{Scope, Status};
 
 use crate::known_jobs::{self, KnownJob};
 use crate::warn;
@@ -16,9 +16,18 @@ type Answer = (Contact, Status);
 /// Asks the job that the environment describes, or else the newest of this user's that answers. With `says_which`, a choice
 /// among several is reported.
 pub fn find(address: Option<&str>, says_which: bool) -> anyhow::Result<Answer> {
-    ask_job(address, &KnownJob::default()).or_else(|error| {
+    find_within(Scope::Job, address, says_which)
+}
+
+/// The same, but the status is only of this `scope`.
+pub fn find_within(
+    scope: Scope,
+    address: Option<&str>,
+    says_which: bool,
+) -> anyhow::Result<Answer> {
+    ask_job(scope, address, &KnownJob::default()).or_else(|error| {
         let jobs = known_jobs::find();
-        let answer = jobs.iter().find_map(|job| Some((job, ask_job(address, job).ok()?)));
+        let answer = jobs.iter().find_map(|job| Some((job, ask_job(scope, address, job).ok()?)));
         let (job, answer) = answer.ok_or(error)?;
         let name = job.variable("DRIFTSUM_JOB");
         if says_which && jobs.iter().any(|other| other.variable("DRIFTSUM_JOB") != name) {
@@ -29,14 +38,14 @@ pub fn find(address: Option<&str>, says_which: bool) -> anyhow::Result<Answer> {
     })
 }
 
-fn ask_job(address: Option<&str>, job: &KnownJob) -> anyhow::Result<Answer> {
+fn ask_job(scope: Scope, address: Option<&str>, job: &KnownJob) -> anyhow::Result<Answer> {
     let variable = |name| job.variable(name);
     let token = Token::new(variable("DRIFTSUM_TOKEN").unwrap_or_default())
         .for_job(variable("DRIFTSUM_JOB").unwrap_or_default());
     let port = variable("DRIFTSUM_PORT").map(|text| text.parse()).transpose();
     let port = port.context("DRIFTSUM_PORT is not a port")?;
     let at = |place: &str| {
-        Contact::find(place, port, &token).with_context(|| format!("cannot ask {place}"))
+        Contact::find(place, port, &token, scope).with_context(|| format!("cannot ask {place}"))
     };
     let answer = match address {
         Some(address) => at(address)?,
@@ -49,7 +58,7 @@ fn ask_job(address: Option<&str>, job: &KnownJob) -> anyhow::Result<Answer> {
     };
     // A spare can't collect reports, but it knows which hosts can.
     let (_, status) = &answer;
-    if status.problem.is_none() || status.stall.is_some() {
+    if scope == Scope::Host || status.problem.is_none() || status.stall.is_some() {
         return Ok(answer);
     }
     let lines = status.hostfile.clone();

@@ -4,6 +4,7 @@ pub mod drain;
 pub mod evict;
 mod finder;
 mod text;
+pub mod timeline;
 mod verdict;
 
 use std::io::{self, IsTerminal, Write};

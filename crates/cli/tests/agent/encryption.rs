@@ -16,8 +16,12 @@ fn an_encrypted_job_sums_and_answers_status_requests() {
         if rank < 2 { options.port(port) } else { options }
     });
     check_a_step(&ranks);
-    let status =
-        driftsum_agent::status::Contact::find("127.0.0.1", Some(port), &Token::new(&job.token));
+    let status = driftsum_agent::status::Contact::find(
+        "127.0.0.1",
+        Some(port),
+        &Token::new(&job.token),
+        driftsum_protocol::health::Scope::Job,
+    );
     assert_eq!(status.unwrap().1.members.len(), 4);
     close(ranks);
 }

@@ -121,6 +121,13 @@ impl Commit {
         *self.rows.values().min().expect("my own row is there")
     }
 
+    /// A host of this row that has yet to acknowledge a step, or else this host's contact in such a row.
+    pub fn laggard(&self, step: Step) -> Option<u32> {
+        let first =
+            |acks: &BTreeMap<u32, Step>| acks.iter().find(|it| *it.1 <= step).map(|it| *it.0);
+        first(&self.row_peers).or_else(|| self.grid.contact(self.me, first(&self.rows)?))
+    }
+
     fn ack(&self, steps: Step) -> Ack {
         Ack {
             from: self.me,

@@ -366,16 +366,21 @@ fn steps(view: &View, reports: &[HostReport], hosts: &[HostStatus]) -> Vec<StepS
         } else {
             obstacle(step, &progresses, silent.map(|host| host.host).collect())
         };
-        let group = match id.base() {
-            GroupId::WORLD => "world".to_owned(),
-            GroupId::COMMITS => "iterations".to_owned(),
-            _ => format!("{}#{:08x}", without_remark(&ahead.name), id.base().0 >> 32),
-        };
+        let group = group_label(id, &ahead.name);
         let group = if id.is_provisional() { format!("{group}, in an iteration") } else { group };
         let waited_s = waited.unwrap_or_default().as_secs_f64();
         Some(StepStatus { group, step, waited_s, waiting_for })
     };
     groups.into_iter().filter_map(describe).collect()
+}
+
+/// What an operator is shown for the group that has this `name` on the wire.
+pub(crate) fn group_label(id: GroupId, name: &str) -> String {
+    match id.base() {
+        GroupId::WORLD => "world".to_owned(),
+        GroupId::COMMITS => "iterations".to_owned(),
+        _ => format!("{}#{:08x}", without_remark(name), id.base().0 >> 32),
+    }
 }
 
 /// Such as `dp_replicate` for `dp_replicate (torch 9)#1`. The remark only makes the name unique, as the digest does.

@@ -244,6 +244,13 @@ impl Plan {
         self.routes.iter().map(|(_, route)| route)
     }
 
+    /// The slices of this host's result, route by route.
+    pub fn kept_slices(&self) -> impl Iterator<Item = Range<u32>> {
+        let ends = self.routes.iter().skip(1).map(|it| it.0).chain([self.slices]);
+        let kept = self.routes.iter().zip(ends).filter(|((_, route), _)| route.offset.is_some());
+        kept.map(|(&(first, _), end)| first..end)
+    }
+
     fn find(&self, slice: u32) -> &(u32, Route) {
         &self.routes[self.routes.partition_point(|&(first, _)| first <= slice) - 1]
     }

@@ -6,9 +6,10 @@
 use super::reduce::Slots;
 use super::{Context, Transfer};
 use crate::collective::{GroupView, quads};
+use crate::record::Who;
 use crate::transport::QueuedMessage;
 use crate::wire::{Frame, GroupMessage, Message, Owner, Part, SliceSize, Way};
-use crate::{Collective, Memory, Signature};
+use crate::{Collective, Host, Memory, Signature};
 
 /// A swap moves more bytes than owners do. Above this size, those take longer than the hop that it saves.
 const MOST_SUMMED_BYTES: u64 = 16 << 10;
@@ -20,6 +21,14 @@ const MOST_MOVED_BYTES: u64 = 2 << 20;
 pub(super) struct Swap<V> {
     leaves: Slots<V>,
     sums: Slots<V>,
+}
+
+impl<V> Swap<V> {
+    /// A host of this quad whose leaf has yet to come, or else the first host of a quad whose sum has.
+    pub fn laggard(&self, host_at: impl Fn(u32) -> Host) -> Option<Who> {
+        let mate = self.leaves.first_lacking().map(|at| Who::Host(host_at(at)));
+        mate.or_else(|| Some(Who::RowOf(host_at(self.sums.first_lacking()?))))
+    }
 }
 
 impl Way {
