@@ -2,6 +2,7 @@
 //! namespace, the *switch*. Every NIC is shaped at both ends, one for each direction. With racks,
 //! each has bridges of its own, and a shaped uplink from each to that rail's bridge.
 
+mod classes;
 mod delay_line;
 mod filter;
 mod kernel;
@@ -10,7 +11,7 @@ mod other_job;
 mod shaper;
 pub mod tcp;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -25,7 +26,6 @@ use namespace::tool;
 use other_job::OtherJob;
 use shaper::{Bucket, Shaper};
 
-const MTU: usize = 9000;
 /// Bytes a second. No machine here fills such a NIC, and a shaper would only cost processor time.
 const UNSHAPED_RATE: f64 = 400e9 / 8.0;
 
@@ -112,6 +112,7 @@ impl<'a> Fabric<'a> {
             (0..scenario.racks()).try_for_each(|rack| fabric.shape_uplinks(rack, &[]))?;
         }
         in_parallel(scenario.hosts, |host| fabric.configure(host))?;
+        fabric.hash_at_switch()?;
         Ok(fabric)
     }
 
@@ -125,11 +126,11 @@ impl<'a> Fabric<'a> {
 
     /// Makes the bridges, the uplinks, and a link on each rail to every machine.
     fn wire(&self) -> Result<()> {
-        let (scenario, mut script) = (self.scenario, String::new());
+        let (scenario, mtu, mut script) = (self.scenario, self.scenario.mtu, String::new());
         let add_bridge =
-            |name: &str| format!("link add {name} mtu {MTU} up type bridge mcast_snooping 0\n");
+            |name: &str| format!("link add {name} mtu {mtu} up type bridge mcast_snooping 0\n");
         let plug =
-            |port: &str, bridge: &str| format!("link set {port} mtu {MTU} master {bridge} up\n");
+            |port: &str, bridge: &str| format!("link set {port} mtu {mtu} master {bridge} up\n");
         for rail in 0..scenario.rails {
             let spine = format!("br{rail}");
             let leaf = |rack| {
@@ -200,24 +201,24 @@ impl<'a> Fabric<'a> {
 
     fn configure_outside(&self) -> Result<()> {
         let Some(outside) = &self.outside else { return Ok(()) };
-        let mut script = String::new();
+        let (mtu, mut script) = (self.scenario.mtu, String::new());
         for rail in 0..self.scenario.rails {
             let (nic, address) = (nic_name(rail), address(self.scenario.hosts, rail));
-            _ = writeln!(script, "link set {nic} mtu {MTU} up\naddress add {address}/16 dev {nic}");
+            _ = writeln!(script, "link set {nic} mtu {mtu} up\naddress add {address}/16 dev {nic}");
         }
         outside.inside(|| tool("ip", &["-batch", "-"], &script)).map(drop)
     }
 
     fn configure(&self, host: usize) -> Result<()> {
         let loses = |event: &crate::scenario::Event| event.fault.loses_by_chance();
-        let mut script = "link set lo up\n".to_owned();
+        let (mtu, mut script) = (self.scenario.mtu, "link set lo up\n".to_owned());
         for rail in 0..self.scenario.rails {
             let nic = nic_name(rail);
             if self.scenario.events.iter().any(loses) {
                 // Otherwise a lost "packet" would be a whole offloaded batch of them.
                 _ = writeln!(script, "link set {nic} gso_max_segs 1");
             }
-            _ = writeln!(script, "link set {nic} mtu {MTU} address {} up", mac(host, rail));
+            _ = writeln!(script, "link set {nic} mtu {mtu} address {} up", mac(host, rail));
             _ = writeln!(script, "address add {}/16 dev {nic}", address(host, rail));
             // Permanent ARP entries don't count towards the kernel's limit on neighbours, which all
             // namespaces share.
@@ -230,14 +231,17 @@ impl<'a> Fabric<'a> {
         if self.is_shaped() {
             (0..self.scenario.rails).try_for_each(|rail| self.shape_nic((host, rail), &[]))?;
         }
-        self.add_paths(host)
+        self.add_classes(host)
     }
 
     fn is_shaped(&self) -> bool {
         let Scenario { hosts, rails, events, .. } = self.scenario;
         let mut rates =
             (0..hosts * rails).map(|nic| self.scenario.full_rate(nic / rails, nic % rails));
-        !events.is_empty() || self.scenario.racks() > 1 || rates.any(|rate| rate < UNSHAPED_RATE)
+        !events.is_empty()
+            || self.scenario.racks() > 1
+            || self.scenario.limits_each_connection()
+            || rates.any(|rate| rate < UNSHAPED_RATE)
     }
 
     /// Makes the network agree with the faults in force, after `changed` began or ended.
@@ -249,6 +253,9 @@ impl<'a> Fabric<'a> {
             }
             Fault::SlowPair { host, peer, .. } => {
                 self.shape_path(host, peer, faults).and(self.shape_path(peer, host, faults))
+            }
+            Fault::SlowCable { host, rail, cable, .. } => {
+                self.shape_cable(((host, rail), cable), faults)
             }
             Fault::SlowUplink { rack, .. } => self.shape_uplinks(rack, faults),
             _ if changed.drops_packets() => filter::install(self.scenario, faults),
@@ -299,47 +306,6 @@ impl<'a> Fabric<'a> {
         Ok(())
     }
 
-    /// Under the shaper of each of a host's NICs, gives a class to every path that will be slowed.
-    fn add_paths(&self, host: usize) -> Result<()> {
-        let faults = self.scenario.events.iter().map(|event| &event.fault);
-        let peers: BTreeSet<_> = faults.filter_map(|f| Some(slow_path(f, host)?.0)).collect();
-        if peers.is_empty() {
-            return Ok(());
-        }
-        let mut script = String::new();
-        for rail in 0..self.scenario.rails {
-            let (nic, queue) = (nic_name(rail), self.bucket(host, rail).queue_bytes);
-            // The host's own class takes whatever no filter picks out.
-            let rest = class(host);
-            _ = writeln!(script, "qdisc add dev {nic} parent 1:1 handle 2: htb default {rest}");
-            for &peer in peers.iter().chain([&host]) {
-                let (class, to) = (class(peer), address(peer, rail));
-                _ = writeln!(script, "class add {}", self.path_class(host, peer, rail, 1.0));
-                _ = writeln!(script, "qdisc add dev {nic} parent 2:{class} bfifo limit {queue}");
-                let selector = format!("protocol ip prio 1 u32 match ip dst {to}/32");
-                _ = writeln!(script, "filter add dev {nic} parent 2: {selector} flowid 2:{class}");
-            }
-        }
-        self.namespace(host).inside(|| tool("tc", &["-batch", "-"], &script)).map(drop)
-    }
-
-    fn shape_path(&self, host: usize, peer: usize, faults: &[&Fault]) -> Result<()> {
-        let paths = faults.iter().filter_map(|fault| slow_path(fault, host));
-        let factor = paths.filter(|path| path.0 == peer).map(|path| path.1).fold(1.0, f64::min);
-        let change = |rail| format!("class change {}\n", self.path_class(host, peer, rail, factor));
-        let script: String = (0..self.scenario.rails).map(change).collect();
-        self.namespace(host).inside(|| tool("tc", &["-batch", "-"], &script)).map(drop)
-    }
-
-    fn path_class(&self, host: usize, peer: usize, rail: usize, factor: f64) -> String {
-        let Bucket { rate, burst_bytes: burst, .. } = self.bucket(host, rail);
-        let (nic, class, bits) = (nic_name(rail), class(peer), (rate * factor * 8.0) as u64);
-        format!(
-            "dev {nic} parent 2: classid 2:{class} htb rate {bits}bit burst {burst} \
-             cburst {burst} quantum 65536"
-        )
-    }
-
     fn bucket(&self, host: usize, rail: usize) -> Bucket {
         Bucket::for_rate(self.scenario, self.scenario.full_rate(host, rail))
     }
@@ -373,8 +339,10 @@ impl<'a> Fabric<'a> {
             return Ok((self.traffic()?.received.iter().sum(), 0));
         }
         let text = tool("tc", &["-statistics", "-json", "qdisc", "show"], "")?;
-        let shapers: Vec<serde_json::Value> =
+        let mut shapers: Vec<serde_json::Value> =
             serde_json::from_str(&text).explain(Error::Network, "reading tc's statistics")?;
+        // A shaper's counts include those of the classes under it.
+        shapers.retain(|it| it["kind"] == "tbf");
         let ports =
             shapers.iter().filter(|it| it["dev"].as_str().is_some_and(|dev| dev.starts_with('h')));
         let bytes: u64 = ports.filter_map(|shaper| shaper["bytes"].as_u64()).sum();
@@ -382,19 +350,6 @@ impl<'a> Fabric<'a> {
         let drops = shapers.iter().filter_map(|shaper| shaper["drops"].as_u64()).sum();
         Ok((bytes.saturating_sub(theirs), drops))
     }
-}
-
-/// The other end and the factor, if `fault` slows a path from `from`.
-fn slow_path(fault: &Fault, from: usize) -> Option<(usize, f64)> {
-    match *fault {
-        Fault::SlowPair { host, peer, factor } if host == from => Some((peer, factor)),
-        Fault::SlowPair { host, peer, factor } if peer == from => Some((host, factor)),
-        _ => None,
-    }
-}
-
-fn class(peer: usize) -> String {
-    format!("{:x}", peer + 1)
 }
 
 fn in_parallel<T: Send>(count: usize, work: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {

@@ -157,6 +157,9 @@ impl<'a> Injector<'a> {
                 self.tell_starver(if begins { Order::Begin(index) } else { Order::End(index) });
                 Ok(())
             }
+            Fault::SlowFlows { .. } | Fault::SlowConnection { .. } => {
+                self.fabric.map_or(Ok(()), |fabric| fabric.divert(index, begins))
+            }
             Fault::OtherJob { .. } => {
                 self.fabric.map_or(Ok(()), |fabric| fabric.run_other_job(index, begins))
             }

@@ -39,6 +39,24 @@ pub enum Fault {
         peer: usize,
         factor: f64,
     },
+    SlowCable {
+        host: usize,
+        #[serde(default)]
+        rail: usize,
+        cable: usize,
+        factor: f64,
+        #[serde(default)]
+        direction: Direction,
+    },
+    SlowFlows {
+        host: Option<usize>,
+        one_in: u32,
+        factor: f64,
+    },
+    SlowConnection {
+        host: usize,
+        factor: f64,
+    },
     SlowUplink {
         rack: usize,
         rail: Option<usize>,
@@ -175,6 +193,11 @@ impl Fault {
         matches!(self, Self::PauseRank { .. } | Self::PauseHost { .. })
     }
 
+    /// Whether it slows some connections between two NICs, and not others.
+    pub fn slows_connections(&self) -> bool {
+        matches!(self, Self::SlowFlows { .. } | Self::SlowConnection { .. })
+    }
+
     pub fn starves(&self) -> bool {
         matches!(self, Self::Starve(_) | Self::PageFaults(_))
     }
@@ -218,7 +241,22 @@ impl Fault {
         let is_factor = |f| require((1e-4..=1.0).contains(f), "`factor` must be from 0.0001 to 1");
         let is_percent = |it| require((0.0..100.0).contains(it), "`percent` must be below 100");
         let is_pair = |a, b| is_host(a).and(is_host(b)).and(require(a != b, "`peer` is `host`"));
+        let has_own_queue = matches!(self, Self::SlowPair { .. }) || self.slows_connections();
+        require(
+            !(has_own_queue && scenario.limits_each_connection()),
+            "slow pairs, flows and connections exclude `cables` and `flow_mbit`",
+        )?;
         match self {
+            Self::SlowCable { host, rail, cable, factor, .. } => {
+                require(scenario.cables > 1, "a slow cable needs `cables`")?;
+                let is_cable = below(scenario.cables, "cable");
+                is_host(host).and(is_rail(rail)).and(is_cable(cable)).and(is_factor(factor))
+            }
+            Self::SlowFlows { host, one_in, factor } => {
+                require(*one_in >= 2, "`one_in` must be at least 2")?;
+                host.iter().try_for_each(is_host).and(is_factor(factor))
+            }
+            Self::SlowConnection { host, factor } => is_host(host).and(is_factor(factor)),
             Self::SlowRail { host, rail, factor, .. } => {
                 is_host(host).and(is_rail(rail)).and(is_factor(factor))
             }
@@ -277,6 +315,18 @@ impl fmt::Display for Fault {
                 write!(f, "host {host} x{factor}{direction}")
             }
             Self::SlowPair { host, peer, factor } => write!(f, "path {host}-{peer} x{factor}"),
+            Self::SlowCable { host, rail, cable, factor, direction } => {
+                write!(f, "host {host} rail {rail} cable {cable} x{factor}{direction}")
+            }
+            Self::SlowFlows { host: None, one_in, factor } => {
+                write!(f, "one connection in {one_in} x{factor}")
+            }
+            Self::SlowFlows { host: Some(host), one_in, factor } => {
+                write!(f, "one connection in {one_in} from host {host} x{factor}")
+            }
+            Self::SlowConnection { host, factor } => {
+                write!(f, "host {host}'s busiest connection x{factor}")
+            }
             Self::SlowUplink { rack, rail, factor, direction } => {
                 write!(f, "rack {rack}'s uplink{} x{factor}{direction}", on_rail(*rail))
             }

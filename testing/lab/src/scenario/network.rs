@@ -32,6 +32,12 @@ impl Scenario {
             self.queue_bytes.is_none_or(|bytes| bytes >= MIN_QUEUE_BYTES),
             "`queue_bytes` must be at least 65536",
         )?;
+        require((1..=16).contains(&self.cables), "`cables` must be from 1 to 16")?;
+        require(
+            self.flow_mbit.is_none_or(|mbit| (1.0..=1e6).contains(&mbit) && self.cables == 1),
+            "`flow_mbit` must be from 1 to 1000000, and excludes `cables`",
+        )?;
+        require((1280..=9000).contains(&self.mtu), "`mtu` must be from 1280 to 9000")?;
         require(is_time(&self.rtt_spread_ms), "`rtt_spread_ms` is out of range")?;
         require(is_time(&self.jitter_ms), "`jitter_ms` is out of range")
     }
@@ -48,6 +54,28 @@ impl Scenario {
         let is_it = |nic: &&NicSpeed| nic.host == host && nic.rail.is_none_or(|r| r == rail);
         let special = self.nics.iter().rfind(is_it).map(|nic| nic.mbit);
         special.unwrap_or(self.rail_mbit.cycled(rail)) * 1e6 / 8.0
+    }
+
+    /// Whether every connection has to pass a cable of a bond, or a cap of its own.
+    pub fn limits_each_connection(&self) -> bool {
+        self.cables > 1 || self.flow_mbit.is_some()
+    }
+
+    /// The rate of one cable of a bond, under the faults in force. The worst of them counts.
+    pub fn cable_rate(
+        &self,
+        faults: &[&Fault],
+        (nic, number): ((usize, usize), usize),
+        way: Direction,
+    ) -> f64 {
+        let factor = |fault: &&Fault| match **fault {
+            Fault::SlowCable { host, rail, cable, factor, direction } => {
+                (((host, rail), cable) == (nic, number) && direction.covers(way)).then_some(factor)
+            }
+            _ => None,
+        };
+        let healthy = self.full_rate(nic.0, nic.1) / self.cables as f64;
+        healthy * faults.iter().filter_map(factor).fold(1.0, f64::min)
     }
 
     /// The queue of a link that is built for `rate` bytes a second.

@@ -56,7 +56,8 @@ pub fn nic_rate(
     if faults.contains(&&Fault::RailDown { host, rail }) {
         return 0.0;
     }
-    scenario.full_rate(host, rail) * slowdown(faults, nic, way)
+    let cables = (0..scenario.cables).map(|cable| scenario.cable_rate(faults, (nic, cable), way));
+    f64::min(scenario.full_rate(host, rail) * slowdown(faults, nic, way), cables.sum())
 }
 
 pub fn in_force<'a>(
@@ -231,6 +232,20 @@ mod tests {
             floor("{ step = 0, kind = 'rail_down', host = 0, rail = 1 }", ALWAYS, &[&[]]),
             2.0
         );
+    }
+
+    #[test]
+    fn a_slow_cable_costs_its_own_rate_and_a_slow_connection_nothing() {
+        let end = |keys: &str, event: &str| {
+            let text = "hosts = 2\nrail_mbit = 8\nsteps = 1\nbytes = 4";
+            let text = format!("{text}\n{keys}\nevents = [{{ step = 0, factor = 0.2, {event} }}]");
+            let slow = FaultInterval { event: 0, from: -1.0, until: f64::INFINITY, overdue_s: 0.0 };
+            let capacity = Capacity::new(&Scenario::parse(&text).unwrap(), &[slow]);
+            capacity.earliest_end(&[vec![(0, 0.0), (1, 0.0)]], 1.2e6)
+        };
+        assert_eq!(end("cables = 2", "kind = 'slow_cable', host = 1, cable = 0"), 2.0);
+        assert_eq!(end("cables = 2", "kind = 'slow_host', host = 1"), 6.0);
+        assert_eq!(end("", "kind = 'slow_flows', one_in = 2"), 1.2);
     }
 
     #[test]
