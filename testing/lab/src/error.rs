@@ -17,8 +17,8 @@ pub enum Error {
     Namespaces(String),
     /// The test network could not be built or changed.
     #[error(
-        "cannot shape the network: {0}\nThe lab needs iproute2 (nftables too, for faults that \
-         drop packets), and a kernel with veth, bridge, sch_tbf and sch_htb."
+        "cannot shape the network: {0}\nThe lab needs iproute2 (nftables too, for lost packets \
+         and links that hash), and a kernel with veth, bridge, sch_tbf and sch_htb."
     )]
     Network(String),
     /// Anything else that the operating system refused.

@@ -3,6 +3,7 @@
 
 use driftsum_protocol::Host;
 
+use crate::congestion::{DECREASE, INCREASE, INITIAL_WINDOW};
 use crate::fabric::Segment;
 use crate::tcp::{PACKET_HEADER_BYTES, PACKET_PAYLOAD_BYTES};
 
@@ -10,9 +11,6 @@ use crate::tcp::{PACKET_HEADER_BYTES, PACKET_PAYLOAD_BYTES};
 pub const OUTSIDE: Host = Host::MAX;
 
 const PACKET_BYTES: f64 = (PACKET_PAYLOAD_BYTES + PACKET_HEADER_BYTES) as f64;
-/// From RFC 9438: the share of the window that is kept after a loss, and the packets gained in a round trip.
-const DECREASE: f64 = 0.7;
-const INCREASE: f64 = 3.0 * (1.0 - DECREASE) / (1.0 + DECREASE);
 
 /// Windows are in packets.
 pub struct Flow {
@@ -31,7 +29,7 @@ impl Flow {
     pub fn new(impairment: usize, index: usize, to: Host, rail: u8) -> Flow {
         let next =
             Segment { from: OUTSIDE, to, rail, losses: 0, bytes: 0, end: index as u32, message: 0 };
-        let (window, threshold) = (10.0, f64::INFINITY);
+        let (window, threshold) = (INITIAL_WINDOW, f64::INFINITY);
         Flow { impairment: Some(impairment), next, window, threshold, in_flight: 0.0, recovered: 0 }
     }
 
