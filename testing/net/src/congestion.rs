@@ -23,6 +23,8 @@ pub struct Window {
     /// What has been written, and not yet sent.
     waiting: VecDeque<Segment>,
     in_flight: f64,
+    /// The most that has been in flight since nothing was. Slow start goes on to twice that.
+    most_in_flight: f64,
     window: f64,
     threshold: f64,
     /// The window before the last loss, and the time since, without pauses.
@@ -40,6 +42,7 @@ impl Window {
             round_trip,
             waiting: VecDeque::new(),
             in_flight: 0.0,
+            most_in_flight: 0.0,
             window: INITIAL_WINDOW,
             threshold: f64::INFINITY,
             peak: 0.0,
@@ -57,7 +60,7 @@ impl Window {
                 self.window =
                     (self.window / timeouts.floor().exp2()).max(self.window.min(INITIAL_WINDOW));
             }
-            self.active = now;
+            (self.active, self.most_in_flight) = (now, 0.0);
         }
         self.waiting.push_back(segment);
     }
@@ -67,6 +70,7 @@ impl Window {
         let packets = self.packets(*self.waiting.front()?);
         let fits = self.in_flight == 0.0 || self.in_flight + packets / 2.0 <= self.window;
         self.in_flight += if fits { packets } else { 0.0 };
+        self.most_in_flight = self.most_in_flight.max(self.in_flight);
         self.waiting.pop_front_if(|_| fits)
     }
 
@@ -81,7 +85,7 @@ impl Window {
         self.growing_for += now - std::mem::replace(&mut self.active, now);
         if self.window < self.threshold {
             self.window +=
-                if is_limit || self.window < 2.0 * self.in_flight { packets } else { 0.0 };
+                if is_limit || self.window < 2.0 * self.most_in_flight { packets } else { 0.0 };
         } else if is_limit && !is_recovering {
             let back_at_peak_s = (self.peak * (1.0 - DECREASE) / GROWTH).cbrt();
             let beyond_s = (self.growing_for + self.round_trip).as_secs_f64() - back_at_peak_s;
