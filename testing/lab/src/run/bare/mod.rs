@@ -2,9 +2,10 @@
 //! acks. It shows what this machine's kernel and the scenario's links can carry.
 //!
 //! Each thread of a host has one connection for each peer and rail, and the next chunk for a peer
-//! goes to whichever connection has room. Bytes go from one large buffer to another, by `write`
-//! and `read`.
+//! goes to whichever connection has room. Bytes go from one large buffer to another, by the
+//! quicker of `send` and `sendfile`.
 
+mod input;
 mod multi_machine;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use crate::fabric::{Fabric, address};
 use crate::record::{Agents, Record, now};
 use crate::scenario::{Fault, Scenario};
 
+use input::{Input, Sending};
 pub use multi_machine::BareHost;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -34,20 +36,44 @@ const LARGEST_BUFFER_BYTES: usize = 512 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 const BOTH_WAYS: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLOUT);
 const MAX_THREADS: usize = 16;
-/// Steps with each thread count, of which the quickest counts.
+/// Steps with each [`Method`], of which the quickest counts.
 const TRIALS: usize = 3;
 
 /// For each host, the bytes that it sends to each peer. It receives as many from each.
 type Demand = Vec<BTreeMap<usize, usize>>;
 
+/// How a host moves its bytes.
+#[derive(Clone, Copy)]
+struct Method {
+    threads: usize,
+    sending: Sending,
+}
+
+impl Method {
+    /// The quickest with one of these thread counts, given the seconds that a step takes with each.
+    fn quickest(
+        counts: impl IntoIterator<Item = usize>,
+        mut time: impl FnMut(Method) -> Result<f64>,
+    ) -> Result<Method> {
+        let mut trials = Vec::new();
+        for threads in counts {
+            for sending in Sending::ALL.repeat(TRIALS) {
+                let method = Method { threads, sending };
+                trials.push((time(method)?, method));
+            }
+        }
+        Ok(trials.iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a thread count").1)
+    }
+}
+
 pub struct Bare<'a> {
     scenario: &'a Scenario,
     hosts: Vec<Host>,
-    threads: usize,
+    method: Method,
 }
 
 struct Host {
-    input: Vec<u8>,
+    input: Input,
     output: Vec<u8>,
     /// For each thread.
     connections: Vec<Vec<Connection>>,
@@ -61,7 +87,7 @@ struct Connection {
 }
 
 impl<'a> Bare<'a> {
-    /// Connects the hosts, and finds the quickest thread count on the healthy network.
+    /// Connects the hosts, and finds the quickest method on the healthy network.
     pub fn new(scenario: &'a Scenario, fabric: &Fabric) -> Result<Self> {
         let stops_bytes = |fault: &Fault| {
             let cuts = fault.drops_packets() && !fault.loses_by_chance();
@@ -77,20 +103,15 @@ impl<'a> Bare<'a> {
         let largest =
             (0..scenario.bytes.values().len() as u64).max_by_key(|&s| scenario.step_bytes(s));
         let demand = demand(scenario, largest.unwrap_or(0));
-        let hosts = demand.iter().map(|peers| Host::new(peers, most)).collect();
-        let mut bare = Self { scenario, hosts, threads: 1 };
+        let hosts = demand.iter().map(|peers| Host::new(peers, most)).collect::<Result<_>>()?;
+        let mut bare =
+            Self { scenario, hosts, method: Method { threads: 1, sending: Sending::Send } };
         bare.connect(fabric, &demand)?;
 
-        let mut best = (f64::INFINITY, 1);
-        for threads in (0..=most.ilog2()).map(|halvings| most >> halvings).filter(|_| most > 1) {
-            for _ in 0..TRIALS {
-                let (began, ended) = exchange(&mut bare.hosts, threads, &demand, |_| {})?;
-                if ended - began < best.0 {
-                    best = (ended - began, threads);
-                }
-            }
-        }
-        bare.threads = best.1;
+        let counts = (0..=most.ilog2()).map(|halvings| most >> halvings);
+        bare.method = Method::quickest(counts, |method| {
+            exchange(&mut bare.hosts, method, &demand, |_| {}).map(|(began, ended)| ended - began)
+        })?;
         Ok(bare)
     }
 
@@ -125,15 +146,15 @@ impl<'a> Bare<'a> {
             thread::sleep(Duration::from_secs_f64(self.scenario.compute_ms / 1e3));
             let demand = demand(self.scenario, step);
             let on_start = |at| _ = injector.send((step, at));
-            record.exchanges.push(exchange(&mut self.hosts, self.threads, &demand, on_start)?);
+            record.exchanges.push(exchange(&mut self.hosts, self.method, &demand, on_start)?);
             let cpu =
                 clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).context("reading a clock")?;
             record.agents.push(Agents {
                 at: now(),
                 cpu_s: Duration::from(cpu).as_secs_f64(),
-                rss_bytes: 2 * self.hosts[0].input.len() as u64,
-                descriptors: self.threads * self.hosts[0].connections[0].len(),
-                threads: self.threads,
+                rss_bytes: 2 * self.hosts[0].output.len() as u64,
+                descriptors: self.method.threads * self.hosts[0].connections[0].len(),
+                threads: self.method.threads,
             });
         }
         Ok(record)
@@ -143,7 +164,7 @@ impl<'a> Bare<'a> {
 /// Moves one step's bytes for these hosts. Returns when that began, and when the last byte arrived.
 fn exchange(
     hosts: &mut [Host],
-    threads: usize,
+    Method { threads, sending }: Method,
     demand: &[BTreeMap<usize, usize>],
     on_start: impl FnOnce(f64),
 ) -> Result<(f64, f64)> {
@@ -161,8 +182,9 @@ fn exchange(
             let share = host.output.len() / threads;
             let outputs = host.output.chunks_exact_mut(share).take(threads);
             for (connections, output) in host.connections.iter_mut().zip(outputs) {
-                let (input, progress, start) = (&host.input[..], &progress, &start);
-                let mut worker = Worker { input, output, landed: 0, demand, claimed, progress };
+                let (input, progress, start) = (&host.input, &progress, &start);
+                let mut worker =
+                    Worker { input, sending, output, landed: 0, demand, claimed, progress };
                 scope.spawn(move || {
                     worker.run(connections, start).unwrap_or_else(|error| progress.end(Err(error)));
                 });
@@ -201,11 +223,12 @@ fn demand(scenario: &Scenario, step: u64) -> Demand {
 }
 
 impl Host {
-    fn new(peers: &BTreeMap<usize, usize>, threads: usize) -> Self {
+    fn new(peers: &BTreeMap<usize, usize>, threads: usize) -> Result<Self> {
         let bytes = (peers.values().sum::<usize>() / 2).min(LARGEST_BUFFER_BYTES);
-        let buffer = vec![1; bytes.max(2 * threads * CHUNK_BYTES)];
+        let output = vec![1; bytes.max(2 * threads * CHUNK_BYTES)];
+        let input = Input::new(output.len()).context("allocating a host's input")?;
         let connections = (0..threads).map(|_| Vec::new()).collect();
-        Self { input: buffer.clone(), output: buffer, connections }
+        Ok(Self { input, output, connections })
     }
 }
 
@@ -246,7 +269,8 @@ impl Progress {
 
 /// One thread's part in an exchange.
 struct Worker<'a> {
-    input: &'a [u8],
+    input: &'a Input,
+    sending: Sending,
     output: &'a mut [u8],
     /// Where in `output` the next bytes go.
     landed: usize,
@@ -309,10 +333,10 @@ impl Worker<'_> {
             if at >= due {
                 return Ok(false);
             }
-            let start = wrap(*peer * due + at, self.input);
+            let start = wrap(*peer * due + at, self.input.bytes());
             *chunk = start..start + CHUNK_BYTES.min(due - at);
         }
-        let bytes = stream.write(&self.input[chunk.clone()])?;
+        let bytes = self.input.send(chunk.clone(), stream, self.sending)?;
         chunk.start += bytes;
         self.progress.moved(bytes);
         Ok(Range::is_empty(chunk))
@@ -333,6 +357,13 @@ fn unless_blocked(outcome: io::Result<bool>) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_quickest_method_is_kept() {
+        let time = |it: Method| Ok((it.threads.abs_diff(2) + 1 - it.sending as usize) as f64);
+        let best = Method::quickest([4, 2, 1], time).unwrap();
+        assert!(matches!(best, Method { threads: 2, sending: Sending::Sendfile }));
+    }
 
     #[test]
     fn only_hosts_that_share_a_group_exchange_bytes() {

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 use std::{slice, thread};
 
-use super::{Connection, Host, demand, exchange};
+use super::{Connection, Host, Method, Sending, demand, exchange};
 use crate::error::{Context, Result};
 use crate::fabric::tcp::{dial, listen_on};
 use crate::scenario::Scenario;
@@ -19,21 +19,32 @@ pub struct BareHost<'a> {
     scenario: &'a Scenario,
     index: usize,
     host: Host,
+    method: Method,
     /// For barriers: on host 0 one to each other host, and on the others one to host 0.
     control: Vec<TcpStream>,
 }
 
 impl<'a> BareHost<'a> {
-    /// Connects host `index` to its peers, which all do the same with the same `addresses`.
+    /// Connects host `index` to its peers, which all do the same with the same `addresses`. Some untimed
+    /// steps then find the quicker way to send.
     pub fn connect(
         scenario: &'a Scenario,
         addresses: &[SocketAddr],
         index: usize,
         threads: usize,
     ) -> Result<Self> {
-        let host = Host::new(&demand(scenario, 0)[index], threads);
-        let mut this = Self { scenario, index, host, control: Vec::new() };
+        let host = Host::new(&demand(scenario, 0)[index], threads)?;
+        let method = Method { threads, sending: Sending::Send };
+        let mut this = Self { scenario, index, host, method, control: Vec::new() };
         this.open(addresses).context("connecting over bare TCP")?;
+        // A step lasts from one barrier to the next, so all hosts time the slowest.
+        this.barrier()?;
+        this.method = Method::quickest([threads], |method| {
+            let began = Instant::now();
+            this.method = method;
+            this.exchange(0, || {})?;
+            this.barrier().map(|()| began.elapsed().as_secs_f64())
+        })?;
         Ok(this)
     }
 
@@ -85,9 +96,9 @@ impl<'a> BareHost<'a> {
 
     /// Sends and receives a step's bytes, and calls `on_start` as it begins.
     pub fn exchange(&mut self, step: u64, on_start: impl FnOnce()) -> Result<()> {
-        let (demand, threads) = (demand(self.scenario, step), self.host.connections.len());
+        let demand = demand(self.scenario, step);
         let (host, demand) = (slice::from_mut(&mut self.host), &demand[self.index..=self.index]);
-        exchange(host, threads, demand, |_| on_start()).map(drop)
+        exchange(host, self.method, demand, |_| on_start()).map(drop)
     }
 }
 
