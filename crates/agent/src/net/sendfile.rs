@@ -5,69 +5,51 @@
 //! a frame that was repeated on another rail may outlive its call. That frame then fails its CRC, and is refused.
 
 use std::io::{self, IoSlice, Write};
-use std::os::fd::BorrowedFd;
 
+use driftsum_ipc::Segment;
 use rustix::net::{SendFlags, sendmsg};
 use socket2::Socket;
-
-use crate::memory::Value;
 
 /// Below this, a copy is cheaper than a second system call.
 pub const LEAST_BYTES: usize = 64 << 10;
 
-/// Writes to a socket, with `sendfile` for large slices that lie in `lent` values, and by copying for the rest.
-pub struct SendfileWriter<'a> {
-    pub socket: &'a Socket,
-    pub lent: &'a [Value],
+/// Takes a connection's bytes, without blocking.
+pub trait Sink {
+    /// Like [`Write::write_vectored`]. If the last slice lies in a `lender`, it may be read after this has returned.
+    fn take(&mut self, slices: &[IoSlice], lender: Option<&Segment>) -> io::Result<usize>;
 }
 
-impl SendfileWriter<'_> {
-    /// The file and offset of `bytes`, if they should go by `sendfile`.
-    fn locate(&self, bytes: &[u8]) -> Option<(BorrowedFd<'_>, u64)> {
-        let mut segments = self.lent.iter().filter_map(Value::lender);
-        segments.find_map(|segment| {
-            segment.file_at(bytes.as_ptr()).filter(|_| bytes.len() >= LEAST_BYTES)
-        })
-    }
-
-    /// Makes one system call for the first few slices. Returns how many those were, and the bytes that it took.
-    fn write_some(&self, slices: &[IoSlice]) -> io::Result<(usize, usize)> {
-        if let Some((file, mut offset)) = self.locate(&slices[0]) {
-            return Ok((
-                1,
-                rustix::fs::sendfile(self.socket, file, Some(&mut offset), slices[0].len())?,
-            ));
-        }
-        let count = slices.iter().take_while(|slice| self.locate(slice).is_none()).count();
-        let mut flags = SendFlags::NOSIGNAL;
-        flags.set(SendFlags::MORE, count < slices.len());
-        Ok((count, sendmsg(self.socket, &slices[..count], &mut Default::default(), flags)?))
+/// Any stream will do, and copies everything.
+impl<W: Write> Sink for W {
+    fn take(&mut self, slices: &[IoSlice], _: Option<&Segment>) -> io::Result<usize> {
+        self.write_vectored(slices)
     }
 }
 
-impl Write for SendfileWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
+/// A socket that borrows the pages of large payloads.
+pub struct Borrower<'a>(pub &'a Socket);
 
-    fn write_vectored(&mut self, mut slices: &[IoSlice]) -> io::Result<usize> {
-        let mut total = 0;
-        while !slices.is_empty() {
-            let (count, taken) = match self.write_some(slices) {
-                // A lasting error shows again at the next write.
-                Err(_) if total > 0 => break,
-                outcome => outcome?,
-            };
-            total += taken;
-            if taken < slices[..count].iter().map(|slice| slice.len()).sum() {
-                break;
-            }
-            slices = &slices[count..];
+impl Borrower<'_> {
+    fn copy(&self, slices: &[IoSlice], flags: SendFlags) -> io::Result<usize> {
+        Ok(sendmsg(self.0, slices, &mut Default::default(), flags | SendFlags::NOSIGNAL)?)
+    }
+}
+
+impl Sink for Borrower<'_> {
+    fn take(&mut self, slices: &[IoSlice], lender: Option<&Segment>) -> io::Result<usize> {
+        let Some((last, others)) = slices.split_last() else { return Ok(0) };
+        let lender = lender.filter(|_| last.len() >= LEAST_BYTES);
+        let Some((file, mut offset)) = lender.and_then(|it| it.file_at(last.as_ptr())) else {
+            return self.copy(slices, SendFlags::empty());
+        };
+        let copied = if others.is_empty() { 0 } else { self.copy(others, SendFlags::MORE)? };
+        if copied < others.iter().map(|slice| slice.len()).sum() {
+            return Ok(copied);
         }
-        Ok(total)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        match rustix::fs::sendfile(self.0, file, Some(&mut offset), last.len()) {
+            // A lasting error shows again at the next write.
+            Err(_) if copied > 0 => Ok(copied),
+            outcome => Ok(copied + outcome?),
+        }
     }
 }

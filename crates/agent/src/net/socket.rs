@@ -1,6 +1,6 @@
 //! TCP sockets, set up the way lanes need them.
 
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, IoSliceMut, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZero;
 use std::os::fd::AsRawFd;
@@ -212,10 +212,6 @@ impl Read for Stream<'_> {
 impl Write for Stream<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         Ok(net::send(self.0, bytes, SendFlags::NOSIGNAL)?)
-    }
-
-    fn write_vectored(&mut self, bytes: &[IoSlice]) -> io::Result<usize> {
-        Ok(net::sendmsg(self.0, bytes, &mut Default::default(), SendFlags::NOSIGNAL)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {
