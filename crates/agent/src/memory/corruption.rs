@@ -7,7 +7,7 @@
 //! | an operand of a sum | the thread that adds, before anything can read the sum |
 //! | a frame's payload | the receiver, who hangs up if it is wrong. The sender then checks its own: see [`suspect_all`] |
 //! | a slice of a result | the rank, against the CRCs that were recorded as the slices were stored |
-//! | the same, if it goes straight to a rank's array | the thread that stores it there |
+//! | the same, if it goes straight to a rank's array, or lands as it is read | the thread that stores it there |
 //!
 //! A rank's input is also checked each time that it is sent or stored, since the rank's checksums are not of slices.
 

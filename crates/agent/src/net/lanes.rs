@@ -13,7 +13,7 @@ use super::handshake::{Keys, LaneName, Purpose};
 use super::lane::{Lane, PrimaryConnection};
 use super::rdma::{Rdma, setup};
 use super::transport::Arrivals;
-use crate::memory::Value;
+use crate::memory::{Landings, Value};
 use crate::poller::{Ready, Registry};
 use crate::workers::{Pool, Workers};
 
@@ -21,6 +21,7 @@ use crate::workers::{Pool, Workers};
 pub struct Lanes {
     registry: Arc<Registry>,
     pool: Arc<Pool>,
+    landings: Arc<Landings>,
     rdma: Rdma,
     open: FxHashMap<LaneId, Lane>,
     by_name: FxHashMap<LaneName, LaneId>,
@@ -34,10 +35,26 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    pub fn new(registry: Arc<Registry>, pool: Arc<Pool>, mut rdma: Rdma) -> Lanes {
+    pub fn new(
+        registry: Arc<Registry>,
+        pool: Arc<Pool>,
+        landings: Arc<Landings>,
+        mut rdma: Rdma,
+    ) -> Lanes {
         let (open, by_name, due, arrivals) = Default::default();
         rdma.start(&pool, &arrivals);
-        Lanes { registry, pool, rdma, open, by_name, due, arrivals, striped: 0, has_distant: false }
+        Lanes {
+            registry,
+            pool,
+            landings,
+            rdma,
+            open,
+            by_name,
+            due,
+            arrivals,
+            striped: 0,
+            has_distant: false,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -50,7 +67,8 @@ impl Lanes {
 
     pub fn open(&mut self, primary: PrimaryConnection, keys: Keys) {
         self.by_name.insert(keys.lane_name, primary.id);
-        let (id, lane) = (primary.id, Lane::new(primary, keys, self.pool.clone(), &self.rdma));
+        let (id, pool, landings) = (primary.id, self.pool.clone(), self.landings.clone());
+        let lane = Lane::new(primary, keys, pool, landings, &self.rdma);
         self.has_distant |= lane.is_distant;
         self.open.insert(id, lane);
     }

@@ -19,7 +19,7 @@ mod reader;
 mod routes;
 mod search;
 pub(crate) mod seeds;
-mod sendfile;
+pub(crate) mod sendfile;
 mod setup;
 pub(crate) mod socket;
 mod stripes;
@@ -61,7 +61,7 @@ pub use trials::{Timing, Trial};
 use ways::{Way, Ways};
 pub use writer::FrameWriter;
 
-use crate::memory::Value;
+use crate::memory::{Landings, Value};
 use crate::poller::{Interest, Poller, Ready, Source};
 use crate::status::{Check, Inventory, StatusClient, reply};
 use crate::workers::Workers;
@@ -112,6 +112,7 @@ impl Network {
     pub fn new(
         poller: &Poller,
         workers: &Workers,
+        landings: Arc<Landings>,
         setup: NetworkSetup,
         token: Token,
     ) -> io::Result<Network> {
@@ -130,7 +131,7 @@ impl Network {
             connector: Connector::new(poller, setup.listeners, exits, token, setup.me)?,
             _port_claim: setup.port_claim,
             search: Search::new(setup.seeds, setup.lookups, setup.own_addresses, setup.detours),
-            lanes: Lanes::new(poller.registry.clone(), workers.pool.clone(), setup.rdma),
+            lanes: Lanes::new(poller.registry.clone(), workers.pool.clone(), landings, setup.rdma),
             events: Vec::new(),
         })
     }

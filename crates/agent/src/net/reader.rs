@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut, Read};
+use std::sync::Arc;
 
 use driftsum_protocol::LaneId;
 use driftsum_protocol::wire::Packet;
@@ -12,7 +13,7 @@ use driftsum_protocol::wire::Packet;
 use super::Event;
 use super::frame::{Format, PayloadCheck, Protection, Shape};
 use super::transport::Frame;
-use crate::memory::Block;
+use crate::memory::{Block, Landings};
 
 const SCRATCH_BYTES: usize = 64 << 10;
 
@@ -36,6 +37,7 @@ pub struct FrameReader {
     unfinished: Option<Unfinished>,
     expects_large: bool,
     reads_whole: bool,
+    landings: Option<Arc<Landings>>,
     /// The frames that have arrived, for the caller to take.
     pub frames: Vec<Frame>,
     /// The packets of those whose lent payloads have failed their CRCs.
@@ -62,6 +64,7 @@ impl FrameReader {
             unfinished: None,
             expects_large: false,
             reads_whole: false,
+            landings: None,
             frames,
             garbled: Vec::new(),
         }
@@ -71,6 +74,11 @@ impl FrameReader {
     /// block that is in its own cache.
     pub fn reading_whole_payloads(self) -> FrameReader {
         FrameReader { reads_whole: true, ..self }
+    }
+
+    /// Has it store the slices of these results as it checks them.
+    pub fn landing_in(self, landings: Arc<Landings>) -> FrameReader {
+        FrameReader { landings: Some(landings), ..self }
     }
 
     /// Reads what a non-blocking stream has, and returns how many bytes that was. Any error ends the lane.
@@ -182,7 +190,9 @@ impl FrameReader {
             unfinished.filled == unfinished.len
         };
         if let Some(whole) = self.unfinished.take_if(is_whole) {
-            let mut payload = self.protection.open_payload(whole.payload, whole.check);
+            let slice = whole.packet.result_slice().filter(|_| !whole.shape.is_coded);
+            let land = |bytes: &[u8], crc| self.landings.as_ref()?.land(slice?, bytes, crc);
+            let mut payload = self.protection.open_payload(whole.payload, whole.check, land);
             if payload.is_none() && whole.shape.is_lent {
                 self.garbled.push(whole.packet);
                 return Ok(());

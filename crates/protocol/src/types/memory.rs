@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Coding, DataType, Op, Rank};
+use crate::{Coding, DataType, Epoch, GroupId, Op, Rank, Signature, Step};
 
 /// The arithmetic of one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +48,17 @@ pub trait Memory {
     where
         Self::Input: 'a,
     {
+        None
+    }
+
+    /// Lets the driver store a result's slices as it reads them, before it passes their frames on, until the returned value is
+    /// dropped. `places` has each slice's bytes in `buffer`, which are empty unless the slice is awaited.
+    fn expect_result(
+        &mut self,
+        _name: ResultName,
+        _buffer: &Self::Buffer,
+        _places: impl Iterator<Item = Range<u64>>,
+    ) -> Option<Box<dyn Landing>> {
         None
     }
 
@@ -107,6 +118,30 @@ pub trait Memory {
 
     /// Writes part of a result. Each part is written once.
     fn store(&mut self, buffer: &Self::Buffer, offset: u64, value: &Self::Value);
+}
+
+/// Tells a result from that of any other step, view, call or slice size. See [`crate::wire::Packet::result_slice`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ResultName {
+    /// The run.
+    pub run: u64,
+    /// The view.
+    pub epoch: Epoch,
+    /// The group's sequence of steps.
+    pub group: GroupId,
+    /// The step in that sequence.
+    pub step: Step,
+    /// The call, without its origin, which may differ between members.
+    pub signature: Signature,
+    /// The size of a whole slice.
+    pub slice_bytes: u64,
+}
+
+/// The driver's leave to store a result's slices itself: see [`Memory::expect_result`]. Once this has been dropped, no such
+/// store is under way, and none will follow.
+pub trait Landing: Send {
+    /// Ends that leave for one slice, and returns whether the driver has stored it.
+    fn withdraw(&self, slice: u32) -> bool;
 }
 
 /// The fixed order of additions: positions (0,1), (2,3), ... are added, then their sums, and so on.

@@ -7,10 +7,12 @@ use driftsum_ipc::Segment;
 use driftsum_ipc::checksum::{crc, shift};
 use driftsum_protocol::wire::Packet;
 use driftsum_protocol::{DataType, LaneId, Memory, Op, Reduction};
+use socket2::{Domain, Socket, Type};
 
 use super::suspect_all;
 use crate::memory::{Block, HostMemory, Input, Value};
 use crate::net::frame::{Format, Protection, Shape};
+use crate::net::sendfile::Borrower;
 use crate::net::{Event, FrameReader, FrameWriter};
 
 /// Several pieces and a few elements more.
@@ -80,7 +82,7 @@ pub(super) fn arrives(format: Format, mut payload: Value) -> bool {
     Protection::new(format, [7; 32]).seal(&mut head, Some(&mut payload));
     let mut receiver = Protection::new(format, [7; 32]);
     let check = receiver.open_head(shape, &mut head).unwrap();
-    receiver.open_payload(Block::copy_of(payload.bytes()), check).is_some()
+    receiver.open_payload(Block::copy_of(payload.bytes()), check, |_, _| None).is_some()
 }
 
 #[test]
@@ -180,6 +182,38 @@ fn a_lent_input_that_changes_is_refused_and_its_lane_goes_on() {
     assert!(
         matches!(&read(restored)[..], [Event::Frame(.., Some(it))] if it.bytes() == value.bytes())
     );
+}
+
+/// Sends a large input three times through a socket that holds less than one, and changes it while they wait.
+#[test]
+fn a_frame_that_waits_for_its_socket_stays_lent_and_is_refused_if_it_changes() {
+    const LEN: u64 = 1 << 19;
+    let segment = Arc::new(Segment::create(LEN).unwrap());
+    let input = || Input::new(Some(&segment), segment.span(0, LEN)).unwrap().with_checksums();
+    let [mut changed, mut intact] = [true, false].map(|is_changed| {
+        std::iter::repeat_with(move || {
+            let value = HostMemory::default().read(&input(), 0..LEN);
+            let (near, far) = Socket::pair(Domain::UNIX, Type::STREAM.nonblocking(), None).unwrap();
+            near.set_send_buffer_size(100_000).unwrap();
+            let mut writer = FrameWriter::new(Format::Clear, [7; 32]);
+            for _ in 0..3 {
+                writer.push(&Packet::decode(&[0; 32]).unwrap(), Some(value.clone())).unwrap();
+            }
+            writer.flush(Borrower(&near)).unwrap();
+            if is_changed {
+                flip(&value, 0);
+            }
+            let mut reader = FrameReader::new(Format::Clear, [7; 32]);
+            while reader.fill(&far).unwrap() > 0 {
+                writer.flush(Borrower(&near)).unwrap();
+            }
+            Vec::from_iter(reader.take_events(LaneId(0)).map(|it| matches!(it, Event::Garbled(..))))
+        })
+        .take(1000)
+    });
+    // Other tests raise suspicions, after which an input is copied.
+    assert!(changed.any(|are_garbled| are_garbled == [true; 3]));
+    assert_eq!(intact.next().unwrap(), [false; 3]);
 }
 
 #[test]
