@@ -17,7 +17,7 @@ mod claims;
 
 const SLICE: usize = 70_016;
 const BYTES: u64 = 3 * SLICE as u64;
-const SUM: [u8; SLICE] = [9; SLICE];
+static SUM: [u8; SLICE] = [9; SLICE];
 
 fn name(step: u64) -> ResultName {
     let signature = Signature::new(Collective::AllReduce(Op::Sum), DataType::U8, BYTES);
@@ -114,7 +114,7 @@ fn nothing_lands_in_a_slice_that_the_node_holds_or_in_a_try_that_has_ended() {
     // A reader has found the result just before the try ends.
     let site = crate::lock(&host.memory.landings.0)[&name(0)].clone();
     host.landing = None;
-    assert_eq!(site.claims.land(1, || Some(())), None, "broken: a slice lands after its call");
+    assert!(site.claims.land(1, || Some(())).is_none(), "broken: a slice lands after its call");
     assert!(!host.lands(0, 1, &SUM, crc(&SUM)) && host.is_untouched());
 }
 
