@@ -10,6 +10,7 @@
 | [why-an-agent](why-an-agent.md) | Why does each host have a process of its own? |
 | [routes](routes.md) | How do all collectives share one data path, and move only the bytes that they need? |
 | [commit-and-void-steps](commit-and-void-steps.md) | How does a step commit, or fail everywhere, with no leader? |
+| [memory-is-a-budget](memory-is-a-budget.md) | How is what waits for a late rank bounded, with no worst case to reserve? |
 
 ## Slow links
 

@@ -39,6 +39,8 @@ We did not measure the early copies against a version without them.
 
 ## The agent's memory in full
 
+[A budget with back-pressure](memory-is-a-budget.md) has since replaced the reservations for partial sums that this section describes.
+
 **Inputs** are read in place, from the ranks' shared memory, in huge pages on Linux 6.1 or later if they are large.
 
 **Results** are allocated from a few large shared segments, which ranks map read-only. A result under 32 MiB is allocated only when its first

@@ -218,6 +218,7 @@ Each page says how the bug showed, its cause, the fix, its test and its cost.
 - [A callback's call that was refused on one rank was summed with that rank's later call](late-callback-meets-a-later-call.md)
 - [With a rank late on another host, an agent took far more memory than it had checked for](late-rank-overruns-memory.md)
 - [Slices that moved to a host took more memory than it had reserved](moved-slices-overrun-the-reservation.md)
+- [Only the host's memory bounds results that no rank has called](D9-only-the-hosts-memory-bounds-results-that.md)
 - [A loop tested its count before its late `update`, and lost a batch or overran](late-update-comes-after-the-loops-test.md)
 - [After a late `update`, a `while` that counted by its state lost a pass on that rank alone](late-update-costs-a-loop-a-pass.md)
 - [A late `update` drew other random numbers than one on time, with no error](late-update-draws-other-numbers.md)

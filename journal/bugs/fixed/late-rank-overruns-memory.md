@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[A budget with back-pressure](../../design/memory-is-a-budget.md) has since replaced this fix and its tests.
+
 **How it showed.** Four hosts summed 256 MiB of float16, and one had 448 MiB left. Its agent took 320 MiB with all on time, and 590 with one rank 4 s
 late, with no `OutOfMemory`. The limit was pretended; under a real one the kernel would kill a process. It shows only once a group has made enough
 steps for all the calls to be under way at once.

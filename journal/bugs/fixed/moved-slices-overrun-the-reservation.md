@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[A budget with back-pressure](../../design/memory-is-a-budget.md) has since replaced this fix and its tests.
+
 **How it showed.** In one run of CI, the agent died under its limit on addresses in `test_a_call_of_another_kind_leaves_the_room_of_waiting_frames_alone`
 (`tests/api/test_shared_memory.py`). Its rank got `AgentLost`. That breaks P72, so the test is right, and is unchanged. It then passed 75 of 75 runs, three at once on four cores.
 In 54 more, three at once on two cores, the agent's `VmData` reached 116 to 659 MiB, and none died. The same on a busy machine killed 9 agents of 63.

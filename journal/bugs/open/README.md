@@ -55,7 +55,6 @@
 - [One kill ends a job that makes a group in its loop](D5-one-kill-ends-a-job-that-makes.md)
 - [A call that waits between iterations may save weights that were only swapped in](PA3-a-save-in-a-vote-spoils-the-update.md)
 - [A forked child dies if it touches shared arrays beyond 64 MiB](X3-a-forked-child-dies-if-it-touches.md)
-- [Only the host's memory bounds results that no rank has called](D9-only-the-hosts-memory-bounds-results-that.md)
 - [The trial heal needs a second copy of the optimizer's state on the GPU](G6-the-trial-heal-needs-a-second-copy.md)
 - [Two jobs that one thread steps by turns can deadlock after a restart](CI1-two-jobs-on-one-thread-deadlock-after-a-restart.md)
 - [With another library inside, an abort that only some of a replica's ranks saw hung the job](an-abort-parts-a-replicas-ranks.md)

@@ -9,8 +9,12 @@ use driftsum_ipc::{Attachment, headroom};
 use super::{Allocation, Home};
 use crate::lock;
 
-/// One free list for each power of two.
-static FREE_LISTS: [Mutex<FreeList>; usize::BITS as usize] =
+/// Blocks come in so many sizes from one power of two to the next. With only one, waiting frames would waste up to half
+/// of their budget.
+const SIZES_PER_DOUBLING: usize = 4;
+
+/// One free list for each size.
+static FREE_LISTS: [Mutex<FreeList>; usize::BITS as usize * SIZES_PER_DOUBLING] =
     [const { Mutex::new(FreeList { free: Vec::new(), untouched: 0 }) }; _];
 
 /// The size of all pooled blocks, free or in use.
@@ -74,9 +78,9 @@ impl Block {
         if len < Block::LEAST_REUSED_BYTES {
             return Block { room: Room::new(len), len, ticket: None };
         }
-        let size = len.next_power_of_two();
+        let size = size_for(len);
         let here = Home::here();
-        let room = lock(&FREE_LISTS[size.ilog2() as usize]).take(here);
+        let room = lock(list_for(size)).take(here);
         let room = room.unwrap_or_else(|| grow(size));
         Block { room: Room { home: Some(here), ..room }, len, ticket: None }
     }
@@ -115,7 +119,7 @@ impl Drop for Block {
     fn drop(&mut self) {
         if self.room.bytes.len() >= Block::LEAST_REUSED_BYTES {
             let room = Room { home: Some(Home::here()), ..std::mem::take(&mut self.room) };
-            lock(&FREE_LISTS[room.bytes.len().ilog2() as usize]).free.push(room);
+            lock(list_for(room.bytes.len())).free.push(room);
         }
     }
 }
@@ -134,9 +138,29 @@ impl DerefMut for Block {
     }
 }
 
+/// The size of the block that holds `len` bytes.
+pub fn size_for(len: usize) -> usize {
+    if len < Block::LEAST_REUSED_BYTES { len } else { len.next_multiple_of(step_at(len)) }
+}
+
+/// The most that blocks take, if they hold so many bytes in all.
+pub fn most_taken_by(bytes: u64) -> u64 {
+    bytes.saturating_add(bytes / SIZES_PER_DOUBLING as u64)
+}
+
+/// How far apart the sizes of blocks lie, around this one.
+fn step_at(size: usize) -> usize {
+    (1 << size.ilog2()) / SIZES_PER_DOUBLING
+}
+
+fn list_for(size: usize) -> &'static Mutex<FreeList> {
+    let within = size / step_at(size) - SIZES_PER_DOUBLING;
+    &FREE_LISTS[size.ilog2() as usize * SIZES_PER_DOUBLING + within]
+}
+
 /// Adds a block to the pool.
 ///
-/// Reservations count idle blocks as room for frames. But those of another size are no use, as when a step has started again
+/// The budget counts idle blocks as room for frames. But those of another size are no use, as when a step has started again
 /// with smaller slices. So they are freed before the pool grows into the margin.
 fn grow(size: usize) -> Room {
     let before = POOL_BYTES.fetch_add(size as u64, Ordering::Relaxed);
@@ -149,8 +173,11 @@ fn grow(size: usize) -> Room {
     Room::new(size)
 }
 
-fn idle_bytes() -> u64 {
-    FREE_LISTS.iter().enumerate().map(|(log, list)| (lock(list).free.len() as u64) << log).sum()
+/// The size of the blocks that are not in use.
+pub fn idle_bytes() -> u64 {
+    let of_list =
+        |list: &FreeList| list.free.first().map_or(0, |it| it.bytes.len() * list.free.len());
+    FREE_LISTS.iter().map(|list| of_list(&lock(list)) as u64).sum()
 }
 
 /// How much more the system could give the pool, if `promised` bytes of its free memory are for something else.

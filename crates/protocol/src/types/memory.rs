@@ -4,6 +4,12 @@ use std::ops::Range;
 
 use crate::{Coding, DataType, Epoch, GroupId, Op, Rank, Signature, Step};
 
+/// The usual [`Memory::window_bytes`]. Half of it keeps 200 Gbit/s busy through a round trip of 0.3 ms.
+pub const WINDOW_BYTES: u64 = 16 << 20;
+
+/// The [`Memory::spare_bytes`] of a small host. With the windows of eight groups, that makes 512 MiB.
+pub const SPARE_BYTES: u64 = 384 << 20;
+
 /// The arithmetic of one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reduction {
@@ -67,14 +73,25 @@ pub trait Memory {
         false
     }
 
-    /// Sets memory aside for frames that may have to be kept, if there is enough, until the returned guard is dropped.
-    fn reserve_for_frames(&mut self, _need: FrameNeed) -> Option<Box<dyn Send>> {
-        Some(Box::new(()))
+    /// How much of one group's partial sums a host takes in even when it has no spare memory.
+    fn window_bytes(&self) -> u64 {
+        WINDOW_BYTES
     }
 
-    /// Whether there is memory to go on keeping frames for steps that this host's ranks have yet to call.
-    fn has_room_for_frames(&mut self) -> bool {
+    /// Sets memory aside for windows of so many bytes in all, in place of what it had set aside before. It fails only if
+    /// that is more than before, and there is not enough.
+    fn reserve_windows(&mut self, _bytes: u64) -> bool {
         true
+    }
+
+    /// How much may wait for late ranks, of all groups together. The host uses, or would like to use, `wanted_bytes`.
+    fn spare_bytes(&mut self, _wanted_bytes: u64) -> u64 {
+        SPARE_BYTES
+    }
+
+    /// How much memory a value takes while it waits.
+    fn held_bytes(&self, value: &Self::Value) -> u64 {
+        self.value_bytes(value)
     }
 
     /// False if there was no memory to reach an input's bytes. Only its length may then be asked for.
@@ -158,28 +175,6 @@ pub fn pairwise<P, T>(
     let (left, right) = parts.split_at(parts.partition_point(|(at, _)| at >> fork & 1 == 0));
     let (left, right) = (pairwise(left, leaf, add)?, pairwise(right, leaf, add)?);
     Some(add(left, right))
-}
-
-/// Frames that a host may have to keep all at once.
-#[derive(Clone, Copy, Debug)]
-pub struct FrameNeed {
-    /// How many there are.
-    pub frames: u64,
-    /// The size of the largest.
-    pub frame_bytes: u64,
-    /// Why they are here.
-    pub purpose: FramePurpose,
-}
-
-/// Why a host keeps frames, which decides what it costs to refuse them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FramePurpose {
-    /// For its own share of a step that its ranks have called. A refusal fails the step.
-    Share,
-    /// For work that a peer has passed on. A refusal only costs time.
-    Extra,
-    /// They have come already, for a step that its ranks have yet to call. A refusal fails the step.
-    Early,
 }
 
 #[cfg(test)]

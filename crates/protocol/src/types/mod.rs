@@ -24,7 +24,9 @@ pub use self::fault::{Fault, Ranks};
 pub use self::holding::{Generation, Head, Holding, Past, StateName};
 pub use self::ids::*;
 pub use self::launch::*;
-pub use self::memory::{FrameNeed, FramePurpose, Landing, Memory, Reduction, ResultName, pairwise};
+pub use self::memory::{
+    Landing, Memory, Reduction, ResultName, SPARE_BYTES, WINDOW_BYTES, pairwise,
+};
 pub use self::rails::RailOrder;
 pub(crate) use self::set::Set;
 pub use self::settings::{Config, Settings};

@@ -38,13 +38,18 @@ impl<M: Memory> Transfer<M> {
 
     /// Sends off a slice of a local rank's input.
     pub(super) fn publish_copy(&mut self, cx: &mut Context<M>, index: u32) {
+        if let Some(value) = self.read_copy(cx.memory, index) {
+            self.publish(cx, index, value);
+        }
+    }
+
+    /// A slice of its sender's input, if that is a local rank. An empty slice has no value.
+    pub(super) fn read_copy(&self, memory: &mut M, index: u32) -> Option<Option<M::Value>> {
         let slice = self.plan.slice(index);
         let End::Rank(sender) = slice.from else { unreachable!("a copy has one sender") };
         let rank = self.group_view.group.ranks[sender];
-        if let Some(own) = self.contributions.iter().find(|own| own.rank == rank) {
-            let value = (slice.bytes() > 0).then(|| cx.memory.read(&own.input, slice.input));
-            self.publish(cx, index, value);
-        }
+        let own = self.contributions.iter().find(|own| own.rank == rank)?;
+        Some((slice.bytes() > 0).then(|| memory.read(&own.input, slice.input)))
     }
 
     /// Receives the `nth` piece of a route whose size, according to the sender, is `bytes`.
