@@ -224,7 +224,7 @@ def test_a_shared_array_is_made_although_signals_keep_interrupting(launch):
     job.run(rank)
 
 
-def test_frames_that_wait_for_another_hosts_late_rank_are_counted_in_advance(launch):
+def test_frames_that_wait_for_another_hosts_late_rank_stay_within_the_memory_that_is_left(launch):
     def call(comm):
         array = comm.empty(8 << 20, np.float16)
         array[:] = 1
@@ -232,26 +232,16 @@ def test_frames_that_wait_for_another_hosts_late_rank_are_counted_in_advance(lau
         # The agent reads a rank's calls in order, so after this it has seen them all.
         comm.group([comm.rank]).barrier()
 
-    def outcomes(_):
-        found = []
-        for handle in MEMORY.handles:
-            try:
-                found.append(handle.wait().result[-1])
-            except driftsum.OutOfMemory:
-                found.append(None)
-        return found
-
     job = launch([[0, 1], [2, 3], [4, 5], [6]], threads=1)
     # A new group has only a few steps under way at once.
     job.run(lambda comm: [comm.barrier() for _ in range(20)])
-    # The results take 320 MiB. So do the partial sums from two hosts, which wait here for rank 6.
+    # The results take 320 MiB. So would the sums from two hosts, if all waited here for rank 6.
     limit_addresses(job.agent(0), 560 << 20)
     job.run(call, [0, 1])
     job.run(call, [2, 3, 4, 5])
     time.sleep(3)  # For the frames to arrive.
     job[6].run(call)
-    first, *others = job.run(outcomes)
-    assert others == [first] * 6 and set(first) == {7, None}
+    assert job.run(lambda _: {it.wait().result[-1] for it in MEMORY.handles}) == [{7}] * 7
     job.run(step)
 
 
@@ -270,7 +260,7 @@ def test_a_call_of_another_kind_leaves_the_room_of_waiting_frames_alone(launch):
 
     job = launch([[0, 1], [2, 3], [4, 5], [6]], threads=1)
     job.run(lambda comm: [comm.barrier() for _ in range(20)])
-    # The sums' results take 256 MiB, and twice as much is reserved for their waiting frames.
+    # The sums' results take 256 MiB, and their window is reserved.
     limit_addresses(job.agent(0), 1200 << 20)
     job.run(call, [0, 1])
     job[0].run(take_the_rest)

@@ -2,7 +2,7 @@
 #![cfg(target_env = "gnu")]
 
 use driftsum_agent::memory::{Block, HostMemory, free_idle_blocks};
-use driftsum_protocol::{FrameNeed, FramePurpose, Memory};
+use driftsum_protocol::Memory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const HELD_BYTES: usize = 384 << 20;
@@ -27,6 +27,5 @@ fn idle_blocks_of_one_size_make_room_for_those_of_another() {
         in_use.push(blocks);
     }
     free_idle_blocks();
-    let need = FrameNeed { frames: 10_000, frame_bytes: 16 << 10, purpose: FramePurpose::Share };
-    assert!(HostMemory::default().reserve_for_frames(need).is_some());
+    assert!(HostMemory::default().reserve_windows(256 << 20));
 }

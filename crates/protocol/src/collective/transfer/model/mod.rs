@@ -55,8 +55,6 @@ struct Model {
     hosts: Vec<Arc<GroupView>>,
     step: (Step, Way),
     sum: Formula,
-    /// The places of the hosts that have no room for a slice that moves to them.
-    full: &'static [Host],
     locals: Vec<Local>,
     letters: Vec<Letter>,
     /// The numbers of both, by their descriptions.
@@ -109,17 +107,8 @@ impl Model {
         let hosts = places.iter().map(host).collect();
         let sum = sum_of(&Vec::from_iter(places.iter().map(|&at| (at, at.to_string()))));
         let (locals, letters, ids, outcomes) = Default::default();
-        let mut model = Model {
-            view: view.into(),
-            hosts,
-            step,
-            sum,
-            full: &[],
-            locals,
-            letters,
-            ids,
-            outcomes,
-        };
+        let mut model =
+            Model { view: view.into(), hosts, step, sum, locals, letters, ids, outcomes };
         let first = |at| model.local(model.replay(at, &[]), Vec::new());
         let hosts = (0..places.len()).map(first).collect();
         (model, State { hosts, network: Vec::new(), sheds, repeats })
@@ -218,7 +207,6 @@ impl Model {
 
     fn replay(&self, at: usize, history: &[(Input<Id>, Belief)]) -> Machine {
         let mut machine = Machine::new(&self.view, &self.hosts[at], self.step);
-        machine.memory.is_full = self.full.contains(&self.hosts[at].me);
         history.iter().for_each(|&(input, it)| drop(machine.handle(self.resolve(input), it)));
         machine
     }
@@ -296,17 +284,6 @@ fn the_top_row_moves_while_messages_are_repeated() {
 #[test]
 fn owners_move_back_and_forth_while_messages_are_repeated() {
     explore(&[0, 1, 16, 32], 0, 2, 2).assert_sent(&["version: 2"]);
-}
-
-#[test]
-fn a_full_host_hands_a_slice_back_to_its_first_owner() {
-    // In the first job, the slice may come by way of a third host. In the second, rows' sums must follow it.
-    for (places, sheds, repeats) in [(&[0, 1, 2][..], 2, 0), (&[0, 1, 16, 32], 2, 1)] {
-        let (mut model, first) = Model::new(places, 0, sheds, repeats);
-        model.full = &[0, 1];
-        model.visit(first, &mut Vec::new(), &mut HashMap::new());
-        model.assert_sent(&["column: 0, version: 255"]);
-    }
 }
 
 #[test]
