@@ -53,6 +53,11 @@ impl Memory for Lengths {
         (!self.exhausted || bytes == 0).then_some(())
     }
 
+    /// What an agent takes on a host with 64 GiB free, as the lab's machine has.
+    fn spare_bytes(&mut self, _wanted_bytes: u64) -> u64 {
+        2 << 30
+    }
+
     fn input_bytes(&self, input: &u64) -> u64 {
         *input
     }

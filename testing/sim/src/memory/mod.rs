@@ -80,6 +80,13 @@ impl State {
     }
 }
 
+/// What a host has for frames that wait, in place of the usual amounts.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub spare_bytes: u64,
+    pub window_bytes: u64,
+}
+
 pub fn digest(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
@@ -118,6 +125,14 @@ pub trait Simulated: Memory + Default {
 
     /// Says what the ranks contribute, which decides how far compression shrinks each value.
     fn set_data(&mut self, _data: Data) {}
+
+    /// Gives the host a budget of its own.
+    fn set_budget(&mut self, _budget: Budget) {}
+
+    /// If it has one, the most that may wait here now: the spare memory, and the windows that the node has reserved.
+    fn most_waiting_bytes(&self) -> Option<u64> {
+        None
+    }
 
     /// Makes allocations fail, or work again.
     fn set_exhausted(&mut self, exhausted: bool);

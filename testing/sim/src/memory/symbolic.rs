@@ -12,9 +12,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use driftsum_protocol::wire::MAX_PAYLOAD_BYTES;
-use driftsum_protocol::{DataType, Memory, Op, Reduction, pairwise};
+use driftsum_protocol::{DataType, Memory, Op, Reduction, SPARE_BYTES, WINDOW_BYTES, pairwise};
 
-use super::{Call, Simulated, State, digest};
+use super::{Budget, Call, Simulated, State, digest};
 
 /// How some elements were computed. It is the same for every slice of a sound result.
 #[derive(Debug)]
@@ -154,6 +154,8 @@ impl Buffer {
 #[derive(Default)]
 pub struct Symbolic {
     exhausted: bool,
+    budget: Option<Budget>,
+    reserved_bytes: u64,
 }
 
 impl Memory for Symbolic {
@@ -180,6 +182,20 @@ impl Memory for Symbolic {
         };
         let arrays = inputs.map(free).collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())?;
         Some(Rc::new(Buffer { bytes, pieces: RefCell::default(), arrays }))
+    }
+
+    fn window_bytes(&self) -> u64 {
+        self.budget.map_or(WINDOW_BYTES, |it| it.window_bytes)
+    }
+
+    fn reserve_windows(&mut self, bytes: u64) -> bool {
+        let fits = bytes <= self.reserved_bytes || !(self.exhausted && self.budget.is_some());
+        self.reserved_bytes = if fits { bytes } else { self.reserved_bytes };
+        fits
+    }
+
+    fn spare_bytes(&mut self, _wanted_bytes: u64) -> u64 {
+        self.budget.map_or(SPARE_BYTES, |it| it.spare_bytes)
     }
 
     fn input_bytes(&self, input: &Rc<Input>) -> u64 {
@@ -293,6 +309,14 @@ impl Simulated for Symbolic {
             [term] if let Formula::Input(call) = term.formula => call.state,
             _ => State::DAMAGED,
         }
+    }
+
+    fn set_budget(&mut self, budget: Budget) {
+        self.budget = Some(budget);
+    }
+
+    fn most_waiting_bytes(&self) -> Option<u64> {
+        Some(self.budget?.spare_bytes + self.reserved_bytes)
     }
 
     fn set_exhausted(&mut self, exhausted: bool) {

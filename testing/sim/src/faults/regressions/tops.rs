@@ -2,10 +2,10 @@
 
 use super::*;
 
-const MOVED: &str = "passing slices to another top row";
+pub(super) const MOVED: &str = "passing slices to another top row";
 
 /// Four racks of two hosts. The first rack's uplinks have a tenth of a NIC's rate.
-fn slow_first_rack(case: &mut Case) {
+pub(super) fn slow_first_rack(case: &mut Case) {
     reshape(case, &[&[0], &[1], &[2], &[3], &[4], &[5], &[6], &[7]], 2);
     case.program.cycle[0].calls[0].signature.count = 50_000;
     case.program.compute = Duration::ZERO;
