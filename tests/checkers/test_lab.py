@@ -123,6 +123,54 @@ def test_other_libraries_run_and_cannot_beat_the_floor(tmp_path: Path, library: 
     assert summary["ratio"] > 0.9
 
 
+def events(*faults: str) -> str:
+    return "events = [" + ", ".join(f"{{ step = 1, {fault} }}" for fault in faults) + "]"
+
+
+CABLES = [f"kind = 'slow_cable', host = 1, cable = {it}, factor = 0.05" for it in (0, 1)]
+NARROWS = {
+    "cap": "flow_mbit = 5",
+    "bond, outward": "cables = 2\n" + events(*(f"{it}, direction = 'out'" for it in CABLES)),
+    "bond, inward": "cables = 2\n" + events(*(f"{it}, direction = 'in'" for it in CABLES)),
+    "connection": events("kind = 'slow_connection', host = 1, factor = 0.05"),
+    # Each event has a hash of its own, so no connection escapes them all.
+    "spines": events(*["kind = 'slow_flows', one_in = 2, factor = 0.05"] * 16),
+}
+
+
+@pytest.mark.parametrize("narrow", NARROWS)
+def test_a_link_that_hashes_holds_a_connection_to_its_way(tmp_path: Path, narrow: str) -> None:
+    pytest.importorskip("torch")
+    keys = ["--set", "hosts=2", "--set", "rails=1", "--set", "compute_ms=500"]
+    path = scenario(tmp_path, f"steps = 8\n{NARROWS[narrow]}")
+    summary = run_lab(path, *keys, "--library", "gloo")
+    assert_passed(summary)
+    # 400 kB at 5 Mbit/s, less a burst of 80 KiB for each cable. A healthy link takes 30 ms.
+    assert summary["wait_ms"]["worst"] > 350
+
+
+def test_stolen_time_holds_packets_back(tmp_path: Path) -> None:
+    stolen = "kind = 'starve', hosts = [1], percent = 90, pause_ms = 90, stolen = true"
+    path = scenario(tmp_path, f"steps = 4\n{events(stolen)}")
+    # The lab's own threads move these bytes, and no signal stops those.
+    summary = run_lab(path, "--set", "bytes=[2000000]", "--library", "tcp")
+    assert summary["step_ratio"]["worst"] > 4
+
+
+def test_a_starved_host_stops_and_continues_but_a_paused_one_stays_stopped(
+    tmp_path: Path, stand_in: dict[str, str]
+) -> None:
+    run_lab(scenario(tmp_path, "steps = 1"), env=stand_in)  # Skips without namespaces.
+    starve = "kind = 'starve', hosts = [0, 1], percent = 50, pause_ms = 300"
+    path = scenario(tmp_path, "steps = 100\n" + events(starve, "kind = 'pause_host', host = 1"))
+    with subprocess.Popen([COMMAND, "lab", str(path)], env=stand_in) as lab:
+        try:
+            for states in [["S", "T", "T"], ["S", "S", "T"]] * 3:
+                wait_until(lambda states=states: agent_states(stand_in) == states)
+        finally:
+            lab.kill()
+
+
 def test_a_bad_scenario_is_explained(tmp_path: Path) -> None:
     path = scenario(tmp_path, "steps = 1\nevents = [{ step = 0, kind = 'kill_host', host = 7 }]")
     done = subprocess.run([COMMAND, "lab", str(path)], capture_output=True, text=True)

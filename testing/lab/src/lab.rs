@@ -17,11 +17,14 @@ use crate::show::{page, say, text, trace, warn};
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The scenario's file. With --chaos, the cluster and workload to use
-    #[arg(required_unless_present_any = ["random", "chaos"])]
+    #[arg(required_unless_present_any = ["random", "rough", "chaos"])]
     scenario: Option<PathBuf>,
     /// Draw a cluster and moving stragglers from a seed
     #[arg(long, value_name = "SEED", conflicts_with_all = ["scenario", "chaos"])]
     random: Option<u32>,
+    /// Draw the same on starved hosts, bonds, capped flows, slow spines or lossy sites
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["scenario", "random", "chaos"])]
+    rough: Option<u32>,
     /// Draw crashes, pauses, partitions and slow links from a seed
     #[arg(long, value_name = "SEED")]
     chaos: Option<u32>,
@@ -120,8 +123,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 impl Args {
     fn scenario(&self) -> Result<(String, Scenario)> {
         let file = self.scenario.as_deref().map(Scenario::load).transpose()?;
-        let (name, mut scenario) = match (file, self.random, self.chaos) {
-            (_, Some(seed), _) => (format!("random-{seed}"), generate::speed(seed.into())),
+        let random =
+            self.random.map(|seed| (format!("random-{seed}"), generate::speed(seed.into())));
+        let rough = self.rough.map(|seed| (format!("rough-{seed}"), generate::rough(seed.into())));
+        let (name, mut scenario) = match (file, random.or(rough), self.chaos) {
+            (_, Some(drawn), _) => drawn,
             (file, _, Some(seed)) => {
                 let cluster = file.unwrap_or_else(generate::chaos_cluster);
                 let seconds = self.duration.as_secs_f64();

@@ -23,6 +23,9 @@ pub struct Args {
     /// Time the scenario that `driftsum lab --random` draws from this seed.
     #[arg(long, value_name = "SEED", group = "timed")]
     random: Option<u32>,
+    /// Time the scenario that `driftsum lab --rough` draws from this seed.
+    #[arg(long, value_name = "SEED", group = "timed")]
+    rough: Option<u32>,
     /// Run this one seed, and print what happens. For a scenario, it seeds the jitter.
     #[arg(long)]
     seed: Option<u64>,
@@ -86,7 +89,9 @@ pub(crate) fn range(text: &str) -> Result<Range<u64>, String> {
 /// Runs the command.
 pub fn main(args: Args) -> Result<ExitCode, driftsum_lab::Error> {
     let file = args.scenario.as_deref().map(Scenario::load).transpose()?;
-    let passed = match (file.or(args.random.map(|seed| generate::speed(seed.into()))), args.seed) {
+    let random = args.random.map(|seed| generate::speed(seed.into()));
+    let rough = args.rough.map(|seed| generate::rough(seed.into()));
+    let passed = match (file.or(random).or(rough), args.seed) {
         (Some(scenario), _) => {
             let scenario = scenario.with(&args.changes)?;
             if scenario.transactions {

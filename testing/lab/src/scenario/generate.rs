@@ -1,11 +1,14 @@
 //! Scenarios drawn from a seed.
 
+mod rough;
+
 use std::ops::Range;
 
 use fastrand::Rng;
 
 use super::{Direction, Each, Event, Expect, Fault, Scenario};
 use crate::data::Data;
+pub use rough::rough;
 
 /// No drawn cluster has more bandwidth than this in all, so that one machine can shape it.
 const MAX_MBIT: f64 = 80_000.0;

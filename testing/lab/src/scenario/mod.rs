@@ -23,6 +23,7 @@ pub use starvation::{HostState, Pauses, Starvation};
 const MAX_HOSTS: usize = 1023;
 const MAX_RAILS: usize = 64;
 const MAX_RANKS_PER_HOST: usize = 1024;
+const JUMBO_MTU: u32 = 9000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -33,11 +34,15 @@ pub struct Scenario {
     pub rails: usize,
     pub rail_mbit: Each<f64>,
     pub nics: Vec<NicSpeed>,
+    // These three are printed only if they are set, so that an older build can read what `--print` gives.
+    #[serde(skip_serializing_if = "is_one")]
     pub cables: usize,
-    pub flow_mbit: Option<f64>,
+    #[serde(skip_serializing_if = "is_jumbo")]
     pub mtu: u32,
-    pub rtt_ms: f64,
+    #[serde(skip_serializing_if = "is_zero")]
     pub rtt_spread_ms: f64,
+    pub flow_mbit: Option<f64>,
+    pub rtt_ms: f64,
     pub jitter_ms: f64,
     pub queue_ms: f64,
     pub queue_bytes: Option<u32>,
@@ -122,7 +127,7 @@ impl Default for Scenario {
             nics: Vec::new(),
             cables: 1,
             flow_mbit: None,
-            mtu: 9000,
+            mtu: JUMBO_MTU,
             rtt_ms: 0.0,
             rtt_spread_ms: 0.0,
             jitter_ms: 0.0,
@@ -293,6 +298,18 @@ impl Scenario {
 
 fn require(holds: bool, rule: &str) -> std::result::Result<(), String> {
     if holds { Ok(()) } else { Err(rule.to_owned()) }
+}
+
+fn is_one(count: &usize) -> bool {
+    *count == 1
+}
+
+fn is_jumbo(mtu: &u32) -> bool {
+    *mtu == JUMBO_MTU
+}
+
+fn is_zero(value: &f64) -> bool {
+    *value == 0.0
 }
 
 fn is_time(value: &f64) -> bool {
