@@ -1,5 +1,7 @@
 """A host that answers nobody has a limit of its own."""
 
+import time
+
 import numpy as np
 import pytest
 from harness import pause
@@ -23,6 +25,22 @@ def test_a_frozen_host_is_left_out_however_long_patience_is(launch, settings):
     assert job.run(who_is_missing) == [[]] * 3
     pause(job.agent(2))
     assert job.run(who_is_missing, range(2)) == [[2]] * 2
+
+
+def test_a_host_that_froze_between_sums_costs_the_others_no_attempt(launch):
+    def sum_own_shard(comm):
+        shard = comm.group(range(comm.shard, comm.world_size, 2))
+        with comm.iteration(lambda: None) as it:
+            total = np.ones(4)
+            shard.all_reduce(total)
+        return it.committed, it.missing, total[0]
+
+    job = launch([[rank] for rank in range(6)], replica_size=2, max_missing=2, patience="1h")
+    assert job.run(sum_own_shard) == [(True, [], 3)] * 6
+    pause(job.agent(5))
+    # The even ranks' sum doesn't need that host, so they must have heard of its silence by then.
+    time.sleep(5)
+    assert job.run(sum_own_shard, range(4)) == [(True, [4, 5], 2)] * 4
 
 
 def test_ranks_must_agree_on_it(launch):

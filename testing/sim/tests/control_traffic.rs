@@ -96,3 +96,13 @@ fn a_host_behind_a_clogged_nic_is_not_silent() {
         assert_eq!(missing, [0; 3], "{direction}");
     }
 }
+
+/// Each host sends four probes a second and gets four, whatever the size of the job.
+#[test]
+fn keeping_watch_costs_an_idle_host_a_few_packets_a_second() {
+    for hosts in [8, 256] {
+        let control = |keys: &str| run(hosts, 0, &format!("steps = 4\n{keys}")).steps[2].control;
+        let (unwatched, watched) = (control(""), control("silence_s = 2"));
+        assert!((unwatched + 1..=unwatched + 16).contains(&watched), "{unwatched} and {watched}");
+    }
+}

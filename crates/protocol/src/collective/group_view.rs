@@ -103,6 +103,12 @@ impl GroupView {
         Some(self.positions[found].1)
     }
 
+    /// Whether one of the job's hosts has a member.
+    pub fn takes_part(&self, host: Host) -> bool {
+        let is_present = |at| self.grid.rows()[self.grid.row_of(at) as usize].contains(&at);
+        self.position(host).is_some_and(is_present)
+    }
+
     /// The job's hosts that are this one's neighbours in the group.
     pub fn neighbours(&self) -> impl Iterator<Item = Host> {
         self.grid.neighbours(self.me).map(|at| self.hosts[at as usize])

@@ -34,6 +34,8 @@ struct Peer {
     heard: Time,
     /// When the message left that it has yet to acknowledge.
     asked: Option<Time>,
+    /// It is probed even while nothing waits.
+    is_watched: bool,
 }
 
 pub(super) struct Budget {
@@ -50,19 +52,33 @@ pub(super) struct Budget {
     /// Derived from the peers, since they are needed at every turn of the agent's loop.
     next: Option<usize>,
     oldest_asked: Option<Time>,
+    oldest_watched: Option<Time>,
 }
 
 impl Budget {
     pub fn new(now: Time, tick: Duration) -> Budget {
-        let (peers, places, turn, burst, ack_delay, next, oldest_asked) = Default::default();
-        Budget { peers, places, turn, tick, sent_at: now, burst, ack_delay, next, oldest_asked }
+        let (peers, places, turn, burst, ack_delay, next) = Default::default();
+        let (oldest_asked, oldest_watched, sent_at) = (None, None, now);
+        Budget {
+            peers,
+            places,
+            turn,
+            tick,
+            sent_at,
+            burst,
+            ack_delay,
+            next,
+            oldest_asked,
+            oldest_watched,
+        }
     }
 
     /// Gives a voter the last turn.
-    pub fn add(&mut self, now: Time, host: Host, view: &View) {
+    pub fn add(&mut self, now: Time, host: Host, is_watched: bool, view: &View) {
         let agent = view.agent(host).expect("a voter has an agent").id;
         self.places.insert(agent, self.peers.len());
-        self.peers.push(Peer { host, owed: Owed::Nothing, told: false, heard: now, asked: None });
+        let owed = Owed::Nothing;
+        self.peers.push(Peer { host, owed, told: false, heard: now, asked: None, is_watched });
     }
 
     pub fn ack_delay(&self) -> Duration {
@@ -134,8 +150,9 @@ impl Budget {
     }
 
     /// From when some peer is overdue by `slack`, beyond what the others take.
-    pub fn overdue_at(&self, slack: Duration) -> Option<Time> {
-        self.oldest_asked.map(|at| at + slack + 2 * self.ack_delay)
+    pub fn overdue_at(&self, slack: Duration, only_watched: bool) -> Option<Time> {
+        let oldest = if only_watched { self.oldest_watched } else { self.oldest_asked };
+        oldest.map(|at| at + slack + 2 * self.ack_delay)
     }
 
     /// The peer to tell now.
@@ -166,5 +183,7 @@ impl Budget {
         };
         self.next = find(Owed::First).or_else(|| find(Owed::InTurn));
         self.oldest_asked = self.peers.iter().filter_map(|peer| peer.asked).min();
+        let watched = self.peers.iter().filter(|peer| peer.is_watched);
+        self.oldest_watched = watched.filter_map(|peer| peer.asked).min();
     }
 }

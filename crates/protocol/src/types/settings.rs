@@ -45,8 +45,17 @@ impl Settings {
     /// How long a host may be silent before the job goes on without it. An agent answers whatever its ranks do, so this can be
     /// far shorter than `patience`. By default it is so only where no harm comes of a mistake: a replica heals and returns.
     pub fn silence_limit(&self) -> Duration {
+        self.own_silence_limit().map_or(self.patience, |it| it.min(self.patience))
+    }
+
+    /// Whether hosts look for silent ones even while no step waits. They do wherever silence has a limit of its own.
+    pub(crate) fn keeps_watch(&self) -> bool {
+        self.own_silence_limit().is_some()
+    }
+
+    fn own_silence_limit(&self) -> Option<Duration> {
         let limit = self.silence.or(self.replica_size.map(|_| USUAL_SILENCE));
-        limit.filter(|_| self.max_missing > 0).map_or(self.patience, |it| it.min(self.patience))
+        limit.filter(|_| self.max_missing > 0)
     }
 
     /// What to tell a user whose ranks have these settings and those.

@@ -432,6 +432,8 @@ impl Run {
         let view = self.view().clone();
         match &mut self.role {
             Role::Voter(voter) => {
+                // At the end of a job, agents go without a word.
+                voter.detector.set_has_ranks(!local.linger.is_empty());
                 if let Some(change) = voter.poll(now, waiting, out) {
                     self.install(now, change.apply(&view), Some(change), local, out);
                 }

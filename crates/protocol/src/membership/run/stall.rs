@@ -32,7 +32,14 @@ impl Run {
                 self.bury(now, host, agent);
             }
         }
-        let (unheard, is_quorum) = self.silent(now);
+        // A silence that nothing here waits out neither stalls the run nor gives a place away.
+        let (unheard, is_quorum) = match &self.role {
+            Role::Voter(voter) if voter.detector.is_only_watching() => {
+                let dead = voter.dead();
+                (dead.iter().collect(), voter.voters().is_quorum(&self.voters.all.minus(&dead)))
+            }
+            _ => self.silent(now),
+        };
         let agentless = (0..self.voters.hosts()).filter(|&host| view.agent(host).is_none());
         let empty = agentless.chain(unheard).filter(|&host| !self.has_departed(host));
         self.watch.set_empty(now, &empty.collect());
