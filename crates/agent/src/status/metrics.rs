@@ -328,6 +328,9 @@ mod tests {
             }],
             steps: vec![StepStatus {
                 group: "world".into(),
+                name: "world".into(),
+                label: "world".into(),
+                is_training_step: false,
                 step: 0,
                 waited_s: 0.0,
                 waiting_for: WaitingFor::FirstCall,

@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use driftsum_protocol::health::{
-    FlawedNic, HungRank, LateRank, ReplicaStatus, SlowInterval, SlowNic, SlowPath, Status,
-    StepStatus, WaitingFor,
+    FlawedNic, HungRank, LateRank, RankStall, ReplicaStatus, SlowInterval, SlowNic, SlowPath,
+    Status, StepStatus, WaitingFor,
 };
 use driftsum_protocol::{Host, Need, Rank, Ranks, Seat, Stall};
 
@@ -16,7 +16,11 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     let text = Text { status, now };
     let stall = status.stall.as_ref().map(|it| section("stalled", text.stall(it)));
     let wrong = super::verdict::wrong(status);
-    let wrong = if wrong.is_empty() { "nothing".into() } else { wrong.join(", ") };
+    let wrong = match status.late_ranks.first() {
+        _ if !wrong.is_empty() => wrong.join(", "),
+        Some(late) => format!("nothing is broken, but the job has waited for rank {}", late.rank),
+        None => "nothing".into(),
+    };
     if let Some(problem) = &status.problem {
         return stall.map_or(format!("{problem}\n"), |it| it + &section("wrong", vec![wrong]));
     }
@@ -31,8 +35,6 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         let state = if host.silent { "is silent" } else { "has gone" };
         format!("{} {state}, with {}", text.host(host.host), Ranks(host.ranks.clone()))
     }));
-    let mut steps = Vec::from_iter(&status.steps);
-    steps.sort_by(|a, b| b.waited_s.total_cmp(&a.waited_s));
     let nics = status.slow_nics.iter().map(|nic| text.nic(nic));
     let spares = Vec::from_iter(status.spares.iter().map(|&seat| text.seat(seat)));
     let hung = Vec::from_iter(status.hung_ranks.iter().map(|rank| text.hung(rank)));
@@ -45,13 +47,14 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         if has_spares { section("spares", spares) } else { String::new() },
         section("NICs", text.nics_in_use()),
         compression(status).map(|it| section("compression", vec![it])).unwrap_or_default(),
-        section("steps", steps.into_iter().map(|step| text.step(step)).collect()),
+        section("steps", text.steps()),
         section_if_any("hung ranks", hung),
         section_if_any("dead NICs", status.dead_nics.iter().map(|it| text.flawed(it)).collect()),
         section_if_any("impaired", status.impaired_nics.iter().map(|it| text.flawed(it)).collect()),
         section("slow NICs", nics.collect()),
         section("slow paths", status.slow_paths.iter().map(|path| text.path(path)).collect()),
         section("late ranks", status.late_ranks.iter().map(|late| text.late(late)).collect()),
+        section_if_any("stalls", status.rank_stalls.iter().map(|it| text.stalled(it)).collect()),
         section("wrong", vec![wrong]),
     ]
     .concat()
@@ -98,13 +101,15 @@ fn section_if_any(title: &str, lines: Vec<String>) -> String {
     if lines.is_empty() { String::new() } else { section(title, lines) }
 }
 
-fn section(title: &str, mut lines: Vec<String>) -> String {
+pub(super) fn section(title: &str, mut lines: Vec<String>) -> String {
     if lines.is_empty() {
         lines.push("none".to_owned());
     } else if lines.len() > MAX_LINES {
         let more = lines.split_off(MAX_LINES - 1).len();
         lines.push(format!("and {more} more"));
     }
+    // Users choose the names of groups and hosts, and those must not steer a terminal.
+    lines.iter_mut().for_each(|line| *line = line.replace(char::is_control, "\u{fffd}"));
     format!("{title:12}{}\n", lines.join(&format!("\n{:12}", "")))
 }
 
@@ -166,9 +171,32 @@ impl Text<'_> {
         }
     }
 
+    /// The training step, then the calls under way from the oldest, and then one line for the idle groups of each name.
+    fn steps(&self) -> Vec<String> {
+        let is_idle =
+            |it: &&StepStatus| it.waiting_for == WaitingFor::FirstCall && !it.is_training_step;
+        let (mut idle, mut busy): (Vec<_>, Vec<_>) = self.status.steps.iter().partition(is_idle);
+        busy.sort_by(|a, b| {
+            b.is_training_step.cmp(&a.is_training_step).then(b.waited_s.total_cmp(&a.waited_s))
+        });
+        idle.sort_by_key(|it| &it.name);
+        let idle = idle.chunk_by(|a, b| a.name == b.name).map(|alike| match alike {
+            [only] => self.step(only),
+            _ if alike[0].name.is_empty() => format!("{} groups: no call under way", alike.len()),
+            _ => format!("{} groups named {}: no call under way", alike.len(), alike[0].name),
+        });
+        busy.into_iter().map(|it| self.step(it)).chain(idle).collect()
+    }
+
     fn step(&self, status: &StepStatus) -> String {
-        let StepStatus { group, step, waited_s, waiting_for } = status;
+        let StepStatus { label: group, step, waited_s, waiting_for, is_training_step, .. } = status;
         let what = match waiting_for {
+            WaitingFor::FirstCall if *is_training_step => {
+                return format!("training step {step}: nobody has voted yet");
+            }
+            WaitingFor::Calls { ranks } if *is_training_step => {
+                format!("{} to vote", Ranks(ranks.clone()))
+            }
             WaitingFor::FirstCall => return format!("{group}: nobody has called step {step} yet"),
             WaitingFor::MissingRanks { ranks } => {
                 format!("{} to come back: that is more than max_missing", Ranks(ranks.clone()))
@@ -179,7 +207,11 @@ impl Text<'_> {
             WaitingFor::Data { hosts } if hosts.is_empty() => "acknowledgements".to_owned(),
             WaitingFor::Data { hosts } => format!("data to reach {}", self.hosts(hosts)),
         };
-        format!("{group}: step {step}, called {} ago, waits for {what}", span(*waited_s))
+        let age = span(*waited_s);
+        match is_training_step {
+            true => format!("training step {step}: first vote {age} ago, waits for {what}"),
+            false => format!("{group}: step {step}, called {age} ago, waits for {what}"),
+        }
     }
 
     /// A line for each name of a NIC, over all the hosts that have one of that name.
@@ -233,8 +265,19 @@ impl Text<'_> {
         let rank = self.rank(*rank);
         format!(
             "{rank}: by {median_ms} ms (at worst {worst_ms}) in {late_steps} of its \
-             last {steps} steps"
+             last {steps} {}",
+            self.unit()
         )
+    }
+
+    fn stalled(&self, &RankStall { rank, for_ms, steps_ago }: &RankStall) -> String {
+        let (rank, time) = (self.rank(rank), span(f64::from(for_ms) / 1e3));
+        format!("{rank}: for {time}, {steps_ago} {} ago", self.unit())
+    }
+
+    /// What lateness is counted in.
+    fn unit(&self) -> &'static str {
+        if self.status.replicas.is_some() { "training steps" } else { "steps" }
     }
 
     /// By this machine's clock.

@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 
+use super::groups::{given_name, label, unique_name};
 use super::roster::LastSeen;
 use super::{
-    Census, Flaw, FlawKind, Hardware, HostReport, LateRank, Progress, Scope, SlowInterval, lateness,
+    Census, Flaw, FlawKind, Hardware, HostReport, LateRank, Progress, RankStall, Scope,
+    SlowInterval, lateness,
 };
 use crate::view::{Ending, View};
-use crate::{Epoch, GroupId, Host, Rail, Rank, Seat, Stall, Step};
+use crate::{Epoch, GroupId, Host, Rail, Rank, Ranks, Seat, Stall, Step};
 
 /// How a job is doing. Ranks and hosts are numbered across the job.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -43,6 +45,8 @@ pub struct Status {
     pub slow_paths: Vec<SlowPath>,
     /// The ranks that are often late, the costliest first.
     pub late_ranks: Vec<LateRank>,
+    /// The other ranks that have lately held the job up for long, the longest first.
+    pub rank_stalls: Vec<RankStall>,
     /// The ranks that seem to hang, ascending.
     pub hung_ranks: Vec<HungRank>,
     /// The oldest step that has not completed, of each group.
@@ -163,6 +167,12 @@ pub struct SlowPath {
 pub struct StepStatus {
     /// `world`, or else a subgroup's name and a digest of its ranks. The name ends before any remark in parentheses.
     pub group: String,
+    /// Only the name that the user gave it, which may be empty.
+    pub name: String,
+    /// That name and the group's ranks, for people.
+    pub label: String,
+    /// Whether `step` counts the job's iterations, and not a group's calls.
+    pub is_training_step: bool,
     pub step: Step,
     /// How long ago it was first called. 0 if nobody has yet.
     pub waited_s: f64,
@@ -197,6 +207,8 @@ impl From<Census> for Status {
             (0..view.members.len() as Rank).partition(|&rank| view.has_in(rank, GroupId::WORLD));
         let hosts = hosts(scope, &view, &reports, &absent);
         let waits = Vec::from_iter(reports.iter().flat_map(|report| &report.waits));
+        let (late_ranks, rank_stalls) =
+            lateness::judge(if scope == Scope::Job { &waits } else { &[] });
         let hung = reports.iter().flat_map(|report| &report.hung);
         let hung = hung.map(|&(rank, time)| HungRank { rank, for_s: time.as_secs_f64() });
         let (dead_nics, impaired_nics) =
@@ -215,7 +227,8 @@ impl From<Census> for Status {
             impaired_nics,
             slow_nics: slow_nics(&reports),
             slow_paths: slow_paths(&reports, &hosts),
-            late_ranks: if scope == Scope::Job { lateness::often_late(&waits) } else { Vec::new() },
+            late_ranks,
+            rank_stalls,
             steps: steps(&view, &reports, &hosts),
             hosts,
         }
@@ -366,26 +379,15 @@ fn steps(view: &View, reports: &[HostReport], hosts: &[HostStatus]) -> Vec<StepS
         } else {
             obstacle(step, &progresses, silent.map(|host| host.host).collect())
         };
-        let group = group_label(id, &ahead.name);
-        let group = if id.is_provisional() { format!("{group}, in an iteration") } else { group };
+        let members = progresses.iter().flat_map(|(_, progress)| &progress.called);
+        let ranks = Ranks::from_iter(members.map(|&(rank, _)| rank));
+        let (group, label) = (unique_name(id, &ahead.name), label(id, &ahead.name, &ranks.0));
+        let name = given_name(id, &ahead.name).to_owned();
+        let is_training_step = id == GroupId::COMMITS;
         let waited_s = waited.unwrap_or_default().as_secs_f64();
-        Some(StepStatus { group, step, waited_s, waiting_for })
+        Some(StepStatus { group, name, label, is_training_step, step, waited_s, waiting_for })
     };
     groups.into_iter().filter_map(describe).collect()
-}
-
-/// What an operator is shown for the group that has this `name` on the wire.
-pub(crate) fn group_label(id: GroupId, name: &str) -> String {
-    match id.base() {
-        GroupId::WORLD => "world".to_owned(),
-        GroupId::COMMITS => "iterations".to_owned(),
-        _ => format!("{}#{:08x}", without_remark(name), id.base().0 >> 32),
-    }
-}
-
-/// Such as `dp_replicate` for `dp_replicate (torch 9)#1`. The remark only makes the name unique, as the digest does.
-fn without_remark(name: &str) -> &str {
-    name.split_once(" (").map_or(name, |(name, _)| name)
 }
 
 fn obstacle(step: Step, progresses: &[(&HostReport, &Progress)], silent: Vec<Host>) -> WaitingFor {

@@ -28,7 +28,8 @@ impl<M: Memory> record::Scene for Scene<'_, M> {
     fn name(&self, group: GroupId) -> String {
         let logs = self.collectives.logs();
         let log = logs.get(&group).or_else(|| logs.get(&group.provisional()));
-        crate::health::group_label(group, log.map_or("", |log| &log.group.name))
+        let (name, ranks) = log.map_or(("", &[][..]), |it| (&it.group.name, &it.group.ranks));
+        crate::health::group_label(group, name, ranks)
     }
 }
 

@@ -94,13 +94,15 @@ pub(crate) enum Event {
 }
 
 /// One local rank.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Caller {
     unanswered: u32,
     waits: bool,
     /// Its time outside calls in this entry, up to `counted`.
     outside: Duration,
     counted: Time,
+    /// Its time in calls since it was ready, up to `counted`.
+    inside: Duration,
 }
 
 impl Caller {
@@ -108,8 +110,14 @@ impl Caller {
         self.unanswered > 0 || self.waits
     }
 
-    fn outside_until(&self, now: Time) -> Duration {
-        self.outside + if self.is_in_call() { Duration::ZERO } else { now - self.counted }
+    fn count(&mut self, now: Time) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.counted, now));
+        *(if self.is_in_call() { &mut self.inside } else { &mut self.outside }) += passed;
+    }
+
+    fn as_of(mut self, now: Time) -> Caller {
+        self.count(now);
+        self
     }
 }
 
@@ -207,12 +215,10 @@ impl Recorder {
             if self.callers.is_empty() && !self.draft.has_begun {
                 self.begin_entry(scene);
             }
-            let outside = Duration::ZERO;
-            self.callers
-                .insert(rank, Caller { unanswered: 0, waits: false, outside, counted: now });
+            self.callers.insert(rank, Caller { counted: now, ..Caller::default() });
         }
         let Some(caller) = self.callers.get_mut(&rank) else { return };
-        (caller.outside, caller.counted) = (caller.outside_until(now), now);
+        caller.count(now);
         self.in_calls -= usize::from(caller.is_in_call());
         let entry = &mut self.draft.entry;
         match event {
@@ -239,6 +245,11 @@ impl Recorder {
             Event::Released(Some(iteration)) => self.end_entry(iteration, scene),
             _ => {}
         }
+    }
+
+    /// For how long in all a rank has had a call unanswered, or has waited to enter or for its vote's outcome.
+    pub fn time_in_calls(&self, now: Time, rank: Rank) -> Duration {
+        self.callers.get(&rank).map_or(Duration::ZERO, |caller| caller.as_of(now).inside)
     }
 
     /// The `last` so many entries, of which the last may be open.
@@ -323,15 +334,15 @@ impl Recorder {
         self.count_bytes(scene);
         self.began = self.now;
         self.draft = Draft::new(self.now.as_secs_f64(), scene.moved().collect());
-        self.callers
-            .values_mut()
-            .for_each(|it| (it.outside, it.counted) = (Duration::ZERO, self.now));
+        for caller in self.callers.values_mut() {
+            *caller = Caller { outside: Duration::ZERO, ..caller.as_of(self.now) };
+        }
     }
 
     fn finish(&self, draft: Draft, scene: &impl Scene) -> Entry {
         let ranks = self.callers.iter().map(|(&rank, caller)| RankTime {
             rank,
-            outside_s: caller.outside_until(self.now).as_secs_f64(),
+            outside_s: caller.as_of(self.now).outside.as_secs_f64(),
         });
         let moved = Vec::from_iter(scene.moved());
         let entry = draft.finish(self.now.as_secs_f64(), &moved, |group| scene.name(group));

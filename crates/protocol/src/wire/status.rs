@@ -131,7 +131,16 @@ pub(crate) struct WaitRecord {
     pub rank: Rank,
     pub group: GroupId,
     pub next: Step,
-    pub waits_ms: VecDeque<u32>,
+    pub waits: VecDeque<Wait>,
+}
+
+/// For how many milliseconds a rank waited before a step committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// Since it called that step.
+    pub in_call_ms: u32,
+    /// In all its calls to any group since the step before committed, or `in_call_ms` if that is longer.
+    pub in_all_calls_ms: u32,
 }
 
 /// A time during which something was slow. Ages need no common clock.
