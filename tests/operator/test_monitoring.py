@@ -186,7 +186,14 @@ def test_a_group_of_a_mesh_goes_by_its_dimension(launch):
     for rank in job:
         rank.start(lambda _, settings=rank.settings: begin(settings))
     job.results()
-    until_status(job, 0, r" dp_replicate#[0-9a-f]{8}: nobody has called step 1")
+    until_status(job, 0, r" 2 groups named dp_replicate: no call under way")
+    named = [it for it in status(job)["steps"] if it["name"] == "dp_replicate"]
+    assert sorted(it["label"] for it in named) == [
+        f"dp_replicate of ranks {it}" for it in ("0, 2", "1, 3")
+    ]
+    for it in named:
+        assert re.fullmatch("dp_replicate#[0-9a-f]{8}", it["group"])
+        assert (it["step"], it["waiting_for"]) == (1, {"kind": "first_call"})
 
 
 def test_the_alerts_pass_their_tests():
