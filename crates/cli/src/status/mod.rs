@@ -1,8 +1,10 @@
 //! `driftsum status`: asks one host about its whole job.
 
+mod blame;
 pub mod drain;
 pub mod evict;
 mod finder;
+mod summary;
 mod text;
 pub mod timeline;
 mod verdict;

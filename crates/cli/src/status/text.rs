@@ -16,9 +16,10 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     let text = Text { status, now };
     let stall = status.stall.as_ref().map(|it| section("stalled", text.stall(it)));
     let wrong = super::verdict::wrong(status);
-    let wrong = match status.late_ranks.first() {
+    let late = status.late_ranks.iter().map(|it| it.rank);
+    let wrong = match late.chain(status.rank_stalls.iter().map(|it| it.rank)).next() {
         _ if !wrong.is_empty() => wrong.join(", "),
-        Some(late) => format!("nothing is broken, but the job has waited for rank {}", late.rank),
+        Some(rank) => format!("nothing is broken, but the job has waited for rank {rank}"),
         None => "nothing".into(),
     };
     if let Some(problem) = &status.problem {

@@ -2,13 +2,14 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::SystemTime;
 
-use driftsum_agent::status::Contact;
+use driftsum_agent::status::{AskError, Contact};
 use driftsum_protocol::Host;
 use driftsum_protocol::health::{Scope, Status};
 use driftsum_protocol::record::{ENTRIES_KEPT, HostRecord};
 
-use super::finder;
+use super::{finder, summary};
 
 /// How many hosts are asked at a time. Each that is down takes three seconds.
 const AT_ONCE: usize = 64;
@@ -22,7 +23,7 @@ pub struct Args {
     address: Option<String>,
 
     /// Print every host's record, as one line of JSON.
-    #[arg(long, required = true)]
+    #[arg(long)]
     json: bool,
 
     /// Read only that host's record, and ask no other host.
@@ -44,22 +45,38 @@ struct Timeline {
 pub fn main(args: &Args) -> anyhow::Result<ExitCode> {
     let scope = if args.local { Scope::Host } else { Scope::Job };
     let (contact, status) = finder::find_within(scope, args.address.as_deref(), true)?;
+    let read = |contact: &Contact| {
+        let mut record = contact.record(args.last)?;
+        // The hosts' clocks may differ by more than the time that an answer takes.
+        if !args.json {
+            record.shift(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        }
+        Ok(record)
+    };
     let timeline = match status.problem {
-        _ if args.local => Timeline { hosts: vec![contact.record(args.last)?], silent: Vec::new() },
+        _ if args.local => Timeline { hosts: vec![read(&contact)?], silent: Vec::new() },
         Some(problem) if status.hosts.is_empty() => anyhow::bail!(problem),
-        _ => gather(&contact, &status, args.last),
+        _ => gather(&contact, &status, &read),
+    };
+    let text = match args.json {
+        true => serde_json::to_string(&timeline)? + "\n",
+        false => summary::describe(&timeline.hosts, &timeline.silent, args.last.into()),
     };
     // A reader that has had enough closes the pipe.
-    let _ = writeln!(io::stdout(), "{}", serde_json::to_string(&timeline)?);
+    let _ = io::stdout().write_all(text.as_bytes());
     Ok(ExitCode::SUCCESS)
 }
 
 /// Asks each host itself, so that the records pass through no agent and over none of the job's lanes.
-fn gather(contact: &Contact, status: &Status, last: u16) -> Timeline {
+fn gather(
+    contact: &Contact,
+    status: &Status,
+    read: &(impl Fn(&Contact) -> Result<HostRecord, AskError> + Sync),
+) -> Timeline {
     let ask_every_nth = |first: usize| {
         let hosts = status.hosts.iter().skip(first).step_by(AT_ONCE);
         Vec::from_iter(hosts.filter_map(|host| {
-            let record = contact.beside(host.address?).record(last).ok()?;
+            let record = read(&contact.beside(host.address?)).ok()?;
             // The address may lead elsewhere from here, or to a new agent.
             (record.host == Some(host.host)).then_some(record)
         }))

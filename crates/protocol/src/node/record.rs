@@ -52,6 +52,7 @@ impl<M: Memory> Node<M> {
             host: self.collectives.host(),
             name: self.health.names.host.clone(),
             nics: self.health.names.nics.clone(),
+            iterates: self.config.settings.replica_size.is_some(),
             now: now.as_secs_f64(),
         }
     }

@@ -135,6 +135,8 @@ pub struct HostRecord {
     pub name: String,
     /// Its NICs, in rail order.
     pub nics: Vec<String>,
+    /// Whether the job is transactional, so that its entries are iterations.
+    pub iterates: bool,
     /// When the record was read.
     pub now: Moment,
     /// The oldest comes first. The last may still be open.
