@@ -1,15 +1,17 @@
 """The agents' record of where each training step's time went, as `driftsum timeline` reads it."""
 
 import collections
+import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
 
 import pytest
-from asking import ask
+from asking import ask, status
 from harness import MEMORY, pause, step, until
 from lab_support import COMMAND
 
@@ -109,6 +111,28 @@ def test_an_iteration_is_one_entry_and_its_commit_waits_for_the_last_vote(launch
         entry = latest(job, 0)
         assert (entry["step"], entry["calls"]) == (number, 3)
         assert entry["answered"] + 1 < entry["committed"]
+
+
+@pytest.mark.parametrize("replica_size", [None, 3])
+def test_a_slow_rank_is_named_and_not_its_replica_that_waited_for_it(launch, replica_size):
+    def train(comm):
+        first = comm.rank // 3 * 3
+        inside = comm.group(range(first, first + 3), "shards")
+        across = comm.group(range(comm.rank % 3, 9, 3), "copies")
+        for _ in range(6):
+            with comm.iteration(lambda: None) if replica_size else contextlib.nullcontext():
+                time.sleep(1 if comm.rank == 4 else 0)
+                inside.barrier()
+                across.barrier()
+
+    job = launch([[0, 1, 2], [3, 4, 5], [6, 7, 8]], replica_size=replica_size, patience=300)
+    job.run(train)
+    assert [it["rank"] for it in status(job)["late_ranks"]] == [4]
+    unit = "training steps" if replica_size else "steps"
+    assert re.search(f"late ranks +rank 4 .* of its last 5 {unit}\n", ask(job, 0).stdout)
+    assert re.search("suspects +rank 4 on host 1 ", ask(job, 0, command="timeline").stdout)
+    names = {it["name"] for entry in timeline(job)["hosts"][0]["steps"] for it in entry["groups"]}
+    assert any(re.fullmatch(r"copies of ranks \d, \d, \d", name) for name in names), names
 
 
 def test_it_needs_the_token_and_a_sensible_count(launch):

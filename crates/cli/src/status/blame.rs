@@ -34,6 +34,7 @@ pub struct Totals {
     pub causes: Times,
     outside: BTreeMap<Rank, f64>,
     nics: BTreeMap<Rail, f64>,
+    bytes: f64,
 }
 
 impl Totals {
@@ -56,6 +57,7 @@ impl Totals {
             let mut from = entry.first_call;
             for span in &entry.spans {
                 let share = share(std::mem::replace(&mut from, span.until), span.until);
+                totals.bytes += (span.sent_bytes + span.received_bytes) as f64 * share;
                 span.time_s
                     .iter()
                     .for_each(|(&it, s)| *totals.causes.entry(it).or_default() += s * share);
@@ -85,7 +87,9 @@ pub fn suspects<'a>(hosts: &'a [HostRecord], window: &Range<Moment>) -> Vec<Susp
     let links = |it: &Totals| it.sum(&[Cause::Sending, Cause::Receiving]);
     let all = || totals.iter().map(|it| &it.1);
     let usual_outside = median(all().flat_map(|it| it.outside.values().copied()));
-    let (usual_processors, usual_links) = (median(all().map(processors)), median(all().map(links)));
+    let usual_processors = median(all().map(processors));
+    // Hosts that wait for a late one take on its duties. That keeps their links busy, but holds nobody up.
+    let usual_pace = median(all().filter(|it| it.bytes > 0.0).map(|it| links(it) / it.bytes));
     let mut suspects = Vec::new();
     for (host, totals) in &totals {
         let mut add = |business, excess_s| suspects.push(Suspect { host, business, excess_s });
@@ -95,7 +99,10 @@ pub fn suspects<'a>(hosts: &'a [HostRecord], window: &Range<Moment>) -> Vec<Susp
             .for_each(|(&rank, s)| add(Business::OutsideCalls(rank), s - usual_outside));
         totals.nics.iter().for_each(|(&rail, &s)| add(Business::Nic(rail), s));
         add(Business::Processors, processors(totals) - usual_processors);
-        add(Business::Links, links(totals) - usual_links - totals.nics.values().sum::<f64>());
+        add(
+            Business::Links,
+            links(totals) - usual_pace * totals.bytes - totals.nics.values().sum::<f64>(),
+        );
     }
     suspects.retain(|it| it.excess_s > 0.0);
     suspects.sort_by(|a, b| b.excess_s.total_cmp(&a.excess_s));

@@ -125,7 +125,9 @@ fn suspect(&Suspect { host: record, business, excess_s }: &Suspect) -> String {
             )
         }
         Business::Links => {
-            format!("{host}: {excess_s:.2}s longer on its links than the middle host")
+            format!(
+                "{host}: {excess_s:.2}s longer on its links than the middle host for as many bytes"
+            )
         }
         Business::Nic(rail) => {
             let nic = record.nics.get(rail).map_or("?", String::as_str);
@@ -180,7 +182,7 @@ mod tests {
                     began,
                     first_call,
                     committed: Some(now),
-                    spans: vec![Span { until: now, time_s, ..Span::default() }],
+                    spans: vec![Span { until: now, time_s, sent_bytes: 1, received_bytes: 1 }],
                     ranks: vec![RankTime { rank: host, outside_s }],
                     ..Entry::default()
                 }
@@ -208,7 +210,10 @@ mod tests {
                 Cause::Stolen,
                 "host 3 (a): 4.00s longer computing, starved or stopped than the middle host",
             ),
-            (Cause::Receiving, "host 3 (a): 4.00s longer on its links than the middle host"),
+            (
+                Cause::Receiving,
+                "host 3 (a): 4.00s longer on its links than the middle host for as many bytes",
+            ),
         ] {
             let step = "training step 6, from 1970-01-01T00:00:12Z: 6.00s, not 2.00s";
             let summary = summary(cause, "a");
